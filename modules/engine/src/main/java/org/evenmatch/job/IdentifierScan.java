@@ -4,7 +4,8 @@ import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 
 /**
- * Takes the numbers that are written plainly, as most are, and leaves the rest to {@link Identifiers}.
+ * Takes the numbers that are written plainly, as most are, and leaves the rest to {@link
+ * Identifiers}.
  */
 final class IdentifierScan {
   private static final int MOST_OCLC_DIGITS = 12;
@@ -61,7 +62,9 @@ final class IdentifierScan {
   private boolean isbn(byte[] utf8, int from, int to, FieldBuilder results) {
     int count = 0;
     int at = from;
-    for (; at < to && count < digits.length && (ByteScan.isDigit(utf8[at]) || utf8[at] == 'X'); at++) {
+    for (;
+        at < to && count < digits.length && (ByteScan.isDigit(utf8[at]) || utf8[at] == 'X');
+        at++) {
       digits[count++] = utf8[at];
       at += at + 2 < to && utf8[at + 1] == '-' ? 1 : 0;
     }

@@ -95,7 +95,8 @@ final class MapScales {
             .replace('⁄', '/')
             .toLowerCase(Locale.ROOT);
     String horizontal = SPACES.matcher(VERTICAL.split(text, 2)[0]).replaceAll(" ");
-    Words words = Words.of(HALF.matcher(horizontal).replaceAll("1/2"), NumberNormalizers::cardinals);
+    Words words =
+        Words.of(HALF.matcher(horizontal).replaceAll("1/2"), NumberNormalizers::cardinals);
     return IntStream.range(0, words.count()).mapToObj(words::text).collect(Collectors.joining(" "));
   }
 

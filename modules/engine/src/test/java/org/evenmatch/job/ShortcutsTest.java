@@ -31,7 +31,9 @@ class ShortcutsTest {
   void identifiersAreScannedAsThePatternsReadThem() {
     Random random = new Random(1);
     List<String> starts = List.of("", "", "978", "979", "n", "sn ", "abcd", "00", "123456789");
-    List<String> ends = List.of("", "", "", "", " (pbk. : alk. paper)", " :", "(X)", " x", " (٣)", " (set) 0306406152");
+    List<String> ends =
+        List.of(
+            "", "", "", "", " (pbk. : alk. paper)", " :", "(X)", " x", " (٣)", " (set) 0306406152");
     List<String> numbers = new ArrayList<>();
     while (numbers.size() < 150_000) {
       StringBuilder number = new StringBuilder(starts.get(random.nextInt(starts.size())));
