@@ -47,7 +47,6 @@ fields:
   same_part:     {from: [named_part, part_wording]}
   part_or_1:     {from: part_number, normalize: [{default: 1}]}
   part_pages:    {join: [part_or_1, pages]}
-  sheet:         {from: part_number, normalize: [{prefix: 5}, squeeze, {min_length: 5}, {default: 1}]}
 
   person:        {from: [author, names_original], normalize: [initial, letters, fold, umlauts]}
   spelling_or_person: {from: [spelling, person]}
@@ -168,7 +167,7 @@ blocking:
   - optional: [isbn]
   - optional: [issn_or_barcode]
   - optional: [lccn]
-  - optional: [title_key, year, sheet]
+  - optional: [title_key, year]
   - optional: [title_key, pages]
   - optional: [title_key, surname, no_pages]
   - optional: [name_key, year, length]
