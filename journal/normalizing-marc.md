@@ -21,7 +21,7 @@ So each figure takes the least time of five to eight rounds, for each run of row
 | **All** | **14,500** |
 
 `fold` has no branch to mislead, takes about 35 operations for eight bytes, and ran at four operations a nanosecond on that machine.
-At that rate the limit is 3.6 µs. The stage was 8.5 times its limit, and is now 2.1 times.
+At that rate the limit is 3.6 µs. The stage was 8.5 times its limit, and is now two to three times.
 
 ## Results
 
@@ -83,7 +83,8 @@ The last applies to the whole node, whose vector scorer raises that same limit, 
 ## Not done
 
 - **One split for all of a title's normalizers.** A title is still split five times. Carrying words from step to step would spare an estimated 0.4 µs, and would tie the normalizers to each other.
-- **`Long.compress` in `fold`** (b8ca7d93, taken out in 82dc4318) gained nothing that we could measure, and processors without that instruction would lose.
+- **The compared fields of only some rows** (17c6c55d) were built, and taken out for want of a caller. 88% of the real records have a partner, and the keys need nearly half of the work.
+- **`Long.compress` in `fold`** (b8ca7d93, taken out in 82dc4318) gained about 0.1 µs, but processors without that instruction would lose on every folded field.
 
 ## A cheaper preset was tried, and not kept
 

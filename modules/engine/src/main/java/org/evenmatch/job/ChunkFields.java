@@ -1,10 +1,7 @@
 package org.evenmatch.job;
 
 import java.util.ArrayList;
-import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import org.evenmatch.record.Column;
 import org.evenmatch.record.RecordChunk;
@@ -48,21 +45,6 @@ final class ChunkFields {
       columns[node] = column;
     }
     return column;
-  }
-
-  /** Some rows, with the work that has been done for them. */
-  ChunkFields select(int[] rows) {
-    Map<String, Column> loaded = new HashMap<>();
-    if (nodes.size() < graph.size()) {
-      chunk.fields().forEach((name, all) -> loaded.put(name, DictionaryColumn.of(all).rows(rows)));
-    }
-    Column ids = DictionaryColumn.of(chunk.ids()).rows(rows);
-    ChunkFields selected =
-        new ChunkFields(graph, evaluator, new RecordChunk(ids, loaded, new BitSet()), check);
-    for (DictionaryColumn all : nodes) {
-      selected.nodes.add(all == null ? null : all.select(rows));
-    }
-    return selected;
   }
 
   private void evaluateUpTo(int end) {

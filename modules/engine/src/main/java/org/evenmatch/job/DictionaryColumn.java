@@ -1,6 +1,5 @@
 package org.evenmatch.job;
 
-import java.util.Arrays;
 import org.evenmatch.base.ByteReader;
 import org.evenmatch.base.ByteWriter;
 import org.evenmatch.record.Column;
@@ -47,15 +46,6 @@ record DictionaryColumn(Column lists, int @Nullable [] codes) {
   DictionaryColumn merged(Groups ofLists) {
     Column kept = gather(lists, ofLists.firsts());
     return new DictionaryColumn(kept, codes == null ? ofLists.codes() : at(ofLists.codes(), codes));
-  }
-
-  /** Only these rows, and the lists that they have. */
-  DictionaryColumn select(int[] rows) {
-    if (codes == null) {
-      return of(gather(lists, rows));
-    }
-    Groups used = Groups.ofNumbers(Arrays.stream(at(codes, rows)).asLongStream().toArray());
-    return new DictionaryColumn(rows(at(rows, used.firsts())), used.codes());
   }
 
   /** A list for each row. */

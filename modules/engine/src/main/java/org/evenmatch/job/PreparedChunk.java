@@ -29,11 +29,6 @@ public final class PreparedChunk {
     return fields.columns(preparer.comparedNodes());
   }
 
-  /** The compared fields of only these rows. The other rows' are not derived for it. */
-  public Column[] compared(int[] rows) {
-    return fields.select(rows).columns(preparer.comparedNodes());
-  }
-
   /** Any field that the job blocks on or compares. */
   public Column field(String name) {
     return fields.column(preparer.graph().nodeOf(name));

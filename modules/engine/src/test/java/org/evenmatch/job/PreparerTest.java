@@ -88,7 +88,7 @@ class PreparerTest {
   }
 
   @Test
-  void aRowHasTheSameFieldsAloneAmongOthersAndInASelection() {
+  void aRowHasTheSameFieldsAloneAndAmongOthers() {
     JobSpec job = JobFile.parse(Presets.jobFile("marc21", "d"));
     List<String> texts =
         RandomTexts.of(
@@ -104,19 +104,9 @@ class PreparerTest {
       }
       Column ids = Column.of(IntStream.range(0, size).mapToObj(i -> List.of("r" + i)).toList());
       RecordChunk chunk = new RecordChunk(ids, fields, new BitSet());
-      int[] some = IntStream.range(0, size).filter(_ -> random.nextInt(3) == 0).toArray();
-      PreparedChunk prepared = together.prepare(chunk);
-      // A selection may come before the keys, after them, or after all fields.
-      if (trial % 3 == 1) {
-        prepared.keys();
-      } else if (trial % 3 == 2) {
-        prepared.compared();
-      }
-      Column[] selected = prepared.compared(some);
-      for (int i = 0; i < some.length; i++) {
-        List<List<String>> expected = texts(alone.prepare(row(chunk, some[i])).compared(), 0);
-        assertThat(texts(selected, i)).isEqualTo(expected);
-        assertThat(texts(prepared.compared(), some[i])).isEqualTo(expected);
+      Column[] all = together.prepare(chunk).compared();
+      for (int row = 0; row < size; row++) {
+        assertThat(texts(all, row)).isEqualTo(texts(alone.prepare(row(chunk, row)).compared(), 0));
       }
     }
   }
