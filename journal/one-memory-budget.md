@@ -58,3 +58,15 @@ What is gone is the way there without a faulty estimate: many kinds of work, eac
 
 `MixedWorkIT` runs two CSV loads, four Parquet loads with pages of 30 MB, two jobs, an export, `verify` and a look-up at once, three times each, on three `512m` nodes of four threads.
 No node ends, and none logs an `OutOfMemoryError`.
+The code before the budget passed it too, in one run. So it shows that the new waits stall nothing, and not that a node was saved.
+That the reservations stay within the capacity is shown by `MemoryBudgetTest`.
+
+`dedupe` matched 129,339 real records in a heap of 248 MiB on four cores of a busy machine, before and after in turn, with equal matches:
+
+| | seconds | processor seconds |
+| --- | --- | --- |
+| Before | 32.5, 25.8, 26.9 | 69.1, 71.5, 71.5 |
+| With the budget | 29.9, 27.6, 27.6 | 71.4, 73.1, 73.5 |
+
+That is 2 to 3% more processor time in each pair, and we have not found out whether the budget causes it. A first pair, which also made the caches of classes, is left out:
+the old code was stopped at 40 s in it, and the new took 33.
