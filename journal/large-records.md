@@ -20,14 +20,14 @@ At 0.3 ns a byte, 3 ns a value and 40 ns a key, that is 1.5 to 2 µs. The bytes 
 | design | verdict |
 | --- | --- |
 | Every entry has the fields | It stays for small records. |
-| Keys first, then a second pass over the input | Not built. The report counts each compared field's missing values over all records, so all must be normalized anyway. The second pass would decompress again (0.8 µs) and derive the keys' fields again, where keeping a record costs 0.4 µs. It would save the kept copy's 600 bytes of disk. |
-| Loaded fields travel, and the block normalizes them | Not built. It would normalize 1.4 more times, at 13 µs each, to save a code that costs 4. |
+| Keys first, then a second pass over the input | Not built. The report counts each compared field's missing values over all records, so all must be normalized anyway. The second pass would decompress again (0.8 µs) and derive the keys' fields again, where keeping a record costs 0.6 µs. It would save the kept copy's 600 bytes of disk. |
+| Loaded fields travel, and the block normalizes them | Not built. It would normalize 1.4 more times, at 13 µs each, to save a code that costs 7. |
 | **Keys first, and the part keeps the coded record** | Built (77cb5620). The count asks for members by number, and a part needs two bits for each of its keys to answer. |
 
 The probes of wide records could not serve as they are. They lack earlier keys, so the count cannot tell who owns a pair. Entries with a stub for a body can, and
 both kinds now share the stages `late-entries` and `late-count`.
 
-A member of a block of up to 64 that owns no pair there is not requested. That is why a record travels 1.36 times, although it is in about 1.7 blocks that own a pair.
+A member of a block of up to 64 that owns no pair there is not requested. A record then travels 1.36 times. In a larger set of the same kind, it is in 1.7 blocks that own a pair.
 
 We hoped for one path. Forced onto 450,000 records of the generated night, keys first and the new code moved 210 bytes a record instead of 136, in the same time.
 So the sample decides, from the mean body and the mean number of keys.
@@ -49,10 +49,10 @@ code. A body is cut into four quarters, which are decoded side by side without a
 | No entropy code (the texts alone) | 1,091 | 644 | |
 
 On the MARC night the first and third rows have 700 and 797 bytes. Small records keep the prefix code, as bytes count most for them.
-Dropping the entropy code would save 0.8 µs each way, and add 60% to the network and the disk. On real machines a byte has cost 20 ns, so we kept it.
+Dropping the entropy code would save 0.8 µs in writing and probably as much in reading, and add 60% to the network and the disk. On real machines a byte has cost 20 ns, so we kept it.
 Where the network is that dear, the old code's tenth fewer bytes would cancel half of the new one's gain.
 
-The coverage check now hashes a large record's id, and not its whole body. That saves about 0.8 µs, and lets a stub stand for its record.
+The coverage check now hashes a large record's id, and not its whole body. The whole bodies' hashes took about 1 µs. The id's also lets a stub stand for its record.
 
 ## No second count for small blocks
 
@@ -73,15 +73,15 @@ The real records in one process. "Own" is all work of the keys, gather, count, l
 | With keys first | 1,347 | 16.9 | 1.00 |
 | The same on five nodes with TLS | 1,347 | 11.4 | 0.96 |
 
-So in one process, with everything in memory, the code gains the time and keys first gains only bytes. Keys first alone, beside the slower normalizers of that hour, took own work from 23.6 to about 21 µs.
+So in one process, with everything in memory, the code gains the time and keys first gains only bytes. Keys first alone, beside the slower normalizers of that hour, took own work from 23.6 to 22.3 µs, which is within the noise.
 
-A record now takes about 2,000 bytes of scratch space, where it took about 4,300. Of those, 600 are the kept record and 235 its five stubs. The MARC night at scale 0.0002 also takes
+From the bytes moved we estimate that a record takes 2,000 bytes of scratch space, where it took 4,300. Of those, 600 are the kept record and 235 its five stubs. The MARC night at scale 0.0002 also comes to
 2,000, which would be 1.8 TB at full size. A fifth of that is giants' members, whose share falls as the night grows.
 
 ## What is left
 
-Own work is still five times its limit on this machine, and perhaps three times on a quiet one. The pair code is 30% of it, turning rows and columns 25%, and gathering the fat map sheets 20%.
+Own work is still five times its limit on this machine, and perhaps three times on a quiet one. The pair code is 30% of it, turning rows and columns 20%, and gathering the fat map sheets 15%.
 Only fewer derived bytes would change much: one field of readings, `numbered_part`, is a quarter of these records' text.
 
-Outside the tasks, a job of 27 processor seconds on five nodes spent 7.8 in the compiler, 2.8 in the collector and 0.6 in the store's scrubber. None of them grows with the input as the tasks do.
-The compiler's time is spread over 750 methods of the normalizers, the scorers and this package, with none above 4%. The sample took 0.3, and `first-members` and parsing the job file did not show.
+Outside the tasks, a job of 27 processor seconds on five nodes spent 7.8 in the compiler and 2.8 in the collector. In another, the store's scrubber took 0.6.
+The compiler's time does not grow with the input, and is spread over 750 compilations in the normalizers, the scorers and this package, with no method above 4%. The sample took 0.3, and `first-members` and parsing the job file did not show.
