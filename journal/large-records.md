@@ -83,5 +83,7 @@ From the bytes moved we estimate that a record takes 2,000 bytes of scratch spac
 Own work is still five times its limit on this machine, and perhaps three times on a quiet one. The pair code is 30% of it, turning rows and columns 20%, and gathering the fat map sheets 15%.
 Only fewer derived bytes would change much: one field of readings, `numbered_part`, is a quarter of these records' text.
 
+Slices of 256 KiB, 1 MiB and 4 MiB in the keys stage cost the same.
+
 Outside the tasks, a job of 27 processor seconds on five nodes spent 7.8 in the compiler and 2.8 in the collector. In another, the store's scrubber took 0.6.
 The compiler's time does not grow with the input, and is spread over 750 compilations in the normalizers, the scorers and this package, with no method above 4%. The sample took 0.3, and `first-members` and parsing the job file did not show.
