@@ -78,6 +78,8 @@ So in one process, with everything in memory, the code gains the time and keys f
 From the bytes moved we estimate that a record takes 2,000 bytes of scratch space, where it took 4,300. Of those, 600 are the kept record and 235 its five stubs. The MARC night at scale 0.0002 also comes to
 2,000, which would be 1.8 TB at full size. A fifth of that is giants' members, whose share falls as the night grows.
 
+At scale 0.0005 on five nodes of 512 MB, which spill, the disks peaked at 1,284 MB with the data set and the result. In proportion that is 2.6 TB for the night.
+
 ## What is left
 
 Own work is still five times its limit on this machine, and perhaps three times on a quiet one. The pair code is 30% of it, turning rows and columns 20%, and gathering the fat map sheets 15%.
