@@ -109,3 +109,20 @@ On 20 nodes, a job first took 42.8 s calm and 61.3 s with the leader and one mor
 is 1.43 times, but the machine's load rose from 95 to 145 between the two. The survivors were busy for
 about 57.5 s of the 61.3 s, and 0.4% of the pairs were scored twice. With a core for each node, the
 [benchmark](../docs/benchmarks.md#scheduling) is well within its target. Losing a tenth of the cores halfway explains 1.06 times.
+
+## The tile stage in simulated time
+
+`TileStage` plays the night's tiles in simulated time, with the real planner and scheduler. Messages take
+30 to 100 ms each way, and a task's fetch 50 to 400 ms. Perfectly shared computing would take 9.3 to 10.5 s.
+
+```sh
+mvn -q package -DskipTests
+"$JAVA_HOME/bin/java" -cp "modules/testkit/target/test-classes:$(<target/test-classpath)" org.evenmatch.schedule.TileStage 1000 18
+```
+
+| 1,000 workers, 18 seeds | mean seconds | worst max/mean comparisons | pairs moved |
+| --- | --- | --- | --- |
+| Equal | 10.7 | 1.08 | 0.3% |
+| Nine in ten within a factor of two | 10.8 | 1.21 | 4.4% |
+| The same, and ten stop for up to 8 s | 11.7 | 1.21 | 4.4% |
+| One in five at half speed | 12.3 | 1.16 | 5.5% |

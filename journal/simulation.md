@@ -40,3 +40,7 @@ met that case with real jobs, whose keys now outlast a drop, and the invariant n
 The simulation missed another real flaw, found by reading: if a deposed leader told a worker to drop an
 attempt, the new leader kept waiting for it. Second attempts at slow tasks hid that, so the run still
 ended. `Settles` allows ten minutes, and does not see a recovery that is only slow.
+
+## The long run of 0.3.0
+
+With release 0.3.0, all 100,000 seeds passed in about 6 processor minutes, and all 21 removals of a safeguard were caught.
