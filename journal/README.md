@@ -89,6 +89,7 @@ of its day, and the [manual](../README.md#documentation) describes today's. The 
 | [worker-protocol](worker-protocol.md) | Workers and the leader exchange whole states | |
 | [cancelling-tasks](cancelling-tasks.md) | Stopping a cancelled task, also within one long pair | |
 | [first-job](first-job.md) | Warming a node up for its first job | |
+| [secondary-warm-ups](secondary-warm-ups.md) | What each secondary warm-up saves, and why the one for look-ups went | |
 | [the-leaders-core](the-leaders-core.md) | Less work for the leader on each task | In part: the leader's rehearsal and benchmark were removed, see [one-local-runner](one-local-runner.md); Jackson's arrays gave way to a codec of our own |
 | [the-leader-at-1000](the-leader-at-1000.md) | The leader waits less between stages, and workers outlast its loss | |
 
