@@ -1,14 +1,7 @@
 package org.evenmatch.score.measure;
 
-import java.util.Arrays;
-
 /** Equality, as a hash join. */
 record ExactMeasure(int firstLevel) implements Measure<Dictionary> {
-  @Override
-  public int level(byte[] a, int aFrom, int aTo, byte[] b, int bFrom, int bTo) {
-    return Arrays.equals(a, aFrom, aTo, b, bFrom, bTo) ? firstLevel : NONE;
-  }
-
   @Override
   public Dictionary index(Dictionary values) {
     return values;

@@ -1,6 +1,5 @@
 package org.evenmatch.score.measure;
 
-import java.util.Arrays;
 import java.util.BitSet;
 import org.evenmatch.base.Waits;
 
@@ -12,16 +11,6 @@ record FirstWordsMeasure(int firstLevel) implements Measure<FirstWordsMeasure.In
   @FunctionalInterface
   private interface Found {
     void accept(int longer, int shorter);
-  }
-
-  @Override
-  public int level(byte[] a, int aFrom, int aTo, byte[] b, int bFrom, int bTo) {
-    int same = Arrays.mismatch(a, aFrom, aTo, b, bFrom, bTo);
-    boolean holds =
-        same < 0
-            || (same == aTo - aFrom && b[bFrom + same] == ' ')
-            || (same == bTo - bFrom && a[aFrom + same] == ' ');
-    return holds ? firstLevel : NONE;
   }
 
   @Override

@@ -34,7 +34,7 @@ final class JaroMeasure extends TextMeasure {
   }
 
   @Override
-  public int level(byte[] a, int aFrom, int aTo, byte[] b, int bFrom, int bTo) {
+  int level(byte[] a, int aFrom, int aTo, byte[] b, int bFrom, int bTo) {
     pair.load(a, aFrom, aTo, b, bFrom, bTo);
     if (pair.jaroWinklerFloor() >= thresholds.thresholds()[0] + ROUNDING) {
       return firstLevel();

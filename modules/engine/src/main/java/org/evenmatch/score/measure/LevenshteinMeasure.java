@@ -18,7 +18,7 @@ final class LevenshteinMeasure extends TextMeasure {
   }
 
   @Override
-  public int level(byte[] a, int aFrom, int aTo, byte[] b, int bFrom, int bTo) {
+  int level(byte[] a, int aFrom, int aTo, byte[] b, int bFrom, int bTo) {
     pair.load(a, aFrom, aTo, b, bFrom, bTo);
     return thresholds.level(-pair.levenshtein(limit));
   }

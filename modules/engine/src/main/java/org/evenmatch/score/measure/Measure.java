@@ -10,12 +10,6 @@ public interface Measure<I> {
   /** The level when none of this measure's levels holds; above every real one. */
   int NONE = Byte.MAX_VALUE;
 
-  /** The lowest level that this measure can give. */
-  int firstLevel();
-
-  /** The first level that holds between two UTF-8 values, or {@link #NONE}. */
-  int level(byte[] a, int aFrom, int aTo, byte[] b, int bFrom, int bTo);
-
   I index(Dictionary values);
 
   long heapBytes(I index);

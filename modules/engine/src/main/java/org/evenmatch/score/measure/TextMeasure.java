@@ -32,6 +32,9 @@ abstract class TextMeasure implements Measure<TextMeasure.Index> {
     this.pair = pair;
   }
 
+  /** The first level that holds between two UTF-8 values, or {@link #NONE}. */
+  abstract int level(byte[] a, int aFrom, int aTo, byte[] b, int bFrom, int bTo);
+
   /** Whether any level can hold between texts of these lengths. */
   abstract boolean canReach(int shorter, int longer);
 
@@ -48,8 +51,8 @@ abstract class TextMeasure implements Measure<TextMeasure.Index> {
     pairs.compare(0, 0, shorter.texts.size());
   }
 
-  @Override
-  public final int firstLevel() {
+  /** The lowest level that this measure can give. */
+  final int firstLevel() {
     return thresholds.levels()[0];
   }
 

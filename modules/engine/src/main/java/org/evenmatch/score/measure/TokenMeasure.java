@@ -13,8 +13,6 @@ final class TokenMeasure implements Measure<TokenMeasure.Index> {
   /** The distinct words, each value's words, and each word's values. */
   record Index(Dictionary words, Postings byValue, Postings byWord, int[] sizes) {}
 
-  private static final int FEW_WORDS = 64;
-
   private final ThresholdLevels thresholds;
 
   /** Whether shared words are counted against the smaller set instead of the union. */
@@ -24,39 +22,12 @@ final class TokenMeasure implements Measure<TokenMeasure.Index> {
   private final float leastShare;
 
   private final IntArrayList found = new IntArrayList();
-  private boolean[] counted = new boolean[FEW_WORDS];
 
   TokenMeasure(ThresholdLevels thresholds, boolean overlap) {
     this.overlap = overlap;
     this.thresholds = thresholds;
     double least = Math.max(0, thresholds.least());
     leastShare = (float) ((overlap ? least : least / (1 + least)) * (1 - 1e-5));
-  }
-
-  @Override
-  public int firstLevel() {
-    return thresholds.levels()[0];
-  }
-
-  @Override
-  public int level(byte[] a, int aFrom, int aTo, byte[] b, int bFrom, int bTo) {
-    WordNumbers numbers = new WordNumbers(0);
-    split(a, aFrom, aTo, numbers);
-    int leftSize = numbers.words.size();
-    split(b, bFrom, bTo, numbers);
-    if (counted.length < leftSize) {
-      counted = new boolean[leftSize];
-    }
-    Arrays.fill(counted, 0, leftSize, false);
-    int shared = 0;
-    for (int i = 0; i < found.size(); i++) {
-      int word = found.getInt(i);
-      if (word < leftSize && !counted[word]) {
-        counted[word] = true;
-        shared++;
-      }
-    }
-    return level(shared, leftSize, numbers.words.size() - leftSize + shared);
   }
 
   private int level(int shared, int leftSize, int rightSize) {

@@ -5,7 +5,6 @@ import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import org.evenmatch.base.Waits;
-import org.jspecify.annotations.Nullable;
 
 /** The distance between decimals, as a sweep over sorted numbers. */
 final class WithinMeasure implements Measure<WithinMeasure.Numbers> {
@@ -15,52 +14,9 @@ final class WithinMeasure implements Measure<WithinMeasure.Numbers> {
   private final int[] levels;
   private final BigDecimal[] distances;
 
-  /** The distances rounded down, for pairs of integers. */
-  private final long[] wholeDistances;
-
   WithinMeasure(int[] levels, BigDecimal[] distances) {
     this.levels = levels;
     this.distances = distances;
-    wholeDistances = Arrays.stream(distances).mapToLong(WithinMeasure::whole).toArray();
-  }
-
-  private static long whole(BigDecimal distance) {
-    if (distance.compareTo(BigDecimal.ONE) < 0) {
-      return distance.signum() < 0 ? -1 : 0;
-    }
-    return distance.min(BigDecimal.valueOf(Long.MAX_VALUE)).longValue();
-  }
-
-  @Override
-  public int firstLevel() {
-    return levels[0];
-  }
-
-  @Override
-  public int level(byte[] a, int aFrom, int aTo, byte[] b, int bFrom, int bTo) {
-    long left = Decimals.smallNatural(a, aFrom, aTo);
-    long right = Decimals.smallNatural(b, bFrom, bTo);
-    if (left < 0 || right < 0) {
-      return level(Decimals.parse(a, aFrom, aTo), Decimals.parse(b, bFrom, bTo));
-    }
-    for (int i = 0; i < levels.length; i++) {
-      if (Math.abs(left - right) <= wholeDistances[i]) {
-        return levels[i];
-      }
-    }
-    return NONE;
-  }
-
-  private int level(@Nullable BigDecimal left, @Nullable BigDecimal right) {
-    if (left != null && right != null) {
-      BigDecimal distance = left.subtract(right).abs();
-      for (int i = 0; i < levels.length; i++) {
-        if (distance.compareTo(distances[i]) <= 0) {
-          return levels[i];
-        }
-      }
-    }
-    return NONE;
   }
 
   @Override
