@@ -110,13 +110,16 @@ final class LeaderSessionTest {
 
   @Test
   void endFailsAllThatIsOpenAndInterruptsDuties() {
+    CompletableFuture<Boolean> started = new CompletableFuture<>();
     CompletableFuture<Boolean> interrupted = new CompletableFuture<>();
     session.start(
         "duty",
         _ -> {
+          started.complete(true);
           Threads.await(new CompletableFuture<>(), Duration.ofMinutes(1));
           interrupted.complete(Thread.currentThread().isInterrupted());
         });
+    started.join();
     CompletableFuture<Boolean> inFlight = session.propose(Mark.of("in flight"));
     writing.join();
     CompletableFuture<Boolean> queued = session.propose(Mark.of("queued"));
