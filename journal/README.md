@@ -28,9 +28,11 @@ of its day, and the [manual](../README.md#documentation) describes today's. The 
 | [slicing-jaro-by-bits](slicing-jaro-by-bits.md) | Jaro-Winkler on 512 texts at once, a bit for each | |
 | [small-blocks](small-blocks.md) | Small blocks are bound by moving records, not by scoring | |
 | [fold-by-table](fold-by-table.md) | Folding text by table, with ICU as the definition | |
+| [normalizing-marc](normalizing-marc.md) | Normalizers scan bytes, and see each distinct list once | |
 | [result-encoding](result-encoding.md) | Pages hold runs of outcomes | For tiles by [reference-rows](reference-rows.md) |
 | [reference-rows](reference-rows.md) | Tiles are stored as reference rows and exceptions | Its coding of exceptions and its cutting order by [layers](layers.md) |
-| [layers](layers.md) | Rows with the same value share their exceptions; the roofline of a tile | |
+| [layers](layers.md) | Rows with the same value share their exceptions; the roofline of a tile | For wide models, by [factored-tiles](factored-tiles.md) |
+| [factored-tiles](factored-tiles.md) | Wide models join each test once into lines of bits, and store those lines | |
 | [outcomes-apart-from-weights](outcomes-apart-from-weights.md) | Only a summary depends on the weights, and the pages' headers give it for any others | |
 | [reading-where-the-files-are](reading-where-the-files-are.md) | Look-ups and `verify` run on the nodes that hold the files | |
 | [readers-hold-their-job](readers-hold-their-job.md) | A read that has begun outlives a drop | |
@@ -42,6 +44,7 @@ of its day, and the [manual](../README.md#documentation) describes today's. The 
 | --- | --- | --- |
 | [entities-by-contraction](entities-by-contraction.md) | Connected components by contracting stars, in few rounds | its questions and `finish`, by [entities-with-few-requests](entities-with-few-requests.md) |
 | [entities-with-few-requests](entities-with-few-requests.md) | One question a star, rounds sized by what remains, and the last links solved at the homes | |
+| [jobs-keep-their-matches](jobs-keep-their-matches.md) | A job stores its matches apart, so entities need not decode every pair | |
 | [splitting-entities-by-rules](splitting-entities-by-rules.md) | Joining best first, and leaving out joins that break a rule | |
 | [marc-preset](marc-preset.md) | How the MARC preset's rules and weights were chosen | Some rules and its figures, by [marc-false-merges](marc-false-merges.md) |
 | [marc-false-merges](marc-false-merges.md) | False merges that MARC 21 tells apart, and what each change costs in recall | |
@@ -101,8 +104,9 @@ of its day, and the [manual](../README.md#documentation) describes today's. The 
 | [a-nodes-overhead](a-nodes-overhead.md) | Fewer packets and compilations beside the tasks | |
 | [exchange](exchange.md) | How partitions are stored and fetched | In part: above 256 nodes, [few-peers](few-peers.md) replaces the direct exchange and its standing mesh |
 | [few-peers](few-peers.md) | A grid in the transport, so that each node has few peers | |
-| [entry-code](entry-code.md) | Entries travel in a trained prefix code | |
+| [entry-code](entry-code.md) | Entries travel in a trained prefix code | For large records, by [large-records](large-records.md) |
 | [fewer-bytes-a-record](fewer-bytes-a-record.md) | Two bytes of context, keys left out of bodies, and a stored sample | |
+| [large-records](large-records.md) | Large records send their keys first, in a faster code | |
 | [heartbeats-as-held-calls](heartbeats-as-held-calls.md) | Heartbeats are calls that the leader holds | In part: large clusters add [gateways](gateways.md) |
 | [gateways](gateways.md) | A large cluster calls its leader through gateways | |
 | [crowds-at-the-voters](crowds-at-the-voters.md) | Waiting nodes leave the voters alone | |
