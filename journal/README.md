@@ -32,6 +32,7 @@ of its day, and the [manual](../README.md#documentation) describes today's. The 
 | [result-encoding](result-encoding.md) | Pages hold runs of outcomes | For tiles by [reference-rows](reference-rows.md) |
 | [reference-rows](reference-rows.md) | Tiles are stored as reference rows and exceptions | Its coding of exceptions and its cutting order by [layers](layers.md) |
 | [layers](layers.md) | Rows with the same value share their exceptions; the roofline of a tile | For wide models, by [factored-tiles](factored-tiles.md) |
+| [cost-of-real-records](cost-of-real-records.md) | The join by the rarest word, and each stage's distance from its limit on real MARC | |
 | [factored-tiles](factored-tiles.md) | Wide models join each test once into lines of bits, and store those lines | |
 | [outcomes-apart-from-weights](outcomes-apart-from-weights.md) | Only a summary depends on the weights, and the pages' headers give it for any others | |
 | [reading-where-the-files-are](reading-where-the-files-are.md) | Look-ups and `verify` run on the nodes that hold the files | |
