@@ -20,6 +20,7 @@
     <module>modules/formats</module>
     <module>modules/dataset</module>
     <module>modules/engine</module>
+    <module>modules/catalogue</module>
     <module>modules/embedded</module>
     <module>modules/cluster</module>
     <module>modules/client</module>

@@ -13,7 +13,7 @@
   <dependencies>
     <dependency>
       <groupId>org.evenmatch</groupId>
-      <artifactId>evenmatch-engine</artifactId>
+      <artifactId>evenmatch-catalogue</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

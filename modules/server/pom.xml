@@ -18,7 +18,7 @@
     </dependency>
     <dependency>
       <groupId>org.evenmatch</groupId>
-      <artifactId>evenmatch-engine</artifactId>
+      <artifactId>evenmatch-catalogue</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -32,6 +32,7 @@ class LayersTest {
           "match",
           "entity",
           "io",
+          "catalogue",
           "embedded",
           "metadata",
           "security",
@@ -67,6 +68,7 @@ class LayersTest {
           "match",
           "entity",
           "io",
+          "catalogue",
           "metadata",
           "schedule",
           "generate");
