@@ -113,12 +113,18 @@ final class ExplainCommand implements Runnable {
       printChain("Without the rules they would be joined through", entities.path("matches"));
     } else {
       Display.line("No chain of matches connects them.");
+      if (entities.path("kept_apart").isObject()) {
+        Display.line(keptApart(entities.path("kept_apart")));
+      }
     }
   }
 
   private static String keptApart(JsonNode conflict) {
     if (!conflict.isObject()) {
       return "The job's rules for entities keep other records of their component apart.";
+    }
+    if (conflict.has("override")) {
+      return "Kept apart by " + override(conflict, "id_l", "id_r");
     }
     if (!conflict.hasNonNull("id_l")) {
       return "Kept apart by %s, for a pair that an earlier release scored or that is too far away to find."
@@ -147,9 +153,30 @@ final class ExplainCommand implements Runnable {
             .map(
                 match ->
                     Stream.of("from", "to", "score")
-                        .map(name -> match.path(name).asString())
+                        .map(
+                            name ->
+                                match.hasNonNull(name) ? match.path(name).asString() : "override")
                         .toList())
             .toList());
+    matches
+        .valueStream()
+        .filter(match -> match.has("override"))
+        .forEach(match -> Display.line("Joined by " + override(match, "from", "to")));
+  }
+
+  /** The override of a step or a conflict in words, given the names of its records' fields. */
+  private static String override(JsonNode pair, String left, String right) {
+    JsonNode override = pair.path("override");
+    String by = override.path("by").asString();
+    String reason = override.path("reason").asString();
+    return "the override --%s on %s and %s, made%s at %s%s"
+        .formatted(
+            override.path("decision").asString(),
+            pair.path(left).asString(),
+            pair.path(right).asString(),
+            by.isEmpty() ? "" : " by " + by,
+            override.path("time").asString(),
+            reason.isEmpty() ? "." : ": " + reason);
   }
 
   private static void printKeys(String title, JsonNode keys, JsonNode count) {

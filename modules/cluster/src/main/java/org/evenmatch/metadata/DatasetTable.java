@@ -71,6 +71,8 @@ public final class DatasetTable extends OldKeyHistories.OfDatasets {
   /** Whether a pin or a batch has gone since the last {@link #releaseUnneeded}. */
   @JsonProperty private boolean mayRelease;
 
+  @JsonProperty private final OverrideTable overrides = new OverrideTable();
+
   /** Fixes a run's snapshot. Only the first call counts. */
   public void pin(String dataset, String runId) {
     if (!pins.containsKey(runId)) {
@@ -97,6 +99,17 @@ public final class DatasetTable extends OldKeyHistories.OfDatasets {
   public void unpin(String runId) {
     Pin pin = pins.remove(runId);
     mayRelease |= pin != null && all(pin.dataset()).stream().anyMatch(entry -> !entry.current());
+    if (pin != null) {
+      releaseOverrides();
+    }
+  }
+
+  OverrideTable overrides() {
+    return overrides;
+  }
+
+  void releaseOverrides() {
+    overrides.releaseUnneeded(dataset -> pinned(dataset, _ -> true));
   }
 
   /** The snapshot that a run pinned, with its files' current holders. */
@@ -326,6 +339,8 @@ public final class DatasetTable extends OldKeyHistories.OfDatasets {
   void drop(String dataset, long upTo) {
     advance(dataset, null, sequence, true);
     batches(dataset).remove(entry -> entry.added() <= upTo, sequence);
+    overrides.drop(dataset, sequence);
+    releaseOverrides();
     mayRelease = true;
   }
 
@@ -400,7 +415,7 @@ public final class DatasetTable extends OldKeyHistories.OfDatasets {
     return ++sequence;
   }
 
-  private void advance(String dataset, @Nullable String source, long start, boolean removes) {
+  void advance(String dataset, @Nullable String source, long start, boolean removes) {
     Mark mark = new Mark(start, ++sequence);
     order.note(dataset, source, mark);
     if (removes) {

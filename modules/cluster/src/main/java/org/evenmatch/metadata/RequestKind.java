@@ -19,6 +19,10 @@ record RequestKind<T>(String name, Class<T> answerType) {
   static final RequestKind<UndoBatch.Answer> UNDO =
       new RequestKind<>("undo", UndoBatch.Answer.class);
 
+  /** Under DATASET/KEY. */
+  static final RequestKind<ChangeOverrides.Answer> OVERRIDE =
+      new RequestKind<>("override", ChangeOverrides.Answer.class);
+
   /** Under KEY, also after the job has been dropped. */
   static final RequestKind<FindRun.Answer> JOB = new RequestKind<>("job", FindRun.Answer.class);
 

@@ -18,11 +18,15 @@ public record UnlessOvertaken(
     DatasetTable table = state.datasets();
     // Otherwise a repeat would be overtaken by its own first attempt.
     boolean repeats = change instanceof KeyedCommand<?> keyed && keyed.repeats(state);
-    byte[] encoded =
-        !repeats && table.overtaken(dataset, source, position)
-            ? null
-            : Wire.encode(change.apply(state));
+    byte[] encoded = !repeats && overtaken(table) ? null : Wire.encode(change.apply(state));
     return new Answer(encoded, table.sequence());
+  }
+
+  /** Overrides concern each other and the whole data set, but no source. */
+  private boolean overtaken(DatasetTable table) {
+    return table.overtaken(dataset, source, position)
+        || ((source == null || source.equals(ChangeOverrides.SOURCE))
+            && table.overtaken(ChangeOverrides.orderOf(dataset), null, position));
   }
 
   @Override

@@ -41,7 +41,7 @@ public record IdRange(byte[] first, byte[] last) {
         && Arrays.compareUnsigned(other.first, last) <= 0;
   }
 
-  IdRange span(IdRange other) {
+  public IdRange span(IdRange other) {
     return new IdRange(
         Arrays.compareUnsigned(first, other.first) <= 0 ? first : other.first,
         Arrays.compareUnsigned(last, other.last) >= 0 ? last : other.last);

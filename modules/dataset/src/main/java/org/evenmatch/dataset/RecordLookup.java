@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.evenmatch.base.ByteReader;
@@ -157,6 +158,14 @@ public final class RecordLookup {
             some ->
                 groups(locate(runner, snapshot, some), runner.atOnce()).stream()
                     .allMatch(segments -> read(runner, segments, names, visitor)));
+  }
+
+  /** Those of the ids that a live record has. It reads only the indexes. */
+  public static Set<String> liveIds(FileWork.Runner runner, Snapshot snapshot, List<String> ids) {
+    return groups(ids, IDS_AT_ONCE).stream()
+        .flatMap(some -> live(runner, snapshot, some).stream())
+        .map(Hit::id)
+        .collect(Collectors.toSet());
   }
 
   /** The batches that hold the live records among these ids. */

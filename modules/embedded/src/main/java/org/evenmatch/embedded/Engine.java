@@ -5,15 +5,23 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
+import java.util.Set;
 import java.util.function.ObjDoubleConsumer;
 import org.apache.commons.io.function.IOConsumer;
 import org.evenmatch.base.Failure;
 import org.evenmatch.dataset.Batch;
 import org.evenmatch.dataset.BatchWriter;
 import org.evenmatch.dataset.NameRules;
+import org.evenmatch.dataset.RecordLookup;
 import org.evenmatch.dataset.Snapshot;
+import org.evenmatch.dataset.override.Decision;
+import org.evenmatch.dataset.override.DecisionGraph;
+import org.evenmatch.files.FileWork;
 import org.evenmatch.format.Format;
 import org.evenmatch.format.InputFolders;
 import org.evenmatch.format.ParquetFooter;
@@ -73,6 +81,8 @@ public final class Engine implements AutoCloseable {
 
   private final EngineResources workspace;
   private final List<Batch> batches = new ArrayList<>();
+  private final SequencedSet<Decision> overrides = new LinkedHashSet<>();
+  private final DecisionGraph decided = new DecisionGraph();
   private int jobs;
 
   private Engine(EngineResources workspace) {
@@ -114,6 +124,38 @@ public final class Engine implements AutoCloseable {
         sink -> RecordFiles.read("records", lines, options, workspace.scratch(), sink));
   }
 
+  /**
+   * Keeps two live records in one entity in every later job, whatever they score. The decision
+   * replaces the pair's earlier one, and is refused if it contradicts others.
+   */
+  public void together(String one, String other, @Nullable String by, @Nullable String reason) {
+    decide(Decision.of(one, other, note(Decision.Kind.TOGETHER, by, reason)));
+  }
+
+  /** Like {@link #together}, but keeps the records in different entities. */
+  public void apart(String one, String other, @Nullable String by, @Nullable String reason) {
+    decide(Decision.of(one, other, note(Decision.Kind.APART, by, reason)));
+  }
+
+  /** Keeps some of an entity's {@code members} apart from its others, as one decision. */
+  public void split(
+      Collection<String> parted,
+      Collection<String> members,
+      @Nullable String by,
+      @Nullable String reason) {
+    decide(Decision.split(parted, members, note(Decision.Kind.SPLIT, by, reason)));
+  }
+
+  /** Takes back every decision that joins or parts two records. It fails if there is none. */
+  public synchronized void forget(String one, String other) {
+    decided.toForget(one, other).forEach(this::remove);
+  }
+
+  /** The decisions that stand, oldest first. */
+  public synchronized List<Decision> overrides() {
+    return List.copyOf(overrides);
+  }
+
   /** Runs the text of a job file on the records so far. Its {@code dataset} only names them. */
   public JobResult run(String jobFile) {
     return run(jobFile, (_, _) -> {});
@@ -125,13 +167,37 @@ public final class Engine implements AutoCloseable {
     Snapshot snapshot = new Snapshot(List.copyOf(batches));
     MatchFlow flow = new MatchFlow(jobFile, JobFile.parse(jobFile, snapshot.fields()), snapshot);
     LocalRunner.Finished finished = workspace.run(flow, snapshot, progress);
-    return new JobResult(workspace, "job-" + ++jobs, flow, finished, start);
+    return new JobResult(workspace, "job-" + ++jobs, flow, overrides(), finished, start);
   }
 
   /** Deletes the records and all results. A load or a job that is still running fails. */
   @Override
   public void close() throws IOException {
     workspace.close();
+  }
+
+  private static Decision.Note note(
+      Decision.Kind kind, @Nullable String by, @Nullable String reason) {
+    return Decision.Note.of(kind, System.currentTimeMillis(), by, reason);
+  }
+
+  private synchronized void decide(Decision decision) {
+    List<String> ids = decision.ids().toList();
+    Set<String> live =
+        RecordLookup.liveIds(FileWork.Runner.here(workspace.files()), new Snapshot(batches), ids);
+    for (String id : ids) {
+      if (!live.contains(id)) {
+        throw Failure.badInput("there is no live record " + id);
+      }
+    }
+    decided.replacedBy(decision).forEach(this::remove);
+    decided.add(decision);
+    overrides.add(decision);
+  }
+
+  private void remove(Decision decision) {
+    decided.remove(decision);
+    overrides.remove(decision);
   }
 
   private synchronized Loaded store(

@@ -8,6 +8,7 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.evenmatch.dataset.Snapshot;
+import org.evenmatch.dataset.override.Decision;
 import org.evenmatch.entity.EntityFlow;
 import org.evenmatch.entity.EntitySet;
 import org.evenmatch.files.FileRef;
@@ -38,6 +39,7 @@ public final class JobResult {
 
   private final EngineResources workspace;
   private final Snapshot snapshot;
+  private final List<Decision> overrides;
   private final StoredResult stored;
   private final Report report;
   private final Map<Double, EntitySet> entities = new HashMap<>();
@@ -46,9 +48,11 @@ public final class JobResult {
       EngineResources workspace,
       String id,
       MatchFlow flow,
+      List<Decision> overrides,
       LocalRunner.Finished finished,
       long start) {
     this.workspace = workspace;
+    this.overrides = overrides;
     snapshot = flow.snapshot();
     stored =
         StoredResult.open(workspace.files(), flow.yaml(), (MatchResult) finished.commit().result());
@@ -138,7 +142,8 @@ public final class JobResult {
     return entities.computeIfAbsent(
         stored.lowestScore(minScore),
         lowest -> {
-          EntityFlow flow = new EntityFlow(snapshot, stored.manifest(), stored.yaml(), lowest);
+          EntityFlow flow =
+              new EntityFlow(snapshot, stored.manifest(), stored.yaml(), lowest, overrides);
           Object directory = workspace.run(flow, snapshot, (_, _) -> {}).commit().result();
           return EntitySet.read(workspace.files(), (FileRef) directory);
         });

@@ -20,6 +20,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.JavaProcess;
+import org.evenmatch.dataset.override.Decision;
 import org.evenmatch.format.ReadOptions;
 import org.evenmatch.format.Reject;
 import org.evenmatch.format.output.TableFormat;
@@ -87,6 +88,24 @@ class EngineTest {
     after.writePairs(1, TableFormat.CSV, table);
     assertThat(table.toString(StandardCharsets.UTF_8).lines())
         .containsExactly("id_l,id_r,score", "a,b,5.0");
+  }
+
+  @Test
+  void overridesHoldInLaterJobsOnly() throws IOException {
+    engine.load(file("id,k,v\na,1,x\nb,1,x\nc,1,x\nd,2,y\n"), ReadOptions.DEFAULT);
+    JobResult before = engine.run(JOB);
+    engine.split(List.of("c"), List.of("a", "b", "c"), "ann", null);
+    engine.together("c", "d", null, null);
+    assertThatThrownBy(() -> engine.together("d", "a", null, null))
+        .hasMessageContaining("--split c from a b (ann");
+    assertThatThrownBy(() -> engine.apart("a", "e", null, null))
+        .hasMessageContaining("no live record e");
+    JobResult after = engine.run(JOB);
+    engine.forget("b", "c");
+
+    assertThat(entities(before, 1)).isEqualTo(Map.of("a", "a", "b", "a", "c", "a", "d", "d"));
+    assertThat(entities(after, 1)).isEqualTo(Map.of("a", "a", "b", "a", "c", "c", "d", "c"));
+    assertThat(engine.overrides()).singleElement().matches(Decision::joins);
   }
 
   @Test

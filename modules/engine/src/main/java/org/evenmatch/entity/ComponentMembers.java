@@ -1,5 +1,7 @@
 package org.evenmatch.entity;
 
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
@@ -15,9 +17,10 @@ import org.evenmatch.task.TaskContext;
  * The members of some components, end to end and each component's in id order.
  *
  * @param sources {@link RecordView#NO_SOURCE} unless the job has {@code one_per_source}
+ * @param marks those of the members that have any
  * @param starts component c has the members {@code starts[c]} up to {@code starts[c + 1]}
  */
-record ComponentMembers(Column ids, int[] sources, int[] starts) {
+record ComponentMembers(Column ids, int[] sources, Int2ObjectMap<int[]> marks, int[] starts) {
   static boolean isLarge(int members) {
     return members > EntityRules.MAX_FULLY_SCORED;
   }
@@ -27,9 +30,10 @@ record ComponentMembers(Column ids, int[] sources, int[] starts) {
     return sources.anyMatch(source -> source != RecordView.NO_SOURCE && !seen.add(source));
   }
 
-  static void write(IdView id, int source, boolean startsComponent, ByteWriter out) {
+  static void write(IdView id, int source, int[] marks, boolean startsComponent, ByteWriter out) {
     id.write(out);
     out.writeVar(source);
+    Marks.write(marks, out);
     out.writeByte(startsComponent ? 1 : 0);
   }
 
@@ -37,6 +41,7 @@ record ComponentMembers(Column ids, int[] sources, int[] starts) {
     ColumnBuilder ids = new ColumnBuilder();
     IntArrayList sources = new IntArrayList();
     IntArrayList starts = new IntArrayList();
+    Int2ObjectMap<int[]> marks = new Int2ObjectOpenHashMap<>();
     IdView id = new IdView();
     RecordWriter.readEach(
         input,
@@ -44,6 +49,7 @@ record ComponentMembers(Column ids, int[] sources, int[] starts) {
         in -> {
           id.read(in);
           sources.add(in.readVarInt());
+          Marks.read(in, ids.rows(), marks);
           if (in.readByte() == 1) {
             starts.add(ids.rows());
           }
@@ -51,7 +57,7 @@ record ComponentMembers(Column ids, int[] sources, int[] starts) {
           ids.endRow();
         });
     starts.add(ids.rows());
-    return new ComponentMembers(ids.build(), sources.toIntArray(), starts.toIntArray());
+    return new ComponentMembers(ids.build(), sources.toIntArray(), marks, starts.toIntArray());
   }
 
   int size() {
@@ -60,6 +66,17 @@ record ComponentMembers(Column ids, int[] sources, int[] starts) {
 
   int components() {
     return starts.length - 1;
+  }
+
+  /** The marks within one component, by its members counted from its start. */
+  Int2ObjectMap<int[]> marksIn(int component) {
+    Int2ObjectMap<int[]> own = new Int2ObjectOpenHashMap<>(0);
+    for (int member = starts[component]; member < starts[component + 1]; member++) {
+      if (marks.containsKey(member)) {
+        own.put(member - starts[component], marks.get(member));
+      }
+    }
+    return own;
   }
 
   int componentOf(int member) {
@@ -71,13 +88,14 @@ record ComponentMembers(Column ids, int[] sources, int[] starts) {
   void sendIfSplit(int component, int[] firsts, Homes homes, RecordWriter out) {
     int start = starts[component];
     int[] own = Arrays.stream(firsts, start, starts[component + 1]).map(m -> m - start).toArray();
-    if (IntStream.of(own).anyMatch(first -> first > 0)) {
-      send(start, own, homes, out);
-    }
+    send(start, own, homes, out);
   }
 
-  /** Sends a component's entities, given as the first of each member's, counted from its start. */
+  /** The same, given the first of each member's, counted from its start. */
   void send(int start, int[] firsts, Homes homes, RecordWriter out) {
+    if (IntStream.of(firsts).allMatch(first -> first == 0)) {
+      return;
+    }
     StarLink link = new StarLink();
     IdView id = new IdView();
     IdView entity = new IdView();

@@ -3,6 +3,7 @@ package org.evenmatch.entity;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiFunction;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -10,6 +11,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.evenmatch.dataset.SnapshotParts;
 import org.evenmatch.files.FileRef;
+import org.evenmatch.job.EntityRules;
 import org.evenmatch.job.JobSpec;
 import org.evenmatch.result.Manifest;
 import org.evenmatch.score.Outcomes;
@@ -20,8 +22,8 @@ import org.evenmatch.task.Task;
 import org.evenmatch.task.Work;
 
 /**
- * Applies the job's rules to the components. Each component that could break one goes to its
- * <i>owner</i>, the home of its least id, which joins its matches best first.
+ * Applies the job's rules and overrides to the components. Each component that could break one goes
+ * to its <i>owner</i>, the home of its least id, which joins its matches best first.
  *
  * <p>The owner of a small component gets its records, and scores all their pairs. The owner of a
  * large one gets its matches too if they are few, and tries to {@link SplitSparse finish} it by
@@ -58,13 +60,20 @@ final class ComponentSplitter {
   }
 
   /** Returns routes to each home from every stage that finds the entities of split components. */
-  List<List<FlowContext.Route>> run(Manifest manifest, JobSpec job, double minScore) {
+  List<List<FlowContext.Route>> run(
+      Manifest manifest, JobSpec job, double minScore, List<Map<String, int[]>> marks) {
     flow.phase("split");
+    boolean onlyParted = job.entities().equals(EntityRules.NONE);
+    if (onlyParted && !findParted(marks)) {
+      return List.of();
+    }
     Stage<Long> members =
         flow.submit(
             "members",
             Long.class,
-            components.atHomes(resolve -> new SendMembers(resolve, components.homes()), List.of()));
+            components.atHomes(
+                resolve -> new SendMembers(resolve, marks.get(resolve.home()), onlyParted),
+                List.of()));
     SortMembers.Layout layout = new SortMembers.Layout(components.homes(), parts.size());
     Stage<SortMembers.Found> sorted =
         stage(
@@ -137,6 +146,14 @@ final class ComponentSplitter {
     }
     splits.add(components.toHomes(flow.submit("split", Long.class, tasks), 0, 1));
     return splits;
+  }
+
+  /** Decides which components the overrides split, and returns whether there are any. */
+  private boolean findParted(List<Map<String, int[]>> marks) {
+    List<Task<long[]>> tasks =
+        components.atHomes(resolve -> new FindMarks(resolve, marks.get(resolve.home())), List.of());
+    long[] parted = FindMarks.parted(flow.submit("find-marks", long[].class, tasks).await());
+    return flow.decide(FindMarks.PARTED, long[].class, () -> parted).length > 0;
   }
 
   /** Sends the owners the matches of their sparse components, and has them finish what they can. */

@@ -130,7 +130,7 @@ final class ConflictClasses implements EntityJoiner.Conflicts {
         others
             .intStream()
             .filter(other -> unkeyed.get(one) || records.shareKey(one, other))
-            .filter(other -> !stored.has(one, other)),
+            .filter(other -> other != one && !stored.has(one, other)),
         (_, outcome) -> outcomes.score(outcome) < limit);
   }
 

@@ -4,20 +4,39 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.evenmatch.base.Waits;
+import org.evenmatch.dataset.override.Decision;
 import org.evenmatch.entity.EntityExplanation.Conflict;
+import org.evenmatch.entity.EntityExplanation.Decided;
 import org.evenmatch.entity.EntityExplanation.Match;
 import org.evenmatch.entity.EntitySet.Entity;
 import org.evenmatch.files.FileSource;
 import org.evenmatch.job.EntityRules;
 
-/** Explains stored entities from the pairs of a few records. It starts no run. */
+/**
+ * Explains stored entities from the pairs of a few records. It starts no run.
+ *
+ * @param overrides gives the job's decisions that name one of some records, but no join that rests
+ */
 public record EntityExplainer(
-    FileSource files, EntitySet set, EntityRules rules, double minScore, Pairs pairs) {
+    FileSource files,
+    EntitySet set,
+    EntityRules rules,
+    double minScore,
+    Pairs pairs,
+    Function<Set<String>, List<Decision>> overrides) {
+  /**
+   * A search takes a decision to join for a match with this score, as it goes before all others.
+   */
+  private static final double DECIDED = Double.POSITIVE_INFINITY;
+
   /** Of a larger entity, only the first members in id order are considered. */
   private static final int MAX_MEMBERS = 100_000;
 
@@ -59,7 +78,8 @@ public record EntityExplainer(
         || set.splitComponentOf(files, other, 0)
             .filter(found -> found.id().equals(component.id()))
             .isEmpty()) {
-      return new EntityExplanation(left.id(), right.id(), false, false, List.of(), null);
+      Conflict decided = decidedApart(List.of(one), List.of(other)).orElse(null);
+      return new EntityExplanation(left.id(), right.id(), false, false, List.of(), decided);
     }
     int turns = component.size() > FEW_MEMBERS ? 1 : 0;
     if (turns > 0) {
@@ -93,7 +113,43 @@ public record EntityExplainer(
 
   /** A chain within a group, which is the component or one of its entities. */
   private List<Match> chain(Entity component, Entity group, String from, String to) {
-    MatchChains chains = new MatchChains(pairs, minScore);
+    List<Match> chain = search(component, group, from, to);
+    Set<String> starts =
+        chain.stream()
+            .filter(EntityExplainer::isDecided)
+            .map(Match::from)
+            .collect(Collectors.toSet());
+    Map<Set<String>, Decided> joins = new HashMap<>();
+    joins(starts)
+        .forEach(
+            join -> joins.put(join.ids().collect(Collectors.toSet()), Decided.of(join.note())));
+    return chain.stream()
+        .map(
+            step ->
+                isDecided(step)
+                    ? new Match(
+                        step.from(), step.to(), null, joins.get(Set.of(step.from(), step.to())))
+                    : step)
+        .toList();
+  }
+
+  private static boolean isDecided(Match step) {
+    return Objects.equals(step.score(), DECIDED);
+  }
+
+  private Stream<Decision> joins(Set<String> ids) {
+    return ids.isEmpty() ? Stream.empty() : overrides.apply(ids).stream().filter(Decision::joins);
+  }
+
+  /** Visits what connects some records with others: the decisions to join, and then the matches. */
+  private void links(List<String> ids, PairVisitor visitor) {
+    joins(Set.copyOf(ids))
+        .forEach(join -> visitor.accept(join.left().getFirst(), join.right().getFirst(), DECIDED));
+    pairs.of(ids, minScore, visitor);
+  }
+
+  private List<Match> search(Entity component, Entity group, String from, String to) {
+    MatchChains chains = new MatchChains(this::links);
     if (component.size() <= EntityRules.MAX_FULLY_SCORED) {
       return chains.best(group.members(), from, to);
     }
@@ -125,7 +181,8 @@ public record EntityExplainer(
    * score that only its normalizers gave.
    */
   private Optional<Conflict> remainingRule(boolean allSearched) {
-    if (rules.limitsScores() && rules.onePerSource() && !allSearched) {
+    if (rules.equals(EntityRules.NONE)
+        || (rules.limitsScores() && rules.onePerSource() && !allSearched)) {
       return Optional.empty();
     }
     String rule = rules.limitsScores() ? "apart_below" : "one_per_source";
@@ -146,10 +203,35 @@ public record EntityExplainer(
             : Set.of();
     List<String> one = left.subList(0, 1);
     List<String> other = right.subList(0, 1);
-    return sameSource(sourced, one, other)
+    return decidedApart(one, other)
+        .or(() -> sameSource(sourced, one, other))
         .or(() -> lowScore(one, other))
+        .or(() -> decidedApart(left, right))
         .or(() -> sameSource(sourced, left, right))
         .or(() -> lowScore(left, right));
+  }
+
+  private Optional<Conflict> decidedApart(List<String> left, List<String> right) {
+    Set<String> some = new HashSet<>(left);
+    List<Decision> parting =
+        overrides.apply(some).stream().filter(decision -> !decision.joins()).toList();
+    Set<String> others = parting.isEmpty() ? Set.of() : new HashSet<>(right);
+    return parting.stream()
+        .flatMap(
+            decision ->
+                decision
+                    .pairAmong(some, others)
+                    .map(
+                        pair ->
+                            new Conflict(
+                                "override",
+                                pair.getFirst(),
+                                pair.getLast(),
+                                null,
+                                null,
+                                Decided.of(decision.note())))
+                    .stream())
+        .findFirst();
   }
 
   private static Optional<Conflict> sameSource(

@@ -1,5 +1,6 @@
 package org.evenmatch.entity;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -10,6 +11,7 @@ import org.evenmatch.dataset.Batch;
 import org.evenmatch.dataset.Segment;
 import org.evenmatch.dataset.Snapshot;
 import org.evenmatch.dataset.SnapshotParts;
+import org.evenmatch.dataset.override.Decision;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.job.EntityRules;
 import org.evenmatch.job.JobFile;
@@ -25,9 +27,15 @@ import org.evenmatch.task.Task;
  * matches, of which the {@link ComponentSplitter} then splits those that break one of the job's
  * rules.
  */
-public record EntityFlow(Snapshot snapshot, Manifest manifest, String jobFile, double minScore)
+public record EntityFlow(
+    Snapshot snapshot, Manifest manifest, String jobFile, double minScore, List<Decision> overrides)
     implements Flow {
   private static final int PAGE_ROWS = 2048;
+
+  /** The flow of a job without overrides. */
+  public EntityFlow(Snapshot snapshot, Manifest manifest, String jobFile, double minScore) {
+    this(snapshot, manifest, jobFile, minScore, List.of());
+  }
 
   /**
    * The revision of the algorithm that finds a job's entities. It rises whenever the same result
@@ -44,7 +52,8 @@ public record EntityFlow(Snapshot snapshot, Manifest manifest, String jobFile, d
   public Commit run(FlowContext flow) {
     flow.phase("scan");
     JobSpec job = JobFile.parse(jobFile);
-    boolean ruled = !job.entities().equals(EntityRules.NONE);
+    ActiveOverrides active = new ActiveOverrides(flow, snapshot, overrides);
+    boolean ruled = active.parts() || !job.entities().equals(EntityRules.NONE);
     List<SnapshotParts.Placed> parts = SnapshotParts.plan(flow, snapshot, Set.of());
     long records = parts.stream().mapToLong(placed -> placed.part().rows()).sum();
     ContractionLimits sizes =
@@ -55,11 +64,14 @@ public record EntityFlow(Snapshot snapshot, Manifest manifest, String jobFile, d
     Homes homes = sizes.homes(records);
     EntityJob.Shared shared = new EntityJob.Shared(jobFile, minScore, !manifest.reproducible(job));
     Components components =
-        new Components(flow, sizes, homes, records, scan(flow, shared, parts, ruled, homes, sizes));
+        new Components(
+            flow, sizes, homes, records, scan(flow, shared, parts, active, ruled, homes, sizes));
     List<List<FlowContext.Route>> splits = List.of();
     if (ruled) {
       EntityJob.share(flow, shared);
-      splits = new ComponentSplitter(flow, components, parts).run(manifest, job, minScore);
+      splits =
+          new ComponentSplitter(flow, components, parts)
+              .run(manifest, job, minScore, active.byHome(homes));
     }
     flow.phase("save");
     return save(flow, components, splits, records);
@@ -70,6 +82,7 @@ public record EntityFlow(Snapshot snapshot, Manifest manifest, String jobFile, d
       FlowContext flow,
       EntityJob.Shared job,
       List<SnapshotParts.Placed> parts,
+      ActiveOverrides active,
       boolean withOrigins,
       Homes homes,
       ContractionLimits sizes) {
@@ -85,8 +98,10 @@ public record EntityFlow(Snapshot snapshot, Manifest manifest, String jobFile, d
     }
     ResultShare.plan(flow, "entity-scans", manifest, minScore).forEach(plan::add);
 
-    return flow.submit(
-        "scan", LevelOutput.class, plan.tasks(job, new ContractionLevel(0, homes.shards()), sizes));
+    ContractionLevel level = new ContractionLevel(0, homes.shards());
+    List<Task<LevelOutput>> tasks = new ArrayList<>(plan.tasks(job, level, sizes));
+    tasks.addAll(active.links(flow, level));
+    return flow.submit("scan", LevelOutput.class, tasks);
   }
 
   /** Numbers the sources from 1, for the segments that have one. */

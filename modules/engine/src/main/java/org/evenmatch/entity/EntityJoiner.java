@@ -1,14 +1,19 @@
 package org.evenmatch.entity;
 
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.OptionalLong;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /**
- * Joins members into entities, match by match, and leaves out each join that would break a rule.
+ * Joins members into entities, match by match, and leaves out each join that would break a rule or
+ * an override. The members that overrides join are joined first, whatever the rules say.
  *
  * <p>Members with the same conflicts may share a <i>class</i>. An entity then holds each class
  * once, so that a test of two entities costs the product of their classes and not of their members.
@@ -19,7 +24,7 @@ final class EntityJoiner {
 
   private static final int MAX_REMEMBERED = 1 << 18;
 
-  /** Tells which classes may not share an entity. */
+  /** Tells which classes may not share an entity. No class conflicts with itself. */
   interface Conflicts {
     boolean any(int oneClass, GrowingSet otherClasses);
   }
@@ -41,6 +46,12 @@ final class EntityJoiner {
   private final GrowingSet[] otherSources;
   private final GrowingSet[] classes;
 
+  /** The {@link Marks} of the decisions that part the members from others. */
+  private final GrowingSet[] sides;
+
+  /** The entities that an override has joined. Only they may hold a conflict. */
+  private final BitSet forced = new BitSet();
+
   /** The entity that this one was last kept apart from. Entities only grow, so that stays true. */
   private final int[] apartFrom;
 
@@ -50,8 +61,8 @@ final class EntityJoiner {
   /** Pairs of entities that a score keeps apart, which is dear to find out again. */
   private final LongSet apart = new LongOpenHashSet();
 
-  /** Starts with every member alone. Both arrays have an entry for each. */
-  EntityJoiner(int[] sourceOf, int[] classOf, Conflicts conflicts) {
+  /** Starts with only the groups of the marks joined. Both arrays have an entry for each member. */
+  EntityJoiner(int[] sourceOf, Int2ObjectMap<int[]> marks, int[] classOf, Conflicts conflicts) {
     int count = sourceOf.length;
     this.conflicts = conflicts;
     entityOf = new int[count];
@@ -78,6 +89,29 @@ final class EntityJoiner {
             : LongStream.of(firstSources).reduce((some, more) -> some | more);
     otherSources = sets(others, RecordView.NO_SOURCE);
     classes = sets(classOf, NO_CLASS);
+    sides = new GrowingSet[count];
+    Arrays.fill(sides, empty);
+    if (!marks.isEmpty()) {
+      apply(marks);
+    }
+  }
+
+  private void apply(Int2ObjectMap<int[]> marks) {
+    Int2IntOpenHashMap firstOfGroup = new Int2IntOpenHashMap();
+    for (int member : marks.keySet().toIntArray()) {
+      sides[member] = new GrowingSet();
+      IntStream.of(marks.get(member))
+          .filter(mark -> !Marks.isGroup(mark))
+          .forEach(sides[member]::add);
+      for (int group : IntStream.of(marks.get(member)).filter(Marks::isGroup).toArray()) {
+        firstOfGroup.putIfAbsent(group, member);
+        int first = firstOfGroup.get(group);
+        if (first != member) {
+          absorb(first, member);
+          forced.set(first);
+        }
+      }
+    }
   }
 
   /** The bound of the numbers that {@link #rivalry} gives. */
@@ -91,7 +125,8 @@ final class EntityJoiner {
    */
   int rivalry(int entity) {
     long sources = firstSources[entity];
-    return Long.bitCount(sources) == 1 && classes[entity].size() + otherSources[entity].size() == 0
+    return Long.bitCount(sources) == 1
+            && classes[entity].size() + otherSources[entity].size() + sides[entity].size() == 0
         ? entityOf.length + Long.numberOfTrailingZeros(sources)
         : entity;
   }
@@ -116,7 +151,7 @@ final class EntityJoiner {
     int a = entityOf[one];
     int b = entityOf[other];
     if (mayJoin(a, b)) {
-      if (shareSource(a, b) || scoreApart(a, b)) {
+      if (shareSource(a, b) || opposed(a, b) || scoreApart(a, b)) {
         apartFrom[b] = a;
       } else if (sizes[a] >= sizes[b]) {
         absorb(a, b);
@@ -149,6 +184,18 @@ final class EntityJoiner {
     return false;
   }
 
+  private boolean opposed(int a, int b) {
+    if (sides[a].size() > sides[b].size()) {
+      return opposed(b, a);
+    }
+    for (int i = 0; i < sides[a].size(); i++) {
+      if (sides[b].contains(Marks.opposite(sides[a].get(i)))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   private boolean scoreApart(int a, int b) {
     if (classes[a].size() > classes[b].size()) {
       return scoreApart(b, a);
@@ -159,8 +206,8 @@ final class EntityJoiner {
     }
     for (int i = 0; i < classes[a].size(); i++) {
       int one = classes[a].get(i);
-      // No entity holds a conflict, so a class has none with an entity that holds it too.
-      if (!classes[b].contains(one) && conflicts.any(one, classes[b])) {
+      // A class has no conflict with an entity that holds it too, and that holds no conflict.
+      if ((forced.get(b) || !classes[b].contains(one)) && conflicts.any(one, classes[b])) {
         if (apart.size() == MAX_REMEMBERED) {
           apart.clear();
         }
@@ -184,6 +231,10 @@ final class EntityJoiner {
     firstSources[kept] |= firstSources[gone];
     merge(otherSources, kept, gone);
     merge(classes, kept, gone);
+    merge(sides, kept, gone);
+    if (forced.get(gone)) {
+      forced.set(kept);
+    }
   }
 
   /** The larger set takes the other's numbers, so the shared empty one never gets any. */

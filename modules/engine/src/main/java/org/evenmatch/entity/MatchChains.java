@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -35,12 +36,11 @@ final class MatchChains {
     }
   }
 
-  private final EntityExplainer.Pairs pairs;
-  private final double minScore;
+  private final BiConsumer<List<String>, EntityExplainer.PairVisitor> matches;
 
-  MatchChains(EntityExplainer.Pairs pairs, double minScore) {
-    this.pairs = pairs;
-    this.minScore = minScore;
+  /** Takes what visits the matches of some records. */
+  MatchChains(BiConsumer<List<String>, EntityExplainer.PairVisitor> matches) {
+    this.matches = matches;
   }
 
   /**
@@ -87,9 +87,8 @@ final class MatchChains {
       if (ahead.isEmpty() || behind.isEmpty()) {
         break;
       }
-      pairs.of(
+      matches.accept(
           Stream.concat(ahead.stream(), behind.stream()).toList(),
-          minScore,
           (left, right, score) -> {
             if (allowed.test(left) && allowed.test(right)) {
               forward.reach(ahead, new Match(left, right, score));
@@ -111,7 +110,7 @@ final class MatchChains {
   }
 
   private static Match turned(Match match) {
-    return new Match(match.to(), match.from(), match.score());
+    return new Match(match.to(), match.from(), match.score(), match.override());
   }
 
   /** The matches that first connected some records, in the order of offering. */
@@ -138,9 +137,8 @@ final class MatchChains {
 
     /** Gives the matches that these records have with members. */
     void lookUp(List<String> ids, Consumer<Edge> edges) {
-      pairs.of(
+      matches.accept(
           ids,
-          minScore,
           (left, right, score) -> {
             Edge edge = new Edge(numbers.getInt(left), numbers.getInt(right), score + 0.0);
             if (edge.left() >= 0 && edge.right() >= 0) {

@@ -1,6 +1,7 @@
 package org.evenmatch.entity;
 
 import it.unimi.dsi.fastutil.doubles.DoubleArrays;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2DoubleOpenHashMap;
 import java.util.Arrays;
@@ -240,7 +241,10 @@ final class SmallComponents {
         conflicts.set(other * size + one);
       }
     }
-    if (conflicts.isEmpty() && !ComponentMembers.repeatsSource(IntStream.of(sources))) {
+    Int2ObjectMap<int[]> marks = members.marksIn(component);
+    if (conflicts.isEmpty()
+        && marks.isEmpty()
+        && !ComponentMembers.repeatsSource(IntStream.of(sources))) {
       return;
     }
     int[] matches =
@@ -254,6 +258,7 @@ final class SmallComponents {
     EntityJoiner joiner =
         new EntityJoiner(
             sources,
+            marks,
             classes,
             (one, others) ->
                 IntStream.range(0, others.size())

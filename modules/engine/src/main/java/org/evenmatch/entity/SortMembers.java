@@ -1,5 +1,7 @@
 package org.evenmatch.entity;
 
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -41,7 +43,8 @@ record SortMembers(int owner, Layout layout) implements Work<SortMembers.Found> 
   /**
    * How many members the picked components have.
    *
-   * @param brokenLarge the large components that have two records of one source
+   * @param brokenLarge the large components that have two records of one source, or that an
+   *     override parts
    * @param sparse the large components with so few matches that their owner may finish them
    */
   record Found(int small, int large, long[] brokenLarge, long[] sparse) {}
@@ -53,6 +56,7 @@ record SortMembers(int owner, Layout layout) implements Work<SortMembers.Found> 
     final IntArrayList parts = new IntArrayList();
     final IntArrayList positions = new IntArrayList();
     final IntArrayList sources = new IntArrayList();
+    final Int2ObjectMap<int[]> marks = new Int2ObjectOpenHashMap<>();
 
     /** Those of each component. */
     final LongArrayList matches = new LongArrayList();
@@ -68,6 +72,15 @@ record SortMembers(int owner, Layout layout) implements Work<SortMembers.Found> 
         matches.add(0);
       }
       matches.set(component, matches.getLong(component) + row.matches);
+    }
+
+    int[] marksOf(int row) {
+      return marks.getOrDefault(row, Marks.NONE);
+    }
+
+    boolean anyParted(int[] members) {
+      return !marks.isEmpty()
+          && Marks.anyOpposed(IntStream.of(members).flatMap(row -> IntStream.of(marksOf(row))));
     }
 
     /** The rows by component, and then by id. */
@@ -106,8 +119,10 @@ record SortMembers(int owner, Layout layout) implements Work<SortMembers.Found> 
       end = rows.endOfComponent(order, first);
       int[] members = Arrays.copyOfRange(order, first, end);
       boolean broken =
-          rules.onePerSource()
-              && ComponentMembers.repeatsSource(IntStream.of(members).map(rows.sources::getInt));
+          rows.anyParted(members)
+              || (rules.onePerSource()
+                  && ComponentMembers.repeatsSource(
+                      IntStream.of(members).map(rows.sources::getInt)));
       long matches = rows.matches.getLong(rows.components.getInt(members[0]));
       // The result stores no pair twice, so the count tells whether every pair is a match.
       boolean allMatch = matches == (long) members.length * (members.length - 1) / 2;
@@ -138,6 +153,7 @@ record SortMembers(int owner, Layout layout) implements Work<SortMembers.Found> 
             in -> {
               while (in.hasMore()) {
                 component.readAfter(row.read(in), in);
+                Marks.read(in, rows.ids.rows(), rows.marks);
                 rows.add(row, component.addTo(components));
               }
               OwnerMemory.reserve(context, rows.ids.rows(), 2L * rows.ids.byteSize());
@@ -153,7 +169,7 @@ record SortMembers(int owner, Layout layout) implements Work<SortMembers.Found> 
     for (int i = 0; i < members.length; i++) {
       int row = members[i];
       int source = rules.onePerSource() ? rows.sources.getInt(row) : RecordView.NO_SOURCE;
-      ComponentMembers.write(id.set(ids, row), source, i == 0, out.bytes);
+      ComponentMembers.write(id.set(ids, row), source, rows.marksOf(row), i == 0, out.bytes);
       out.send(layout.kept(large));
       if (!large || rules.limitsScores()) {
         SendRecords.request(

@@ -136,6 +136,7 @@ record SplitComponents(
     EntityJoiner joiner =
         new EntityJoiner(
             members.sources(),
+            members.marks(),
             classes,
             new ConflictClasses(job, ofClasses, unkeyedClasses, stored));
     new MatchRows(job, joiner).offerAll(context, matches, owner);

@@ -48,7 +48,8 @@ record SplitSparse(int owner, SortMembers.Layout layout, long[] sparse, long mem
     if (IntStream.range(0, members.components()).noneMatch(conflicts::answers)) {
       return new Finished(new long[0], true);
     }
-    EntityJoiner joiner = new EntityJoiner(members.sources(), conflicts.classes(), conflicts);
+    EntityJoiner joiner =
+        new EntityJoiner(members.sources(), members.marks(), conflicts.classes(), conflicts);
     new MatchRows(EntityJob.of(context), joiner).offerAll(context, context.input(2), owner);
 
     int[] firsts = joiner.firsts();

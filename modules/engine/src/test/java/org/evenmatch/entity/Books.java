@@ -25,6 +25,7 @@ import java.util.stream.IntStream;
 import org.evenmatch.dataset.Batch;
 import org.evenmatch.dataset.BatchWriter;
 import org.evenmatch.dataset.Snapshot;
+import org.evenmatch.dataset.override.Decision;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.MemoryFiles;
 import org.evenmatch.job.EntityRules;
@@ -41,7 +42,7 @@ import org.evenmatch.task.Stage;
 import org.jspecify.annotations.Nullable;
 
 /** Made-up records with a job, whose entities come from the flows and from a plain reference. */
-record Books(List<Book> books, EntityRules rules, double minScore)
+record Books(List<Book> books, EntityRules rules, double minScore, List<Decision> overrides)
     implements EntityExplainer.Pairs {
   static final Comparator<String> BYTE_ORDER =
       Comparator.comparing(id -> id.getBytes(StandardCharsets.UTF_8), Arrays::compareUnsigned);
@@ -57,6 +58,19 @@ record Books(List<Book> books, EntityRules rules, double minScore)
   }
 
   private record Match(int left, int right, double score) {}
+
+  Books(List<Book> books, EntityRules rules, double minScore) {
+    this(books, rules, minScore, List.of());
+  }
+
+  /** The decisions that name one of some records, without the joins that rest. */
+  List<Decision> overridesOf(Set<String> ids) {
+    Set<String> live = books.stream().map(Book::id).collect(Collectors.toSet());
+    return overrides.stream()
+        .filter(each -> each.ids().anyMatch(ids::contains))
+        .filter(each -> !each.joins() || each.ids().allMatch(live::contains))
+        .toList();
+  }
 
   static List<Book> chain(int count, IntUnaryOperator edition) {
     return IntStream.range(0, count)
@@ -165,8 +179,27 @@ record Books(List<Book> books, EntityRules rules, double minScore)
       }
     }
     matches.sort(Comparator.comparingDouble(match -> -match.score()));
+    List<String> ids = sorted.stream().map(Book::id).toList();
+    BitSet parted = new BitSet();
+    for (Decision decision : overrides) {
+      for (int a : decision.left().stream().mapToInt(ids::indexOf).filter(i -> i >= 0).toArray()) {
+        for (int b :
+            decision.right().stream().mapToInt(ids::indexOf).filter(i -> i >= 0).toArray()) {
+          if (decision.joins()) {
+            matches.addFirst(new Match(a, b, Double.POSITIVE_INFINITY));
+          } else {
+            parted.set(a * ids.size() + b);
+            parted.set(b * ids.size() + a);
+          }
+        }
+      }
+    }
     BitSet[] entities =
-        join(sorted.size(), matches, (a, b) -> forbidden(sorted.get(a), sorted.get(b), now));
+        join(
+            sorted.size(),
+            matches,
+            (a, b) ->
+                parted.get(a * ids.size() + b) || forbidden(sorted.get(a), sorted.get(b), now));
     Map<String, String> expected = new HashMap<>();
     for (int i = 0; i < sorted.size(); i++) {
       expected.put(sorted.get(i).id(), sorted.get(entities[i].nextSetBit(0)).id());
@@ -195,7 +228,8 @@ record Books(List<Book> books, EntityRules rules, double minScore)
     for (Match match : matches) {
       int left = match.left();
       BitSet other = sets[match.right()];
-      if (!other.get(left) && !banned[left].intersects(other)) {
+      if (!other.get(left)
+          && (Double.isInfinite(match.score()) || !banned[left].intersects(other))) {
         sets[left].or(other);
         banned[left].or(banned[match.right()]);
         for (int member : other.stream().toArray()) {
@@ -276,7 +310,11 @@ record Books(List<Book> books, EntityRules rules, double minScore)
         (MatchResult)
             new LocalFlows(workers, files).run(new MatchFlow(job, snapshot)).commit().result();
     return new EntityFlow(
-        snapshot, Manifest.read(files, result.manifest(), JobFile.parse(job)), job, minScore);
+        snapshot,
+        Manifest.read(files, result.manifest(), JobFile.parse(job)),
+        job,
+        minScore,
+        overrides);
   }
 
   /** The first chunk is repeated at the end, so that the batch has dead rows. */

@@ -40,7 +40,7 @@ class EntityExplainerTest {
     EntitySet set = new Books(chain, rules, 1).run(files, scratch, 1, 64 << 20);
 
     assertThat(
-            new EntityExplainer(files, set, rules, 1, new NoPairs())
+            new EntityExplainer(files, set, rules, 1, new NoPairs(), _ -> List.of())
                 .explain(chain.get(1).id(), chain.getLast().id())
                 .keptApart())
         .isEqualTo(new Conflict("one_per_source", null, null, null, null));

@@ -98,7 +98,7 @@ class EntityRulesTest {
         .isTrue();
   }
 
-  private static Books randomBooks(int seed, Random random) {
+  static Books randomBooks(int seed, Random random) {
     boolean large = seed % 3 == 0;
     int count = large ? 1100 + random.nextInt(1500) : 2 + random.nextInt(400);
     int blocks = pick(random, 1, 2, count / 40 + 1, count / 5 + 1);
@@ -263,7 +263,7 @@ class EntityRulesTest {
           }
         };
     assertThat(
-            new EntityExplainer(files, set, EntityRules.NONE, 1, neighbours)
+            new EntityExplainer(files, set, EntityRules.NONE, 1, neighbours, _ -> List.of())
                 .explain("r0", "r" + (count - 1))
                 .matches()
                 .size())
@@ -396,7 +396,8 @@ class EntityRulesTest {
   }
 
   private EntityExplanation explain(Books books, EntitySet set, String one, String other) {
-    return new EntityExplainer(files, set, books.rules(), books.minScore(), books)
+    return new EntityExplainer(
+            files, set, books.rules(), books.minScore(), books, books::overridesOf)
         .explain(one, other);
   }
 

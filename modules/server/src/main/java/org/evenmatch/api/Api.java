@@ -14,6 +14,7 @@ import org.evenmatch.service.ReadLeases;
 import org.evenmatch.service.Results;
 import org.evenmatch.service.Verifier;
 import org.evenmatch.service.load.Datasets;
+import org.evenmatch.service.load.Overrides;
 import org.evenmatch.store.FileStore;
 
 /** A node's public face: every route, on the node's port. */
@@ -25,6 +26,7 @@ public final class Api implements AutoCloseable {
       ExecutionService stages,
       RunClient runs,
       Datasets datasets,
+      Overrides overrides,
       Jobs jobs,
       ReadLeases leases,
       Results results,
@@ -60,10 +62,12 @@ public final class Api implements AutoCloseable {
   }
 
   static List<Route> routes(Services services, Metrics metrics) {
+    DatasetRoutes datasets = new DatasetRoutes(() -> services.cluster().id(), services.datasets());
     return Stream.of(
             new ClusterRoutes(services.cluster(), services.store(), metrics)
                 .routes().stream().map(Route::asLight).toList(),
-            new DatasetRoutes(() -> services.cluster().id(), services.datasets()).routes(),
+            datasets.routes(),
+            new OverrideRoutes(services.overrides(), datasets).routes(),
             new JobRoutes(services.runs(), services.jobs()).routes(),
             new ResultRoutes(services).routes(),
             Assets.routes())

@@ -29,7 +29,8 @@ final class DatasetRoutes {
       @JsonUnwrapped @JsonIgnoreProperties({"fingerprint", "digest"}) BatchReceipt batch,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Collection<Reject> rejects) {}
 
-  private interface Change {
+  /** Applies a change for a caller. */
+  interface Change {
     Object apply(ApiRequest request, Caller caller) throws IOException;
   }
 
@@ -68,7 +69,8 @@ final class DatasetRoutes {
     return datasets.describe(name(request));
   }
 
-  private Route.Endpoint change(Change change) {
+  /** An endpoint that gives a change its key and position, and tells if it was overtaken. */
+  Route.Endpoint change(Change change) {
     return request -> {
       String key = request.idempotencyKey();
       Caller caller =

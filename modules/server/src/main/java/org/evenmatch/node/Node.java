@@ -23,6 +23,7 @@ import org.evenmatch.service.Results;
 import org.evenmatch.service.Verifier;
 import org.evenmatch.service.load.Compactor;
 import org.evenmatch.service.load.Datasets;
+import org.evenmatch.service.load.Overrides;
 import org.evenmatch.store.FileStore;
 import org.evenmatch.warmup.WarmUpScheduler;
 import org.slf4j.Logger;
@@ -61,6 +62,7 @@ public final class Node implements AutoCloseable {
                 stages,
                 runs,
                 datasets,
+                new Overrides(cluster.metadata(), store),
                 new Jobs(cluster, runs, store, committed),
                 new ReadLeases(cluster),
                 new Results(committed, calls),

@@ -3,17 +3,22 @@ package org.evenmatch.service;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.Wire;
+import org.evenmatch.dataset.RecordLookup;
 import org.evenmatch.dataset.Snapshot;
+import org.evenmatch.dataset.override.Decision;
 import org.evenmatch.entity.EntityExplainer;
 import org.evenmatch.entity.EntityFlow;
 import org.evenmatch.entity.EntitySet;
 import org.evenmatch.execution.coordinator.RunClient;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSource;
+import org.evenmatch.files.FileWork;
 import org.evenmatch.metadata.RunInfo;
 import org.evenmatch.record.Column;
 import org.evenmatch.task.Flow;
@@ -48,7 +53,11 @@ public final class Entities {
   public static Flow flow(CommittedJobs committed, RunInfo run, Snapshot snapshot) {
     CommittedJob job = committed.open(run.pin());
     return new EntityFlow(
-        snapshot, job.manifest(), job.yaml(), Wire.decode(run.input(), Request.class).minScore());
+        snapshot,
+        job.manifest(),
+        job.yaml(),
+        Wire.decode(run.input(), Request.class).minScore(),
+        job.snapshot().overrides(run.dataset(), null));
   }
 
   /**
@@ -80,7 +89,25 @@ public final class Entities {
   public EntityExplainer explainer(
       CommittedJob job, @Nullable Double minScore, EntityExplainer.Pairs pairs) {
     return new EntityExplainer(
-        files, open(job.id(), minScore), job.spec().entities(), lowest(job, minScore), pairs);
+        files,
+        open(job.id(), minScore),
+        job.spec().entities(),
+        lowest(job, minScore),
+        pairs,
+        ids -> overrides(job, ids));
+  }
+
+  /** The job's decisions that name one of some records, without the joins that rest. */
+  private List<Decision> overrides(CommittedJob job, Set<String> ids) {
+    List<Decision> found = job.snapshot().overrides(job.spec().dataset(), ids);
+    List<String> joined = found.stream().filter(Decision::joins).flatMap(Decision::ids).toList();
+    Set<String> live =
+        joined.isEmpty()
+            ? Set.of()
+            : RecordLookup.liveIds(FileWork.Runner.here(files), job.snapshot().get(), joined);
+    return found.stream()
+        .filter(each -> !each.joins() || each.ids().allMatch(live::contains))
+        .toList();
   }
 
   /** The stored entities, with their counts. */

@@ -9,9 +9,11 @@ import org.evenmatch.base.Parallel;
 import org.evenmatch.dataset.IdRange;
 import org.evenmatch.dataset.RecordLookup;
 import org.evenmatch.dataset.Snapshot;
+import org.evenmatch.dataset.override.Decision;
 import org.evenmatch.files.FileWork;
 import org.evenmatch.metadata.BatchesAround;
 import org.evenmatch.metadata.CountCompactions;
+import org.evenmatch.metadata.ListOverrides;
 import org.evenmatch.metadata.Metadata;
 import org.evenmatch.metadata.PinnedSnapshot;
 import org.evenmatch.record.RecordChunk;
@@ -63,6 +65,11 @@ public final class JobSnapshot {
     return IntStream.range(0, ids.size())
         .allMatch(
             i -> RecordLookup.visit(runner, around.get(i), List.of(ids.get(i)), fields, visitor));
+  }
+
+  /** The job's overrides: all, or those that name one of some records. */
+  List<Decision> overrides(String dataset, @Nullable Set<String> ids) {
+    return List.of(metadata.query(new ListOverrides(dataset, pin, ids)));
   }
 
   private Snapshot around(String id) {

@@ -221,6 +221,48 @@ paths:
           description: OK
           content: {application/json: {schema: {$ref: "#/components/schemas/Undone"}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/datasets/{dataset}/overrides:
+    get:
+      operationId: listOverrides
+      summary: The decisions that stand, oldest first, as decision, id_l, id_r, time, by and reason
+      parameters:
+        - $ref: "#/components/parameters/dataset"
+        - $ref: "#/components/parameters/format"
+        - $ref: "#/components/parameters/resume"
+      responses:
+        "200": {$ref: "#/components/responses/Table"}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: changeOverrides
+      summary: Decide that records belong together or apart, or forget a decision
+      x-changes: true
+      parameters:
+        - $ref: "#/components/parameters/dataset"
+        - $ref: "#/components/parameters/key"
+        - $ref: "#/components/parameters/position"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [action, ids]
+              properties:
+                action: {enum: [together, apart, forget]}
+                ids: {type: array, items: {type: string}, description: Two records.}
+                by: {type: [string, "null"], maxLength: 200}
+                reason: {type: [string, "null"], maxLength: 2000}
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  dataset: {type: string}
+                  removed: {type: integer, description: The decisions that were replaced or forgotten.}
+        default: {$ref: "#/components/responses/Error"}
   /v1/datasets/{dataset}/uploads/{upload}:
     post:
       operationId: confirmUpload
@@ -1003,16 +1045,25 @@ components:
                 properties:
                   from: {type: string}
                   to: {type: string}
-                  score: {type: number}
+                  score: {type: [number, "null"], description: Null if an override makes this step.}
+                  override: {$ref: "#/components/schemas/Override"}
             kept_apart:
               type: [object, "null"]
               description: The rule that parted two connected records, and a pair that it forbids.
               properties:
-                rule: {enum: [apart_below, one_per_source]}
+                rule: {enum: [apart_below, one_per_source, override]}
+                override: {$ref: "#/components/schemas/Override"}
                 id_l: {type: [string, "null"], description: Null if only the rule is known.}
                 id_r: {type: [string, "null"]}
                 score: {type: [number, "null"]}
                 source: {type: [string, "null"]}
+    Override:
+      type: object
+      properties:
+        decision: {enum: [together, apart, split]}
+        time: {type: string, format: date-time}
+        by: {type: string}
+        reason: {type: string}
     Comparison:
       type: object
       properties:

@@ -14,7 +14,8 @@ class DescriptionTest {
   void listsExactlyTheServersRoutesWithTheirParametersAndRights() throws Exception {
     try (FakeCluster cluster = new FakeCluster(0)) {
       Api.Services none =
-          new Api.Services(cluster.add("a"), null, null, null, null, null, null, null, null, null);
+          new Api.Services(
+              cluster.add("a"), null, null, null, null, null, null, null, null, null, null);
       List<Signature> served =
           Api.routes(none, null).stream()
               .map(

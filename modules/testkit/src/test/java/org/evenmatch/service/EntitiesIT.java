@@ -67,12 +67,38 @@ class EntitiesIT {
           .contains("Both are in the entity " + link(0), link(4));
       assertThat(cluster.run("explain", job, link(3), "alone").ok()).contains("No chain");
       keepsEditionsAndSourcesApart(cluster);
+      followsOverrides(cluster);
 
       cluster.kill("node1", "node2");
       assertThat(entities(cluster.run("entities", job).ok()).equals(expected))
           .as("the entities are unchanged")
           .isTrue();
     }
+  }
+
+  private void followsOverrides(TestCluster cluster) throws IOException {
+    cluster
+        .run("load", "o", file("o.csv", "id,left,right,title\na,1,,t\nb,1,,t\nc,1,,t\nd,2,,u\n"))
+        .ok();
+    String yaml = file("o.yaml", JOB.replace("dataset: d", "dataset: o"));
+    cluster
+        .run("override", "o", "--apart", "a", "c", "--by", "Ann", "--reason", "=other, edition")
+        .ok();
+    cluster.run("override", "o", "--together", "c", "d").ok();
+    assertThat(cluster.run("override", "o", "--together", "a", "d").exit()).isEqualTo(2);
+    String job = cluster.run("run", yaml).ok().strip();
+    cluster.run("override", "o", "--forget", "d", "c").ok();
+
+    assertThat(entities(cluster.run("entities", job).ok()))
+        .isEqualTo(Map.of("a", "a", "b", "a", "c", "c", "d", "c"));
+    assertThat(entities(cluster.run("entities", job, "--min-score", "99").ok()))
+        .isEqualTo(Map.of("a", "a", "b", "b", "c", "c", "d", "c"));
+    assertThat(cluster.run("explain", job, "b", "d").ok())
+        .contains(
+            "Kept apart by the override --apart on a and c, made by Ann",
+            "Joined by the override --together on c and d");
+    assertThat(cluster.run("overrides", "o").ok())
+        .matches("decision,id_l,id_r,time,by,reason\napart,a,c,20.*Z,Ann,\"=other, edition\"\n");
   }
 
   private void keepsEditionsAndSourcesApart(TestCluster cluster) throws IOException {

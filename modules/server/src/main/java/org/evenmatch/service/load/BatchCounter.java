@@ -205,7 +205,7 @@ final class BatchCounter {
     }
   }
 
-  private static List<String> fileNames(CurrentBatches.Answer answer) {
+  static List<String> fileNames(CurrentBatches.Answer answer) {
     Snapshot batches = answer.batches();
     return batches == null
         ? List.of()

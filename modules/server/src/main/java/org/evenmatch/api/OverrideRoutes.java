@@ -1,0 +1,78 @@
+package org.evenmatch.api;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Objects;
+import org.evenmatch.base.Failure;
+import org.evenmatch.base.Json;
+import org.evenmatch.base.MemoryUse;
+import org.evenmatch.dataset.override.Decision;
+import org.evenmatch.format.output.TableFormat;
+import org.evenmatch.io.OverrideTables;
+import org.evenmatch.service.load.Caller;
+import org.evenmatch.service.load.Overrides;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.StreamReadFeature;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.MapperFeature;
+import tools.jackson.databind.ObjectMapper;
+import tools.jackson.databind.cfg.EnumFeature;
+
+/** Making and listing overrides. */
+final class OverrideRoutes {
+  private static final String PATH = "/v1/datasets/{dataset}/overrides";
+
+  private static final ObjectMapper REQUESTS =
+      Json.builder()
+          .enable(MapperFeature.ACCEPT_CASE_INSENSITIVE_ENUMS)
+          .enable(EnumFeature.FAIL_ON_NUMBERS_FOR_ENUMS)
+          .enable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+          .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+          .build();
+
+  private final Overrides overrides;
+  private final DatasetRoutes changes;
+
+  OverrideRoutes(Overrides overrides, DatasetRoutes changes) {
+    this.overrides = overrides;
+    this.changes = changes;
+  }
+
+  List<Route> routes() {
+    return List.of(
+        Route.get(PATH, this::list).taking("format", "resume"),
+        Route.post(PATH, changes.change(this::change)).taking("position"));
+  }
+
+  private Object change(ApiRequest request, Caller caller) throws IOException {
+    return overrides.change(request.variable("dataset"), caller, parse(request.text()));
+  }
+
+  private static Overrides.Request parse(String json) {
+    try {
+      Overrides.Request request = REQUESTS.readValue(json, Overrides.Request.class);
+      if (request != null
+          && request.action() != null
+          && request.ids() != null
+          && !request.ids().contains(null)) {
+        return request;
+      }
+    } catch (JacksonException _) {
+      // Refused below.
+    }
+    throw Failure.badInput(
+        "the body must be a JSON object with 'action' (together, apart or forget), 'ids' (a"
+            + " list of record ids), and perhaps the texts 'by' and 'reason'");
+  }
+
+  private Download list(ApiRequest request) {
+    TableFormat format =
+        TableFormat.named(Objects.requireNonNullElse(request.optional("format"), "csv"));
+    request.takeShare(MemoryUse.EXPORT);
+    List<Decision> decisions = overrides.list(request.variable("dataset"));
+    return new Download(
+        format.contentType(),
+        ResumedStream.from(
+            request.optional("resume"), out -> OverrideTables.write(decisions, format, out)));
+  }
+}

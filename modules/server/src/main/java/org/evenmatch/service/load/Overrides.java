@@ -1,0 +1,116 @@
+package org.evenmatch.service.load;
+
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.evenmatch.base.Failure;
+import org.evenmatch.base.Wire;
+import org.evenmatch.dataset.IdRange;
+import org.evenmatch.dataset.NameRules;
+import org.evenmatch.dataset.RecordLookup;
+import org.evenmatch.dataset.StrongHash;
+import org.evenmatch.dataset.override.Decision;
+import org.evenmatch.files.FileSource;
+import org.evenmatch.files.FileWork;
+import org.evenmatch.format.InputLimits;
+import org.evenmatch.metadata.ChangeOverrides;
+import org.evenmatch.metadata.CurrentBatches;
+import org.evenmatch.metadata.ListOverrides;
+import org.evenmatch.metadata.Metadata;
+import org.evenmatch.metadata.Refusals;
+import org.jspecify.annotations.Nullable;
+
+/** Makes, forgets and lists the overrides of data sets. Each change is applied once for its key. */
+public final class Overrides {
+
+  /** What a request asks for. */
+  public enum Action {
+    TOGETHER,
+    APART,
+    FORGET
+  }
+
+  /** A request, as the API takes it. */
+  public record Request(
+      Action action, List<String> ids, @Nullable String by, @Nullable String reason) {}
+
+  /** {@code removed} counts the decisions that the change replaced or forgot. */
+  public record Receipt(String dataset, int removed) {}
+
+  private final Metadata metadata;
+  private final FileSource files;
+
+  public Overrides(Metadata metadata, FileSource files) {
+    this.metadata = metadata;
+    this.files = files;
+  }
+
+  /** The decisions that stand, oldest first. */
+  public List<Decision> list(String dataset) {
+    return List.of(metadata.query(new ListOverrides(dataset, null, null)));
+  }
+
+  /** Applies a request, or refuses it and changes nothing. */
+  public Receipt change(String dataset, Caller caller, Request request) {
+    NameRules.checkBatch(dataset, null);
+    List<String> ids = request.ids();
+    if (ids.size() != 2) {
+      throw Failure.badInput("an override needs two different records");
+    }
+    if (ids.stream()
+        .anyMatch(id -> id.getBytes(StandardCharsets.UTF_8).length > InputLimits.ID_BYTES)) {
+      throw Failure.badInput(
+          "no record has an id of over %,d bytes".formatted(InputLimits.ID_BYTES));
+    }
+    Decision decision = null;
+    String refusal = null;
+    if (request.action() != Action.FORGET) {
+      Decision.Kind kind = Decision.Kind.valueOf(request.action().name());
+      Decision.Note note =
+          Decision.Note.of(kind, System.currentTimeMillis(), request.by(), request.reason());
+      try {
+        ids.forEach(id -> requireLive(dataset, id));
+        decision = Decision.of(ids.getFirst(), ids.getLast(), note);
+      } catch (Failure failure) {
+        // The log decides between attempts under one key, of which some may find the records.
+        if (!Refusals.isRefusal(failure)) {
+          throw failure;
+        }
+        refusal = Refusals.reason(failure);
+      }
+    }
+    byte[] encoded = Wire.encode(request);
+    ChangeOverrides change =
+        new ChangeOverrides(
+            dataset,
+            caller.key(),
+            StrongHash.of(encoded, 0, encoded.length).getAsLong(),
+            decision,
+            request.action() == Action.FORGET ? ids : List.of(),
+            refusal);
+    return new Receipt(
+        dataset, caller.submit(metadata, dataset, ChangeOverrides.SOURCE, change).orThrow());
+  }
+
+  private void requireLive(String dataset, String id) {
+    IdRange range = IdRange.of(id.getBytes(StandardCharsets.UTF_8));
+    CurrentBatches query = new CurrentBatches(dataset, null, range, Integer.MAX_VALUE);
+    CurrentBatches.Answer before = metadata.query(query);
+    Set<String> live;
+    try {
+      live =
+          RecordLookup.liveIds(
+              FileWork.Runner.here(files), Objects.requireNonNull(before.batches()), List.of(id));
+    } catch (Failure failure) {
+      CurrentBatches.Answer now = metadata.query(query);
+      // Nothing pins the batches, so a file may have gone with its batch.
+      throw BatchCounter.fileNames(now).equals(BatchCounter.fileNames(before))
+          ? failure
+          : Failure.notNow("the data set changed while it was read");
+    }
+    if (live.isEmpty()) {
+      throw Failure.badInput(dataset + " has no live record " + id);
+    }
+  }
+}
