@@ -1,0 +1,150 @@
+package org.evenmatch.format.whole;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.evenmatch.base.ByteWriter;
+import org.evenmatch.base.Failure;
+
+/** Writes records as ISO 2709. */
+final class Iso2709Writer {
+  private static final char RECORD_END = 0x1D;
+  private static final char FIELD_END = 0x1E;
+  private static final int ENTRY_BYTES = 12;
+  private static final int MOST_FIELD_BYTES = 9_999;
+
+  /** What a record has for its fields and their directory entries. */
+  private static final int ROOM = 99_999 - WholeRecord.LEADER_BYTES - 2;
+
+  /** In a record that is continued, the further numbers with one tag go to the end. */
+  private static final int MOST_IN_PLACE = 100;
+
+  private Iso2709Writer() {}
+
+  static void write(WholeRecord record, String name, ByteWriter out) {
+    List<WholeField> fields = new ArrayList<>(record.fields());
+    fields.replaceAll(field -> writable(field, name));
+    if (size(fields) <= ROOM) {
+      writeOne(record, fields, out);
+      return;
+    }
+    // As library systems do, each continuation repeats the leader and the 001.
+    List<WholeField> id = fields.stream().filter(f -> f.tag().equals("001")).limit(1).toList();
+    List<WholeField> part = new ArrayList<>();
+    long used = 0;
+    for (WholeField field : descriptionFirst(fields)) {
+      if (used + size(field) > ROOM) {
+        writeOne(record, part, out);
+        part = new ArrayList<>(id);
+        used = size(id);
+      }
+      part.add(field);
+      used += size(field);
+    }
+    writeOne(record, part, out);
+  }
+
+  /** Keeps thousands of 035s from pushing the title out of the first record. */
+  private static List<WholeField> descriptionFirst(List<WholeField> fields) {
+    List<WholeField> first = new ArrayList<>();
+    List<WholeField> last = new ArrayList<>();
+    Map<String, Integer> counts = new HashMap<>();
+    for (WholeField field : fields) {
+      // Holdings keep their order, as one field says where the next ones are.
+      boolean number = field.tag().startsWith("0");
+      boolean late = number && counts.merge(field.tag(), 1, Integer::sum) > MOST_IN_PLACE;
+      (late ? last : first).add(field);
+    }
+    first.addAll(last);
+    return first;
+  }
+
+  private static WholeField writable(WholeField field, String name) {
+    WholeField safe = hasTerminator(field) ? withoutTerminators(field) : field;
+    if (safe.length() + 1 > MOST_FIELD_BYTES) {
+      throw Failure.badInput(
+          "%s has a field %s of %d bytes, and ISO 2709 holds at most 9,999; write MARCXML, with --format marcxml"
+              .formatted(name, field.tag(), safe.length() + 1));
+    }
+    String tag = field.tag();
+    if (tag.length() != 3 || !isPrintable(tag)) {
+      throw Failure.badInput(
+          "%s has the tag '%s', which ISO 2709 cannot hold; write MARCXML, with --format marcxml"
+              .formatted(name, tag));
+    }
+    return safe;
+  }
+
+  private static boolean isPrintable(String tag) {
+    for (int i = 0; i < tag.length(); i++) {
+      if (tag.charAt(i) < ' ' || tag.charAt(i) > '~') {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static boolean hasTerminator(WholeField field) {
+    for (int at = field.from; at < field.to; at++) {
+      if ((char) (field.bytes[at] - RECORD_END) < 2) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static WholeField withoutTerminators(WholeField field) {
+    String text = field.text();
+    for (char end : new char[] {RECORD_END, FIELD_END}) {
+      text = text.replace(String.valueOf(end), MarcFormat.reference(end));
+    }
+    return WholeField.of(field.tag(), text);
+  }
+
+  private static int size(WholeField field) {
+    return ENTRY_BYTES + field.length() + 1;
+  }
+
+  private static long size(List<WholeField> fields) {
+    long size = 0;
+    for (WholeField field : fields) {
+      size += size(field);
+    }
+    return size;
+  }
+
+  private static void writeOne(WholeRecord record, List<WholeField> fields, ByteWriter out) {
+    int base = WholeRecord.LEADER_BYTES + ENTRY_BYTES * fields.size() + 1;
+    byte[] head = new byte[base];
+    System.arraycopy(record.writtenLeader(), 0, head, 0, WholeRecord.LEADER_BYTES);
+    int entry = WholeRecord.LEADER_BYTES;
+    int start = 0;
+    for (WholeField field : fields) {
+      for (int i = 0; i < 3; i++) {
+        head[entry + i] = (byte) field.tag().charAt(i);
+      }
+      setDigits(head, entry + 3, 4, field.length() + 1);
+      setDigits(head, entry + 7, 5, start);
+      entry += ENTRY_BYTES;
+      start += field.length() + 1;
+    }
+    head[entry] = FIELD_END;
+    setDigits(head, 0, 5, base + start + 1);
+    setDigits(head, 12, 5, base);
+    out.write(head);
+    for (WholeField field : fields) {
+      out.write(field.bytes, field.from, field.length());
+      out.writeByte(FIELD_END);
+    }
+    out.writeByte(RECORD_END);
+  }
+
+  private static void setDigits(byte[] target, int from, int width, int number) {
+    int rest = number;
+    for (int at = from + width - 1; at >= from; at--) {
+      target[at] = (byte) ('0' + rest % 10);
+      rest /= 10;
+    }
+  }
+}

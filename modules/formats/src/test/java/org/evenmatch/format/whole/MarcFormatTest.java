@@ -1,0 +1,89 @@
+package org.evenmatch.format.whole;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.ByteArrayInputStream;
+import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.List;
+import org.evenmatch.base.ByteWriter;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.marc4j.MarcReader;
+import org.marc4j.MarcStreamReader;
+import org.marc4j.MarcXmlReader;
+import org.marc4j.marc.Record;
+
+/** Reads what is written with MARC4J's strict readers. */
+class MarcFormatTest {
+  @ParameterizedTest
+  @EnumSource
+  void everyFieldReadsBack(MarcFormat format) {
+    List<String> lines =
+        List.of(
+            "001 a<1>", "245 10$aTom & \"Jerry\" ]]>$bÆø 東京 \uD840\uDC0B", "500   $aa\tb\r\nc$b");
+    List<Record> read = readBack(format, WholeRecords.of(lines), WholeRecords.of("001 b"));
+    assertThat(read).map(MarcFormatTest::lines).containsExactly(lines, List.of("001 b"));
+    assertThat(read.getFirst().getLeader().getCharCodingScheme()).isEqualTo('a');
+  }
+
+  @Test
+  void charactersThatTheFormCannotHoldBecomeReferences() {
+    WholeRecord record = WholeRecords.of("500   $aa\u001Bb\u001Dc\u001Ed\uFFFF");
+    assertThat(lines(readBack(MarcFormat.MARC, record).getFirst()))
+        .containsExactly("500   $aa\u001Bb&#x001D;c&#x001E;d\uFFFF");
+    assertThat(lines(readBack(MarcFormat.MARCXML, record).getFirst()))
+        .containsExactly("500   $aa&#x001B;b&#x001D;c&#x001E;d&#xFFFF;");
+  }
+
+  @Test
+  void aFieldsLimitCountsBytes() {
+    String fits = "505   $a" + "é".repeat(4997);
+    assertThat(lines(readBack(MarcFormat.MARC, WholeRecords.of(fits)).getFirst()))
+        .containsExactly(fits);
+    WholeRecord over = WholeRecords.of(fits + "x");
+    assertThatThrownBy(() -> readBack(MarcFormat.MARC, over))
+        .hasMessageContainingAll("entity 7", "505", "10000", "MARCXML");
+    assertThat(lines(readBack(MarcFormat.MARCXML, over).getFirst())).containsExactly(fits + "x");
+  }
+
+  @Test
+  void aLongRecordIsContinuedWithItsTitleInTheFirstPart() {
+    List<String> lines = new ArrayList<>(List.of("001 e7"));
+    for (int i = 0; i < 4000; i++) {
+      lines.add("035   $a(library" + i + ")é" + i);
+    }
+    lines.add("245 10$aTitle");
+    for (int i = 0; i < 4000; i++) {
+      lines.add("852   $alibrary" + i);
+    }
+    List<Record> parts = readBack(MarcFormat.MARC, WholeRecords.of(lines));
+    assertThat(parts).hasSize(3).allMatch(part -> part.getControlNumber().equals("e7"));
+    assertThat(lines(parts.getFirst())).contains("245 10$aTitle");
+    assertThat(parts.stream().flatMap(part -> lines(part).stream().skip(1)).sorted().toList())
+        .isEqualTo(lines.stream().skip(1).sorted().toList());
+  }
+
+  private static List<String> lines(Record record) {
+    return record.getVariableFields().stream().map(Object::toString).toList();
+  }
+
+  private static List<Record> readBack(MarcFormat format, WholeRecord... records) {
+    ByteWriter out = new ByteWriter();
+    out.write(format.header());
+    for (WholeRecord record : records) {
+      format.write(record, "entity 7", out);
+    }
+    out.write(format.footer());
+    InputStream in = new ByteArrayInputStream(out.toArray());
+    MarcReader reader =
+        format == MarcFormat.MARC ? new MarcStreamReader(in) : new MarcXmlReader(in);
+    List<Record> read = new ArrayList<>();
+    while (reader.hasNext()) {
+      read.add(reader.next());
+    }
+    return read;
+  }
+}
