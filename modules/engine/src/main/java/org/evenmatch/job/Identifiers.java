@@ -32,7 +32,7 @@ public final class Identifiers {
   private Identifiers() {}
 
   /** Each ISBN of a text, as thirteen digits. */
-  static List<String> isbns(String typed) {
+  public static List<String> isbns(String typed) {
     String text = plain(typed);
     List<String> isbns = new ArrayList<>(List.of(isbn(text)));
     if (text.length() > 19 || isbns.getFirst().isEmpty()) {
@@ -67,13 +67,13 @@ public final class Identifiers {
     return digits.length() == 8 && checks11(digits) ? digits : "";
   }
 
-  static String oclc(String text) {
+  public static String oclc(String text) {
     Matcher number = OCLC.matcher(plain(text));
     return number.matches() ? number.group(1) : "";
   }
 
   /** The prefix, the year and a serial number of six digits. */
-  static String lccn(String text) {
+  public static String lccn(String text) {
     Matcher number = LCCN.matcher(plain(text).replace(" ", "").toLowerCase(Locale.ROOT));
     if (!number.matches()) {
       return "";

@@ -1,0 +1,44 @@
+package org.evenmatch.catalogue.merge;
+
+import java.util.List;
+import org.evenmatch.format.whole.WholeField;
+import org.evenmatch.format.whole.WholeRecord;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A member of an entity, with its original.
+ *
+ * @param id the record's id in the data set, which starts with its source and a colon
+ * @param oclc the record's stored field {@code oclc}, which tells whether its 001 is such a number
+ */
+public record MarcMember(
+    String id, @Nullable String source, WholeRecord original, List<String> oclc) {
+
+  /**
+   * Ranks members as the base of a merged record, the highest first: by having a title and an 008,
+   * then by the fields that describe the work, then by their bytes. Holdings do not count.
+   */
+  public long fullness() {
+    long essentials = 0;
+    long fields = 0;
+    long bytes = 0;
+    for (WholeField field : original.fields()) {
+      essentials |= field.tag().equals("245") ? 2 : field.tag().equals("008") ? 1 : 0;
+      if (FieldRole.of(field.tag()) != FieldRole.HOLDING) {
+        fields++;
+        bytes += field.length();
+      }
+    }
+    return (essentials << 60) | (fields << 32) | bytes;
+  }
+
+  /** The id that the library gave the record. */
+  String localId() {
+    return source == null ? id : id.substring(source.length() + 1);
+  }
+
+  /** What marks a field as this member's. */
+  String holder() {
+    return WholeField.quote(source == null ? id : source);
+  }
+}

@@ -1,0 +1,111 @@
+package org.evenmatch.catalogue.merge;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Pattern;
+import org.evenmatch.format.whole.WholeField;
+import org.evenmatch.format.whole.WholeField.Subfield;
+import org.evenmatch.job.Identifiers;
+
+/**
+ * The numbers that systems have given to an entity's records. Each is written once, in an 035: in
+ * $z if any member lists it as retired, and else in $a. One LCCN stays in the 010, which cannot be
+ * repeated.
+ */
+final class SystemNumbers {
+  private static final String OCLC = "(OCoLC)";
+  private static final Pattern PREFIXED_OCLC = Pattern.compile("(ocm|ocn|on)[0-9]{8,}");
+
+  private final Set<String> current = new LinkedHashSet<>();
+  private final Set<String> retired = new LinkedHashSet<>();
+
+  /** The first 010 with each LCCN. */
+  private final Map<String, WholeField> lccns = new LinkedHashMap<>();
+
+  /** Takes the member's id, and its 001 if the id came from elsewhere. */
+  void addOwn(MarcMember member) {
+    String owner = member.source() == null ? "" : "(" + member.source() + ")";
+    current.add(spelling(WholeField.quote(owner + member.localId())));
+    member.oclc().forEach(number -> current.add(spelling(OCLC + number)));
+    String control = member.original().control("001").strip();
+    if (!control.isEmpty() && !member.oclc().contains(control)) {
+      current.add(spelling(WholeField.quote(owner + control)));
+    }
+  }
+
+  /** Takes an 010, an 019 or an 035. */
+  void add(WholeField field) {
+    for (Subfield subfield : field.subfields()) {
+      String number = number(field.tag(), subfield);
+      if (number.isEmpty()) {
+        continue;
+      }
+      if (subfield.code() == 'z' || field.tag().equals("019")) {
+        retired.add(number);
+      } else {
+        current.add(number);
+        if (field.tag().equals("010")) {
+          lccns.computeIfAbsent(number, _ -> field.detached());
+        }
+      }
+    }
+  }
+
+  List<WholeField> fields() {
+    List<WholeField> fields = new ArrayList<>();
+    Set<String> written = new HashSet<>();
+    for (Map.Entry<String, WholeField> lccn : lccns.entrySet()) {
+      if (!retired.contains(lccn.getKey())) {
+        fields.add(lccn.getValue());
+        lccn.getValue().subfields().forEach(subfield -> written.add(number("010", subfield)));
+        break;
+      }
+    }
+    for (String number : current) {
+      if (!retired.contains(number) && !written.contains(number)) {
+        fields.add(field('a', number));
+      }
+    }
+    for (String number : retired) {
+      if (!written.contains(number)) {
+        fields.add(field('z', number));
+      }
+    }
+    return fields;
+  }
+
+  private static WholeField field(char code, String number) {
+    return WholeField.of("035", "  ", List.of(new Subfield(code, number)));
+  }
+
+  /** The subfield's number as an 035 spells it, or "" if it holds none. */
+  private static String number(String tag, Subfield subfield) {
+    String text = subfield.text().strip();
+    if (text.isEmpty() || (subfield.code() != 'a' && subfield.code() != 'z')) {
+      return "";
+    }
+    return switch (tag) {
+      case "010" -> {
+        String lccn = Identifiers.lccn(text);
+        yield "(DLC)" + (lccn.isEmpty() ? text : lccn);
+      }
+      // Outside OCLC's records, an 019 may hold anything.
+      case "019" -> Identifiers.oclc(text).isEmpty() ? "" : spelling(OCLC + text);
+      default -> spelling(text);
+    };
+  }
+
+  /** Gives the many spellings of an OCLC number one form, and leaves other numbers as they are. */
+  private static String spelling(String number) {
+    boolean oclc =
+        number.regionMatches(true, 0, OCLC, 0, OCLC.length())
+            || (number.startsWith("o") && PREFIXED_OCLC.matcher(number).matches());
+    String digits = oclc ? Identifiers.oclc(number) : "";
+    return digits.isEmpty() ? number : OCLC + digits;
+  }
+}

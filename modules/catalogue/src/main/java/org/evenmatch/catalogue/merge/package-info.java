@@ -1,0 +1,5 @@
+/** Merges the members of one entity into one record. */
+@NullMarked
+package org.evenmatch.catalogue.merge;
+
+import org.jspecify.annotations.NullMarked;

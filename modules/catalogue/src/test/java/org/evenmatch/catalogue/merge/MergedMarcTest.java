@@ -1,0 +1,201 @@
+package org.evenmatch.catalogue.merge;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.evenmatch.format.whole.WholeRecord;
+import org.evenmatch.format.whole.WholeRecords;
+import org.junit.jupiter.api.Test;
+
+class MergedMarcTest {
+  @Test
+  void theBaseDescribesAndEveryMemberGivesItsNumbersAndHoldings() {
+    assertThat(
+            merge(
+                member(
+                    "a",
+                    "001 1",
+                    "003 X",
+                    "005 2020",
+                    "008 base",
+                    "020   $a0306406152 (pbk.)",
+                    "245 10$aBase",
+                    "650  0$aCats",
+                    "500   $aNote",
+                    "852   $bMain",
+                    "866   $av.1"),
+                member(
+                    "b",
+                    "001 1",
+                    "005 2024",
+                    "008 other",
+                    "020   $a978-0-306-40615-7$qpaper",
+                    "022   $a1234-5679",
+                    "245 10$aOther",
+                    "650  0$aDogs",
+                    "852   $bMain",
+                    "852   $bMain",
+                    "856 40$uhttps://example.org/1")))
+        .containsExactly(
+            "001 e7",
+            "003 books",
+            "005 2024",
+            "008 base",
+            "020   $a0306406152 (pbk.)",
+            "022   $a1234-5679",
+            "035   $a(a)1",
+            "035   $a(b)1",
+            "245 10$aBase",
+            "650  0$aCats",
+            "500   $aNote",
+            "852   $bMain$5a",
+            "866   $av.1$5a",
+            "852   $bMain$5b",
+            "852   $bMain$5b",
+            "856 40$uhttps://example.org/1$5b");
+  }
+
+  @Test
+  void anOclcNumberIsWrittenOnceAndARetiredOneNeverAsCurrent() {
+    MarcMember inControlField =
+        new MarcMember("b:x", "b", WholeRecords.of("001 ocm01234567"), List.of("ocm01234567"));
+    assertThat(
+            merge(
+                member(
+                    "a",
+                    "035   $a(OCoLC)1234567",
+                    "035 9 $aocm01234567",
+                    "035   $a(OCoLC)ocm00000055",
+                    "035   $a(OCoLC)66"),
+                inControlField,
+                member("c", "019   $a55", "035   $a(Vendor)9$z(OCoLC)066")))
+        .filteredOn(line -> line.startsWith("035"))
+        .containsExactly(
+            "035   $a(a)1",
+            "035   $a(OCoLC)1234567",
+            "035   $a(b)x",
+            "035   $a(c)1",
+            "035   $a(Vendor)9",
+            "035   $z(OCoLC)55",
+            "035   $z(OCoLC)66");
+  }
+
+  @Test
+  void oneLccnThatIsNotRetiredStaysInIts010() {
+    assertThat(
+            merge(
+                member("a", "010   $a   85000001"),
+                member("b", "010   $a   85000002$z85-1"),
+                member("c", "010   $a85-3")))
+        .filteredOn(line -> line.contains("85"))
+        .containsExactly("010   $a   85000002$z85-1", "035   $a(DLC)85000003");
+  }
+
+  @Test
+  void fieldsInAnotherScriptStayWithTheirOwnPartner() {
+    assertThat(
+            merge(
+                member("a", "028 01$aX1", "245 10$6880-01$aSefer", "880 10$6245-01/(2/r$aספר"),
+                member(
+                    "b",
+                    "028 01$6880-03$aX1",
+                    "245 10$6880-02$aOther",
+                    "852   $6880-01$aSifriyah",
+                    "880   $6\u200F852-01/(2/r\u200E$aספריה",
+                    "880 10$6245-02/(2/r$aאחר",
+                    "880 01$6028-03$aא1",
+                    "880   $6590-00/(2/r$aהערה",
+                    "880   $6500-00$aאחר")))
+        .filteredOn(line -> line.contains("$6"))
+        .containsExactly(
+            "245 10$6880-01$aSefer",
+            "880 10$6245-01/(2/r$aספר",
+            "852   $6880-02$aSifriyah$5b",
+            "880   $6852-02/(2/r$aספריה$5b",
+            "880   $6590-00/(2/r$aהערה$5b");
+  }
+
+  @Test
+  void occurrencesGoOnBeyond99() {
+    MarcMember[] members =
+        IntStream.rangeClosed(1, 120)
+            .mapToObj(i -> member("s" + i, "852   $6880-01$aA", "880   $6852-01$aБ"))
+            .toArray(MarcMember[]::new);
+    assertThat(merge(members)).endsWith("852   $6880-120$aA$5s120", "880   $6852-120$aБ$5s120");
+  }
+
+  @Test
+  void eachEnumerationStaysWithItsOwnCaption() {
+    String[] fields = {"853 20$81$av.", "863 40$81.2$a5", "866  0$80$av.1-4", "952   $62_0$81"};
+    assertThat(merge(member("a", fields), member("b", fields)))
+        .endsWith(
+            "853 20$81$av.$5a",
+            "863 40$81.2$a5$5a",
+            "866  0$80$av.1-4$5a",
+            "952   $62_0$81$5a",
+            "853 20$82$av.$5b",
+            "863 40$82.2$a5$5b",
+            "866  0$80$av.1-4$5b",
+            "952   $62_0$81$5b");
+  }
+
+  @Test
+  void aBaseThatRepeatsItsMainEntryOrTitleGivesAddedEntries() {
+    assertThat(
+            merge(
+                member(
+                    "a",
+                    "001 1",
+                    "001 2",
+                    "008 x",
+                    "008 y",
+                    "100 1 $aA",
+                    "110 2 $aB",
+                    "245 10$aC",
+                    "245 10$6880-01$aD",
+                    "880 10$6245-01$aД")))
+        .containsExactly(
+            "001 e7",
+            "003 books",
+            "008 x",
+            "035   $a(a)1",
+            "100 1 $aA",
+            "710 2 $aB",
+            "245 10$aC",
+            "246 3 $6880-01$aD",
+            "880 3 $6246-01$aД");
+  }
+
+  @Test
+  void anIdCannotStartASubfield() {
+    MarcMember member = new MarcMember("x\u001Fzy", null, WholeRecords.of("852   $aA"), List.of());
+    assertThat(merge(member)).endsWith("035   $ax&#x001F;zy", "852   $aA$5x&#x001F;zy");
+  }
+
+  @Test
+  void holdingsDoNotMakeARecordFuller() {
+    long untitled = member("a", "500   $aA", "500   $aB", "500   $aC").fullness();
+    long held = member("a", "245 10$aA", "852   $aA", "852   $aB", "949   $aC").fullness();
+    long described = member("a", "245 10$aA", "650  0$aB").fullness();
+    assertThat(held).isStrictlyBetween(untitled, described);
+  }
+
+  @Test
+  void aDeletionNamesItsSuccessor() {
+    WholeRecord deletion = MergedMarc.deletion("books", "e3", "e7");
+    assertThat(deletion.leader().charAt(5)).isEqualTo('d');
+    assertThat(WholeRecords.lines(deletion))
+        .containsExactly("001 e3", "003 books", "787 08$iReplaced by:$w(books)e7");
+  }
+
+  private static MarcMember member(String source, String... lines) {
+    return new MarcMember(source + ":1", source, WholeRecords.of(lines), List.of());
+  }
+
+  private static List<String> merge(MarcMember... members) {
+    MergedMarc merged = new MergedMarc(members[0]);
+    List.of(members).subList(1, members.length).forEach(merged::add);
+    return WholeRecords.lines(merged.record("books", "e7"));
+  }
+}
