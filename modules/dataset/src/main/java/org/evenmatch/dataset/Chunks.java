@@ -32,13 +32,19 @@ public final class Chunks {
    * One in {@code rate} records, by a hash of their ids. A lower rate draws all that a higher does.
    */
   public static RecordChunk draw(RecordChunk chunk, int rate) {
+    int[] rows = drawn(chunk.ids(), rate);
+    return rows.length == chunk.rows() ? chunk : select(chunk, rows);
+  }
+
+  /** The rows that {@link #draw} picks. */
+  static int[] drawn(Column ids, int rate) {
     IntArrayList rows = new IntArrayList();
-    for (int row = 0; row < chunk.rows(); row++) {
-      if (Math.unsignedMultiplyHigh(idHash(chunk.ids(), row), rate) == 0) {
+    for (int row = 0; row < ids.rows(); row++) {
+      if (Math.unsignedMultiplyHigh(idHash(ids, row), rate) == 0) {
         rows.add(row);
       }
     }
-    return rows.size() == chunk.rows() ? chunk : select(chunk, rows.toIntArray());
+    return rows.toIntArray();
   }
 
   static RecordChunk without(RecordChunk chunk, BitSet unwanted) {

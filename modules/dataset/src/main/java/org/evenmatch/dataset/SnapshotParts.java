@@ -31,6 +31,16 @@ public final class SnapshotParts {
    * snapshot without live records has no parts. A flow calls this once.
    */
   public static List<Placed> plan(FlowContext flow, Snapshot snapshot, Set<String> fields) {
+    return place(flow, "snapshot-parts", DeadRowResolver.settle(flow, snapshot), snapshot, fields);
+  }
+
+  /** Places pieces whose records are about as large as a snapshot's. */
+  static List<Placed> place(
+      FlowContext flow,
+      String name,
+      List<SnapshotPart.Piece> pieces,
+      Snapshot snapshot,
+      Set<String> fields) {
     double rowWeight =
         1 + (double) snapshot.rawBytes(fields) / Math.max(1, snapshot.rows()) / ROW_BYTES;
     long least =
@@ -38,12 +48,8 @@ public final class SnapshotParts {
             LEAST_ROWS_PER_THREAD * Placement.threads(flow.workers()),
             LEAST_ROWS,
             MOST_ROWS_IF_LARGE);
-    return place(
-        flow,
-        "snapshot-parts",
-        DeadRowResolver.settle(flow, snapshot),
-        rowWeight,
-        new FileShares.Limits(least, Math.max(least, MOST_ROWS)));
+    return cut(
+        flow, name, pieces, rowWeight, new FileShares.Limits(least, Math.max(least, MOST_ROWS)));
   }
 
   /** Places all rows, replaced and deleted ones too, in about one part for each thread. */
@@ -55,10 +61,10 @@ public final class SnapshotParts {
             .toList();
     long weight = pieces.stream().mapToLong(piece -> piece.rows() + SEGMENT_ROWS).sum();
     long rows = Math.max(2 * LEAST_ROWS, weight * 5 / 4 / Placement.threads(flow.workers()));
-    return place(flow, "unsettled-parts", pieces, 1, new FileShares.Limits(rows, rows));
+    return cut(flow, "unsettled-parts", pieces, 1, new FileShares.Limits(rows, rows));
   }
 
-  private static List<Placed> place(
+  private static List<Placed> cut(
       FlowContext flow,
       String name,
       List<SnapshotPart.Piece> pieces,

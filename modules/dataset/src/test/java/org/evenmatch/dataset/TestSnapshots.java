@@ -15,6 +15,7 @@ import org.evenmatch.record.Column;
 import org.evenmatch.record.RecordChunk;
 import org.evenmatch.runtime.LocalFlows;
 import org.evenmatch.task.Flow;
+import org.evenmatch.task.FlowContext;
 import org.evenmatch.task.Stage;
 import org.evenmatch.task.Task;
 import org.evenmatch.task.TaskContext;
@@ -75,22 +76,28 @@ public final class TestSnapshots {
     new LocalFlows(workers, files)
         .run(
             flow -> {
-              List<Task<Rows>> tasks =
-                  SnapshotParts.plan(flow, snapshot, Set.of("v")).stream()
-                      .map(
-                          placed ->
-                              new Task<>(
-                                  new ReadPart(placed.part()), List.of(), placed.worker(), 0, 1))
-                      .toList();
-              for (Stage.Accepted<Rows> task : flow.submit("read", Rows.class, tasks).await()) {
-                for (Row row : task.summary().rows()) {
-                  if (live.put(row.id(), row.value()) != null) {
-                    throw new AssertionError("the id " + row.id() + " is live twice");
-                  }
-                }
-              }
+              live.putAll(read(flow, "read", SnapshotParts.plan(flow, snapshot, Set.of("v"))));
               return new Flow.Commit("", List.of());
             });
+    return live;
+  }
+
+  /** The same for some parts, which a stage of this name reads. */
+  static Map<String, String> read(
+      FlowContext flow, String stage, List<SnapshotParts.Placed> parts) {
+    Map<String, String> live = new HashMap<>();
+    List<Task<Rows>> tasks =
+        parts.stream()
+            .map(
+                placed -> new Task<>(new ReadPart(placed.part()), List.of(), placed.worker(), 0, 1))
+            .toList();
+    for (Stage.Accepted<Rows> task : flow.submit(stage, Rows.class, tasks).await()) {
+      for (Row row : task.summary().rows()) {
+        if (live.put(row.id(), row.value()) != null) {
+          throw new AssertionError("the id " + row.id() + " is live twice");
+        }
+      }
+    }
     return live;
   }
 }

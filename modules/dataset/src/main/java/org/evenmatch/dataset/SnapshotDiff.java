@@ -1,0 +1,192 @@
+package org.evenmatch.dataset;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.evenmatch.base.Failure;
+import org.evenmatch.files.FileRef;
+import org.evenmatch.task.FlowContext;
+import org.evenmatch.task.PrefixedFlowContext;
+import org.evenmatch.task.Stage;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Compares two snapshots by content. A version of a record <em>went</em> if only the earlier
+ * snapshot has it, <em>came</em> if only the later has it, and is otherwise <em>unchanged</em>.
+ *
+ * <p>A row that is live in the same stored segment on both sides is unchanged, and is not read. All
+ * other live rows are compared by a digest of their ids and fields. So dumps, deletions, undo and
+ * compaction need no cases of their own.
+ */
+public final class SnapshotDiff {
+  private final FlowContext flow;
+  private final Snapshot after;
+  private final Set<String> weighed;
+  private final Snapshot shared;
+  private final List<SnapshotPart.Piece> went = new ArrayList<>();
+  private final List<SnapshotPart.Piece> came = new ArrayList<>();
+
+  /** The unchanged rows outside the shared batches. */
+  private final List<SnapshotPart.Piece> stayed = new ArrayList<>();
+
+  private @Nullable List<SnapshotPart.Piece> unchanged;
+  private long changedRecords;
+
+  private SnapshotDiff(FlowContext flow, Snapshot after, Set<String> weighed, Snapshot shared) {
+    this.flow = flow;
+    this.after = after;
+    this.weighed = weighed;
+    this.shared = shared;
+  }
+
+  /**
+   * Runs the stages that compare two snapshots.
+   *
+   * @param name the prefix of its stages and decisions
+   * @param fields those that count, and that the copies have; null for every column
+   */
+  public static SnapshotDiff of(
+      FlowContext flow,
+      String name,
+      Snapshot before,
+      Snapshot after,
+      @Nullable Set<String> fields) {
+    return upTo(flow, name, before, after, fields, Long.MAX_VALUE).orElseThrow();
+  }
+
+  /** The same, but empty as soon as counts or a sample show that more records have changed. */
+  public static Optional<SnapshotDiff> upTo(
+      FlowContext flow,
+      String name,
+      Snapshot before,
+      Snapshot after,
+      @Nullable Set<String> fields,
+      long mostRecords) {
+    FlowContext own = new PrefixedFlowContext(flow, name);
+    ChangedBatches batches = ChangedBatches.of(before, after);
+    List<SnapshotPart.Piece> earlier =
+        DeadRowResolver.settle(new PrefixedFlowContext(own, "before"), batches.before());
+    List<SnapshotPart.Piece> later =
+        DeadRowResolver.settle(new PrefixedFlowContext(own, "after"), batches.after());
+    long growth = rows(later) - rows(earlier);
+    if (Math.abs(growth) > mostRecords) {
+      return Optional.empty();
+    }
+    SnapshotDiff diff =
+        new SnapshotDiff(own, after, fields == null ? after.fields() : fields, batches.shared());
+    List<DiffPiece> pieces = new ArrayList<>();
+    for (DiffPiece piece : DiffPiece.pair(earlier, later)) {
+      if (piece.isWholeInBoth()) {
+        diff.stayed.add(Objects.requireNonNull(piece.after()));
+      } else {
+        pieces.add(piece);
+      }
+    }
+    if (!pieces.isEmpty() && !diff.compare(pieces, DiffFields.of(fields), mostRecords)) {
+      return Optional.empty();
+    }
+    requireEqual("growth", growth, diff.cameRecords() - diff.wentRecords());
+    return Optional.of(diff);
+  }
+
+  public long wentRecords() {
+    return rows(went);
+  }
+
+  public long cameRecords() {
+    return rows(came);
+  }
+
+  /** The records that were added, changed or deleted, each once. */
+  public long changedRecords() {
+    return changedRecords;
+  }
+
+  public boolean isEmpty() {
+    return changedRecords == 0;
+  }
+
+  /** Copies of the versions that went. */
+  public List<SnapshotParts.Placed> went() {
+    return SnapshotParts.place(flow, "went", went, after, weighed);
+  }
+
+  /** Copies of the versions that came. */
+  public List<SnapshotParts.Placed> came() {
+    return SnapshotParts.place(flow, "came", came, after, weighed);
+  }
+
+  /** The later snapshot's own segments, in which the versions that came count as dead. */
+  public List<SnapshotParts.Placed> unchanged() {
+    return SnapshotParts.place(flow, "unchanged", unchangedPieces(), after, weighed);
+  }
+
+  /** The same, for a caller that groups them itself. The first call may run stages. */
+  public List<SnapshotPart.Piece> unchangedPieces() {
+    if (unchanged == null) {
+      List<SnapshotPart.Piece> settled =
+          DeadRowResolver.settle(new PrefixedFlowContext(flow, "shared"), shared);
+      unchanged = Stream.concat(settled.stream(), stayed.stream()).toList();
+    }
+    return unchanged;
+  }
+
+  private boolean compare(List<DiffPiece> pieces, DiffFields fields, long mostRecords) {
+    DiffStages stages = new DiffStages(flow, pieces, fields);
+    if (stages.sampleExceeds(mostRecords)) {
+      return false;
+    }
+    DiffStages.Joined joined = stages.join();
+    changedRecords = joined.counts().changed();
+    if (changedRecords > mostRecords) {
+      joined.release(flow);
+      return false;
+    }
+    if (changedRecords == 0) {
+      pieces.stream().map(DiffPiece::after).filter(Objects::nonNull).forEach(stayed::add);
+    } else {
+      stages.store(joined, this::add);
+    }
+    joined.release(flow);
+    requireEqual("versions that went", joined.counts().went(), wentRecords());
+    requireEqual("versions that came", joined.counts().came(), cameRecords());
+    return true;
+  }
+
+  private void add(List<DiffPiece> pieces, Stage.Accepted<StoreVersions.Stored> task) {
+    int[] cameByPiece = task.summary().cameByPiece();
+    for (int slot = 0; slot < pieces.size(); slot++) {
+      SnapshotPart.Piece piece = pieces.get(slot).after();
+      if (piece != null && cameByPiece[slot] == 0) {
+        stayed.add(piece);
+      } else if (piece != null && cameByPiece[slot] < piece.rows()) {
+        DeadRows dead = new DeadRows(task.files().getFirst(), slot);
+        stayed.add(new SnapshotPart.Piece(piece.segment(), piece.rows() - cameByPiece[slot], dead));
+      }
+    }
+    int first = Arrays.stream(cameByPiece).anyMatch(rows -> rows > 0) ? 1 : 0;
+    List<FileRef> copies = task.files().subList(first, task.files().size());
+    task.summary().went().forEach(copy -> went.add(located(copy, copies)));
+    task.summary().came().forEach(copy -> came.add(located(copy, copies)));
+  }
+
+  private static SnapshotPart.Piece located(Segment copy, List<FileRef> files) {
+    return new SnapshotPart.Piece(copy.at(Packer.locate(copy.file(), files)), copy.rows(), null);
+  }
+
+  private static long rows(List<SnapshotPart.Piece> pieces) {
+    return pieces.stream().mapToLong(SnapshotPart.Piece::rows).sum();
+  }
+
+  static void requireEqual(String what, long expected, long found) {
+    if (expected != found) {
+      throw new Failure(
+          Failure.Kind.INTERNAL,
+          "comparing two snapshots gave %d for the %s, not %d".formatted(found, what, expected));
+    }
+  }
+}
