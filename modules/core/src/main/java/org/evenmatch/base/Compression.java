@@ -23,7 +23,7 @@ public final class Compression {
   private static final int MAGIC = 0xFD2FB528;
 
   /** Making a context takes longer than a short frame does, so a few are kept. */
-  private static final int CONTEXTS_KEPT = 2;
+  private static final int CONTEXTS_KEPT = Math.max(2, Runtime.getRuntime().availableProcessors());
 
   private static final Queue<ZstdCompressCtx> PACKERS = new ArrayBlockingQueue<>(CONTEXTS_KEPT);
   private static final Queue<ZstdDecompressCtx> UNPACKERS = new ArrayBlockingQueue<>(CONTEXTS_KEPT);

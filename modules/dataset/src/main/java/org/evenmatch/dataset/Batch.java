@@ -115,6 +115,11 @@ public record Batch(
     return marcReader != NO_MARC && rows > 0;
   }
 
+  /** Whether each of its rows has its original. */
+  public boolean hasOriginals() {
+    return segments.stream().allMatch(Segment::hasOriginals);
+  }
+
   public Batch withMarcReader(int reader) {
     return new Batch(
         source,

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.evenmatch.record.Column;
+import org.evenmatch.record.Originals;
 import org.evenmatch.record.RecordChunk;
 
 /** Joins small chunks into ones of at least half a segment. */
@@ -18,6 +19,7 @@ final class ChunkJoiner {
   private final Set<String> fields = new HashSet<>();
   private int rows;
   private long bytes;
+  private long originalBytes;
 
   /** The heap that pending chunks take, and that joining them would free. */
   private long slack;
@@ -30,17 +32,21 @@ final class ChunkJoiner {
     return rows;
   }
 
-  void add(RecordChunk chunk) {
-    if (chunk.rows() == 0) {
+  void add(RecordChunk next) {
+    if (next.rows() == 0) {
       return;
     }
+    // Selected rows would keep the pages of all the others.
+    RecordChunk chunk = next.with(Originals.of(next.originals().pages(next.rows())));
     long more = Chunks.rawBytes(chunk);
     // A joined chunk has a column for every field, with a place for every row.
     long width =
         fields.size()
             + chunk.fields().keySet().stream().filter(name -> !fields.contains(name)).count();
     long table = width * (COLUMN_BYTES + rows + chunk.rows());
+    long moreOriginals = chunk.originals().heldBytes();
     if (rows + chunk.rows() > RecordChunk.MAX_ROWS
+        || originalBytes + moreOriginals > RecordChunk.ORIGINAL_BYTES
         || Math.max(bytes + more, table) > RecordChunk.TARGET_BYTES) {
       flush();
     }
@@ -48,6 +54,7 @@ final class ChunkJoiner {
     pending.add(chunk);
     rows += chunk.rows();
     bytes += more;
+    originalBytes += moreOriginals;
     slack +=
         slack(chunk.ids()) + chunk.fields().values().stream().mapToLong(ChunkJoiner::slack).sum();
     if (rows > RecordChunk.MAX_ROWS / 2 || bytes > RecordChunk.TARGET_BYTES / 2) {
@@ -71,6 +78,7 @@ final class ChunkJoiner {
       fields.clear();
       rows = 0;
       bytes = 0;
+      originalBytes = 0;
       slack = 0;
       joined.accept(chunk);
     }

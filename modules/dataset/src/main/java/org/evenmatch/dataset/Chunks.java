@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import org.evenmatch.record.Column;
+import org.evenmatch.record.Originals;
 import org.evenmatch.record.RecordChunk;
 
 /** Operations on whole chunks. */
@@ -21,7 +22,11 @@ public final class Chunks {
   public static RecordChunk select(RecordChunk chunk, int[] rows) {
     Map<String, Column> fields = new LinkedHashMap<>();
     chunk.fields().forEach((name, column) -> fields.put(name, column.select(rows, 0, rows.length)));
-    return new RecordChunk(chunk.ids().select(rows, 0, rows.length), fields, new BitSet());
+    return new RecordChunk(
+        chunk.ids().select(rows, 0, rows.length),
+        fields,
+        new BitSet(),
+        chunk.originals().select(rows));
   }
 
   public static long idHash(Column ids, int row) {
@@ -65,7 +70,8 @@ public final class Chunks {
       chunk.deletions().stream().forEach(row -> deletions.set(first + row));
       rows += chunk.rows();
     }
-    return new RecordChunk(concatenate(chunks, RecordChunk::ids), fields, deletions);
+    return new RecordChunk(
+        concatenate(chunks, RecordChunk::ids), fields, deletions, Originals.concatenate(chunks));
   }
 
   private static Column concatenate(List<RecordChunk> chunks, Function<RecordChunk, Column> pick) {

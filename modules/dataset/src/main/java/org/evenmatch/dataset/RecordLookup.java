@@ -23,6 +23,8 @@ import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSource;
 import org.evenmatch.files.FileWork;
 import org.evenmatch.record.Column;
+import org.evenmatch.record.FieldNames;
+import org.evenmatch.record.Originals;
 import org.evenmatch.record.RecordChunk;
 import org.jspecify.annotations.Nullable;
 
@@ -86,7 +88,8 @@ public final class RecordLookup {
     }
   }
 
-  record Rows(Column ids, Map<String, Column> fields) implements Packed {}
+  record Rows(Column ids, Map<String, Column> fields, List<Originals.Page> originals)
+      implements Packed {}
 
   /**
    * Reads some rows, or none if they take over {@code mostBytes}.
@@ -102,11 +105,13 @@ public final class RecordLookup {
 
     @Override
     public Rows run(FileSource files) {
-      Predicate<String> wanted = fields == null ? _ -> true : Set.copyOf(fields)::contains;
-      RecordChunk chunk = Chunks.select(segment.read(files, wanted), rows);
-      return Chunks.rawBytes(chunk) > mostBytes
-          ? new Rows(Column.missing(0), Map.of())
-          : new Rows(chunk.ids(), chunk.fields());
+      Predicate<String> wanted =
+          fields == null ? name -> !FieldNames.isReserved(name) : Set.copyOf(fields)::contains;
+      RecordChunk chunk = segment.read(files, wanted, rows);
+      List<Originals.Page> originals = chunk.originals().pages(chunk.rows());
+      return Chunks.rawBytes(chunk) + Originals.of(originals).heldBytes() > mostBytes
+          ? new Rows(Column.missing(0), Map.of(), List.of())
+          : new Rows(chunk.ids(), chunk.fields(), originals);
     }
 
     @Override
@@ -142,7 +147,7 @@ public final class RecordLookup {
    * long as the visitor says yes. It holds about one segment at a time.
    *
    * @param ids one that comes twice may be visited twice
-   * @param fields those to read, or null for all
+   * @param fields those to read, or null for all but the original
    * @return whether it came to the end
    */
   public static boolean visit(
@@ -270,7 +275,8 @@ public final class RecordLookup {
       if (rows.ids().rows() == 0) {
         rows = read.apply(segments.get(i), Integer.MAX_VALUE);
       }
-      RecordChunk chunk = new RecordChunk(rows.ids(), rows.fields(), new BitSet());
+      RecordChunk chunk =
+          new RecordChunk(rows.ids(), rows.fields(), new BitSet(), Originals.of(rows.originals()));
       for (int row = 0; row < chunk.rows(); row++) {
         Waits.checkInterrupt();
         if (!visitor.test(Chunks.select(chunk, new int[] {row}))) {

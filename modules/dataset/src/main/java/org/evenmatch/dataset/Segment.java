@@ -1,5 +1,6 @@
 package org.evenmatch.dataset;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -15,6 +16,7 @@ import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSink;
 import org.evenmatch.files.FileSource;
 import org.evenmatch.record.Column;
+import org.evenmatch.record.FieldNames;
 import org.evenmatch.record.RecordChunk;
 import org.jspecify.annotations.Nullable;
 
@@ -23,9 +25,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param headerBytes the length of the file's directory of columns
  * @param extent its place in the file, if that is a pack
+ * @param originals what follows the columns and their sample, if any row has an original
  */
-public record Segment(FileRef file, int rows, int headerBytes, @Nullable Extent extent) {
-  /** A segment ends with a copy of one in so many of its records, as {@link Chunks#draw} picks. */
+public record Segment(
+    FileRef file,
+    int rows,
+    int headerBytes,
+    @Nullable Extent extent,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable StoredOriginals originals) {
+  /** The columns end with a copy of one in so many of its records, as {@link Chunks#draw} picks. */
   public static final int SAMPLE_RATE = 32;
 
   /** A smaller segment is cheap to read whole. */
@@ -42,7 +50,7 @@ public record Segment(FileRef file, int rows, int headerBytes, @Nullable Extent 
   }
 
   public Segment(FileRef file, int rows, int headerBytes) {
-    this(file, rows, headerBytes, null);
+    this(file, rows, headerBytes, null, null);
   }
 
   Part part() {
@@ -50,7 +58,28 @@ public record Segment(FileRef file, int rows, int headerBytes, @Nullable Extent 
   }
 
   Segment at(Part part) {
-    return new Segment(part.file(), rows, headerBytes, part.extent());
+    return new Segment(part.file(), rows, headerBytes, part.extent(), originals);
+  }
+
+  /** Whether each of its rows has its original. */
+  public boolean hasOriginals() {
+    return originals != null && originals.rows() == rows;
+  }
+
+  /** The stored size of all that a job may read. */
+  int columnBytes() {
+    return part().size() - (originals == null ? 0 : originals.bytes());
+  }
+
+  private int offset() {
+    return extent == null ? 0 : extent.offset();
+  }
+
+  /** A source for the columns, which fetches no original. */
+  private FileSource openColumns(FileSource files) {
+    return extent == null && columnBytes() > SharedFiles.CALL_BYTES
+        ? files
+        : new Part(file, new Extent(offset(), columnBytes())).open(files);
   }
 
   /** Stores a chunk that has no deletions. */
@@ -63,9 +92,10 @@ public record Segment(FileRef file, int rows, int headerBytes, @Nullable Extent 
       pieces.add(headerBytes.toArray());
       pieces.addAll(sample);
     }
+    StoredOriginals originals = StoredOriginals.encode(chunk, pieces);
     ByteWriter file = new ByteWriter(pieces.stream().mapToInt(piece -> piece.length).sum());
     pieces.forEach(file::write);
-    return new Segment(sink.save(file), chunk.rows(), pieces.getFirst().length);
+    return new Segment(sink.save(file), chunk.rows(), pieces.getFirst().length, null, originals);
   }
 
   /** The header and the frames. */
@@ -94,12 +124,35 @@ public record Segment(FileRef file, int rows, int headerBytes, @Nullable Extent 
 
   /** Decodes the ids and the wanted fields. A field that no row has is left out. */
   RecordChunk read(FileSource files, Predicate<String> wanted) {
-    return decode(part().open(files), 0, headerBytes, wanted);
+    BitSet all = new BitSet();
+    all.set(0, rows);
+    return read(files, wanted, all);
+  }
+
+  /** The same for some rows, in their order. Of the originals, only their pages are fetched. */
+  RecordChunk read(FileSource files, Predicate<String> wanted, int[] some) {
+    BitSet needed = new BitSet();
+    Arrays.stream(some).forEach(needed::set);
+    return Chunks.select(read(files, wanted, needed), some);
+  }
+
+  private RecordChunk read(FileSource files, Predicate<String> wanted, BitSet needed) {
+    RecordChunk chunk = decode(openColumns(files), 0, headerBytes, wanted);
+    return originals == null || !wanted.test(FieldNames.ORIGINAL)
+        ? chunk
+        : chunk.with(originals.read(files, file, offset() + columnBytes(), needed));
+  }
+
+  /** The rows that have an original. */
+  BitSet rowsWithOriginals(FileSource files) {
+    return originals == null
+        ? new BitSet()
+        : originals.rowsHeld(files, file, offset() + columnBytes());
   }
 
   /** Like {@link #read}, but only of the sample if the segment has one. */
   RecordChunk readSample(FileSource files, Predicate<String> wanted) {
-    FileSource source = part().open(files);
+    FileSource source = openColumns(files);
     ByteReader header = new ByteReader(source.read(file, 0, headerBytes));
     StoredFiles.checkVersion(file, header.readByte(), VERSION);
     int end = headerBytes + header.readVarInt();
@@ -107,10 +160,10 @@ public record Segment(FileRef file, int rows, int headerBytes, @Nullable Extent 
       header.skip(header.readVarInt());
       end += header.readVarInt();
     }
-    if (end == part().size()) {
+    if (end == columnBytes()) {
       return decode(source, 0, headerBytes, wanted);
     }
-    byte[] sample = source.read(file, end, part().size() - end);
+    byte[] sample = source.read(file, end, columnBytes() - end);
     return decode(
         (_, offset, length) -> Arrays.copyOfRange(sample, offset, offset + length),
         Integer.BYTES,

@@ -1,6 +1,7 @@
 package org.evenmatch.dataset;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -21,9 +22,9 @@ public record SnapshotPart(List<Piece> pieces) {
     return pieces.stream().mapToInt(Piece::rows).sum();
   }
 
-  /** The stored size of its segments. */
+  /** The stored size of its segments, without their originals. */
   public long bytes() {
-    return pieces.stream().mapToLong(piece -> piece.segment().part().size()).sum();
+    return pieces.stream().mapToLong(piece -> piece.segment().columnBytes()).sum();
   }
 
   /** Gives the live records with the asked fields, in a fixed order. The chunks may be kept. */
@@ -46,14 +47,14 @@ public record SnapshotPart(List<Piece> pieces) {
     }
   }
 
-  /** Each piece's file, and that of its dead rows. */
+  /** The files that may be fetched whole: those of dead rows, and of segments without originals. */
   Stream<FileRef> files() {
-    return pieces.stream()
-        .flatMap(
-            piece ->
-                piece.dead() == null
-                    ? Stream.of(piece.segment().file())
-                    : Stream.of(piece.segment().file(), piece.dead().file()));
+    return Stream.concat(
+        pieces.stream()
+            .map(Piece::segment)
+            .filter(segment -> segment.originals() == null)
+            .map(Segment::file),
+        pieces.stream().map(Piece::dead).filter(Objects::nonNull).map(DeadRows::file));
   }
 
   void read(
