@@ -33,6 +33,7 @@ public final class SnapshotDiff {
   /** The unchanged rows outside the shared batches. */
   private final List<SnapshotPart.Piece> stayed = new ArrayList<>();
 
+  private final List<SnapshotPart.Piece> withCame = new ArrayList<>();
   private @Nullable List<SnapshotPart.Piece> unchanged;
   private long changedRecords;
 
@@ -135,6 +136,11 @@ public final class SnapshotDiff {
     return unchanged;
   }
 
+  /** The later snapshot's own segments that hold a version that came, with all their live rows. */
+  public List<SnapshotPart.Piece> piecesWithCame() {
+    return List.copyOf(withCame);
+  }
+
   private boolean compare(List<DiffPiece> pieces, DiffFields fields, long mostRecords) {
     DiffStages stages = new DiffStages(flow, pieces, fields);
     if (stages.sampleExceeds(mostRecords)) {
@@ -161,6 +167,9 @@ public final class SnapshotDiff {
     int[] cameByPiece = task.summary().cameByPiece();
     for (int slot = 0; slot < pieces.size(); slot++) {
       SnapshotPart.Piece piece = pieces.get(slot).after();
+      if (piece != null && cameByPiece[slot] > 0) {
+        withCame.add(piece);
+      }
       if (piece != null && cameByPiece[slot] == 0) {
         stayed.add(piece);
       } else if (piece != null && cameByPiece[slot] < piece.rows()) {

@@ -3,6 +3,8 @@ package org.evenmatch.analysis;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.LongStream;
+import org.evenmatch.analysis.change.KeyHashes;
+import org.evenmatch.job.Keys;
 
 /**
  * The keys whose blocks are split. They own their pairs before all other keys, in this order, so
@@ -39,6 +41,16 @@ public record BigKeys(long[] high, long[] low) {
     /** The key's number, or -1. */
     int find(long keyHigh, long keyLow) {
       return slots[slot(keyHigh, keyLow)] - 1;
+    }
+
+    /** The {@link KeyHashes} of so many rows' keys. */
+    int[] hashes(Keys keys, int rows, int numberedKeys) {
+      int[] hashes = new int[keys.rowStarts()[rows]];
+      for (int key = 0; key < hashes.length; key++) {
+        long keyLow = keys.low()[key];
+        hashes[key] = KeyHashes.of(keyLow, find(keys.high()[key], keyLow), numberedKeys);
+      }
+      return hashes;
     }
 
     private int slot(long keyHigh, long keyLow) {

@@ -7,7 +7,7 @@ import org.evenmatch.base.ByteWriter;
  * The header of a counted block. Its members follow it.
  *
  * <pre>
- * block  := keyHigh keyLow size owned member*
+ * block  := keyHigh keyLow size owned came went member*
  * member := (firstKey | 0) length sharedCount sharedKey* body      length counts the body
  * </pre>
  *

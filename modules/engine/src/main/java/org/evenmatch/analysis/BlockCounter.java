@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.evenmatch.analysis.change.Mix;
 import org.evenmatch.base.ByteReader;
 import org.evenmatch.base.ByteWriter;
 import org.evenmatch.job.JobSpec;
@@ -90,7 +91,7 @@ final class BlockCounter {
     this.output = output;
     this.job = RunJob.of(context);
     this.codes = EntryCode.tables(context);
-    this.sorter = new EntrySorter(codes.bodies());
+    this.sorter = new EntrySorter(codes.bodies(), layout.markBytes());
     this.big = layout.big().new Index();
     this.bodies = bodies;
     this.withFirstKeys = !layout.code().isForLargeRecords() && new KeyPrefixes(job).arePossible();
@@ -182,15 +183,16 @@ final class BlockCounter {
     boolean noted = mayBeNotable(size);
     EarlierKeys shared = NO_OVERLAP;
     long owned = 0;
-    boolean waits = sorter.hasProbes() && hasProbe(number, size);
+    Mix mix = sorter.mix(number);
+    boolean waits = mix.changed() > 0 && sorter.hasProbes() && hasProbe(number, size);
     if (waits) {
       putAside(number, size);
-    } else if (!sorter.liesInAnEarlierBlock(number)) {
+    } else if (mix.changed() > 0 && !sorter.liesInAnEarlierBlock(number)) {
       shared = sharedKeys(number, size);
       owned =
           size <= SizeClass.SMALL
-              ? shared.smallPairs(0, size, smallOwned)
-              : OwnedPairs.within(shared);
+              ? shared.smallPairs(0, size, mix, smallOwned)
+              : OwnedPairs.meeting(shared, mix);
     }
     Block block = new Block(keyHigh, keyLow, size, owned);
     int sizeClass = SizeClass.of(size);
@@ -210,7 +212,7 @@ final class BlockCounter {
         sums.pairs += BlockTotals.pairsOf(size);
         sums.digest += EntryFormat.digest(keyLow, sorter.bodyHashes(number));
         if (bodies != Bodies.IDS) {
-          write(block, sizeClass, number, shared);
+          write(block, mix, sizeClass, number, shared);
         }
       }
     }
@@ -248,7 +250,7 @@ final class BlockCounter {
         requests.add(sorter.keyLow(block), SizeClass.COUNT, chunk, keys, body);
       } else {
         answerer.addOther(chunk, keys, body);
-        output.write(CountWork.WAITING, chunk, sorter.start(entry), end - sorter.start(entry));
+        output.write(CountWork.WAITING, chunk, sorter.start(entry), sorter.length(entry));
         waiting.add(
             EntryFormat.digest(sorter.keyLow(block), codes.bodies().hash(chunk, body, end)));
       }
@@ -331,8 +333,10 @@ final class BlockCounter {
   }
 
   /** Writes a block in pieces, so that a large one is never copied whole. */
-  private void write(Block block, int sizeClass, int number, EarlierKeys shared) {
+  private void write(Block block, Mix mix, int sizeClass, int number, EarlierKeys shared) {
     block.writeTo(piece);
+    piece.writeVar(mix.came());
+    piece.writeVar(mix.went());
     long bytes = 0;
     for (int member = 0; member < block.size(); member++) {
       if (piece.size() >= PIECE_BYTES) {

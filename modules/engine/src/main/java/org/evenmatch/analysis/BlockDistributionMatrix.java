@@ -12,13 +12,14 @@ import org.jspecify.annotations.Nullable;
  * The first pass's result: how many live records of each big block lie in each part of the input.
  * It is made from keys and counts alone, and big blocks are cut by it.
  *
- * @param rows one for each big key that has members, in the order of owning
+ * @param rows one for each big key that has members, in the order of owning. A change round has one
+ *     for each kind of its members.
  */
 public record BlockDistributionMatrix(List<Row> rows) {
   /**
    * A big block. Its arrays have one element for each part with members, in rising order.
    *
-   * @param number its key's among the {@link BigKeys}
+   * @param number see {@link KeyLayout#rowOf}
    * @param weight the sum of {@code weights}
    * @param weights the members' bytes, each at least {@link MatrixColumn#LEAST_WEIGHT}
    * @param sets its members by their earlier keys, or null if those are too varied
@@ -36,11 +37,16 @@ public record BlockDistributionMatrix(List<Row> rows) {
     public long ownedAtMost() {
       return sets == null ? BlockTotals.pairsOf(size) : sets.pairsWithin();
     }
+
+    /** The same for its members with so many others of their block. */
+    public long ownedAtMostWith(int others, @Nullable EarlierKeySets theirSets) {
+      return sets == null || theirSets == null ? (long) size * others : sets.pairsWith(theirSets);
+    }
   }
 
   /** From the parts' columns, in their order. */
-  public static BlockDistributionMatrix of(BigKeys keys, List<MatrixColumn> columns) {
-    List<RowBuilder> builders = Stream.generate(RowBuilder::new).limit(keys.size()).toList();
+  public static BlockDistributionMatrix of(KeyLayout layout, List<MatrixColumn> columns) {
+    List<RowBuilder> builders = Stream.generate(RowBuilder::new).limit(layout.rows()).toList();
     for (int part = 0; part < columns.size(); part++) {
       int number = part;
       columns
@@ -48,9 +54,10 @@ public record BlockDistributionMatrix(List<Row> rows) {
           .forEach((key, members, weight) -> builders.get(key).add(number, members, weight));
     }
     return new BlockDistributionMatrix(
-        IntStream.range(0, keys.size())
-            .filter(key -> !builders.get(key).parts.isEmpty())
-            .mapToObj(key -> builders.get(key).build(key, keys.get(key)))
+        IntStream.range(0, layout.rows())
+            .filter(row -> !builders.get(row).parts.isEmpty())
+            .mapToObj(
+                row -> builders.get(row).build(row, layout.big().get(row / layout.rowsPerKey())))
             .toList());
   }
 

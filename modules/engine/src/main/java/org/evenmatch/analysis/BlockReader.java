@@ -1,5 +1,6 @@
 package org.evenmatch.analysis;
 
+import org.evenmatch.analysis.change.Mix;
 import org.evenmatch.base.ByteReader;
 import org.evenmatch.task.TaskContext;
 import org.jspecify.annotations.Nullable;
@@ -9,14 +10,15 @@ public final class BlockReader {
   /** Chooses blocks and takes them when they are whole. */
   public interface Listener {
     /** Where to add this block's members, or null to pass it over. */
-    @Nullable MembersBuilder begin(Block block);
+    @Nullable MembersBuilder begin(Block block, Mix mix);
 
-    void end(Block block);
+    void end(Block block, Mix mix);
   }
 
   private final TaskContext context;
   private final Listener listener;
   private Block block = new Block(0, 0, 0, 0);
+  private Mix mix = new Mix(0, 0);
   private @Nullable MembersBuilder target;
   private int membersLeft;
 
@@ -45,7 +47,8 @@ public final class BlockReader {
     while (in.hasMore()) {
       if (membersLeft == 0) {
         block = Block.readFrom(in);
-        target = listener.begin(block);
+        mix = new Mix(in.readVarInt(), in.readVarInt());
+        target = listener.begin(block, mix);
         membersLeft = block.size();
       } else {
         if (target == null) {
@@ -57,7 +60,7 @@ public final class BlockReader {
         membersLeft--;
       }
       if (membersLeft == 0 && target != null) {
-        listener.end(block);
+        listener.end(block, mix);
       }
     }
   }

@@ -5,9 +5,9 @@ import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.evenmatch.analysis.change.Mix;
 import org.evenmatch.base.ByteReader;
 import org.evenmatch.base.ByteWriter;
-import org.evenmatch.base.Compression;
 import org.evenmatch.score.Scorer;
 import org.jspecify.annotations.Nullable;
 
@@ -55,7 +55,12 @@ public record EarlierKeys(int rows, int[] rowStarts, int[] keys) {
     return new EarlierKeys(to - from, starts, selected.elements());
   }
 
-  static EarlierKeys concatenate(List<EarlierKeys> lists) {
+  /** The members {@code from} up to {@code to}. */
+  EarlierKeys range(int from, int to) {
+    return select(IntStream.range(from, to).toArray(), 0, to - from);
+  }
+
+  public static EarlierKeys concatenate(List<EarlierKeys> lists) {
     EarlierKeysBuilder all = new EarlierKeysBuilder();
     for (EarlierKeys list : lists) {
       for (int row = 0; row < list.rows; row++) {
@@ -68,20 +73,18 @@ public record EarlierKeys(int rows, int[] rowStarts, int[] keys) {
     return all.build();
   }
 
-  byte[] pack() {
-    ByteWriter out = new ByteWriter();
+  void writeTo(ByteWriter out) {
     for (int row = 0; row < rows; row++) {
       out.writeVar(rowStarts[row + 1] - rowStarts[row]);
       for (int at = rowStarts[row]; at < rowStarts[row + 1]; at++) {
         out.writeVar(keys[at]);
       }
     }
-    return Compression.compress(out);
   }
 
-  static EarlierKeys unpack(byte[] packed) {
+  static EarlierKeys readFrom(ByteReader in) {
     EarlierKeysBuilder overlap = new EarlierKeysBuilder();
-    for (ByteReader in = new ByteReader(Compression.decompress(packed)); in.hasMore(); ) {
+    while (in.hasMore()) {
       overlap.readRow(in);
     }
     return overlap.build();
@@ -140,7 +143,12 @@ public record EarlierKeys(int rows, int[] rowStarts, int[] keys) {
    * For a small block of the members {@code from} up to {@code to}, sets {@code owned[i]} to the
    * later members with which its i-th forms an owned pair, and returns the number of such pairs.
    */
-  public int smallPairs(int from, int to, long[] owned) {
+  public int smallPairs(int from, int to, Mix mix, long[] owned) {
+    int pairs = smallPairs(from, to, owned);
+    return mix.came() == to - from ? pairs : mix.keepMeeting(owned, to - from);
+  }
+
+  int smallPairs(int from, int to, long[] owned) {
     int size = to - from;
     long all = -1L >>> (Long.SIZE - size);
     for (int i = 0; i < size; i++) {

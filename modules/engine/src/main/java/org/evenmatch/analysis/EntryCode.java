@@ -2,6 +2,7 @@ package org.evenmatch.analysis;
 
 import java.util.List;
 import java.util.function.ToLongFunction;
+import org.evenmatch.task.FlowContext;
 import org.evenmatch.task.TaskContext;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,7 @@ public record EntryCode(
   /** For each key, the second count and the requests cost as much as moving so many bytes. */
   private static final int BYTES_A_ROUND_TRIP = 48;
 
+  private static final String DECISION = "entry-code";
   private static final int HEAP_BYTES = 4 << 20;
 
   /** More contexts of two bytes gain little, and outgrow the processor's cache. */
@@ -81,10 +83,15 @@ public record EntryCode(
         && (keysARecord - COPIES_WITH_KEYS_FIRST) * bodyBytes > keysARecord * BYTES_A_ROUND_TRIP;
   }
 
+  /** Makes a code known to the run's tasks, unless they have one. Returns the one that holds. */
+  public EntryCode share(FlowContext flow) {
+    return flow.decide(DECISION, EntryCode.class, () -> this);
+  }
+
   /** The codes of a task's run, which are the same in all its rounds. */
   static Tables tables(TaskContext context) {
-    EntryCode code = KeyLayout.of(context, KeyLayout.FIRST).code();
-    return context.cached("entry-code", Tables.class, code::tables, _ -> HEAP_BYTES);
+    EntryCode code = context.decision(DECISION, EntryCode.class);
+    return context.cached(DECISION, Tables.class, code::tables, _ -> HEAP_BYTES);
   }
 
   Tables tables() {

@@ -3,9 +3,13 @@ package org.evenmatch.analysis;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.List;
+import org.evenmatch.analysis.change.ChangeKind;
+import org.evenmatch.analysis.change.Mix;
 import org.evenmatch.base.ByteReader;
 
-/** Sorts the entries of some chunks by key. Within a block they keep their order. */
+/**
+ * Sorts the entries of some chunks by key. A block lists them by their kind, and else as they came.
+ */
 final class EntrySorter {
   private static final int CACHE_LINE = 64;
 
@@ -27,6 +31,7 @@ final class EntrySorter {
   private static final int A_BLOCK = 4;
 
   private final BodyCode code;
+  private final int markBytes;
   private final KeyTable blocks = new KeyTable();
   private final KeyCodec key = new KeyCodec();
   private byte[][] chunks = new byte[0][];
@@ -40,7 +45,8 @@ final class EntrySorter {
   @SuppressWarnings("UnusedVariable") // It keeps the compiler from dropping the reads.
   private static int prefetched;
 
-  EntrySorter(BodyCode code) {
+  EntrySorter(BodyCode code, int markBytes) {
+    this.markBytes = markBytes;
     this.code = code;
   }
 
@@ -131,8 +137,34 @@ final class EntrySorter {
     return entries[entry + BODY];
   }
 
+  /** The end of its body. */
   int end(int entry) {
     return entries[entry + END];
+  }
+
+  /** From its start to the end of its mark. */
+  int length(int entry) {
+    return end(entry) + markBytes - start(entry);
+  }
+
+  Mix mix(int block) {
+    if (markBytes == 0) {
+      return new Mix(size(block), 0);
+    }
+    int came = endOfKind(block, 0, ChangeKind.CAME);
+    return new Mix(came, endOfKind(block, came, ChangeKind.WENT) - came);
+  }
+
+  private int endOfKind(int block, int first, ChangeKind kind) {
+    int member = first;
+    while (member < size(block) && kind(entry(block, member)) == kind.number()) {
+      member++;
+    }
+    return member;
+  }
+
+  private int kind(int entry) {
+    return markBytes == 0 ? 0 : chunk(entry)[end(entry)];
   }
 
   /** Walking the entries would wait for each cache line in turn; these reads overlap. */
@@ -154,7 +186,7 @@ final class EntrySorter {
     hasProbes |= isProbe;
     int size = EntryFormat.readSize(in);
     int own = in.position();
-    int end = own + size;
+    int end = own + size - markBytes;
     int at = key.read(bytes, own);
     int known = blocks.size();
     int block = blocks.add(key.high(), key.low());
@@ -178,7 +210,7 @@ final class EntrySorter {
       in.readVar();
       at = in.position();
     }
-    in.skip(end - in.position());
+    in.skip(own + size - in.position());
     sums[sum + BODY_HASHES] += code.hash(bytes, at, end);
     int entry = AN_ENTRY * count++;
     entries = IntArrays.grow(entries, entry + AN_ENTRY);
@@ -199,8 +231,12 @@ final class EntrySorter {
       end += blocks.count(block);
       blockStarts[block] = end;
     }
-    for (int entry = AN_ENTRY * (count - 1); entry >= 0; entry -= AN_ENTRY) {
-      grouped[--blockStarts[entries[entry + BLOCK]]] = entry;
+    for (int kind = markBytes == 0 ? 0 : ChangeKind.ALL.size() - 1; kind >= 0; kind--) {
+      for (int entry = AN_ENTRY * (count - 1); entry >= 0; entry -= AN_ENTRY) {
+        if (kind(entry) == kind) {
+          grouped[--blockStarts[entries[entry + BLOCK]]] = entry;
+        }
+      }
     }
   }
 }

@@ -2,7 +2,10 @@ package org.evenmatch.analysis;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Objects;
+import org.evenmatch.analysis.change.ChangeKind;
 import org.evenmatch.base.ByteReader;
 import org.evenmatch.base.ByteWriter;
 import org.evenmatch.job.JobSpec;
@@ -34,6 +37,8 @@ final class EntryWriter {
   private final BodyCode code;
   private final BodyCode.Writer bodies;
   private final int part;
+  private final ChangeKind kind;
+  private final byte[] mark;
   private final TaskContext.PartitionWriter output;
   private final BigKeys.Index big;
   private final MatrixColumn.Builder column;
@@ -72,6 +77,7 @@ final class EntryWriter {
       KeyLayout layout,
       EntryCode.Tables codes,
       int part,
+      ChangeKind kind,
       TaskContext.PartitionWriter output) {
     this.layout = layout;
     this.code = codes.bodies();
@@ -80,12 +86,15 @@ final class EntryWriter {
     this.prefixes = new KeyPrefixes(job);
     this.lists = new SettledLists(job);
     this.part = part;
+    this.kind = kind;
+    this.mark = Arrays.copyOf(new byte[] {(byte) kind.number()}, layout.markBytes());
     this.output = output;
     this.big = layout.big().new Index();
-    this.column = new MatrixColumn.Builder(layout.big().size());
+    this.column = new MatrixColumn.Builder(layout.rows());
   }
 
-  void write(Column ids, Column[] fields, PreparedChunk prepared) {
+  /** Writes the records as if they did not have the {@code needless} keys. */
+  void write(Column ids, Column[] fields, PreparedChunk prepared, BitSet needless) {
     Keys keys = prepared.keys();
     sentKeys.take(keys);
     if (layout.withFields()) {
@@ -93,7 +102,7 @@ final class EntryWriter {
     }
     for (int row = 0; row < ids.rows(); row++) {
       spareKeys += SPARE_KEYS_PER_RECORD;
-      int count = keys.rowStarts()[row + 1] - keys.rowStarts()[row];
+      int count = orderKeys(keys, row, needless);
       if (count > 0) {
         write(ids, fields, prepared, row, count);
       }
@@ -102,7 +111,6 @@ final class EntryWriter {
 
   private void write(Column ids, Column[] fields, PreparedChunk prepared, int row, int count) {
     Keys keys = prepared.keys();
-    orderKeys(keys, keys.rowStarts()[row], count);
     takeKeys(prepared, row, hasTooManyKeys(count, count - bigNumbers.size()) ? 0 : count);
     // Members of big blocks and entries of wide records lack the first key.
     leftOut =
@@ -128,6 +136,7 @@ final class EntryWriter {
       }
     }
     if (isNarrow(count, count - bigNumbers.size())) {
+      record.write(mark);
       if (layout.keysFirst() && count > bigNumbers.size()) {
         keep(keys, count);
         takeStub(ids, row);
@@ -140,11 +149,12 @@ final class EntryWriter {
     } else {
       keepWide(prepared, layout.withFields() ? fields : BodyCodec.NO_FIELDS, row, count);
       takeBody(ids, BodyCodec.NO_FIELDS, row);
+      record.write(mark);
       writeProbes(prepared, row, count);
     }
   }
 
-  KeyWork.Summary summary(RecordStatistics records, BitSet keyedPieces) {
+  KeyWork.Summary summary(RecordStatistics records, BitSet keyedPieces, long hashedRows) {
     return new KeyWork.Summary(
         records,
         smallSum.build(),
@@ -153,6 +163,7 @@ final class EntryWriter {
         wideKeys,
         keptKeys,
         keyedPieces.toByteArray(),
+        hashedRows,
         column.build());
   }
 
@@ -167,11 +178,15 @@ final class EntryWriter {
     return record.size() - body;
   }
 
-  private void orderKeys(Keys keys, int first, int count) {
-    order = IntArrays.grow(order, count, 0);
+  /** Returns how many of a row's keys are left. */
+  private int orderKeys(Keys keys, int row, BitSet needless) {
+    int first = keys.rowStarts()[row];
+    int end = keys.rowStarts()[row + 1];
+    order = IntArrays.grow(order, end - first, 0);
     bigNumbers.clear();
-    for (int key = first; key < first + count; key++) {
-      order[key - first] = key;
+    int count = 0;
+    for (int key = needless.nextClearBit(first); key < end; key = needless.nextClearBit(key + 1)) {
+      order[count++] = key;
       int number = big.find(keys.high()[key], keys.low()[key]);
       if (number >= 0) {
         bigNumbers.add(number);
@@ -189,6 +204,7 @@ final class EntryWriter {
                   big.find(keys.high()[a], keys.low()[a]),
                   big.find(keys.high()[b], keys.low()[b])));
     }
+    return count;
   }
 
   private void takeKeys(PreparedChunk prepared, int row, int count) {
@@ -231,13 +247,20 @@ final class EntryWriter {
 
   private void writeMember(int position) {
     int number = bigNumbers.getInt(position);
-    if (number >= layout.firstNewKey()) {
+    if (number >= layout.firstNewKey() && !isStored(number)) {
+      int row = layout.rowOf(number, kind);
       makeMember(position);
-      output.write(layout.bigPartition(number), entry.array(), 0, entry.size());
-      column.add(number, bigNumbers.elements(), position, weight);
+      output.write(layout.bigPartition(row), entry.array(), 0, entry.size());
+      column.add(row, bigNumbers.elements(), position, weight);
       bigSum.add(EntryFormat.digest(layout.big().low()[number], bodyHash));
       bytes += entry.size() + unsentBytes;
     }
+  }
+
+  /** Whether a big key's stored sub-blocks have the record already. */
+  private boolean isStored(int number) {
+    return kind == ChangeKind.UNCHANGED
+        && Objects.requireNonNull(layout.filter()).numbered().isStored(number);
   }
 
   /** Writes the record as one of the {@link KeptRecords}. */
@@ -261,6 +284,7 @@ final class EntryWriter {
     record.writeVar(part);
     record.writeVar(keptKeys);
     record.writeVar(size);
+    record.write(mark);
   }
 
   private void writeEntries(Keys keys, int count) {
@@ -328,6 +352,7 @@ final class EntryWriter {
     entry.writeVar(bigNumbers.size());
     entry.writeVar(count);
     entry.writeSized(record.array(), body, bodySize());
+    entry.writeSized(mark, 0, mark.length);
     for (int position = 0; position < count; position++) {
       entry.writeVar(bucket(keys, position));
       lists.writeChoice(prepared, fields, row, order[position], entry);

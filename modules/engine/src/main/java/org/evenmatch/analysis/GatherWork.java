@@ -48,12 +48,14 @@ public record GatherWork(List<Piece> pieces, int memberBytes, boolean withSample
    */
   public record Run(float cost, int ranksOffset, List<Slice> slices) {}
 
-  /** Consecutive members of a run: their packed overlap, and after it their packed fields. */
+  /**
+   * Consecutive members of a run: their packed ids and earlier keys, and then their packed fields.
+   */
   public record Slice(
       int members,
       int file,
       int offset,
-      int overlapBytes,
+      int headBytes,
       int fieldBytes,
       @Nullable EarlierKeySets sets) {}
 

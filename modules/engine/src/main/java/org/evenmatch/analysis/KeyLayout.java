@@ -1,19 +1,29 @@
 package org.evenmatch.analysis;
 
+import org.evenmatch.analysis.change.ChangeKind;
+import org.evenmatch.analysis.change.KeyFilter;
 import org.evenmatch.task.TaskContext;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Where the keys stage writes. Its partitions are the buckets of small blocks, then one for kept
- * records, one for records with many keys, and one for each big key. A preview's samples follow.
+ * records, one for records with many keys, one for key hashes, and one for each row of the matrix.
+ * A preview's samples follow.
  *
  * @param firstNewKey the blocks of earlier big keys are under way already, and get no entries
  * @param sampleRate 0 in a job. A preview's entries carry only their record's id, but one in so
  *     many small keys and some members of a few big ones are also written whole.
+ * @param filter null except in a change round. Each entry then ends with its record's {@link
+ *     ChangeKind}, and a big key has a row for each kind.
  */
 public record KeyLayout(
-    int parts, int buckets, BigKeys big, int firstNewKey, int sampleRate, EntryCode code) {
-  /** The name of the first round's decision. */
-  static final String FIRST = "layout";
+    int parts,
+    int buckets,
+    BigKeys big,
+    int firstNewKey,
+    int sampleRate,
+    EntryCode code,
+    KeyFilter.@Nullable Stored filter) {
 
   public static final int SAMPLED_MEMBERS = 4096;
   static final int SAMPLED_KEYS = 16;
@@ -59,11 +69,42 @@ public record KeyLayout(
     return buckets + 1;
   }
 
-  public int bigPartition(int key) {
-    return buckets + 2 + key;
+  public int hashPartition() {
+    return buckets + 2;
+  }
+
+  public int bigPartition(int row) {
+    return buckets + 3 + row;
+  }
+
+  /** The bytes that end each entry, and tell its record's kind. */
+  int markBytes() {
+    return filter == null ? 0 : 1;
+  }
+
+  /** How many big keys the key hashes know by their numbers. */
+  int numberedKeys() {
+    return filter == null ? big.size() : filter.numbered().size();
+  }
+
+  /** The row of the matrix for a big key's members of one kind. */
+  public int rowOf(int bigKey, ChangeKind kind) {
+    return bigKey * rowsPerKey() + kind.number();
+  }
+
+  public ChangeKind kindOf(int row) {
+    return ChangeKind.ALL.get(row % rowsPerKey());
+  }
+
+  int rowsPerKey() {
+    return filter == null ? 1 : ChangeKind.ALL.size();
+  }
+
+  int rows() {
+    return big.size() * rowsPerKey();
   }
 
   int partitions() {
-    return withFields() ? bigPartition(big.size()) : samplePartition(-1) + 1;
+    return withFields() ? bigPartition(rows()) : samplePartition(-1) + 1;
   }
 }

@@ -1,22 +1,33 @@
 package org.evenmatch.analysis;
 
-import java.util.BitSet;
+import java.util.List;
+import org.evenmatch.analysis.change.ChangeKind;
 import org.evenmatch.base.Packed;
+import org.evenmatch.dataset.DeadRows;
 import org.evenmatch.dataset.SnapshotPart;
-import org.evenmatch.job.JobSpec;
-import org.evenmatch.job.Preparer;
-import org.evenmatch.record.Column;
+import org.evenmatch.files.FileRange;
 import org.evenmatch.task.TaskContext;
 import org.evenmatch.task.Work;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads a part of the snapshot, counts its members of each big block, and writes each record's
  * entries as the {@link KeyLayout} says.
  *
  * @param layout the name of that decision
+ * @param unchanged one for each piece if the kind is that, and else none
  */
-public record KeyWork(SnapshotPart part, int number, String layout)
+public record KeyWork(
+    SnapshotPart part, ChangeKind kind, List<Unchanged> unchanged, int number, String layout)
     implements Work<KeyWork.Summary> {
+  /**
+   * The unchanged ones among a piece's live rows.
+   *
+   * @param others the segment's other rows, unless it has only those
+   * @param hashes the segment's key hashes, if any are stored
+   */
+  public record Unchanged(int rows, @Nullable DeadRows others, @Nullable FileRange hashes) {}
+
   /**
    * What was read and written.
    *
@@ -26,6 +37,7 @@ public record KeyWork(SnapshotPart part, int number, String layout)
    * @param wideKeys the keys of the records that sent probes
    * @param keptKeys the keys of the records that it kept
    * @param keyedPieces the part's pieces in which some record has a key
+   * @param hashedRows the rows of the segments whose key hashes it wrote
    */
   public record Summary(
       RecordStatistics records,
@@ -35,37 +47,12 @@ public record KeyWork(SnapshotPart part, int number, String layout)
       long wideKeys,
       long keptKeys,
       byte[] keyedPieces,
+      long hashedRows,
       MatrixColumn column)
       implements Packed {}
 
   @Override
   public Summary run(TaskContext context) {
-    JobSpec job = RunJob.of(context);
-    KeyLayout where = KeyLayout.of(context, layout);
-    Preparer preparer = new Preparer(job);
-    RecordStatistics.Counter statistics = new RecordStatistics.Counter(job);
-    EntryWriter writer =
-        new EntryWriter(
-            job, where, EntryCode.tables(context), number, context.output(where.partitions()));
-    BitSet keyed = new BitSet();
-    for (int piece = 0; piece < part.pieces().size(); piece++) {
-      long keysBefore = statistics.keys();
-      new SnapshotPart(part.pieces().subList(piece, piece + 1))
-          .read(
-              context,
-              job.loadedFields(),
-              chunk ->
-                  ChunkSlicer.prepare(
-                      context,
-                      preparer,
-                      chunk,
-                      (ids, prepared) -> {
-                        Column[] fields = prepared.compared();
-                        statistics.add(ids.rows(), fields, prepared.keys());
-                        writer.write(ids, fields, prepared);
-                      }));
-      keyed.set(piece, statistics.keys() > keysBefore);
-    }
-    return writer.summary(statistics.result(), keyed);
+    return new PartScan(context, this).run();
   }
 }

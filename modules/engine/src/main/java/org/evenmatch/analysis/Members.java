@@ -1,7 +1,10 @@
 package org.evenmatch.analysis;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.evenmatch.base.ByteReader;
 import org.evenmatch.base.ByteWriter;
 import org.evenmatch.base.Compression;
@@ -19,8 +22,15 @@ public record Members(Column ids, Column[] fields, EarlierKeys earlierKeys) {
     return ids.length(row) + Column.bytes(fields, row);
   }
 
+  public long heapBytes() {
+    return Stream.concat(Stream.of(ids), Arrays.stream(fields))
+            .mapToLong(column -> column.byteSize() + 4L * (column.rows() + column.values()))
+            .sum()
+        + 4L * earlierKeys.keys().length;
+  }
+
   /** The order in which to score members: by common earlier keys, then as the scorer likes. */
-  public int[] rankOrder(Scorer scorer) {
+  private int[] rankOrder(Scorer scorer) {
     return earlierKeys.group(scorer.order(fields));
   }
 
@@ -30,10 +40,39 @@ public record Members(Column ids, Column[] fields, EarlierKeys earlierKeys) {
     return new Members(ids.select(order, from, to), selected, earlierKeys.select(order, from, to));
   }
 
-  /** The ids and fields. The overlap is packed apart, for tasks that need only it. */
-  byte[] pack() {
-    ByteWriter out = new ByteWriter(1 << 16);
+  /** The members {@code from} up to {@code to}. */
+  public Members range(int from, int to) {
+    return select(IntStream.range(from, to).toArray(), 0, to - from);
+  }
+
+  Members without(BitSet unwanted) {
+    return unwanted.isEmpty() ? this : select(others(unwanted), 0, size() - unwanted.cardinality());
+  }
+
+  public Column idsWithout(BitSet unwanted) {
+    return unwanted.isEmpty()
+        ? ids
+        : ids.select(others(unwanted), 0, size() - unwanted.cardinality());
+  }
+
+  private int[] others(BitSet unwanted) {
+    return IntStream.range(0, size()).filter(row -> !unwanted.get(row)).toArray();
+  }
+
+  public Members ranked(Scorer scorer) {
+    return select(rankOrder(scorer), 0, size());
+  }
+
+  /** The ids and earlier keys. They are packed apart, for tasks that need no fields. */
+  byte[] packHead() {
+    ByteWriter out = new ByteWriter();
     ids.writeTo(out);
+    earlierKeys.writeTo(out);
+    return Compression.compress(out);
+  }
+
+  byte[] packFields() {
+    ByteWriter out = new ByteWriter(Math.min(1 << 16, size() << 8));
     out.writeVar(fields.length);
     for (Column field : fields) {
       field.writeTo(out);
@@ -41,16 +80,21 @@ public record Members(Column ids, Column[] fields, EarlierKeys earlierKeys) {
     return Compression.compress(out);
   }
 
-  static Members unpack(byte[] packed, EarlierKeys earlierKeys) {
-    ByteReader in = new ByteReader(Compression.decompress(packed));
-    Column ids = Column.readFrom(in);
-    Column[] fields = new Column[in.readVarInt()];
-    Arrays.setAll(fields, _ -> Column.readFrom(in));
-    return new Members(ids, fields, earlierKeys);
+  /** From a packed head of so many bytes. It has no fields unless those follow. */
+  static Members unpack(byte[] packed, int headBytes) {
+    ByteReader head = new ByteReader(Compression.decompress(packed, 0, headBytes));
+    Column[] fields = BodyCodec.NO_FIELDS;
+    if (packed.length > headBytes) {
+      ByteReader in =
+          new ByteReader(Compression.decompress(packed, headBytes, packed.length - headBytes));
+      fields = new Column[in.readVarInt()];
+      Arrays.setAll(fields, _ -> Column.readFrom(in));
+    }
+    return new Members(Column.readFrom(head), fields, EarlierKeys.readFrom(head));
   }
 
-  static Members concatenate(List<Members> lists) {
-    Column[] fields = new Column[lists.getFirst().fields.length];
+  public static Members concatenate(List<Members> lists) {
+    Column[] fields = new Column[lists.isEmpty() ? 0 : lists.getFirst().fields.length];
     Arrays.setAll(
         fields,
         field -> Column.concatenate(lists.stream().map(list -> list.fields[field]).toList()));

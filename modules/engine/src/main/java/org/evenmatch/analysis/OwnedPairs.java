@@ -1,6 +1,7 @@
 package org.evenmatch.analysis;
 
 import java.util.Arrays;
+import org.evenmatch.analysis.change.Mix;
 import org.evenmatch.base.Waits;
 import org.evenmatch.score.Scorer;
 
@@ -11,6 +12,18 @@ public final class OwnedPairs {
   /** Where the tile of two sub-blocks stands in an array of tiles. {@code row <= column}. */
   public static int tileIndex(int row, int column) {
     return Math.toIntExact(column * (column + 1L) / 2 + row);
+  }
+
+  /** The owned pairs of those of a block's members that meet. */
+  static long meeting(EarlierKeys members, Mix mix) {
+    if (mix.came() == members.rows()) {
+      return within(members);
+    }
+    EarlierKeys came = members.range(0, mix.came());
+    EarlierKeys went = members.range(mix.came(), mix.changed());
+    return within(came)
+        + within(went)
+        + between(members.range(0, mix.changed()), members.range(mix.changed(), members.rows()));
   }
 
   public static long within(EarlierKeys members) {

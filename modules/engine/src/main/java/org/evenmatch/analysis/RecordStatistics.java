@@ -22,15 +22,23 @@ public record RecordStatistics(long records, long[] keyed, long[] missing, long[
   }
 
   public RecordStatistics plus(RecordStatistics other) {
-    return new RecordStatistics(
-        records + other.records,
-        plus(keyed, other.keyed),
-        plus(missing, other.missing),
-        plus(notNumbers, other.notNumbers));
+    return add(other, 1);
   }
 
-  private static long[] plus(long[] one, long[] other) {
-    return IntStream.range(0, one.length).mapToLong(i -> one[i] + other[i]).toArray();
+  private RecordStatistics add(RecordStatistics other, int sign) {
+    return new RecordStatistics(
+        records + sign * other.records,
+        sum(keyed, other.keyed, sign),
+        sum(missing, other.missing, sign),
+        sum(notNumbers, other.notNumbers, sign));
+  }
+
+  public RecordStatistics minus(RecordStatistics other) {
+    return add(other, -1);
+  }
+
+  private static long[] sum(long[] one, long[] other, int sign) {
+    return IntStream.range(0, one.length).mapToLong(i -> one[i] + sign * other[i]).toArray();
   }
 
   /** Counts records as they are prepared. */
@@ -40,7 +48,6 @@ public record RecordStatistics(long records, long[] keyed, long[] missing, long[
     private final long[] missing;
     private final long[] notNumbers;
     private long records;
-    private long keys;
 
     Counter(JobSpec job) {
       List<String> fields = job.model().fields();
@@ -58,7 +65,6 @@ public record RecordStatistics(long records, long[] keyed, long[] missing, long[
 
     void add(int rows, Column[] fields, Keys all) {
       records += rows;
-      keys += all.rowStarts()[rows];
       for (int field = 0; field < fields.length; field++) {
         missing[field] += countMissing(fields[field]);
         notNumbers[field] += numeric[field] ? countNotNumbers(fields[field]) : 0;
@@ -66,10 +72,6 @@ public record RecordStatistics(long records, long[] keyed, long[] missing, long[
       for (int rule = 0; rule < keyed.length; rule++) {
         keyed[rule] += all.keyedRows()[rule];
       }
-    }
-
-    long keys() {
-      return keys;
     }
 
     RecordStatistics result() {

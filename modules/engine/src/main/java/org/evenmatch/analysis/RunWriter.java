@@ -73,17 +73,17 @@ final class RunWriter {
     for (int row = 0; row < slice.size(); row++) {
       ranks.writeInt((int) EntryFormat.idHash(slice.ids(), row));
     }
-    byte[] overlap = slice.size() == 0 ? new byte[0] : slice.earlierKeys().pack();
-    byte[] fields = slice.size() == 0 ? new byte[0] : slice.pack();
+    byte[] head = slice.size() == 0 ? new byte[0] : slice.packHead();
+    byte[] fields = slice.size() == 0 ? new byte[0] : slice.packFields();
     GatherWork.Slice stored =
         new GatherWork.Slice(
             slice.size(),
             files,
             file.size(),
-            overlap.length,
+            head.length,
             fields.length,
             withSets ? slice.earlierKeys().sets() : null);
-    file.write(overlap);
+    file.write(head);
     file.write(fields);
     if (file.size() >= FILE_BYTES) {
       endFile();

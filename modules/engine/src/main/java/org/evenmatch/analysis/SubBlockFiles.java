@@ -1,22 +1,22 @@
 package org.evenmatch.analysis;
 
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.evenmatch.files.FileRange;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSource;
-import org.evenmatch.score.Scorer;
 
 /**
  * Where the sub-blocks of one task are stored.
  *
  * @param slices for each sub-block four numbers a slice: its file, its offset, and the bytes of its
- *     overlap and of its fields
+ *     head and of its fields
+ * @param gone see {@link SubBlock}
  */
-public record SubBlockFiles(List<FileRef> files, List<int[]> slices) {
+public record SubBlockFiles(List<FileRef> files, List<int[]> slices, List<byte[]> gone) {
   public static SubBlockFiles of(List<SubBlock> subBlocks) {
     List<FileRef> files = new ArrayList<>();
     Map<String, Integer> numbers = new HashMap<>();
@@ -28,7 +28,7 @@ public record SubBlockFiles(List<FileRef> files, List<int[]> slices) {
         Integer known = numbers.putIfAbsent(slice.file().name(), files.size());
         places[at++] = known != null ? known : files.size();
         places[at++] = slice.place().offset();
-        places[at++] = slice.place().overlapBytes();
+        places[at++] = slice.place().headBytes();
         places[at++] = slice.place().fieldBytes();
         if (known == null) {
           files.add(slice.file());
@@ -36,7 +36,7 @@ public record SubBlockFiles(List<FileRef> files, List<int[]> slices) {
       }
       slices.add(places);
     }
-    return new SubBlockFiles(files, slices);
+    return new SubBlockFiles(files, slices, subBlocks.stream().map(SubBlock::gone).toList());
   }
 
   /** Tells a sub-block from all others of its run. It must have members. */
@@ -45,25 +45,28 @@ public record SubBlockFiles(List<FileRef> files, List<int[]> slices) {
     return files.get(places[0]).name() + "@" + places[1];
   }
 
-  /** A sub-block's members, in the order in which they score best. It must have some. */
-  public Members members(int subBlock, FileSource source, Scorer scorer) {
-    int[] places = slices.get(subBlock);
-    List<Members> read = new ArrayList<>();
-    for (byte[] slice : read(subBlock, source, true)) {
-      int split = places[4 * read.size() + 2];
-      read.add(
-          Members.unpack(
-              Arrays.copyOfRange(slice, split, slice.length),
-              EarlierKeys.unpack(Arrays.copyOf(slice, split))));
-    }
-    Members all = read.size() == 1 ? read.getFirst() : Members.concatenate(read);
-    return all.select(all.rankOrder(scorer), 0, all.size());
+  /** A sub-block's members. It must have slices. */
+  public Members members(int subBlock, FileSource source) {
+    return remaining(subBlock, stored(subBlock, source, true));
   }
 
   /** A sub-block's earlier keys, without any of its fields. */
   EarlierKeys earlierKeys(int subBlock, FileSource source) {
-    return EarlierKeys.concatenate(
-        read(subBlock, source, false).stream().map(EarlierKeys::unpack).toList());
+    return remaining(subBlock, stored(subBlock, source, false)).earlierKeys();
+  }
+
+  /** All members of a sub-block's slices, also those that are gone. */
+  Members stored(int subBlock, FileSource source, boolean withFields) {
+    int[] places = slices.get(subBlock);
+    List<Members> read = new ArrayList<>();
+    for (byte[] slice : read(subBlock, source, withFields)) {
+      read.add(Members.unpack(slice, places[4 * read.size() + 2]));
+    }
+    return read.size() == 1 ? read.getFirst() : Members.concatenate(read);
+  }
+
+  private Members remaining(int subBlock, Members stored) {
+    return stored.without(BitSet.valueOf(gone.get(subBlock)));
   }
 
   private List<byte[]> read(int subBlock, FileSource source, boolean withFields) {

@@ -3,6 +3,7 @@ package org.evenmatch.analysis;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.evenmatch.analysis.change.Mix;
 import org.evenmatch.base.Packed;
 import org.evenmatch.task.TaskContext;
 import org.evenmatch.task.Work;
@@ -14,9 +15,9 @@ import org.evenmatch.task.Work;
  * @param firstRow the number in its block of the first of the rows' sub-blocks
  */
 public record TileCountWork(
-    SubBlockFiles rows, int firstRow, SubBlockFiles columns, int firstColumn)
+    SubBlockFiles rows, int firstRow, SubBlockFiles columns, int firstColumn, Mix mix)
     implements Work<TileCountWork.Summary> {
-  /** Two numbers for each tile on or above the diagonal: its index, and its owned pairs. */
+  /** Two numbers for each tile of sub-blocks that meet: its index, and its owned pairs. */
   public record Summary(long[] tiles) implements Packed {}
 
   @Override
@@ -29,6 +30,9 @@ public record TileCountWork(
     for (int column = firstColumn; column < firstColumn + columns.slices().size(); column++) {
       EarlierKeys right = columns.earlierKeys(column - firstColumn, context.files());
       for (int row = firstRow; row < firstRow + left.size() && row <= column; row++) {
+        if (!mix.meet(row, column)) {
+          continue;
+        }
         tiles.add(OwnedPairs.tileIndex(row, column));
         tiles.add(
             row == column

@@ -68,6 +68,7 @@ final class WideRecords {
     private final int bigKeys;
     private final int[] starts;
     private final long bodyHash;
+    private final byte[] mark;
     private final WideEntrySelector selector;
     private @Nullable Members members;
     private int position;
@@ -79,6 +80,7 @@ final class WideRecords {
       keys.truncate(0);
       body.truncate(0);
       body.write(in.readSized());
+      mark = in.readSized();
       bodyHash = code.hash(body.array(), 0, body.size());
       long record = Probes.record(probes.parts(), part, keysBefore);
       keysBefore += count;
@@ -108,7 +110,7 @@ final class WideRecords {
           sent = shorten(members, new ByteReader(in.array(), choice, in.end() - choice));
           hash = code.hash(sent.array(), 0, sent.size());
         }
-        makeEntry(keys.array(), starts, position, earlier, sent);
+        makeEntry(keys.array(), starts, position, earlier, sent, mark);
         output.write(bucket, entry.array(), 0, entry.size());
         entries.add(EntryFormat.digest(key.low(), hash));
         bytes += entry.size();
@@ -123,13 +125,14 @@ final class WideRecords {
     return shortened;
   }
 
-  private void makeEntry(byte[] keys, int[] starts, int position, int[] earlier, ByteWriter sent) {
+  private void makeEntry(
+      byte[] keys, int[] starts, int position, int[] earlier, ByteWriter sent, byte[] mark) {
     brought.truncate(0);
     int last = -1;
     for (int other : earlier) {
       last = brought.size();
       brought.writeValue(keys, starts[other], starts[other + 1] - starts[other]);
     }
-    EntryFormat.write(keys, starts[position], brought.array(), last, sent, entry);
+    EntryFormat.write(keys, starts[position], brought.array(), last, sent, mark, entry);
   }
 }

@@ -2,11 +2,13 @@ package org.evenmatch.match;
 
 import java.util.List;
 import java.util.Objects;
+import org.evenmatch.analysis.RecordStatistics;
 import org.evenmatch.analysis.ShardCounts;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What the analysis and the plan found. A preview is this alone, and a result keeps it.
+ * What the analysis and the plan found. A preview is this alone, and a result keeps it. After a
+ * change round, the figures of blocks, tasks and copies are those of that round alone.
  *
  * @param pairs exact
  * @param pairsAtMost counts a pair of unsplit blocks once for each key that it shares
@@ -44,6 +46,23 @@ public record AnalysisReport(
   }
 
   AnalysisReport storing(long bytes) {
+    return with(pairs, bytes);
+  }
+
+  AnalysisReport withPairs(long count) {
+    return with(count, bytesToStore);
+  }
+
+  /** What it says of the records. */
+  RecordStatistics statistics() {
+    return new RecordStatistics(
+        records,
+        rules.stream().mapToLong(Rule::records).toArray(),
+        fields.stream().mapToLong(Field::missing).toArray(),
+        fields.stream().mapToLong(Field::notNumbers).toArray());
+  }
+
+  private AnalysisReport with(long pairs, long bytes) {
     return new AnalysisReport(
         records,
         blocks,

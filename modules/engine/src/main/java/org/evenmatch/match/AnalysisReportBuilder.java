@@ -14,12 +14,12 @@ import java.util.stream.IntStream;
 import org.evenmatch.analysis.Block;
 import org.evenmatch.analysis.BlockTotals;
 import org.evenmatch.analysis.Key;
-import org.evenmatch.analysis.KeyWork;
 import org.evenmatch.analysis.RecordStatistics;
 import org.evenmatch.analysis.ShardCounts;
 import org.evenmatch.analysis.SizeClass;
+import org.evenmatch.analysis.change.ChangeKind;
 import org.evenmatch.dataset.Batch;
-import org.evenmatch.dataset.Segment;
+import org.evenmatch.dataset.RowReader;
 import org.evenmatch.dataset.Snapshot;
 import org.evenmatch.dataset.SnapshotPart;
 import org.evenmatch.plan.Planner;
@@ -37,11 +37,26 @@ final class AnalysisReportBuilder {
   }
 
   AnalysisReport build() {
-    RecordStatistics records =
-        plan.round()
-            .summaries()
-            .map(KeyWork.Summary::records)
-            .reduce(RecordStatistics.none(plan.job()), RecordStatistics::plus);
+    return build(statistics(ChangeKind.CAME), plan.pairs(), largest());
+  }
+
+  /** Adds a change round to its parent's findings. */
+  AnalysisReport after(AnalysisReport parent) {
+    return build(
+        parent.statistics().plus(statistics(ChangeKind.CAME)).minus(statistics(ChangeKind.WENT)),
+        parent.pairs() + plan.pairs(),
+        List.of());
+  }
+
+  private RecordStatistics statistics(ChangeKind kind) {
+    return IntStream.range(0, plan.parts().size())
+        .filter(part -> plan.parts().get(part).kind() == kind)
+        .mapToObj(part -> plan.round().sent().get(part).summary().records())
+        .reduce(RecordStatistics.none(plan.job()), RecordStatistics::plus);
+  }
+
+  private AnalysisReport build(
+      RecordStatistics records, long pairs, List<AnalysisReport.Largest> largest) {
     DeliveryCounter planned = DeliveryCounter.planned(plan);
     BlockTotals small =
         BlockTotals.sum(plan.small().sizeClasses(2, SizeClass.COUNT).map(ShardCounts.OfClass::all));
@@ -50,7 +65,7 @@ final class AnalysisReportBuilder {
     return new AnalysisReport(
         records.records(),
         small.blocks() + big.stream().filter(block -> block.size() > 1).count(),
-        plan.pairs(),
+        pairs,
         small.pairs() + big.stream().mapToLong(Block::owned).sum(),
         (int) big.stream().filter(block -> block.owned() > 0).count(),
         plan.light().items().size()
@@ -72,7 +87,7 @@ final class AnalysisReportBuilder {
             .toList(),
         sourcesWithoutKeys(),
         OlderMarc.lacking(plan.job(), snapshot.marcSources()),
-        largest());
+        largest);
   }
 
   private List<AnalysisReport.Largest> largest() {
@@ -80,14 +95,15 @@ final class AnalysisReportBuilder {
     Map<Key, String> ids = plan.memberIds().get();
     for (TilePlan tiles : plan.tiles()) {
       Map<Integer, List<Planner.TileTask>> byBlock =
-          tiles.tasks().stream().collect(Collectors.groupingBy(Planner.TileTask::block));
+          tiles.tasks().stream()
+              .flatMap(List::stream)
+              .collect(Collectors.groupingBy(Planner.TileTask::block));
       for (int number = 0; number < tiles.blocks().size(); number++) {
         SplitBlock block = tiles.blocks().get(number);
         List<Planner.TileTask> own = byBlock.getOrDefault(number, List.of());
         all.add(
             new AnalysisReport.Largest(
-                new ShardCounts.Large(
-                    block.block(), Objects.requireNonNull(ids.get(block.row().key()))),
+                new ShardCounts.Large(block.block(), Objects.requireNonNull(ids.get(block.key()))),
                 block.subBlocks().size(),
                 own.stream().mapToInt(task -> task.tiles().size()).sum(),
                 (int) own.stream().mapToInt(Planner.TileTask::worker).distinct().count()));
@@ -101,23 +117,28 @@ final class AnalysisReportBuilder {
   }
 
   private AnalysisReport.Keyless sourcesWithoutKeys() {
-    Map<Segment, String> names = new HashMap<>();
+    Map<String, String> names = new HashMap<>();
     for (int number = 0; number < snapshot.batches().size(); number++) {
       Batch batch = snapshot.batches().get(number);
       String name =
           batch.source() != null
               ? "source '" + batch.source() + "'"
               : "batch " + (number + 1) + " of " + snapshot.batches().size();
-      batch.segments().forEach(segment -> names.put(segment, name));
+      batch.segments().forEach(segment -> names.put(RowReader.nameOf(segment), name));
     }
     Set<String> keyless = new HashSet<>();
     Set<String> keyed = new HashSet<>();
     for (int part = 0; part < plan.parts().size(); part++) {
+      // A change round reads its changed records from copies too.
+      if (plan.round().layout().filter() != null
+          && plan.parts().get(part).kind() != ChangeKind.UNCHANGED) {
+        continue;
+      }
       BitSet pieces = BitSet.valueOf(plan.round().sent().get(part).summary().keyedPieces());
       List<SnapshotPart.Piece> all = plan.parts().get(part).part().pieces();
       for (int piece = 0; piece < all.size(); piece++) {
         (pieces.get(piece) ? keyed : keyless)
-            .add(Objects.requireNonNull(names.get(all.get(piece).segment())));
+            .add(Objects.requireNonNull(names.get(RowReader.nameOf(all.get(piece).segment()))));
       }
     }
     keyless.removeAll(keyed);

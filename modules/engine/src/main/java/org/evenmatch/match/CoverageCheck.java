@@ -15,8 +15,8 @@ final class CoverageCheck {
   private CoverageCheck() {}
 
   /** Every member that the matrix counts has been gathered, if all blocks were to be. */
-  static void checkGathered(AnalysisRound round, List<SplitBlock.Piece> pieces) {
-    for (SplitBlock.Piece piece : pieces) {
+  static void checkGathered(AnalysisRound round, List<StoredBlock.Piece> pieces) {
+    for (StoredBlock.Piece piece : pieces) {
       requireEqual(
           "members of a big block", piece.stretch().members(), piece.gathered().members().count());
     }
@@ -29,8 +29,7 @@ final class CoverageCheck {
   }
 
   /** A block's sub-blocks hold its members, and its tiles the pairs that the matrix gives it. */
-  static void checkSplit(SplitBlock block) {
-    BlockDistributionMatrix.Row row = block.row();
+  static void checkSplit(BlockDistributionMatrix.Row row, SplitBlock block) {
     if (row.ownedAtMost() > 0) {
       requireEqual(
           "members of sub-blocks",

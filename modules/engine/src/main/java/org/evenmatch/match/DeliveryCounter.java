@@ -69,19 +69,20 @@ final class DeliveryCounter {
     List<Map<String, BitSet>> subBlocksByWorker = new ArrayList<>();
     tiles.blocks().forEach(_ -> subBlocksByWorker.add(new HashMap<>()));
     for (int number = 0; number < tiles.tasks().size(); number++) {
-      Planner.TileTask task = tiles.tasks().get(number);
-      BitSet held =
-          subBlocksByWorker
-              .get(task.block())
-              .computeIfAbsent(workerOf.apply(number), _ -> new BitSet());
-      for (Planner.Tile tile : task.tiles()) {
-        held.set(tile.row());
-        held.set(tile.column());
+      for (Planner.TileTask task : tiles.tasks().get(number)) {
+        BitSet held =
+            subBlocksByWorker
+                .get(task.block())
+                .computeIfAbsent(workerOf.apply(number), _ -> new BitSet());
+        for (Planner.Tile tile : task.tiles()) {
+          held.set(tile.row());
+          held.set(tile.column());
+        }
       }
     }
     for (int number = 0; number < subBlocksByWorker.size(); number++) {
       SplitBlock block = tiles.blocks().get(number);
-      long delivered = block.row().size();
+      long delivered = block.size();
       for (Map.Entry<String, BitSet> held : subBlocksByWorker.get(number).entrySet()) {
         for (int position : held.getValue().stream().toArray()) {
           SubBlock subBlock = block.subBlocks().get(position);

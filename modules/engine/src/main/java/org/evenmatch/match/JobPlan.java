@@ -6,26 +6,17 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.evenmatch.analysis.BigKeys;
 import org.evenmatch.analysis.Block;
-import org.evenmatch.analysis.CodeSample;
-import org.evenmatch.analysis.EntryCode;
 import org.evenmatch.analysis.Key;
 import org.evenmatch.analysis.KeyLayout;
-import org.evenmatch.analysis.RunJob;
-import org.evenmatch.analysis.SampleWork;
 import org.evenmatch.analysis.SizeClass;
-import org.evenmatch.dataset.Snapshot;
-import org.evenmatch.dataset.SnapshotParts;
 import org.evenmatch.job.JobSpec;
-import org.evenmatch.plan.BigKeySelector;
 import org.evenmatch.plan.Buckets;
 import org.evenmatch.plan.Planner;
 import org.evenmatch.plan.Speeds;
 import org.evenmatch.task.FlowContext;
-import org.evenmatch.task.Stage;
 import org.evenmatch.task.Task;
 
 /**
@@ -39,19 +30,13 @@ import org.evenmatch.task.Task;
  */
 record JobPlan(
     JobSpec job,
-    List<SnapshotParts.Placed> parts,
+    List<PassInput.Scan> parts,
     PlanResources resources,
     List<TilePlan> tiles,
     AnalysisRound round,
     SmallBlocks small,
     LightPlan light,
     Supplier<Map<Key, String>> memberIds) {
-  private static final double SAMPLE_NANOS_PER_RECORD = 50;
-  private static final double LEAST_NANOS_PER_RECORD = 2000;
-  private static final int KEY_BYTES_PER_RECORD = 24;
-
-  /** About this many records are scored to estimate the bytes of the unsplit blocks. */
-  private static final int PREVIEW_SAMPLE = 20_000;
 
   /** An unsplit block may hold one thread for half its share of the job, or for this many pairs. */
   private static final long MOST_UNSPLIT_PAIRS = 30_000_000;
@@ -76,59 +61,50 @@ record JobPlan(
     default void counted(AnalysisRound round, long[] pairs) {}
   }
 
-  /**
-   * Runs the first pass.
-   *
-   * @param sampled turns the sample's big keys into those of the first round
-   * @param withFields false for a preview, which moves only keys and ids
-   */
-  static JobPlan run(
-      FlowContext flow,
-      String yaml,
-      JobSpec job,
-      Snapshot snapshot,
-      UnaryOperator<List<Key>> sampled,
-      boolean withFields,
-      Listener listener) {
-    flow.phase("analysis");
-    flow.expect(snapshot.rows() * LEAST_NANOS_PER_RECORD);
-    RunJob.share(flow, yaml);
-    Stage<SampleWork.Repeats> sample = sample(flow, snapshot);
-    List<SnapshotParts.Placed> parts = SnapshotParts.plan(flow, snapshot, job.loadedFields());
-    PlanResources resources = PlanResources.decide(flow, "workers");
-    long bytes = snapshot.rawBytes(job.loadedFields()) + snapshot.rows() * KEY_BYTES_PER_RECORD;
-    int buckets =
-        Buckets.count(bytes * job.blocking().size(), resources.threads(), resources.taskMemory());
-    List<SampleWork.Repeats> samples =
-        sample.await().stream().map(Stage.Accepted::summary).toList();
-    List<Key> more =
-        sampled.apply(BigKeySelector.select(samples, snapshot.rows(), resources.threads()));
-    EntryCode code =
-        EntryCode.train(
-            samples.stream().flatMap(part -> part.code().stream()).toList(),
-            job.model().fields().size());
-    int sampleRate =
-        withFields ? 0 : Math.clamp(snapshot.rows() / PREVIEW_SAMPLE, 1, Integer.MAX_VALUE);
+  /** Runs the first pass. */
+  static JobPlan run(FlowContext flow, JobSpec job, PassInput input, Listener listener) {
+    List<PassInput.Scan> parts = input.parts();
+    PlanResources resources = input.resources();
+    LightCosts costs = LightCosts.of(job.model());
+    int buckets = Buckets.count(input.bytes(), resources.threads(), resources.taskMemory());
+    List<Key> more = input.bigKeys();
     WorkerNumbers workers = new WorkerNumbers(resources.workers());
     Planner planner = new Planner(resources.workers().size());
     List<TilePlan> tiles = new ArrayList<>();
-    List<BigBlocks> bigs = new ArrayList<>();
+    List<BlockSplitter> bigs = new ArrayList<>();
     for (BigKeys big = BigKeys.NONE; ; ) {
       KeyLayout layout =
-          new KeyLayout(parts.size(), buckets, big.plus(more), big.size(), sampleRate, code);
+          new KeyLayout(
+              parts.size(),
+              buckets,
+              big.plus(more),
+              big.size(),
+              input.sampleRate(),
+              input.code(),
+              input.filter());
       AnalysisRound round = AnalysisRound.run(flow, tiles.size() + 1, parts, layout);
       big = round.layout().big();
       if (tiles.isEmpty()) {
         flow.phase("plan");
       }
-      bigs.add(new BigBlocks(flow, round, resources));
+      bigs.add(
+          input.isOfChanges()
+              ? new ChangedBlocks(flow, round, resources, input.stored())
+              : new BigBlocks(flow, round, resources));
       double[] speeds = resources.speeds(flow, round.name("speeds"));
       // Behind the exchange, gathering would take as long as all of it.
       List<SplitBlock> blocks = bigs.getLast().await();
-      SmallBlocks small =
-          new SmallBlocks(flow, round, resources, speeds, LightCosts.of(job.model()));
+      SmallBlocks small = new SmallBlocks(flow, round, resources, speeds, costs);
       double[] weights = Speeds.forCostlyPairs(speeds);
-      tiles.add(TilePlan.of(blocks, bigs.getLast().granularity(), weights, planner, workers));
+      tiles.add(
+          TilePlan.of(
+              blocks,
+              bigs.getLast().granularity(),
+              weights,
+              planner,
+              workers,
+              costs,
+              input.isOfChanges()));
       EarlyLightPlan early;
       if (layout.keysFirst()) {
         listener.planned(round, resources, tiles.getLast(), List.of());
@@ -176,26 +152,6 @@ record JobPlan(
     return tiles.getFirst().workers();
   }
 
-  /** Starts sampling. It reads replaced rows too, so that it need not wait until they are known. */
-  private static Stage<SampleWork.Repeats> sample(FlowContext flow, Snapshot snapshot) {
-    long rows = snapshot.rows();
-    int rate = BigKeySelector.rate(rows);
-    List<SnapshotParts.Placed> parts = SnapshotParts.unsettled(flow, snapshot);
-    List<Task<SampleWork.Repeats>> tasks = new ArrayList<>();
-    for (SnapshotParts.Placed placed : parts) {
-      int codePieces = CodeSample.pieces(rows, tasks.size(), parts.size());
-      tasks.add(
-          new Task<>(
-                  new SampleWork(placed.part(), rate, codePieces),
-                  List.of(),
-                  placed.worker(),
-                  0,
-                  placed.part().rows() * SAMPLE_NANOS_PER_RECORD)
-              .withLocalBytes(placed.part().bytes()));
-    }
-    return flow.submitFiller("sample", SampleWork.Repeats.class, tasks);
-  }
-
   /** The keys of the blocks that the sample missed, and that cannot stay whole. */
   private static List<Key> missed(SmallBlocks small, Planner planner, PlanResources resources) {
     long limit = Math.max(MOST_UNSPLIT_PAIRS, planner.pairs() / resources.threads() / 2);
@@ -212,7 +168,7 @@ record JobPlan(
         .toList();
   }
 
-  private static Map<Key, String> memberIds(List<BigBlocks> bigs) {
+  private static Map<Key, String> memberIds(List<BlockSplitter> bigs) {
     Map<Key, String> ids = new HashMap<>();
     bigs.forEach(big -> ids.putAll(big.memberIds()));
     return ids;

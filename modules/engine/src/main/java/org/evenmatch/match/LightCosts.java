@@ -22,6 +22,16 @@ record LightCosts(int fields) {
     return Math.min(MOST_TILE_SIZE, 24 + fields);
   }
 
+  /** Whether so many pairs among so many members repay the set-up of a tile. */
+  boolean repayTile(long pairs, long members) {
+    return 2 * pairs >= members * tileSize();
+  }
+
+  /** The nanoseconds to read and prepare a stored member, which only a thin tile notices. */
+  double thinMemberNanos() {
+    return 500 + 150.0 * fields;
+  }
+
   /** The nanoseconds for some blocks. Their {@code listed} pairs are those outside tiles. */
   double nanos(long members, long listed, long pairs) {
     return members * (100.0 + 40 * fields)

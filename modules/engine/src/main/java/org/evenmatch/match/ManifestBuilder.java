@@ -33,10 +33,12 @@ final class ManifestBuilder {
   private final SortedMap<Integer, Manifest.Part> matchFiles = new TreeMap<>();
   private final JobSpec job;
   private final Histogram histogram;
+  private final Histogram gone;
 
   ManifestBuilder(FileSource files, JobPlan plan, JobSpec job) {
     this.job = job;
     this.histogram = new Histogram(new Outcomes(job.model()));
+    this.gone = new Histogram(new Outcomes(job.model()));
     this.files = files;
     this.plan = plan;
     this.shardStarts = new int[plan.small().firstBuckets().length];
@@ -44,8 +46,16 @@ final class ManifestBuilder {
 
   /** Adds a tile task's pairs to the histogram, which need not wait for the stage's end. */
   void count(Stage.Accepted<MatchSummary> task) {
-    byte[] logged = task.summary().written().histogram();
-    histogram.addEncoded(logged != null ? logged : files.read(task.files().getLast()));
+    List<FileRef> saved = new ArrayList<>(task.files());
+    byte[] logged = task.summary().gone();
+    gone.addEncoded(logged != null ? logged : files.read(saved.removeLast()));
+    logged = task.summary().written().histogram();
+    histogram.addEncoded(logged != null ? logged : files.read(saved.removeLast()));
+  }
+
+  /** The counted pairs with a version that went. */
+  Histogram gone() {
+    return gone;
   }
 
   /** Call this first. */
@@ -71,22 +81,24 @@ final class ManifestBuilder {
   void addTiles(TilePlan tiles, List<Stage.Accepted<MatchSummary>> accepted) {
     List<IntArrayList> tilesByBlock = tiles.blocks().stream().map(_ -> new IntArrayList()).toList();
     for (int number = 0; number < accepted.size(); number++) {
-      Planner.TileTask task = tiles.tasks().get(number);
+      List<Planner.TileTask> task = tiles.tasks().get(number);
       CoverageCheck.requireEqual(
           "pairs of tile task " + number,
-          task.pairs(),
-          accepted.get(number).summary().written().pairs());
+          TilePlan.pairs(task),
+          accepted.get(number).summary().pairs());
       int firstPart = parts.size();
       add(accepted.get(number));
-      for (Planner.Tile tile : task.tiles()) {
-        tilesByBlock
-            .get(task.block())
-            .addAll(IntArrayList.of(tile.row(), tile.column(), firstPart, parts.size()));
+      for (Planner.TileTask patch : task) {
+        for (Planner.Tile tile : patch.tiles()) {
+          tilesByBlock
+              .get(patch.block())
+              .addAll(IntArrayList.of(tile.row(), tile.column(), firstPart, parts.size()));
+        }
       }
     }
     for (int number = 0; number < tilesByBlock.size(); number++) {
       SplitBlock block = tiles.blocks().get(number);
-      Key key = block.row().key();
+      Key key = block.key();
       splits.add(
           new Manifest.Split(
               key.high(), key.low(), block.runs(), tilesByBlock.get(number).toIntArray()));
@@ -94,9 +106,10 @@ final class ManifestBuilder {
   }
 
   Manifest build() {
+    long pairs = plan.pairs() - gone.pairs();
     CoverageCheck.requireEqual(
-        "pairs in the files", plan.pairs(), parts.stream().mapToLong(Manifest.Part::pairs).sum());
-    CoverageCheck.requireEqual("pairs in the histogram", plan.pairs(), histogram.pairs());
+        "pairs in the files", pairs, parts.stream().mapToLong(Manifest.Part::pairs).sum());
+    CoverageCheck.requireEqual("pairs in the histogram", pairs, histogram.pairs());
     return Manifest.of(
         Revisions.current(job),
         parts,

@@ -2,6 +2,8 @@ package org.evenmatch.match;
 
 import java.util.List;
 import java.util.Map;
+import org.evenmatch.analysis.BlockDistributionMatrix;
+import org.evenmatch.plan.Granularity;
 import org.evenmatch.plan.Speeds;
 import org.evenmatch.task.FlowContext;
 
@@ -27,6 +29,14 @@ record PlanResources(List<FlowContext.Worker> workers) {
                   .mapToDouble(worker -> speeds.getOrDefault(worker.id(), Double.NaN))
                   .toArray());
         });
+  }
+
+  /** How finely to cut rows of the matrix, for tiles with so many pairs. */
+  Granularity granularity(long pairs, List<BlockDistributionMatrix.Row> rows) {
+    int[] sizes = rows.stream().mapToInt(BlockDistributionMatrix.Row::size).toArray();
+    long[] weights = rows.stream().mapToLong(BlockDistributionMatrix.Row::weight).toArray();
+    return Granularity.of(pairs, sizes, workers.size(), threads(), taskMemory())
+        .forWeights(weights, taskMemory());
   }
 
   int threads() {

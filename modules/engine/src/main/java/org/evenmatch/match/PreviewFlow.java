@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.UnaryOperator;
+import org.evenmatch.analysis.BlockDistributionMatrix;
 import org.evenmatch.analysis.Key;
 import org.evenmatch.analysis.SizeClass;
 import org.evenmatch.base.Compression;
@@ -35,23 +36,23 @@ public record PreviewFlow(String yaml, JobSpec job, Snapshot snapshot) implement
   @Override
   public Commit run(FlowContext flow) {
     List<ResultSize> sizes = new ArrayList<>();
+    List<BlockDistributionMatrix.Row> counted = new ArrayList<>();
     JobPlan plan =
         JobPlan.run(
             flow,
-            yaml,
             job,
-            snapshot,
-            UnaryOperator.identity(),
-            false,
-            (round, resources, _, _) -> sizes.add(new ResultSize(flow, round, resources)));
+            PassInput.whole(flow, yaml, job, snapshot, UnaryOperator.identity(), false),
+            (round, resources, _, _) -> {
+              sizes.add(new ResultSize(flow, round, resources));
+              counted.addAll(round.matrix().rows());
+            });
     double bytes = sizes.getLast().ofSmall(plan.small().owning(0, SizeClass.COUNT));
     for (int round = 0; round < sizes.size(); round++) {
       bytes += sizes.get(round).ofBig(plan.tiles().get(round).blocks());
     }
     Map<Key, String> ids = plan.memberIds().get();
     List<Row> rows =
-        plan.blocks().stream()
-            .map(SplitBlock::row)
+        counted.stream()
             .map(
                 row ->
                     new Row(

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import org.evenmatch.analysis.BlockDistributionMatrix;
 import org.evenmatch.analysis.BlockTotals;
+import org.evenmatch.analysis.Key;
 import org.evenmatch.analysis.KeyLayout;
 import org.evenmatch.plan.Buckets;
 import org.evenmatch.task.FlowContext;
@@ -67,10 +68,10 @@ final class ResultSize {
 
   /** The bytes of the round's split blocks. Those without a sample count like the sampled ones. */
   double ofBig(List<SplitBlock> blocks) {
-    Map<Integer, SizeSampleWork.Summary> samples = new HashMap<>();
+    Map<Key, SizeSampleWork.Summary> samples = new HashMap<>();
     List<Stage.Accepted<SizeSampleWork.Summary>> accepted = stage.await();
     for (int task = 0; task < sampled.size(); task++) {
-      samples.put(sampled.get(task).number(), accepted.get(task).summary());
+      samples.put(sampled.get(task).key(), accepted.get(task).summary());
     }
     double bytes = 0;
     double measured = 0;
@@ -78,16 +79,12 @@ final class ResultSize {
     for (SplitBlock block : blocks) {
       long owned = block.block().owned();
       pairs += owned;
-      SizeSampleWork.Summary sample = samples.get(block.row().number());
+      SizeSampleWork.Summary sample = samples.get(block.key());
       if (sample != null && sample.all().pairs() > 0) {
         measured += owned;
         bytes +=
-            sample.idBytes()
-                * SIDES_PER_TILE
-                * owned
-                / block.row().size()
-                * block.subBlocks().size();
-        bytes += owned * pageBytesAPair(sample, block.row().size());
+            sample.idBytes() * SIDES_PER_TILE * owned / block.size() * block.subBlocks().size();
+        bytes += owned * pageBytesAPair(sample, block.size());
       }
     }
     return pairs * (measured == 0 ? BYTES_PER_PAIR : bytes / measured);

@@ -76,7 +76,7 @@ public record SizeSampleWork(String layout, int bigKey, int inputs, long groupBy
     Members members = read(context, where);
     Members all = lowest(members, KeyLayout.SAMPLED_MEMBERS);
     Scorer scorer = Scorers.create(model);
-    Members ranked = all.select(all.rankOrder(scorer), 0, all.size());
+    Members ranked = all.ranked(scorer);
     return new Summary(
         score(context, model, all),
         score(context, model, lowest(all, all.size() / 4)),
@@ -114,7 +114,7 @@ public record SizeSampleWork(String layout, int bigKey, int inputs, long groupBy
     Scale scale = new Scale();
     Scorer scorer = Scorers.create(model, context.memory());
     ResultWriter result = new ResultWriter(scale, new Outcomes(model), context.memory());
-    Members ranked = members.select(members.rankOrder(scorer), 0, members.size());
+    Members ranked = members.ranked(scorer);
     long pairs = new TileScorer(context, scorer, result).within(TileScorer.Side.of(ranked, scorer));
     result.finish();
     return new Size(members.size(), pairs, scale.bytes);

@@ -289,6 +289,7 @@ final class SmallBlocks {
 
   /** Frees the entries and counted blocks. Until then a lost shard is cheap to make again. */
   void release() {
+    round.hashes().await();
     stages.forEach(flow::release);
   }
 

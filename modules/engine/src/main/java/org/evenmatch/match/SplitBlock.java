@@ -6,109 +6,88 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import org.evenmatch.analysis.Block;
-import org.evenmatch.analysis.BlockDistributionMatrix;
 import org.evenmatch.analysis.EarlierKeySets;
-import org.evenmatch.analysis.GatherWork;
+import org.evenmatch.analysis.Key;
 import org.evenmatch.analysis.OwnedPairs;
 import org.evenmatch.analysis.SubBlock;
-import org.evenmatch.files.FileRange;
-import org.evenmatch.files.FileRef;
-import org.evenmatch.plan.BlockCuts;
+import org.evenmatch.analysis.change.Mix;
 import org.evenmatch.result.Manifest;
-import org.evenmatch.task.Stage;
 
 /**
  * A big block, cut into sub-blocks.
  *
+ * @param mix of its sub-blocks
  * @param tiles the owned pairs of each tile, at {@link OwnedPairs#tileIndex}
  * @param cost estimated nanoseconds a pair
  * @param runs where its members' ranks are stored
  */
 record SplitBlock(
-    BlockDistributionMatrix.Row row,
+    Key key,
+    int size,
     List<SubBlock> subBlocks,
+    Mix mix,
     long[] tiles,
     double cost,
     List<Manifest.Run> runs) {
+  /** A block in which all members meet. */
+  static SplitBlock whole(StoredBlock members) {
+    return of(members, new Mix(members.subBlocks().size(), 0));
+  }
 
   /**
    * Counts the tiles from the sub-blocks' sets of earlier keys. Without those they are left at 0.
    */
-  static SplitBlock of(
-      BlockDistributionMatrix.Row row,
-      List<SubBlock> subBlocks,
-      double cost,
-      List<Manifest.Run> runs) {
+  static SplitBlock of(StoredBlock members, Mix mix) {
+    List<SubBlock> subBlocks = members.subBlocks();
     long[] tiles = new long[OwnedPairs.tileIndex(0, subBlocks.size())];
-    for (int column = 0; row.sets() != null && column < subBlocks.size(); column++) {
+    SplitBlock block =
+        new SplitBlock(
+            members.key(), members.size(), subBlocks, mix, tiles, members.cost(), members.runs());
+    int counted = block.hasSets() ? subBlocks.size() : 0;
+    for (int column = 0; column < counted; column++) {
       EarlierKeySets right = Objects.requireNonNull(subBlocks.get(column).sets());
-      for (int above = 0; above < column; above++) {
-        tiles[OwnedPairs.tileIndex(above, column)] =
-            Objects.requireNonNull(subBlocks.get(above).sets()).pairsWith(right);
-      }
-      tiles[OwnedPairs.tileIndex(column, column)] = right.pairsWithin();
-    }
-    return new SplitBlock(row, subBlocks, tiles, cost, runs);
-  }
-
-  /** As it would be cut, from its row alone. The row must have its sets. */
-  static SplitBlock imagine(BlockDistributionMatrix.Row row, int subBlockSize) {
-    long count = row.ownedAtMost() == 0 ? 0 : Math.ceilDiv(row.size(), subBlockSize);
-    List<SubBlock> subBlocks = new ArrayList<>();
-    for (long number = 0; number < count; number++) {
-      long from = number * row.size() / count;
-      long to = (number + 1) * row.size() / count;
-      subBlocks.add(
-          new SubBlock(
-              (int) (to - from), Objects.requireNonNull(row.sets()).range(from, to), List.of()));
-    }
-    return of(row, subBlocks, 1, List.of());
-  }
-
-  /** From its gathered stretches, in their order. */
-  static SplitBlock assemble(BlockDistributionMatrix.Row row, List<Piece> pieces) {
-    List<List<SubBlock.Slice>> slices = new ArrayList<>();
-    List<Manifest.Run> runs = new ArrayList<>();
-    double cost = 0;
-    for (Piece piece : pieces) {
-      List<FileRef> files = piece.task.files();
-      for (int number = 0; number < piece.gathered.runs().size(); number++) {
-        GatherWork.Run run = piece.gathered.runs().get(number);
-        int first = piece.stretch.runs().get(number).firstSubBlock();
-        int[] sizes = run.slices().stream().mapToInt(GatherWork.Slice::members).toArray();
-        while (slices.size() < first + sizes.length) {
-          slices.add(new ArrayList<>());
+      for (int row = 0; row <= column; row++) {
+        if (mix.meet(row, column)) {
+          tiles[OwnedPairs.tileIndex(row, column)] =
+              row == column
+                  ? right.pairsWithin()
+                  : Objects.requireNonNull(subBlocks.get(row).sets()).pairsWith(right);
         }
-        for (int slice = 0; slice < sizes.length; slice++) {
-          GatherWork.Slice place = run.slices().get(slice);
-          if (place.members() > 0) {
-            slices
-                .get(first + slice)
-                .add(new SubBlock.Slice(place, files.get(place.file()), piece.task.worker()));
-          }
-        }
-        int members = Arrays.stream(sizes).sum();
-        FileRange ranks =
-            new FileRange(files.getLast(), run.ranksOffset(), members * Integer.BYTES);
-        runs.add(new Manifest.Run(ranks, first, sizes));
-        cost += (double) run.cost() * members / row.size();
       }
     }
-    return of(row, slices.stream().map(SplitBlock::subBlock).toList(), cost, runs);
+    return block;
   }
 
-  /** A stretch, as a gather task found it. */
-  record Piece(BlockCuts.Stretch stretch, GatherWork.Gathered gathered, Stage.Accepted<?> task) {}
+  boolean hasSets() {
+    return subBlocks.stream().allMatch(subBlock -> subBlock.sets() != null);
+  }
 
-  private static SubBlock subBlock(List<SubBlock.Slice> slices) {
-    EarlierKeySets.Builder sets = new EarlierKeySets.Builder();
-    slices.forEach(slice -> sets.add(slice.place().sets()));
-    return new SubBlock(
-        slices.stream().mapToInt(slice -> slice.place().members()).sum(), sets.build(), slices);
+  /** The nanoseconds a pair, if each unchanged member takes so many to read and prepare. */
+  double costWith(double memberNanos) {
+    int unchanged = subBlocks.stream().skip(mix.changed()).mapToInt(SubBlock::size).sum();
+    return unchanged == 0 ? cost : cost + memberNanos * unchanged / Math.max(1, block().owned());
+  }
+
+  /** Its members, but for those that went. */
+  StoredBlock remaining() {
+    List<SubBlock> left = new ArrayList<>(subBlocks);
+    List<SubBlock> went = left.subList(mix.came(), mix.changed());
+    int members = size - went.stream().mapToInt(SubBlock::size).sum();
+    went.clear();
+    List<Manifest.Run> kept = new ArrayList<>();
+    for (Manifest.Run run : runs) {
+      switch (mix.kindOf(run.firstSubBlock())) {
+        case CAME -> kept.add(run);
+        case WENT -> {}
+        case UNCHANGED ->
+            kept.add(new Manifest.Run(run.ranks(), run.firstSubBlock() - mix.went(), run.slices()));
+      }
+    }
+    return new StoredBlock(key, members, left, cost, kept);
   }
 
   Block block() {
-    return new Block(row.key().high(), row.key().low(), row.size(), Arrays.stream(tiles).sum());
+    return new Block(key.high(), key.low(), size, Arrays.stream(tiles).sum());
   }
 
   /** The worker that gathered all of it, or none. */

@@ -1,18 +1,33 @@
 package org.evenmatch.match;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.TreeMap;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.Collectors;
+import org.evenmatch.plan.Bundles;
 import org.evenmatch.plan.Granularity;
 import org.evenmatch.plan.Planner;
 import org.evenmatch.task.Task;
 
-/** One round's big blocks, and the tasks that hold their tiles. */
-record TilePlan(List<SplitBlock> blocks, List<Planner.TileTask> tasks, WorkerNumbers workers) {
+/**
+ * One round's big blocks, and the tasks that hold their tiles.
+ *
+ * @param tasks each has tiles of one block, or in a change round of several
+ */
+record TilePlan(
+    List<SplitBlock> blocks,
+    List<List<Planner.TileTask>> tasks,
+    List<Task<MatchSummary>> toSubmit,
+    WorkerNumbers workers) {
   static TilePlan of(
       List<SplitBlock> blocks,
       Granularity granularity,
       double[] weights,
       Planner planner,
-      WorkerNumbers workers) {
+      WorkerNumbers workers,
+      LightCosts costs,
+      boolean ofChanges) {
     List<Planner.HeavyBlock> toPlan =
         blocks.stream()
             .map(
@@ -20,30 +35,48 @@ record TilePlan(List<SplitBlock> blocks, List<Planner.TileTask> tasks, WorkerNum
                     new Planner.HeavyBlock(
                         block.subBlocks().size(),
                         block.tiles(),
-                        block.cost(),
+                        block.costWith(costs.thinMemberNanos()),
                         block.home().map(workers::numberOf).orElse(-1)))
             .toList();
     List<Planner.TileTask> tasks = planner.assignHeavy(toPlan, granularity, weights);
     CoverageCheck.checkPlan(toPlan, tasks);
-    return new TilePlan(blocks, tasks, workers);
+    ToDoubleFunction<Planner.TileTask> nanos =
+        task -> task.pairs() * toPlan.get(task.block()).cost();
+    List<List<Planner.TileTask>> bundles =
+        ofChanges
+            ? bundle(tasks, nanos, granularity.taskNanos())
+            : tasks.stream().map(List::of).toList();
+    List<Task<MatchSummary>> toSubmit = new ArrayList<>();
+    for (List<Planner.TileTask> bundle : bundles) {
+      Planner.TileTask first = bundle.getFirst();
+      toSubmit.add(
+          new Task<>(
+              ofChanges
+                  ? ChangeTileWork.of(bundle, blocks)
+                  : TileWork.of(first.tiles(), blocks.get(first.block()).subBlocks()),
+              List.of(),
+              workers.idOf(first.worker()),
+              pairs(bundle),
+              bundle.stream().mapToDouble(nanos).sum()));
+    }
+    return new TilePlan(blocks, bundles, toSubmit, workers);
+  }
+
+  static long pairs(List<Planner.TileTask> task) {
+    return task.stream().mapToLong(Planner.TileTask::pairs).sum();
   }
 
   String plannedWorker(int task) {
-    return workers.idOf(tasks.get(task).worker());
+    return toSubmit.get(task).worker();
   }
 
-  List<Task<MatchSummary>> toSubmit() {
+  private static List<List<Planner.TileTask>> bundle(
+      List<Planner.TileTask> tasks, ToDoubleFunction<Planner.TileTask> nanos, double mostNanos) {
     return tasks.stream()
-        .map(
-            task -> {
-              SplitBlock block = blocks.get(task.block());
-              return new Task<>(
-                  TileWork.of(task.tiles(), block.subBlocks()),
-                  List.of(),
-                  workers.idOf(task.worker()),
-                  task.pairs(),
-                  task.pairs() * block.cost());
-            })
+        .collect(Collectors.groupingBy(Planner.TileTask::worker, TreeMap::new, Collectors.toList()))
+        .values()
+        .stream()
+        .flatMap(own -> Bundles.of(own, nanos, mostNanos).stream())
         .toList();
   }
 }

@@ -1,12 +1,18 @@
 package org.evenmatch.match;
 
+import java.util.function.LongSupplier;
 import org.evenmatch.analysis.EarlierKeys;
 import org.evenmatch.analysis.Members;
 import org.evenmatch.analysis.RunJob;
+import org.evenmatch.files.FileSink;
+import org.evenmatch.job.JobSpec;
 import org.evenmatch.record.Column;
+import org.evenmatch.result.Histogram;
 import org.evenmatch.result.PageShape;
 import org.evenmatch.result.ResultWriter;
+import org.evenmatch.score.Outcomes;
 import org.evenmatch.score.Scorer;
+import org.evenmatch.score.Scorers;
 import org.evenmatch.task.TaskContext;
 
 /** Scores tiles into a task's result. */
@@ -36,6 +42,23 @@ final class TileScorer {
     scorer.keepFrom(RunJob.of(context).threshold());
   }
 
+  /** With a scorer and a result for the run's job. */
+  static TileScorer into(FileSink sink, TaskContext context) {
+    JobSpec job = RunJob.of(context);
+    return new TileScorer(
+        context,
+        Scorers.create(job.model(), context.memory()),
+        new ResultWriter(sink, new Outcomes(job.model()), job.threshold(), context.memory()));
+  }
+
+  Scorer scorer() {
+    return scorer;
+  }
+
+  ResultWriter result() {
+    return result;
+  }
+
   /** Scores the owned pairs within one side, and returns their number. */
   long within(Side side) {
     return between(side, side);
@@ -43,23 +66,38 @@ final class TileScorer {
 
   /** Scores the owned pairs between two sides, and returns their number. */
   long between(Side left, Side right) {
+    ResultWriter.Corner first = result.tile(left.ids(), right.ids());
+    return score(
+        left,
+        right,
+        result::pairs,
+        (row, _, column, columns, page) ->
+            result.page(
+                new PageShape.Rectangle(first.row() + row, first.column() + column, columns),
+                page));
+  }
+
+  /** Like {@link #between}, but only counts the pairs. */
+  long count(Side left, Side right, Histogram counts) {
+    return score(left, right, counts::pairs, (_, _, _, _, page) -> counts.add(page));
+  }
+
+  private long score(Side left, Side right, LongSupplier pairs, Scorer.PageSink pages) {
     // Scorer and result fit themselves to the task's memory, which usual sides add little to.
     long sides = left.heapBytes() + right.heapBytes();
     long scratch = Math.max(left.rows().scratchBytes(), right.rows().scratchBytes());
     context.needs(2 * (sides + scratch));
-    ResultWriter.Corner first = result.tile(left.ids(), right.ids());
-    long start = result.pairs();
+    long start = pairs.getAsLong();
     scorer.scoreTile(
         left.rows(),
         right.rows(),
         left.earlierKeys().exclusions(right.earlierKeys()),
-        (row, _, column, columns, page) -> {
-          long before = result.pairs();
-          result.page(
-              new PageShape.Rectangle(first.row() + row, first.column() + column, columns), page);
+        (row, rows, column, columns, page) -> {
+          long before = pairs.getAsLong();
+          pages.accept(row, rows, column, columns, page);
           context.needs(2 * (sides + scratch + result.histogramBytes()));
-          context.progress(result.pairs() - before);
+          context.progress(pairs.getAsLong() - before);
         });
-    return result.pairs() - start;
+    return pairs.getAsLong() - start;
   }
 }

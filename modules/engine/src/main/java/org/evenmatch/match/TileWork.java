@@ -4,15 +4,10 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.evenmatch.analysis.BlockTotals;
-import org.evenmatch.analysis.RunJob;
 import org.evenmatch.analysis.SubBlock;
 import org.evenmatch.analysis.SubBlockFiles;
-import org.evenmatch.job.ScoreModel;
 import org.evenmatch.plan.Planner;
-import org.evenmatch.result.ResultWriter;
-import org.evenmatch.score.Outcomes;
 import org.evenmatch.score.Scorer;
-import org.evenmatch.score.Scorers;
 import org.evenmatch.task.TaskContext;
 import org.evenmatch.task.Work;
 
@@ -21,12 +16,7 @@ public record TileWork(SubBlockFiles subBlocks, List<Planner.Tile> tiles)
     implements Work<MatchSummary> {
   /** Renumbers a task's tiles to the few sub-blocks that it needs. */
   static TileWork of(List<Planner.Tile> tiles, List<SubBlock> all) {
-    int[] used =
-        tiles.stream()
-            .flatMapToInt(tile -> IntStream.of(tile.row(), tile.column()))
-            .distinct()
-            .sorted()
-            .toArray();
+    int[] used = usedSubBlocks(tiles);
     return new TileWork(
         SubBlockFiles.of(Arrays.stream(used).mapToObj(all::get).toList()),
         tiles.stream()
@@ -39,14 +29,18 @@ public record TileWork(SubBlockFiles subBlocks, List<Planner.Tile> tiles)
             .toList());
   }
 
+  static int[] usedSubBlocks(List<Planner.Tile> tiles) {
+    return tiles.stream()
+        .flatMapToInt(tile -> IntStream.of(tile.row(), tile.column()))
+        .distinct()
+        .sorted()
+        .toArray();
+  }
+
   @Override
   public MatchSummary run(TaskContext context) {
-    ScoreModel model = RunJob.of(context).model();
-    Scorer scorer = Scorers.create(model, context.memory());
-    ResultWriter result =
-        new ResultWriter(
-            context.sink(), new Outcomes(model), RunJob.of(context).threshold(), context.memory());
-    TileScorer tileScorer = new TileScorer(context, scorer, result);
+    TileScorer tileScorer = TileScorer.into(context.sink(), context);
+    Scorer scorer = tileScorer.scorer();
     for (Planner.Tile tile : tiles) {
       // Tiles come column by column, and a result lists the ids of a page's rows only once.
       TileScorer.Side rows = side(context, scorer, tile.column());
@@ -56,14 +50,15 @@ public record TileWork(SubBlockFiles subBlocks, List<Planner.Tile> tiles)
               : tileScorer.between(rows, side(context, scorer, tile.row()));
       CoverageCheck.requireEqual("pairs of a tile", tile.pairs(), scored);
     }
-    return new MatchSummary(result.finish(), BlockTotals.ZERO);
+    return new MatchSummary(tileScorer.result().finish(), BlockTotals.ZERO, 0, new byte[0]);
   }
 
   private TileScorer.Side side(TaskContext context, Scorer scorer, int subBlock) {
     return context.cached(
         subBlocks.name(subBlock),
         TileScorer.Side.class,
-        () -> TileScorer.Side.of(subBlocks.members(subBlock, context.files(), scorer), scorer),
+        () ->
+            TileScorer.Side.of(subBlocks.members(subBlock, context.files()).ranked(scorer), scorer),
         TileScorer.Side::heapBytes);
   }
 }

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import org.evenmatch.analysis.BlockDistributionMatrix;
 import org.evenmatch.analysis.GatherWork;
 import org.evenmatch.base.Failure;
@@ -88,12 +89,34 @@ public final class BlockCuts {
       List<BlockDistributionMatrix.Row> rows, Granularity granularity, int threads) {
     long total = rows.stream().mapToLong(BlockDistributionMatrix.Row::weight).sum();
     long limit = Math.min(granularity.runWeight(), total / threads);
+    return pack(rows, row -> cut(row, granularity, row.ownedAtMost() > 0), limit, false);
+  }
+
+  /**
+   * The same for all rows of a change round, each cut in its own way. Tasks are few, as each leaves
+   * files that later jobs keep.
+   */
+  public static List<List<Stretch>> tasks(
+      List<BlockDistributionMatrix.Row> rows,
+      Function<BlockDistributionMatrix.Row, List<Stretch>> cut,
+      long runWeight,
+      int threads) {
+    long total = rows.stream().mapToLong(BlockDistributionMatrix.Row::weight).sum();
+    return pack(rows, cut, Math.clamp(total / threads, runWeight / 4, runWeight), true);
+  }
+
+  /** A task reads a range of rows, so it may span a gap only if no row lies in that. */
+  private static List<List<Stretch>> pack(
+      List<BlockDistributionMatrix.Row> rows,
+      Function<BlockDistributionMatrix.Row, List<Stretch>> cut,
+      long limit,
+      boolean gapsAreEmpty) {
     List<List<Stretch>> tasks = new ArrayList<>();
     long room = 0;
     int next = -1;
     for (BlockDistributionMatrix.Row row : rows) {
-      List<Stretch> stretches = cut(row, granularity);
-      if (row.weight() <= room && row.number() == next) {
+      List<Stretch> stretches = cut.apply(row);
+      if (row.weight() <= room && (gapsAreEmpty || row.number() == next)) {
         tasks.getLast().addAll(stretches);
         room -= row.weight();
       } else {
@@ -105,7 +128,9 @@ public final class BlockCuts {
     return tasks;
   }
 
-  private static List<Stretch> cut(BlockDistributionMatrix.Row row, Granularity granularity) {
+  /** A row's stretches. Without runs, their members are only counted. */
+  public static List<Stretch> cut(
+      BlockDistributionMatrix.Row row, Granularity granularity, boolean withRuns) {
     long total = row.weight();
     long target = Math.ceilDiv(total, Math.ceilDiv(total, granularity.runWeight()));
     List<Stretch> stretches = new ArrayList<>();
@@ -123,7 +148,7 @@ public final class BlockCuts {
           new Stretch(
               row, row.parts()[from], row.parts()[to - 1] + 1, members, weight, new ArrayList<>()));
     }
-    if (row.ownedAtMost() > 0) {
+    if (withRuns) {
       addRuns(stretches, granularity);
     }
     return stretches;

@@ -78,6 +78,17 @@ public record Granularity(
         subBlockSize, Math.max(subBlockBytes, bytes), runWeight, taskPairs, taskNanos, briefNanos);
   }
 
+  /** The same with sub-blocks of at most so many members. */
+  public Granularity upTo(long members) {
+    return new Granularity(
+        Math.clamp(members, 1, subBlockSize),
+        subBlockBytes,
+        runWeight,
+        taskPairs,
+        taskNanos,
+        briefNanos);
+  }
+
   /** A member that is no larger than this takes one place of a sub-block. */
   public int memberBytes() {
     return (int) Math.max(1, subBlockBytes / subBlockSize);

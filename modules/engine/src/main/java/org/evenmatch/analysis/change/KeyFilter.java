@@ -1,0 +1,127 @@
+package org.evenmatch.analysis.change;
+
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import java.util.Arrays;
+import java.util.List;
+import org.evenmatch.base.ByteReader;
+import org.evenmatch.base.ByteWriter;
+import org.evenmatch.files.FileRef;
+import org.evenmatch.files.FileSource;
+import org.evenmatch.task.TaskContext;
+
+/**
+ * Tells which keys of an unchanged record may own a pair with a changed one. It works on {@link
+ * KeyHashes}. A key that passes needlessly costs time, and never a pair.
+ *
+ * <p>The hashes of the changed records' keys are in a Bloom filter, with all bits of one hash in
+ * one word. Keys of stored blocks never pass, as their members are at hand. Nor does a key pass for
+ * the members of a stored block that {@link NumberedKeys covers} it in every changed record.
+ *
+ * <pre>
+ * slice := wordCount word* (hash cover)*      for one of equal ranges of hashes
+ * </pre>
+ */
+public final class KeyFilter {
+  /** Where a filter is stored. */
+  public record Stored(NumberedKeys numbered, List<FileRef> slices) {
+    /** A worker's tasks share one. */
+    public KeyFilter open(TaskContext context) {
+      return context.cached(
+          "key-filter",
+          KeyFilter.class,
+          () -> new KeyFilter(this, context.files()),
+          filter -> (long) Long.BYTES * filter.words.length + COVER_BYTES * filter.covers.size());
+    }
+  }
+
+  /** What a cover takes on the heap. */
+  private static final long COVER_BYTES = 16;
+
+  private static final int LEAST_COVERS = 1 << 14;
+
+  private final NumberedKeys numbered;
+  private final long[] words;
+  private final Int2IntOpenHashMap covers = new Int2IntOpenHashMap();
+
+  private KeyFilter(Stored stored, FileSource files) {
+    numbered = stored.numbered();
+    covers.defaultReturnValue(NumberedKeys.NO_COVER);
+    long[] all = {};
+    int next = 0;
+    for (FileRef slice : stored.slices()) {
+      ByteReader in = new ByteReader(files.read(slice));
+      int count = in.readVarInt();
+      all = next == 0 ? new long[count * stored.slices().size()] : all;
+      for (int word = 0; word < count; word++) {
+        all[next++] = in.readLong();
+      }
+      while (in.hasMore()) {
+        covers.put(in.readInt(), in.readVarInt());
+      }
+    }
+    words = all;
+  }
+
+  /** Which of so many slices, or of all their words, has a hash. */
+  static int range(int hash, int ranges) {
+    return (int) ((Integer.toUnsignedLong(HashCommon.mix(hash)) * ranges) >>> Integer.SIZE);
+  }
+
+  /** Makes one slice from each of its hashes with that hash's cover. */
+  static ByteWriter slice(Int2IntOpenHashMap covers, int slices, int wordsEach) {
+    long[] words = new long[wordsEach];
+    ByteWriter covered = new ByteWriter();
+    // Covers only save time, so they may not outgrow the words by much.
+    int room = Math.max(LEAST_COVERS, wordsEach / 2);
+    for (Int2IntMap.Entry entry : covers.int2IntEntrySet()) {
+      int hash = entry.getIntKey();
+      words[range(hash, slices * wordsEach) % wordsEach] |= bits(hash);
+      if (entry.getIntValue() != NumberedKeys.NO_COVER && room-- > 0) {
+        covered.writeInt(hash);
+        covered.writeVar(entry.getIntValue());
+      }
+    }
+    ByteWriter out = new ByteWriter();
+    out.writeVar(wordsEach);
+    Arrays.stream(words).forEach(out::writeLong);
+    out.write(covered.array(), 0, covered.size());
+    return out;
+  }
+
+  /** Whether one key passes, of the record that has the keys {@code from} up to {@code to}. */
+  public boolean passes(int hash, int[] hashes, int from, int to) {
+    if ((bits(hash) & ~words[range(hash, words.length)]) != 0 || numbered.isStored(hash)) {
+      return false;
+    }
+    int cover = covers.get(hash);
+    // Searching a very long list for each of its keys would take longer than sending them.
+    int end = Math.min(to, from + KeyHashes.MOST_KEYS);
+    for (int key = from; key < end && cover != NumberedKeys.NO_COVER; key++) {
+      if (hashes[key] == cover) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  boolean passesAny(int[] hashes, int from, int to) {
+    for (int key = from; key < to; key++) {
+      if (passes(hashes[key], hashes, from, to)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Five bits of a word. A shift uses only the low six bits of its distance. */
+  private static long bits(int hash) {
+    int mixed = HashCommon.murmurHash3(hash);
+    return 1L << mixed
+        | 1L << (mixed >>> 6)
+        | 1L << (mixed >>> 12)
+        | 1L << (mixed >>> 18)
+        | 1L << (mixed >>> 24);
+  }
+}

@@ -1,0 +1,143 @@
+package org.evenmatch.analysis.change;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.IntBuffer;
+import java.util.Arrays;
+import java.util.BitSet;
+
+/**
+ * 32 bits for each key of a segment's rows. The lowest values are the numbers of big keys, and no
+ * other key has one of those. So the hashes tell exactly which big blocks a row is in.
+ *
+ * <pre>
+ * stored := count* hash*      a byte for each row, and then an int for each key
+ * </pre>
+ */
+public final class KeyHashes {
+  /** A row with more keys has no hashes, and every scan reads it. */
+  static final int MOST_KEYS = 64;
+
+  // Both stand in place of a count.
+  private static final byte UNKNOWN = -1;
+  private static final byte TOO_MANY = -2;
+
+  private final byte[] counts;
+  private final int[] hashes;
+
+  private KeyHashes(byte[] counts, int[] hashes) {
+    this.counts = counts;
+    this.hashes = hashes;
+  }
+
+  /**
+   * A key's hash.
+   *
+   * @param bigNumber -1 unless the key is big
+   * @param numberedKeys so many of the big keys are known by their numbers
+   */
+  public static int of(long keyLow, int bigNumber, int numberedKeys) {
+    if (bigNumber >= 0 && bigNumber < numberedKeys) {
+      return bigNumber;
+    }
+    int hash = (int) keyLow;
+    return isNumber(hash, numberedKeys) ? hash + numberedKeys : hash;
+  }
+
+  static boolean isNumber(int hash, int numberedKeys) {
+    return Integer.compareUnsigned(hash, numberedKeys) < 0;
+  }
+
+  /** For a segment of whose rows nothing is known. */
+  public static KeyHashes unknown(int rows) {
+    byte[] counts = new byte[rows];
+    Arrays.fill(counts, UNKNOWN);
+    return new KeyHashes(counts, new int[0]);
+  }
+
+  public static KeyHashes decode(byte[] stored, int rows) {
+    int[] hashes = new int[(stored.length - rows) / Integer.BYTES];
+    intsOf(stored, rows).get(hashes);
+    return new KeyHashes(Arrays.copyOf(stored, rows), hashes);
+  }
+
+  byte[] encode() {
+    byte[] stored = Arrays.copyOf(counts, counts.length + hashes.length * Integer.BYTES);
+    intsOf(stored, counts.length).put(hashes);
+    return stored;
+  }
+
+  private static IntBuffer intsOf(byte[] stored, int rows) {
+    return ByteBuffer.wrap(stored).position(rows).order(ByteOrder.LITTLE_ENDIAN).asIntBuffer();
+  }
+
+  /** Those of some rows whose keys it lacks, as they were not live when it was made. */
+  public BitSet unknownAmong(BitSet rows) {
+    BitSet unknown = new BitSet();
+    for (int row = 0; row < counts.length; row++) {
+      if (counts[row] == UNKNOWN) {
+        unknown.set(row);
+      }
+    }
+    unknown.and(rows);
+    return unknown;
+  }
+
+  /** Whether one of some known rows has a key. */
+  public boolean anyKeyed(BitSet rows) {
+    return rows.stream().anyMatch(row -> counts[row] != 0);
+  }
+
+  /** Those of some known rows that may have a key which passes a filter. */
+  public BitSet passing(KeyFilter filter, BitSet rows) {
+    BitSet passing = new BitSet();
+    for (int row = 0, from = 0; row < counts.length; row++) {
+      int to = from + Math.max(0, counts[row]);
+      if (counts[row] == TOO_MANY || filter.passesAny(hashes, from, to)) {
+        passing.set(row);
+      }
+      from = to;
+    }
+    passing.and(rows);
+    return passing;
+  }
+
+  /** Adds unknown rows to these hashes. */
+  public final class Extension {
+    private final BitSet rows;
+    private final byte[] allCounts = counts.clone();
+    private final IntArrayList all = new IntArrayList(hashes.length);
+    private int row;
+    private int copied;
+
+    public Extension(BitSet rows) {
+      this.rows = rows;
+    }
+
+    /** Takes the next of the rows. The r-th has the hashes from {@code starts[r]} on. */
+    public void add(int[] added, int[] starts, int count) {
+      for (int next = 0; next < count; next++) {
+        copyUpTo(rows.nextSetBit(row));
+        int keys = starts[next + 1] - starts[next];
+        allCounts[row++] = keys > MOST_KEYS ? TOO_MANY : (byte) keys;
+        for (int key = 0; key < keys && keys <= MOST_KEYS; key++) {
+          all.add(added[starts[next] + key]);
+        }
+      }
+    }
+
+    public KeyHashes finish() {
+      copyUpTo(counts.length);
+      return new KeyHashes(allCounts, all.toIntArray());
+    }
+
+    private void copyUpTo(int end) {
+      for (; row < end; row++) {
+        for (int key = 0; key < counts[row]; key++) {
+          all.add(hashes[copied++]);
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,140 @@
+package org.evenmatch.match;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.evenmatch.analysis.KeyWork;
+import org.evenmatch.analysis.RunJob;
+import org.evenmatch.analysis.change.ChangeKind;
+import org.evenmatch.analysis.change.KeyFilter;
+import org.evenmatch.dataset.FileShares;
+import org.evenmatch.dataset.RowReader;
+import org.evenmatch.dataset.Snapshot;
+import org.evenmatch.dataset.SnapshotDiff;
+import org.evenmatch.dataset.SnapshotPart;
+import org.evenmatch.dataset.SnapshotParts;
+import org.evenmatch.job.JobSpec;
+import org.evenmatch.task.FlowContext;
+
+/**
+ * Scores only the pairs that have a changed record. Those with a version that came become a new
+ * layer, and those with a version that went are counted. The stages are a full job's, on the
+ * changed records and on those unchanged ones that share a key with them.
+ *
+ * @param parent it must hold for the records that are {@code unchanged} or {@code went}
+ * @param found the parent's findings
+ * @param snapshot its records are those that are {@code unchanged} or {@code came}
+ * @param unchanged the snapshot's segments with their unchanged rows
+ * @param withCame those of its segments that have other live rows too, with all their live rows
+ */
+public record ChangeRound(
+    String yaml,
+    JobSpec job,
+    StoredAnalysis parent,
+    AnalysisReport found,
+    Snapshot snapshot,
+    List<SnapshotPart.Piece> unchanged,
+    List<SnapshotPart.Piece> withCame,
+    List<SnapshotParts.Placed> came,
+    List<SnapshotParts.Placed> went) {
+  private static final double LEAST_NANOS_PER_RECORD = 200;
+
+  /** A changed record brings about so many records into the exchange. */
+  private static final int NEIGHBOURS = 10;
+
+  /** A row without key hashes weighs as much as so many others. */
+  private static final int UNHASHED_WEIGHT = 4;
+
+  private static final int SEGMENT_WEIGHT = 256;
+  private static final FileShares.Limits PART_WEIGHT = new FileShares.Limits(1 << 15, 1 << 20);
+
+  private record Scanned(SnapshotPart.Piece live, KeyWork.Unchanged unchanged) {
+    long weight() {
+      return SEGMENT_WEIGHT + live.rows() * (unchanged.hashes() == null ? UNHASHED_WEIGHT : 1L);
+    }
+  }
+
+  /** For the changes from the parent's snapshot to this one. It may run stages. */
+  public static ChangeRound of(
+      String yaml,
+      JobSpec job,
+      StoredAnalysis parent,
+      AnalysisReport found,
+      Snapshot snapshot,
+      SnapshotDiff diff) {
+    return new ChangeRound(
+        yaml,
+        job,
+        parent,
+        found,
+        snapshot,
+        diff.unchangedPieces(),
+        diff.piecesWithCame(),
+        diff.came(),
+        diff.went());
+  }
+
+  /** The manifest is that of the new layer, and the findings count the whole snapshot. */
+  public MatchPass run(FlowContext flow) {
+    flow.phase("analysis");
+    flow.expect(snapshot.rows() * LEAST_NANOS_PER_RECORD);
+    RunJob.share(flow, yaml);
+    PlanResources resources = PlanResources.decide(flow, PassInput.CHANGE_PREFIX + "workers");
+    List<PassInput.Scan> parts = new ArrayList<>(PassInput.Scan.of(came, ChangeKind.CAME));
+    parts.addAll(PassInput.Scan.of(went, ChangeKind.WENT));
+    double share =
+        parts.stream().mapToDouble(scan -> scan.part().rows()).sum() / Math.max(1, snapshot.rows());
+    KeyFilter.Stored filter = FilterStages.run(flow, resources, parent, parts, snapshot.rows());
+    parts.addAll(scans(flow));
+    PassInput input =
+        new PassInput(
+            parts,
+            resources,
+            parent.bigKeys(),
+            parent.code().share(flow),
+            (long) (Math.min(1, NEIGHBOURS * share) * PassInput.entryBytes(job, snapshot)),
+            0,
+            filter,
+            parent.blocksByKey());
+    return MatchPass.run(
+        flow,
+        job,
+        input,
+        plan -> new AnalysisReportBuilder(plan, snapshot).after(found),
+        parent::after);
+  }
+
+  /** The parts that find the unchanged records for the round, and complete the key hashes. */
+  private List<PassInput.Scan> scans(FlowContext flow) {
+    Map<String, Scanned> all = new LinkedHashMap<>();
+    for (SnapshotPart.Piece piece : withCame) {
+      KeyWork.Unchanged none = new KeyWork.Unchanged(0, null, parent.hashesOf(piece.segment()));
+      all.put(RowReader.nameOf(piece.segment()), new Scanned(piece, none));
+    }
+    for (SnapshotPart.Piece piece : unchanged) {
+      KeyWork.Unchanged rows =
+          new KeyWork.Unchanged(piece.rows(), piece.dead(), parent.hashesOf(piece.segment()));
+      all.merge(
+          RowReader.nameOf(piece.segment()),
+          new Scanned(piece, rows),
+          (known, _) -> new Scanned(known.live, rows));
+    }
+    return FileShares.plan(
+            flow,
+            PassInput.CHANGE_PREFIX + "parts",
+            List.copyOf(all.values()),
+            piece -> piece.live.segment().file(),
+            Scanned::weight,
+            PART_WEIGHT)
+        .stream()
+        .map(
+            share ->
+                new PassInput.Scan(
+                    new SnapshotPart(share.items().stream().map(Scanned::live).toList()),
+                    share.worker(),
+                    ChangeKind.UNCHANGED,
+                    share.items().stream().map(Scanned::unchanged).toList()))
+        .toList();
+  }
+}

@@ -1,0 +1,84 @@
+package org.evenmatch.match;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.evenmatch.analysis.ChangedKeyWork;
+import org.evenmatch.analysis.change.FilterWork;
+import org.evenmatch.analysis.change.KeyFilter;
+import org.evenmatch.analysis.change.NumberedKeys;
+import org.evenmatch.task.FlowContext;
+import org.evenmatch.task.Input;
+import org.evenmatch.task.Stage;
+import org.evenmatch.task.Task;
+
+/** The two stages that make a change round's {@link KeyFilter}. */
+final class FilterStages {
+  private static final int RECORDS_PER_SLICE = 1 << 17;
+  private static final double NANOS_PER_RECORD = 1000;
+  private static final double NANOS_PER_KEY = 100;
+
+  /** With a word for each key, about one other key in 20,000 passes. More words gain nothing. */
+  private static final int LEAST_KEYS_PER_WORD = 1;
+
+  /** With this many, about one in a hundred passes. */
+  private static final int MOST_KEYS_PER_WORD = 5;
+
+  private static final int MOST_WORDS_PER_SLICE = 1 << 22;
+
+  private FilterStages() {}
+
+  /** For the keys of some changed records, in a snapshot of so many rows. */
+  static KeyFilter.Stored run(
+      FlowContext flow,
+      PlanResources resources,
+      StoredAnalysis parent,
+      List<PassInput.Scan> changed,
+      long rows) {
+    NumberedKeys numbered = parent.numbered();
+    int slices =
+        1
+            + (int)
+                (changed.stream().mapToLong(scan -> scan.part().rows()).sum() / RECORDS_PER_SLICE);
+    List<Task<ChangedKeyWork.Summary>> senders = new ArrayList<>();
+    for (PassInput.Scan scan : changed) {
+      senders.add(
+          new Task<>(
+              new ChangedKeyWork(scan.part(), parent.big(), numbered, slices),
+              List.of(),
+              scan.worker(),
+              0,
+              scan.part().rows() * NANOS_PER_RECORD));
+    }
+    Stage<ChangedKeyWork.Summary> sent =
+        flow.submit(PassInput.CHANGE_PREFIX + "own-keys", ChangedKeyWork.Summary.class, senders);
+    long keys = sent.await().stream().mapToLong(task -> task.summary().keys()).sum();
+    int words = Math.clamp(words(keys, rows, resources) / slices, 1, MOST_WORDS_PER_SLICE);
+    List<Task<FilterWork.Summary>> builders = new ArrayList<>();
+    for (int slice = 0; slice < slices; slice++) {
+      builders.add(
+          new Task<>(
+              new FilterWork(slice, slices, words),
+              List.of(new Input(sent.name(), 0, sent.size(), slice, slice + 1)),
+              resources.workers().get(slice % resources.workers().size()).id(),
+              0,
+              NANOS_PER_KEY * keys / slices));
+    }
+    List<Stage.Accepted<FilterWork.Summary>> built =
+        flow.submit(PassInput.CHANGE_PREFIX + "filter", FilterWork.Summary.class, builders).await();
+    flow.release(sent);
+    return new KeyFilter.Stored(
+        numbered, built.stream().map(task -> task.files().getFirst()).toList());
+  }
+
+  /**
+   * Every worker fetches all words, and more than one for each of its rows would not repay that.
+   */
+  private static long words(long keys, long rows, PlanResources resources) {
+    long words =
+        Math.clamp(
+            rows / resources.workers().size(),
+            keys / MOST_KEYS_PER_WORD,
+            keys / LEAST_KEYS_PER_WORD);
+    return Math.min(words, resources.taskMemory() / 4 / Long.BYTES);
+  }
+}

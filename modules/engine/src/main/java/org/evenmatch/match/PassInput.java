@@ -1,0 +1,128 @@
+package org.evenmatch.match;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+import org.evenmatch.analysis.CodeSample;
+import org.evenmatch.analysis.EntryCode;
+import org.evenmatch.analysis.Key;
+import org.evenmatch.analysis.KeyWork;
+import org.evenmatch.analysis.RunJob;
+import org.evenmatch.analysis.SampleWork;
+import org.evenmatch.analysis.change.ChangeKind;
+import org.evenmatch.analysis.change.KeyFilter;
+import org.evenmatch.dataset.Snapshot;
+import org.evenmatch.dataset.SnapshotPart;
+import org.evenmatch.dataset.SnapshotParts;
+import org.evenmatch.job.JobSpec;
+import org.evenmatch.plan.BigKeySelector;
+import org.evenmatch.task.FlowContext;
+import org.evenmatch.task.Stage;
+import org.evenmatch.task.Task;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a job's first pass starts from.
+ *
+ * @param bigKeys those of its first round
+ * @param bytes about what its entries will take
+ * @param sampleRate see {@link KeyLayout}
+ * @param filter null except in a change round
+ * @param stored the big blocks whose unchanged members it need not gather
+ */
+record PassInput(
+    List<Scan> parts,
+    PlanResources resources,
+    List<Key> bigKeys,
+    EntryCode code,
+    long bytes,
+    int sampleRate,
+    KeyFilter.@Nullable Stored filter,
+    Map<Key, StoredBlock> stored) {
+  /** A change round's stages and decisions begin with this, so that a full job can follow it. */
+  static final String CHANGE_PREFIX = "change-";
+
+  private static final double SAMPLE_NANOS_PER_RECORD = 50;
+  private static final double LEAST_NANOS_PER_RECORD = 2000;
+  private static final int KEY_BYTES_PER_RECORD = 24;
+
+  /** About this many records are scored to estimate the bytes of the unsplit blocks. */
+  private static final int PREVIEW_SAMPLE = 20_000;
+
+  /** A part for the keys stage. See {@link KeyWork}. */
+  record Scan(
+      SnapshotPart part, String worker, ChangeKind kind, List<KeyWork.Unchanged> unchanged) {
+    static List<Scan> of(List<SnapshotParts.Placed> parts, ChangeKind kind) {
+      return parts.stream()
+          .map(each -> new Scan(each.part(), each.worker(), kind, List.of()))
+          .toList();
+    }
+  }
+
+  /**
+   * Samples a whole snapshot.
+   *
+   * @param sampled turns the sample's big keys into those of the first round
+   * @param withFields false for a preview, which moves only keys and ids
+   */
+  static PassInput whole(
+      FlowContext flow,
+      String yaml,
+      JobSpec job,
+      Snapshot snapshot,
+      UnaryOperator<List<Key>> sampled,
+      boolean withFields) {
+    flow.phase("analysis");
+    flow.expect(snapshot.rows() * LEAST_NANOS_PER_RECORD);
+    RunJob.share(flow, yaml);
+    Stage<SampleWork.Repeats> sample = sample(flow, snapshot);
+    List<SnapshotParts.Placed> parts = SnapshotParts.plan(flow, snapshot, job.loadedFields());
+    PlanResources resources = PlanResources.decide(flow, "workers");
+    List<SampleWork.Repeats> samples =
+        sample.await().stream().map(Stage.Accepted::summary).toList();
+    EntryCode code =
+        EntryCode.train(
+            samples.stream().flatMap(part -> part.code().stream()).toList(),
+            job.model().fields().size());
+    return new PassInput(
+        Scan.of(parts, ChangeKind.CAME),
+        resources,
+        sampled.apply(BigKeySelector.select(samples, snapshot.rows(), resources.threads())),
+        code.share(flow),
+        entryBytes(job, snapshot),
+        withFields ? 0 : Math.clamp(snapshot.rows() / PREVIEW_SAMPLE, 1, Integer.MAX_VALUE),
+        null,
+        Map.of());
+  }
+
+  /** About what the entries of a whole snapshot take. */
+  static long entryBytes(JobSpec job, Snapshot snapshot) {
+    long bytes = snapshot.rawBytes(job.loadedFields()) + snapshot.rows() * KEY_BYTES_PER_RECORD;
+    return bytes * job.blocking().size();
+  }
+
+  boolean isOfChanges() {
+    return filter != null;
+  }
+
+  /** Starts sampling. It reads replaced rows too, so that it need not wait until they are known. */
+  private static Stage<SampleWork.Repeats> sample(FlowContext flow, Snapshot snapshot) {
+    long rows = snapshot.rows();
+    int rate = BigKeySelector.rate(rows);
+    List<SnapshotParts.Placed> parts = SnapshotParts.unsettled(flow, snapshot);
+    List<Task<SampleWork.Repeats>> tasks = new ArrayList<>();
+    for (SnapshotParts.Placed placed : parts) {
+      int codePieces = CodeSample.pieces(rows, tasks.size(), parts.size());
+      tasks.add(
+          new Task<>(
+                  new SampleWork(placed.part(), rate, codePieces),
+                  List.of(),
+                  placed.worker(),
+                  0,
+                  placed.part().rows() * SAMPLE_NANOS_PER_RECORD)
+              .withLocalBytes(placed.part().bytes()));
+    }
+    return flow.submitFiller("sample", SampleWork.Repeats.class, tasks);
+  }
+}

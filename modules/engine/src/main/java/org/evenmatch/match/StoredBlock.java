@@ -1,0 +1,129 @@
+package org.evenmatch.match;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.evenmatch.analysis.BlockDistributionMatrix;
+import org.evenmatch.analysis.EarlierKeySets;
+import org.evenmatch.analysis.GatherWork;
+import org.evenmatch.analysis.Key;
+import org.evenmatch.analysis.RetireWork;
+import org.evenmatch.analysis.SubBlock;
+import org.evenmatch.files.FileRange;
+import org.evenmatch.files.FileRef;
+import org.evenmatch.plan.BlockCuts;
+import org.evenmatch.result.Manifest;
+import org.evenmatch.task.Stage;
+
+/**
+ * Members of a big block, in stored sub-blocks. Those that can have no pair are in none.
+ *
+ * @param cost estimated nanoseconds a pair
+ * @param runs where the members' ranks are stored
+ */
+record StoredBlock(
+    Key key, int size, List<SubBlock> subBlocks, double cost, List<Manifest.Run> runs) {
+  static StoredBlock empty(Key key) {
+    return new StoredBlock(key, 0, List.of(), 1, List.of());
+  }
+
+  /** As it would be cut, from its row alone. The row must have its sets. */
+  static StoredBlock imagine(BlockDistributionMatrix.Row row, int subBlockSize) {
+    long count = row.ownedAtMost() == 0 ? 0 : Math.ceilDiv(row.size(), subBlockSize);
+    List<SubBlock> subBlocks = new ArrayList<>();
+    for (long number = 0; number < count; number++) {
+      long from = number * row.size() / count;
+      long to = (number + 1) * row.size() / count;
+      subBlocks.add(
+          SubBlock.of(
+              (int) (to - from), Objects.requireNonNull(row.sets()).range(from, to), List.of()));
+    }
+    return new StoredBlock(row.key(), row.size(), subBlocks, 1, List.of());
+  }
+
+  /** From its gathered stretches, in their order. */
+  static StoredBlock assemble(BlockDistributionMatrix.Row row, List<Piece> pieces) {
+    List<List<SubBlock.Slice>> slices = new ArrayList<>();
+    List<Manifest.Run> runs = new ArrayList<>();
+    double cost = 0;
+    for (Piece piece : pieces) {
+      List<FileRef> files = piece.task.files();
+      for (int number = 0; number < piece.gathered.runs().size(); number++) {
+        GatherWork.Run run = piece.gathered.runs().get(number);
+        int first = piece.stretch.runs().get(number).firstSubBlock();
+        int[] sizes = run.slices().stream().mapToInt(GatherWork.Slice::members).toArray();
+        while (slices.size() < first + sizes.length) {
+          slices.add(new ArrayList<>());
+        }
+        for (int slice = 0; slice < sizes.length; slice++) {
+          GatherWork.Slice place = run.slices().get(slice);
+          if (place.members() > 0) {
+            slices
+                .get(first + slice)
+                .add(new SubBlock.Slice(place, files.get(place.file()), piece.task.worker()));
+          }
+        }
+        int members = Arrays.stream(sizes).sum();
+        FileRange ranks =
+            new FileRange(files.getLast(), run.ranksOffset(), members * Integer.BYTES);
+        runs.add(new Manifest.Run(ranks, first, sizes));
+        cost += (double) run.cost() * members / row.size();
+      }
+    }
+    return new StoredBlock(
+        row.key(), row.size(), slices.stream().map(StoredBlock::subBlock).toList(), cost, runs);
+  }
+
+  /** A stretch, as a gather task found it. */
+  record Piece(BlockCuts.Stretch stretch, GatherWork.Gathered gathered, Stage.Accepted<?> task) {}
+
+  private static SubBlock subBlock(List<SubBlock.Slice> slices) {
+    EarlierKeySets.Builder sets = new EarlierKeySets.Builder();
+    slices.forEach(slice -> sets.add(slice.place().sets()));
+    return SubBlock.of(
+        slices.stream().mapToInt(slice -> slice.place().members()).sum(), sets.build(), slices);
+  }
+
+  /** These sub-blocks, and then those of others. */
+  StoredBlock plus(StoredBlock others) {
+    Stream<Manifest.Run> shifted =
+        others.runs.stream()
+            .map(
+                run ->
+                    new Manifest.Run(
+                        run.ranks(), subBlocks.size() + run.firstSubBlock(), run.slices()));
+    return new StoredBlock(
+        key,
+        Math.addExact(size, others.size),
+        Stream.concat(subBlocks.stream(), others.subBlocks.stream()).toList(),
+        bytes() > others.bytes() ? cost : others.cost,
+        Stream.concat(runs.stream(), shifted).toList());
+  }
+
+  /** What is left once some sub-blocks have lost members. */
+  StoredBlock after(List<RetireWork.Shrunk> losses) {
+    List<SubBlock> left = new ArrayList<>(subBlocks);
+    for (RetireWork.Shrunk loss : losses) {
+      List<SubBlock.Slice> slices = subBlocks.get(loss.subBlock()).slices();
+      left.set(loss.subBlock(), new SubBlock(loss.size(), loss.sets(), slices, loss.gone()));
+    }
+    return new StoredBlock(key, left.stream().mapToInt(SubBlock::size).sum(), left, cost, runs);
+  }
+
+  /** Whether the sub-blocks hold all members. */
+  boolean holdsAll() {
+    return subBlocks.stream().mapToInt(SubBlock::size).sum() == size;
+  }
+
+  private long bytes() {
+    return subBlocks.stream().mapToLong(SubBlock::bytes).sum();
+  }
+
+  Stream<FileRef> files() {
+    return Stream.concat(
+        subBlocks.stream().flatMap(each -> each.slices().stream()).map(SubBlock.Slice::file),
+        runs.stream().map(run -> run.ranks().file()));
+  }
+}

@@ -1,0 +1,391 @@
+package org.evenmatch.match;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.evenmatch.analysis.Key;
+import org.evenmatch.dataset.Batch;
+import org.evenmatch.dataset.BatchWriter;
+import org.evenmatch.dataset.Segment;
+import org.evenmatch.dataset.Snapshot;
+import org.evenmatch.dataset.SnapshotDiff;
+import org.evenmatch.files.FileRef;
+import org.evenmatch.files.MemoryFiles;
+import org.evenmatch.job.JobFile;
+import org.evenmatch.job.JobSpec;
+import org.evenmatch.record.Column;
+import org.evenmatch.record.RecordChunk;
+import org.evenmatch.result.Histogram;
+import org.evenmatch.result.Manifest;
+import org.evenmatch.result.PairScan;
+import org.evenmatch.runtime.LocalFlows;
+import org.evenmatch.score.Outcomes;
+import org.evenmatch.score.ReferenceScorer;
+import org.evenmatch.task.Flow;
+import org.evenmatch.task.FlowContext;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Nights of changes, each scored by a change round that builds on the night before. */
+class ChangeRoundTest {
+  private static final int SEEDS = Integer.getInteger("rounds.seeds", 24);
+  private static final int NIGHTS = 5;
+  private static final List<String> FIELDS = List.of("work", "tags", "title", "note");
+
+  private final MemoryFiles files = new MemoryFiles();
+  @TempDir Path scratch;
+
+  static IntStream seeds() {
+    return IntStream.range(0, SEEDS);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void eachNightEqualsBruteForce(int seed) {
+    Shape shape = Shape.values()[seed % Shape.values().length];
+    Random random = new Random(new SplittableRandom(seed).nextLong());
+    Nights nights = new Nights(shape, random, new int[] {12, 100, 300}[random.nextInt(3)]);
+    LocalFlows flows =
+        new LocalFlows(
+            new int[] {1, 2, 5, 9}[random.nextInt(4)],
+            random.nextInt(4) == 0 ? 3000 : 64 << 20,
+            files);
+    int missed = random.nextInt(4);
+    nights.first(
+        flows, keys -> keys.stream().filter(key -> Math.floorMod(key.low(), 2) < missed).toList());
+    for (int night = 0; night < NIGHTS; night++) {
+      Map<String, Version> before = nights.live;
+      switch (random.nextInt(7)) {
+        case 0 -> nights.undo();
+        case 1 -> nights.dump();
+        case 2 -> nights.growBlock(nights.size / 2);
+        default -> nights.change(1 + random.nextInt(random.nextBoolean() ? 4 : nights.size / 4));
+      }
+      MatchPass pass = nights.next(flows);
+      Reference came = nights.pairsOfOwnVersions(nights.live, before);
+      assertThat(nights.read(pass.manifest()).equals(came.pairs)).as("the layer").isTrue();
+      Reference went = nights.pairsOfOwnVersions(before, nights.live);
+      assertThat(pass.gone().byScore()).isEqualTo(went.scores.byScore());
+      assertThat(nights.comparisons.getSum()).isEqualTo(came.pairs.size() + went.pairs.size());
+    }
+    AnalysisReport found = nights.last.findings();
+    nights.first(flows, keys -> keys);
+    assertThat(found)
+        .usingRecursiveComparison()
+        .comparingOnlyFields("records", "pairs", "fields", "rules", "keyless")
+        .isEqualTo(nights.last.findings());
+  }
+
+  @Test
+  void aBlockThatGrowsIntoAGiantIsSplitEvenly() {
+    Nights nights = new Nights(Shape.PLAIN, new Random(1), 300);
+    LocalFlows flows = new LocalFlows(8, files);
+    nights.first(flows, keys -> keys);
+    int bigKeys = nights.last.analysis().big().size();
+    nights.growBlock(1500);
+    assertThat(nights.next(flows).analysis().big().size()).isGreaterThan(bigKeys);
+    assertThat(nights.balance()).isLessThan(1.25);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"5, 6", "5, 200", "40, 30", "40, 200"})
+  void workersGetEqualShares(int workers, int changes) {
+    Nights nights = new Nights(Shape.PLAIN, new Random(workers + changes), 6000);
+    LocalFlows flows = new LocalFlows(workers, files);
+    nights.first(flows, keys -> keys);
+    nights.change(changes);
+    nights.next(flows);
+    assertThat(nights.balance()).isLessThan(1.25);
+  }
+
+  @Test
+  void theUnchangedMembersOfAGiantDoNotTravel() {
+    Nights nights = new Nights(Shape.PLAIN, new Random(2), 10);
+    nights.growBlock(3000);
+    LocalFlows flows = new LocalFlows(2, files);
+    nights.first(flows, keys -> keys.subList(0, 1));
+    List<FileRef> segments =
+        nights.snapshot().batches().getLast().segments().stream().map(Segment::file).toList();
+    nights.growBlock(5);
+    segments.forEach(segment -> files.lose(segment.name()));
+    assertThat(nights.next(flows).findings().pairs()).isGreaterThanOrEqualTo(3005L * 3004 / 2);
+  }
+
+  @Test
+  void namesANewBatchWithoutKeys() {
+    Nights nights = new Nights(Shape.PLAIN, new Random(3), 50);
+    LocalFlows flows = new LocalFlows(2, files);
+    nights.first(flows, keys -> keys);
+    nights.load(Map.of("new", Optional.of(new Version(Map.of()))));
+    assertThat(nights.next(flows).findings().keyless().names()).containsExactly("batch 2 of 2");
+  }
+
+  /** What the records are like. */
+  private enum Shape {
+    PLAIN(4, false, 0),
+    WIDE(400, false, 0),
+    LARGE(9, true, 0),
+    WIDE_AND_LARGE(300, true, 0),
+    SOME_DOZEN_KEYS(60, false, 0),
+    FACTORED(4, false, 9);
+
+    final int mostTags;
+    final boolean longNotes;
+    final int moreComparisons;
+
+    Shape(int mostTags, boolean longNotes, int moreComparisons) {
+      this.mostTags = mostTags;
+      this.longNotes = longNotes;
+      this.moreComparisons = moreComparisons;
+    }
+  }
+
+  private record Version(Map<String, List<String>> fields) {
+    List<String> get(String field) {
+      // The numbered fields are derived copies.
+      return fields.getOrDefault(field.startsWith("title") ? "title" : field, List.of());
+    }
+
+    Stream<String> keys() {
+      return Stream.concat(get("work").stream(), get("tags").stream());
+    }
+  }
+
+  private record Reference(List<String> pairs, Histogram scores) {}
+
+  /** A data set, its live records, and the latest job on it. */
+  private final class Nights {
+    private final Shape shape;
+    private final Random random;
+    private final int size;
+    private final String yaml;
+    private final JobSpec job;
+    private final List<Batch> batches = new ArrayList<>();
+    private final List<Map<String, Version>> earlier = new ArrayList<>();
+    private Map<String, Version> live = Map.of();
+    private Snapshot seen;
+    private MatchPass last;
+    private LongSummaryStatistics comparisons;
+    private int added;
+
+    Nights(Shape shape, Random random, int size) {
+      this.shape = shape;
+      this.random = random;
+      this.size = size;
+      yaml =
+          """
+          dataset: d
+          blocking: [[work], [tags]]
+          compare:
+            - {field: work, levels: [{exact: true, weight: 3}]}
+            - {field: tags, levels: [{exact: true, weight: 2.5}], else: -1}
+            - {field: note, levels: [{exact: true, weight: 1}]}
+            - {field: title, levels: [{exact: true, weight: 9}, {jaro_winkler: 0.8, weight: 4}]}
+          """
+              + IntStream.range(0, shape.moreComparisons)
+                  .mapToObj(
+                      "  - {field: title%d, levels: [{levenshtein: 1, weight: 0.5}]}\n"::formatted)
+                  .collect(Collectors.joining())
+              + IntStream.range(0, shape.moreComparisons)
+                  .mapToObj("title%d: {from: title}"::formatted)
+                  .collect(Collectors.joining(", ", "fields: {", "}"));
+      job = JobFile.parse(yaml);
+      change(2 * size);
+    }
+
+    /** Adds, replaces or deletes so many records. */
+    void change(int count) {
+      Map<String, Optional<Version>> rows = new TreeMap<>();
+      for (int row = 0; row < count; row++) {
+        rows.put(
+            "r" + random.nextInt(size),
+            random.nextInt(6) == 0 ? Optional.empty() : Optional.of(version("w" + skewed(size))));
+      }
+      load(rows);
+    }
+
+    /** Adds records with one key, and with a second that only some of them have. */
+    void growBlock(int count) {
+      Map<String, Optional<Version>> rows = new TreeMap<>();
+      for (int row = 0; row < count; row++) {
+        Version version = version("giant");
+        version.fields.put("work", List.of("giant"));
+        version.fields.put("tags", List.of("inner" + row % 40));
+        rows.put("g" + added++, Optional.of(version));
+      }
+      load(rows);
+    }
+
+    /** Stores all records again, and changes one. */
+    void dump() {
+      Map<String, Optional<Version>> rows = new TreeMap<>();
+      live.forEach((id, version) -> rows.put(id, Optional.of(version)));
+      rows.put("r0", Optional.of(version("w0")));
+      load(rows);
+    }
+
+    void undo() {
+      if (batches.size() > 1) {
+        batches.removeLast();
+        live = earlier.removeLast();
+      }
+    }
+
+    void load(Map<String, Optional<Version>> rows) {
+      earlier.add(live);
+      live = new TreeMap<>(live);
+      List<String> ids = List.copyOf(rows.keySet());
+      BitSet deletions = new BitSet();
+      for (int row = 0; row < ids.size(); row++) {
+        deletions.set(
+            row, live.compute(ids.get(row), (id, _) -> rows.get(id).orElse(null)) == null);
+      }
+      List<Version> versions =
+          rows.values().stream().map(row -> row.orElse(new Version(Map.of()))).toList();
+      Map<String, Column> columns = new LinkedHashMap<>();
+      FIELDS.forEach(field -> columns.put(field, column(versions, field)));
+      try (BatchWriter writer = new BatchWriter(files, scratch, 1)) {
+        writer.accept(
+            new RecordChunk(Column.of(ids.stream().map(List::of).toList()), columns, deletions));
+        batches.add(writer.finish(null, false));
+      }
+    }
+
+    Snapshot snapshot() {
+      return new Snapshot(List.copyOf(batches));
+    }
+
+    void first(LocalFlows flows, UnaryOperator<List<Key>> sampled) {
+      run(flows, flow -> MatchPass.full(flow, yaml, job, snapshot(), sampled));
+    }
+
+    MatchPass next(LocalFlows flows) {
+      StoredAnalysis parent = StoredAnalysis.read(files, last.analysis().save(files)).orElseThrow();
+      return run(
+          flows,
+          flow -> {
+            SnapshotDiff diff = SnapshotDiff.of(flow, "diff", seen, snapshot(), job.loadedFields());
+            return ChangeRound.of(yaml, job, parent, last.findings(), snapshot(), diff).run(flow);
+          });
+    }
+
+    double balance() {
+      return comparisons.getMax() / comparisons.getAverage();
+    }
+
+    private MatchPass run(LocalFlows flows, Function<FlowContext, MatchPass> pass) {
+      LocalFlows.Finished finished =
+          flows.run(
+              flow -> {
+                last = pass.apply(flow);
+                return new Flow.Commit("", List.of());
+              });
+      comparisons = finished.comparisons().values().stream().mapToLong(n -> n).summaryStatistics();
+      seen = snapshot();
+      return last;
+    }
+
+    List<String> read(Manifest layer) {
+      Outcomes outcomes = new Outcomes(job.model());
+      List<String> pairs = new ArrayList<>();
+      for (Manifest.Part part : layer.parts()) {
+        PairScan scan = new PairScan(part.file(), Double.NEGATIVE_INFINITY, List.of(), 0, 0);
+        while (scan != null) {
+          PairScan.Answer answer = scan.run(files, () -> outcomes);
+          answer.sections().forEach(found -> RandomCatalog.describe(found.decode(outcomes), pairs));
+          scan = answer.next();
+        }
+      }
+      Collections.sort(pairs);
+      return pairs;
+    }
+
+    /** The pairs among some records that have a version which the other records lack. */
+    Reference pairsOfOwnVersions(Map<String, Version> records, Map<String, Version> others) {
+      List<String> ids = List.copyOf(records.keySet());
+      List<Version> versions = List.copyOf(records.values());
+      Column[] columns =
+          job.model().fields().stream()
+              .map(field -> column(versions, field))
+              .toArray(Column[]::new);
+      ReferenceScorer scorer = new ReferenceScorer(job.model());
+      Outcomes outcomes = new Outcomes(job.model());
+      Reference found = new Reference(new ArrayList<>(), new Histogram(outcomes));
+      BitSet done = new BitSet();
+      for (int own = 0; own < ids.size(); own++) {
+        if (versions.get(own).equals(others.get(ids.get(own)))) {
+          continue;
+        }
+        done.set(own);
+        Set<String> keys = versions.get(own).keys().collect(Collectors.toSet());
+        for (int other = 0; other < ids.size(); other++) {
+          if (!done.get(other) && versions.get(other).keys().anyMatch(keys::contains)) {
+            long outcome = scorer.outcome(columns, own, columns, other);
+            found.scores.add(outcome, 1);
+            found.pairs.add(
+                ids.get(Math.min(own, other))
+                    + " "
+                    + ids.get(Math.max(own, other))
+                    + " "
+                    + outcomes.score(outcome));
+          }
+        }
+      }
+      Collections.sort(found.pairs);
+      return found;
+    }
+
+    private static Column column(List<Version> versions, String field) {
+      return Column.of(versions.stream().map(version -> version.get(field)).toList());
+    }
+
+    /** Half of its tags occur only within its work's block. */
+    private Version version(String work) {
+      int tags =
+          random.nextInt(random.nextInt(3) == 0 ? shape.mostTags : Math.min(9, shape.mostTags));
+      Map<String, List<String>> fields = new HashMap<>();
+      fields.put("work", random.nextInt(8) == 0 ? List.of() : List.of(work));
+      fields.put(
+          "tags",
+          Stream.generate(
+                  () ->
+                      random.nextBoolean()
+                          ? work + "-" + skewed(shape.mostTags)
+                          : "t" + skewed(size * tags))
+              .limit(tags * 3L)
+              .distinct()
+              .limit(tags)
+              .toList());
+      fields.put(
+          "title",
+          random.nextInt(9) == 0 ? List.of() : List.of(Integer.toString(random.nextInt(700), 3)));
+      fields.put("note", shape.longNotes ? RandomCatalog.note(random) : List.of());
+      return new Version(fields);
+    }
+
+    private int skewed(int range) {
+      return (int) (Math.pow(random.nextDouble(), 5) * range);
+    }
+  }
+}
