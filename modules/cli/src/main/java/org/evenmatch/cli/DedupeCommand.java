@@ -26,7 +26,7 @@ import org.evenmatch.cli.output.Display;
 import org.evenmatch.embedded.Engine;
 import org.evenmatch.embedded.JobResult;
 import org.evenmatch.format.Format;
-import org.evenmatch.format.InputFolders;
+import org.evenmatch.format.input.InputFolders;
 import org.evenmatch.format.ReadOptions;
 import org.evenmatch.format.Reject;
 import org.evenmatch.format.output.TableFormat;

@@ -15,7 +15,7 @@ import org.evenmatch.cli.output.Display;
 import org.evenmatch.client.Client;
 import org.evenmatch.client.Export;
 import org.evenmatch.client.JobRead;
-import org.evenmatch.format.SmallTables;
+import org.evenmatch.format.input.SmallTables;
 import org.evenmatch.format.output.TableFormat;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;

@@ -13,8 +13,8 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import org.evenmatch.base.Failure;
 import org.evenmatch.cli.LabelColumns.Kind;
-import org.evenmatch.format.RecordIds;
-import org.evenmatch.format.SmallTables;
+import org.evenmatch.format.chunk.RecordIds;
+import org.evenmatch.format.input.SmallTables;
 import org.evenmatch.record.FieldNames;
 import org.evenmatch.record.Text;
 

@@ -8,7 +8,7 @@ import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.cli.output.AtomicOutput;
 import org.evenmatch.cli.output.OpenOutputs;
-import org.evenmatch.format.InputFolders;
+import org.evenmatch.format.input.InputFolders;
 import org.evenmatch.format.output.RowWriter;
 import org.evenmatch.format.output.TableFormat;
 import org.jspecify.annotations.Nullable;

@@ -14,7 +14,7 @@ import java.util.regex.Pattern;
 import java.util.zip.CRC32C;
 import org.evenmatch.base.Failure;
 import org.evenmatch.format.Format;
-import org.evenmatch.format.InputFolders;
+import org.evenmatch.format.input.InputFolders;
 
 /** Names sources after their files. */
 final class SourceFiles {

@@ -20,7 +20,7 @@ import org.evenmatch.cli.output.Display;
 import org.evenmatch.client.ApiCall;
 import org.evenmatch.client.UploadBody;
 import org.evenmatch.format.InputLimits;
-import org.evenmatch.format.WatchedFile;
+import org.evenmatch.format.input.WatchedFile;
 import tools.jackson.databind.JsonNode;
 
 /**

@@ -22,7 +22,7 @@ import java.util.stream.Gatherers;
 import java.util.stream.LongStream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.format.ReadOptions;
-import org.evenmatch.format.RecordFiles;
+import org.evenmatch.format.read.RecordFiles;
 import org.evenmatch.job.JobFile;
 import org.evenmatch.job.JobSpec;
 import org.evenmatch.job.Preparer;

@@ -14,7 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.evenmatch.format.ReadOptions;
-import org.evenmatch.format.RecordFiles;
+import org.evenmatch.format.read.RecordFiles;
 import org.evenmatch.job.JobFile;
 import org.evenmatch.job.JobSpec;
 import org.evenmatch.job.Keys;

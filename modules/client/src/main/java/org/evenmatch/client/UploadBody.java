@@ -14,9 +14,9 @@ import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.evenmatch.base.Failure;
-import org.evenmatch.format.InputFolders;
-import org.evenmatch.format.ParquetFooter;
-import org.evenmatch.format.WatchedFile;
+import org.evenmatch.format.input.InputFolders;
+import org.evenmatch.format.parquet.ParquetFooter;
+import org.evenmatch.format.input.WatchedFile;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -8,7 +8,7 @@ import java.util.Map;
 import java.util.regex.Pattern;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.Json;
-import org.evenmatch.format.TypedNumbers;
+import org.evenmatch.format.chunk.TypedNumbers;
 import org.evenmatch.record.FieldNames;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;

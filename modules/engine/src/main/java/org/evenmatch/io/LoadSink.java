@@ -14,7 +14,7 @@ import org.evenmatch.dataset.Batch;
 import org.evenmatch.dataset.BatchWriter;
 import org.evenmatch.dataset.NameRules;
 import org.evenmatch.format.Format;
-import org.evenmatch.format.MarcRevisions;
+import org.evenmatch.format.marc.MarcRevisions;
 import org.evenmatch.format.OaiPage;
 import org.evenmatch.format.PieceReaders;
 import org.evenmatch.format.RecordSink;

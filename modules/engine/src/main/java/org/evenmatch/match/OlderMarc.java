@@ -7,7 +7,7 @@ import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.BiPredicate;
 import org.evenmatch.base.Failure;
-import org.evenmatch.format.MarcRevisions;
+import org.evenmatch.format.marc.MarcRevisions;
 import org.evenmatch.job.JobSpec;
 import org.jspecify.annotations.Nullable;
 

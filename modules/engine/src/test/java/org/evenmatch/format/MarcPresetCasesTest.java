@@ -225,3 +225,4 @@ class MarcPresetCasesTest {
     return field.substring(0, 3) + " " + indicators + field.substring(field.indexOf('$'));
   }
 }
+

@@ -208,3 +208,4 @@ class MarcPresetTest {
     assertThat(matches(records.toArray(Record[]::new))).isEmpty();
   }
 }
+

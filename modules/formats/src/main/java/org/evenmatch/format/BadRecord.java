@@ -4,11 +4,11 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The record being read is unusable, but the next one can be found. */
-final class BadRecord extends RuntimeException {
+public final class BadRecord extends RuntimeException {
   private final @Nullable String id;
   private final @Nullable String content;
 
-  BadRecord(String cause) {
+  public BadRecord(String cause) {
     this(cause, null, null);
   }
 
@@ -18,44 +18,45 @@ final class BadRecord extends RuntimeException {
     this.content = content;
   }
 
-  static BadRecord noSubfield(String tag) {
+  public static BadRecord noSubfield(String tag) {
     return new BadRecord("field " + tag + " has text, but no subfield for it");
   }
 
-  static BadRecord badText(String where) {
+  public static BadRecord badText(String where) {
     return new BadRecord(
         where
             + " is not valid text; if the file is not UTF-8, name its encoding, as in --encoding windows-1252");
   }
 
-  static BadRecord tooLarge() {
+  public static BadRecord tooLarge() {
     return new BadRecord(
         "the record is over the limit of " + (InputLimits.RECORD_BYTES >> 20) + " MiB");
   }
 
-  static BadRecord tooManyDigits() {
+  public static BadRecord tooManyDigits() {
     return new BadRecord("a number is over the limit of " + InputLimits.NUMBER_DIGITS + " digits");
   }
 
   /** The same fault in a record of sound structure with this id, or for null in damaged bytes. */
-  BadRecord withId(@Nullable String readId) {
+  public BadRecord withId(@Nullable String readId) {
     return new BadRecord(reason(), readId, content);
   }
 
   /** The same fault, with all that the record holds. Equal content means the same record. */
-  BadRecord in(CharSequence record) {
+  public BadRecord in(CharSequence record) {
     return new BadRecord(reason(), id, record.toString());
   }
 
-  @Nullable String id() {
+  public @Nullable String id() {
     return id;
   }
 
-  @Nullable String content() {
+  public @Nullable String content() {
     return content;
   }
 
-  String reason() {
+  public String reason() {
     return Objects.requireNonNull(getMessage());
   }
 }
+

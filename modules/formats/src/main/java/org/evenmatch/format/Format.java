@@ -96,3 +96,4 @@ public enum Format {
     return Arrays.stream(values()).map(Format::label).collect(Collectors.joining(", "));
   }
 }
+

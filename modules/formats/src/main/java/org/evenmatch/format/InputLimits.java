@@ -40,3 +40,4 @@ public final class InputLimits {
 
   private InputLimits() {}
 }
+

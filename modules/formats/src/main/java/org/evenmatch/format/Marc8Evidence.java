@@ -1,13 +1,22 @@
 package org.evenmatch.format;
 
-import org.evenmatch.format.Marc8Detector.Verdict;
+
 import org.jspecify.annotations.Nullable;
 
 /** Lets a file's clearly MARC-8 records vouch for those that could also be Latin-1. */
 public final class Marc8Evidence {
+  /** What the special characters of one record show. */
+  public enum Verdict {
+    MARC8,
+    UNCLEAR,
+    /** One sign of Latin-1, which may also be a cataloguer's misplaced mark. */
+    UNLIKELY,
+    OTHER
+  }
+
   /** The records with special characters, by their verdicts. */
   public record Counts(long clear, long unclear, long unlikely, long rejected) {
-    static final Counts NONE = new Counts(0, 0, 0, 0);
+    public static final Counts NONE = new Counts(0, 0, 0, 0);
 
     /** As {@link ReaderState#after}. */
     @Nullable Counts after(Counts assumed, Counts reached) {
@@ -40,19 +49,19 @@ public final class Marc8Evidence {
   private long unlikely;
   private long rejected;
 
-  Marc8Evidence(Counts before) {
+  public Marc8Evidence(Counts before) {
     clear = before.clear;
     unclear = before.unclear;
     unlikely = before.unlikely;
     rejected = before.rejected;
   }
 
-  Counts counts() {
+  public Counts counts() {
     return new Counts(clear, unclear, unlikely, rejected);
   }
 
   /** Counts a record, and tells whether to read it as MARC-8 for now. */
-  boolean admits(Verdict verdict) {
+  public boolean admits(Verdict verdict) {
     if (verdict == Verdict.MARC8) {
       clear++;
     } else if (verdict == Verdict.UNCLEAR) {
@@ -67,12 +76,13 @@ public final class Marc8Evidence {
   }
 
   /** The admitted records that need the others to vouch for them. */
-  long guesses() {
+  public long guesses() {
     return unclear + unlikely;
   }
 
-  boolean bearsOutGuesses() {
+  public boolean bearsOutGuesses() {
     return clear * UNCLEAR_FOR_EACH_CLEAR >= unclear
         && clear >= CLEAR_FOR_EACH_UNLIKELY * unlikely + CLEAR_FOR_EACH_REJECTED * rejected;
   }
 }
+

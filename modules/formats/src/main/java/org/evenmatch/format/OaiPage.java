@@ -12,3 +12,4 @@ package org.evenmatch.format;
  */
 public record OaiPage(
     String file, String set, String asked, String next, long cursor, long listSize, long records) {}
+

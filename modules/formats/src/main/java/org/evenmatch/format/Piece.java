@@ -25,19 +25,15 @@ public record Piece(
   public record Groups(int first, int end, int bytes, byte[] footer) {}
 
   /** The piece of the same file that starts somewhere else. */
-  Piece at(ReaderState newCarry, long newOffset, @Nullable Groups newGroups) {
+  public Piece at(ReaderState newCarry, long newOffset, @Nullable Groups newGroups) {
     return new Piece(file, format, options, newCarry, newOffset, newGroups);
   }
 
-  /** The text of its bytes. At a file's start, a byte order mark names the encoding. */
-  BufferedReader text(InputStream in) throws IOException {
-    return offset == 0
-        ? UnpackedInput.text(in, options.charset())
-        : UnpackedInput.decoded(in, options.charset());
-  }
+  
 
   /** Whether its text is UTF-8 with no byte order mark, given its first byte. */
-  boolean isUtf8(byte first) {
+  public boolean isUtf8(byte first) {
     return options.charset().equals(StandardCharsets.UTF_8) && (offset > 0 || first > 0);
   }
 }
+

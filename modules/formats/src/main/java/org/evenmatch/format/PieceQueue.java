@@ -17,11 +17,11 @@ import org.jspecify.annotations.Nullable;
  * queue; the caller then reads on from there in sequence, and so meets any fault in its proper
  * place.
  */
-final class PieceQueue implements AutoCloseable {
+public final class PieceQueue implements AutoCloseable {
   /** A piece that is not kept yet. */
-  record Started(Piece piece, ByteBuffer bytes, Future<Optional<PieceReaders.Read>> read) {
+  public record Started(Piece piece, ByteBuffer bytes, Future<Optional<PieceReaders.Read>> read) {
     @SuppressWarnings("ByteBufferBackingArray") // A piece wraps the start of an array.
-    InputStream stream() {
+    public InputStream stream() {
       return new ByteArrayInputStream(bytes.array(), 0, bytes.limit());
     }
   }
@@ -36,20 +36,20 @@ final class PieceQueue implements AutoCloseable {
   private long rows;
   private long keptBytes;
 
-  PieceQueue(Piece file, PieceReaders readers, RecordSink sink) {
+  public PieceQueue(Piece file, PieceReaders readers, RecordSink sink) {
     this.file = file;
     this.readers = readers;
     this.sink = sink;
     state = file.state();
   }
 
-  void start(long offset, Piece.@Nullable Groups groups, ByteBuffer bytes) {
+  public void start(long offset, Piece.@Nullable Groups groups, ByteBuffer bytes) {
     Piece piece = file.at(state, offset, groups);
     started.add(new Started(piece, bytes, readers.start(piece, bytes.slice())));
   }
 
   /** Waits until at most so many pieces are left. Returns the bytes of the last that it kept. */
-  @Nullable ByteBuffer keepAllBut(int left) {
+  public @Nullable ByteBuffer keepAllBut(int left) {
     ByteBuffer free = null;
     while (!stopped && started.size() > left) {
       Started next = started.getFirst();
@@ -73,31 +73,31 @@ final class PieceQueue implements AutoCloseable {
     return free;
   }
 
-  boolean isStopped() {
+  public boolean isStopped() {
     return stopped;
   }
 
   /** How many pieces are kept. */
-  int kept() {
+  public int kept() {
     return kept;
   }
 
   /** The reader's state after them. */
-  ReaderState state() {
+  public ReaderState state() {
     return state;
   }
 
-  long keptBytes() {
+  public long keptBytes() {
     return keptBytes;
   }
 
   /** Their rows. */
-  long rows() {
+  public long rows() {
     return rows;
   }
 
   /** The pieces that are not kept. */
-  List<Started> left() {
+  public List<Started> left() {
     return List.copyOf(started);
   }
 
@@ -106,3 +106,4 @@ final class PieceQueue implements AutoCloseable {
     started.forEach(piece -> piece.read.cancel(true));
   }
 }
+

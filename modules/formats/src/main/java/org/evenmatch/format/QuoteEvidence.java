@@ -12,14 +12,14 @@ import org.jspecify.annotations.Nullable;
  * @param firstRun the position of the first row with a run
  */
 public record QuoteEvidence(boolean sound, @Nullable String firstRun) {
-  static final QuoteEvidence NONE = new QuoteEvidence(false, null);
-  static final QuoteEvidence SOUND = new QuoteEvidence(true, null);
+  public static final QuoteEvidence NONE = new QuoteEvidence(false, null);
+  public static final QuoteEvidence SOUND = new QuoteEvidence(true, null);
 
   /** The lines of a run. */
-  static final int RUN = 3;
+  public static final int RUN = 3;
 
   /** Adds a row that has a delimiter or a line end in quotes. */
-  QuoteEvidence with(List<String> cells, int width, char delimiter, String position) {
+  public QuoteEvidence with(List<String> cells, int width, char delimiter, String position) {
     int run = 0;
     for (String line : String.join(String.valueOf(delimiter), cells).lines().toList()) {
       run = line.chars().filter(c -> c == delimiter).count() == width - 1 ? run + 1 : 0;
@@ -40,3 +40,4 @@ public record QuoteEvidence(boolean sound, @Nullable String firstRun) {
         : new QuoteEvidence(false, Reject.shifted(later.firstRun, shift));
   }
 }
+

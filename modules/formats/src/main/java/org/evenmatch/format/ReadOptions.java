@@ -29,6 +29,13 @@ public record ReadOptions(
     @Nullable String delimiter,
     int skipRows,
     @Nullable String oaiPrefix) {
+  /** The value of {@code --id} that names the identifier in a record's OAI-PMH header. */
+  public static final String OAI_ID = "oai";
+
+  /** What follows {@code --oai-prefix} in that identifier. */
+  public static final String OAI_END = "oai-end";
+
+
   public static final ReadOptions DEFAULT = new ReadOptions(null, null, null, null, null, 0);
 
   /** The names of all the options but the source, in the HTTP API. */
@@ -48,7 +55,7 @@ public record ReadOptions(
     if (skipRows < 0) {
       throw Failure.badInput("--skip-rows must not be negative");
     }
-    if (idColumn != null && FieldNames.canonical(idColumn).equals(MarcRecords.OAI_END)) {
+    if (idColumn != null && FieldNames.canonical(idColumn).equals(OAI_END)) {
       if (oaiPrefix == null || oaiPrefix.isEmpty()) {
         throw Failure.badInput(
             "--id oai-end needs --oai-prefix with the text before the id in each identifier, such as 'oai:example.org:'");
@@ -108,7 +115,7 @@ public record ReadOptions(
    */
   public ReadOptions withOaiPrefix(String prefix) {
     return new ReadOptions(
-        format, MarcRecords.OAI_END, source, encoding, delimiter, skipRows, prefix);
+        format, OAI_END, source, encoding, delimiter, skipRows, prefix);
   }
 
   /** The format in which the named file will be read. */
@@ -117,11 +124,11 @@ public record ReadOptions(
   }
 
   /** The canonical name of the id column. */
-  String idField() {
+  public String idField() {
     return idColumn == null ? "id" : FieldNames.canonical(idColumn);
   }
 
-  Charset charset() {
+  public Charset charset() {
     try {
       return encoding == null
           ? StandardCharsets.UTF_8
@@ -132,3 +139,4 @@ public record ReadOptions(
     }
   }
 }
+

@@ -22,10 +22,10 @@ public record ReaderState(
     boolean hasExactLongId,
     @Nullable Table table,
     @Nullable Marc marc) {
-  static final ReaderState START = start(_ -> {});
+  public static final ReaderState START = start(_ -> {});
 
   /** At the start of a file, after those that the sink has taken. */
-  static ReaderState start(RecordSink sink) {
+  public static ReaderState start(RecordSink sink) {
     return new ReaderState(0, List.of(), List.copyOf(sink.onceIds()), false, null, null);
   }
 
@@ -90,3 +90,4 @@ public record ReaderState(
         sum);
   }
 }
+

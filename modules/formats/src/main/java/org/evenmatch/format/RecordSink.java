@@ -1,5 +1,7 @@
 package org.evenmatch.format;
 
+import org.evenmatch.base.MemoryUse;
+import java.util.Map;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.HashSet;
@@ -41,7 +43,12 @@ public interface RecordSink {
 
   /** Where readers reserve memory. By default, each Parquet reader has the heap to itself. */
   default MemoryBudget budget() {
-    return ParquetMemory.unshared(Runtime.getRuntime().maxMemory());
+    return unshared(Runtime.getRuntime().maxMemory());
+  }
+
+  /** The budget of a reader that has this heap to itself. */
+  static MemoryBudget unshared(long heap) {
+    return new MemoryBudget(heap, Map.of(MemoryUse.PARQUET, MemoryBudget.Quota.upTo(heap / 5)));
   }
 
   /** Lets a large file be read in pieces, unless it is null. */
@@ -68,3 +75,4 @@ public interface RecordSink {
   /** Hears that a file, which may be one in an archive, has given all that it holds. */
   default void ended(String file, Format format) {}
 }
+

@@ -21,3 +21,4 @@ public record Reject(String file, String position, String cause) {
     return String.join(" ", words);
   }
 }
+

@@ -15,3 +15,4 @@ public record RejectedRecord(Reject reject, @Nullable String id, @Nullable Long 
     return new RejectedRecord(reject.shifted(count), id, hash);
   }
 }
+

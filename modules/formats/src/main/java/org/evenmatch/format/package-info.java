@@ -1,14 +1,9 @@
 /**
- * Reads records from the files that users bring.
+ * What the readers of users' files and their callers share: formats, options, limits and rejects.
  *
- * <p>{@code RecordFiles} picks a reader, and every reader fills a {@code ChunkBuilder}.
- *
- * <ul>
- *   <li>Tables and JSON: {@code TableReader}, {@code JsonLinesReader}
- *   <li>Parquet: {@code ParquetReader}
- *   <li>MARC: {@code Iso2709Reader}, {@code MarcXmlReader}, {@code MarcFields}
- *   <li>Cutting files into pieces: {@code StreamSplitter}, {@code ParquetSplitter}, {@code Piece}
- * </ul>
+ * <p>{@code read.RecordFiles} takes a file's bytes from {@code input}, and picks a reader in {@code
+ * table}, {@code json}, {@code parquet} or {@code marc}. Every reader fills a {@code
+ * chunk.ChunkBuilder}.
  */
 @NullMarked
 package org.evenmatch.format;

@@ -41,3 +41,4 @@ class DamageTest {
     assertThat(loaded.rejects).hasSize(1);
   }
 }
+

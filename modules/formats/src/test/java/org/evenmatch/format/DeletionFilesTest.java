@@ -1,5 +1,6 @@
 package org.evenmatch.format;
 
+import org.evenmatch.format.read.DeletionFiles;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -94,3 +95,4 @@ class DeletionFilesTest {
     return loaded.rows();
   }
 }
+

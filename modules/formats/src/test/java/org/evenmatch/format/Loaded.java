@@ -1,5 +1,6 @@
 package org.evenmatch.format;
 
+import org.evenmatch.format.read.RecordFiles;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.ByteArrayInputStream;
@@ -15,21 +16,21 @@ import java.util.TreeSet;
 import org.evenmatch.record.RecordChunk;
 
 /** What reading a file gave. Each record is text such as {@code "7 title=[A] isbn=[1, 2]"}. */
-final class Loaded implements RecordSink {
-  final List<RecordChunk> chunks = new ArrayList<>();
-  final List<String> rejects = new ArrayList<>();
-  final List<RejectedRecord> rejected = new ArrayList<>();
+public final class Loaded implements RecordSink {
+  public final List<RecordChunk> chunks = new ArrayList<>();
+  public final List<String> rejects = new ArrayList<>();
+  public final List<RejectedRecord> rejected = new ArrayList<>();
   final List<String> unread = new ArrayList<>();
-  boolean looksCut;
-  boolean mayBeCut;
+  public boolean looksCut;
+  public boolean mayBeCut;
   private final boolean keepsRejects;
 
-  Loaded(boolean keepsRejects) {
+  public Loaded(boolean keepsRejects) {
     this.keepsRejects = keepsRejects;
   }
 
   /** The options are pairs of a parameter's name and value. */
-  static ReadOptions options(String... options) {
+  public static ReadOptions options(String... options) {
     Map<String, String> parameters = new HashMap<>();
     for (int i = 0; i < options.length; i += 2) {
       parameters.put(options[i], options[i + 1]);
@@ -37,15 +38,15 @@ final class Loaded implements RecordSink {
     return ReadOptions.fromParameters(parameters::get);
   }
 
-  static List<String> records(String name, String text, String... options) throws IOException {
+  public static List<String> records(String name, String text, String... options) throws IOException {
     return records(name, text.getBytes(UTF_8), options);
   }
 
-  static List<String> records(String name, byte[] bytes, String... options) throws IOException {
+  public static List<String> records(String name, byte[] bytes, String... options) throws IOException {
     return new Loaded(false).read(name, bytes, options).rows();
   }
 
-  static Loaded withRejects(String name, byte[] bytes, String... options) throws IOException {
+  public static Loaded withRejects(String name, byte[] bytes, String... options) throws IOException {
     return new Loaded(true).read(name, bytes, options);
   }
 
@@ -60,7 +61,7 @@ final class Loaded implements RecordSink {
     return this;
   }
 
-  List<String> rows() {
+  public List<String> rows() {
     List<String> rows = new ArrayList<>();
     for (RecordChunk chunk : chunks) {
       for (int row = 0; row < chunk.rows(); row++) {
@@ -77,7 +78,7 @@ final class Loaded implements RecordSink {
     return rows;
   }
 
-  List<String> ids() {
+  public List<String> ids() {
     return rows().stream().map(row -> row.split(" ", -1)[0]).toList();
   }
 
@@ -106,3 +107,4 @@ final class Loaded implements RecordSink {
     mayBeCut = true;
   }
 }
+

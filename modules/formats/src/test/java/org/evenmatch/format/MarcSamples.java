@@ -44,7 +44,7 @@ public final class MarcSamples {
     return write(out -> new MarcStreamWriter(out, "UTF-8", true), records);
   }
 
-  static byte[] marc8(Record... records) {
+  public static byte[] marc8(Record... records) {
     return write(
         out -> {
           MarcWriter writer = new MarcStreamWriter(out, "ISO8859_1");
@@ -54,15 +54,15 @@ public final class MarcSamples {
         records);
   }
 
-  static byte[] xml(Record... records) {
+  public static byte[] xml(Record... records) {
     return write(out -> new MarcXmlWriter(out, "UTF-8", true), records);
   }
 
-  static byte[] json(Record... records) {
+  public static byte[] json(Record... records) {
     return write(MarcJsonWriter::new, records);
   }
 
-  static byte[] mrk(Record... records) {
+  public static byte[] mrk(Record... records) {
     StringBuilder text = new StringBuilder();
     for (Record record : records) {
       text.append("=LDR  ").append(record.getLeader().marshal()).append('\n');
@@ -102,3 +102,4 @@ public final class MarcSamples {
     return out.toByteArray();
   }
 }
+

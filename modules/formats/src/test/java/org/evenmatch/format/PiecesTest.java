@@ -1,5 +1,7 @@
 package org.evenmatch.format;
 
+import org.evenmatch.format.read.RecordFiles;
+import org.evenmatch.format.parquet.ParquetFooter;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -299,3 +301,4 @@ class PiecesTest {
     }
   }
 }
+

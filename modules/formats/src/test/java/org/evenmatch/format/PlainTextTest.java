@@ -1,5 +1,6 @@
 package org.evenmatch.format;
 
+import org.evenmatch.format.chunk.Utf8Check;
 import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -147,3 +148,4 @@ class PlainTextTest {
     return options[random.nextInt(options.length)];
   }
 }
+

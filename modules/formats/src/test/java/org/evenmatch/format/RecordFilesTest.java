@@ -1,5 +1,6 @@
 package org.evenmatch.format;
 
+import org.evenmatch.format.read.RecordFiles;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -149,3 +150,4 @@ class RecordFilesTest {
     assertThat(records("a.jsonl.gz", file.toByteArray())).hasSize(1);
   }
 }
+

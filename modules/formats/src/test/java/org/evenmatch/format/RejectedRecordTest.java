@@ -131,3 +131,4 @@ class RejectedRecordTest {
     return Loaded.withRejects(name, text.getBytes(ISO_8859_1), "source", "s");
   }
 }
+

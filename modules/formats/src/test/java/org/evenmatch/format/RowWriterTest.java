@@ -73,3 +73,4 @@ class RowWriterTest {
             "\uFEFFid,score\r\n'=1+1", "'+1", "'-1", "'@a", "' =1", "'\t1", "a;'=1", "a-b");
   }
 }
+

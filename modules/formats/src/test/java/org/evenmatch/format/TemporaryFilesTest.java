@@ -1,5 +1,6 @@
 package org.evenmatch.format;
 
+import org.evenmatch.format.read.RecordFiles;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.ByteArrayInputStream;
@@ -39,3 +40,4 @@ class TemporaryFilesTest {
         .isEqualTo(Failure.Kind.DISK_FULL);
   }
 }
+

@@ -21,7 +21,7 @@ import org.eclipse.jetty.util.UrlEncoded;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.MemoryUse;
 import org.evenmatch.dataset.NameRules;
-import org.evenmatch.format.ParquetFooter;
+import org.evenmatch.format.parquet.ParquetFooter;
 import org.evenmatch.rpc.TlsRpc;
 import org.evenmatch.security.Role;
 import org.evenmatch.service.load.Datasets;

@@ -6,7 +6,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
-import org.evenmatch.format.MarcRevisions;
+import org.evenmatch.format.marc.MarcRevisions;
 import org.evenmatch.job.JobFile;
 import org.evenmatch.job.JobSpec;
 import org.evenmatch.match.OlderMarc;

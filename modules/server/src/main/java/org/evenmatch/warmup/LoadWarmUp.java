@@ -15,7 +15,7 @@ import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSink;
 import org.evenmatch.format.Format;
 import org.evenmatch.format.ReadOptions;
-import org.evenmatch.format.RecordFiles;
+import org.evenmatch.format.read.RecordFiles;
 import org.evenmatch.record.ColumnBuilder;
 import org.evenmatch.record.RecordChunk;
 

@@ -19,7 +19,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.evenmatch.format.Format;
 import org.evenmatch.format.ReadOptions;
-import org.evenmatch.format.RecordFiles;
+import org.evenmatch.format.read.RecordFiles;
 import org.evenmatch.format.output.RowWriter;
 import org.evenmatch.format.output.TableFormat;
 import org.marc4j.MarcJsonReader;

@@ -16,7 +16,7 @@ import org.evenmatch.dataset.BatchWriter;
 import org.evenmatch.dataset.Snapshot;
 import org.evenmatch.files.MemoryFiles;
 import org.evenmatch.format.ReadOptions;
-import org.evenmatch.format.RecordFiles;
+import org.evenmatch.format.read.RecordFiles;
 import org.evenmatch.match.MatchFlow;
 import org.evenmatch.runtime.LocalFlows;
 import org.evenmatch.task.Flow;

@@ -15,7 +15,7 @@ import org.evenmatch.dataset.FirstIds;
 import org.evenmatch.dataset.NameRules;
 import org.evenmatch.format.PieceReaders;
 import org.evenmatch.format.ReadOptions;
-import org.evenmatch.format.RecordFiles;
+import org.evenmatch.format.read.RecordFiles;
 import org.evenmatch.format.Reject;
 import org.evenmatch.io.DumpGaps;
 import org.evenmatch.io.LoadSink;

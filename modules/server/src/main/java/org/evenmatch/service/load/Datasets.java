@@ -32,7 +32,7 @@ import org.evenmatch.dataset.StoredChunk;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSink;
 import org.evenmatch.files.FileSource;
-import org.evenmatch.format.DeletionFiles;
+import org.evenmatch.format.read.DeletionFiles;
 import org.evenmatch.format.InputLimits;
 import org.evenmatch.format.ReadOptions;
 import org.evenmatch.format.RecordSink;

@@ -11,7 +11,7 @@ import java.util.zip.CRC32C;
 import java.util.zip.CheckedInputStream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.dataset.StrongHash;
-import org.evenmatch.format.HivePartitions;
+import org.evenmatch.format.chunk.HivePartitions;
 import org.evenmatch.format.ReadOptions;
 import org.evenmatch.metadata.BatchFingerprint;
 import org.evenmatch.metadata.BatchReceipt;

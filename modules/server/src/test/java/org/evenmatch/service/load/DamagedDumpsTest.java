@@ -17,7 +17,7 @@ import java.util.stream.IntStream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.format.MarcSamples;
 import org.evenmatch.format.ReadOptions;
-import org.evenmatch.format.RecordFiles;
+import org.evenmatch.format.read.RecordFiles;
 import org.evenmatch.metadata.BatchReceipt;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -1,0 +1,62 @@
+package org.evenmatch.format.chunk;
+
+import org.evenmatch.format.BadRecord;
+import org.evenmatch.format.ReaderState;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.evenmatch.format.chunk.ChunkBuilder.Field;
+
+/**
+ * Gives a file's records the {@link HivePartitions} of its path. A folder supplies only the fields
+ * that the file lacks, so either all records take a folder's value or none does.
+ */
+final class FolderFields {
+  private final ChunkBuilder records;
+  private final Map<Field, List<String>> supplied = new LinkedHashMap<>();
+
+  /** Whether the values have gone into earlier records. */
+  private boolean used;
+
+  FolderFields(ChunkBuilder records, ReaderState state) {
+    this.records = records;
+    used = state.count() > 0;
+  }
+
+  void addAll(String path) {
+    try {
+      HivePartitions.of(path).forEach((name, text) -> add(records.register(name), text));
+    } catch (BadRecord e) {
+      throw records.unreadable("its path", e.reason());
+    }
+  }
+
+  private void add(Field field, String text) {
+    if (!field.isNamed()) {
+      supplied.putIfAbsent(
+          field, field.equals(records.id()) ? List.of(text) : HivePartitions.spellings(text));
+    }
+  }
+
+  /** Notes that the file has this field itself. */
+  void withdraw(Field field) {
+    if (supplied.remove(field) != null && used) {
+      throw records.unreadable(
+          "its path",
+          "a folder's name gave earlier records the field '%s', which a later one has itself; load the file from inside that folder"
+              .formatted(field.name()));
+    }
+  }
+
+  int size() {
+    return supplied.size();
+  }
+
+  /** Adds the values to the staged record. */
+  void stage() {
+    if (!supplied.isEmpty()) {
+      used = true;
+      supplied.forEach((field, values) -> values.forEach(value -> records.add(field, value)));
+    }
+  }
+}

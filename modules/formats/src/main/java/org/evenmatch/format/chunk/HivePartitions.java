@@ -1,0 +1,68 @@
+package org.evenmatch.format.chunk;
+
+import java.nio.charset.StandardCharsets;
+import java.time.LocalDateTime;
+import java.time.format.DateTimeParseException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.apache.commons.codec.DecoderException;
+import org.apache.commons.codec.net.PercentCodec;
+
+/** The columns that a partitioned table keeps in the names of its folders, as in year=2004/. */
+public final class HivePartitions {
+  private static final String MISSING = "__HIVE_DEFAULT_PARTITION__";
+  private static final Pattern WHOLE_NUMBER = Pattern.compile("(-?[0-9]+)\\.0+");
+  private static final Pattern TIMESTAMP =
+      Pattern.compile("([0-9-]{10})[ T]([0-9:.]+)(Z|\\+00(?::?00)?)?");
+
+  private HivePartitions() {}
+
+  /**
+   * A folder's text, and what a typed column gives for it where that differs. The name does not
+   * tell whether 2004.0 was text or a double, so the field gets both.
+   */
+  static List<String> spellings(String text) {
+    Matcher number = WHOLE_NUMBER.matcher(text);
+    if (number.matches()) {
+      return List.of(text, number.group(1));
+    }
+    Matcher time = TIMESTAMP.matcher(text);
+    if (!time.matches()) {
+      return List.of(text);
+    }
+    try {
+      LocalDateTime local = LocalDateTime.parse(time.group(1) + "T" + time.group(2));
+      return List.of(text, TypedNumbers.timestamp(local, time.group(3) != null));
+    } catch (DateTimeParseException _) {
+      return List.of(text);
+    }
+  }
+
+  public static Map<String, String> of(String path) {
+    Map<String, String> columns = new LinkedHashMap<>();
+    String[] names = path.split("/", -1);
+    for (int i = 0; i < names.length - 1; i++) {
+      int sign = names[i].indexOf('=');
+      if (sign > 0) {
+        String value = names[i].substring(sign + 1);
+        // DuckDB writes NULL.
+        boolean missing = value.equals(MISSING) || value.equals("NULL");
+        columns.put(unescaped(names[i].substring(0, sign)), missing ? "" : unescaped(value));
+      }
+    }
+    return columns;
+  }
+
+  private static String unescaped(String name) {
+    try {
+      byte[] bytes = new PercentCodec().decode(name.getBytes(StandardCharsets.UTF_8));
+      return new String(bytes, StandardCharsets.UTF_8);
+    } catch (DecoderException _) {
+      // A percent sign that escapes nothing.
+      return name;
+    }
+  }
+}

@@ -1,0 +1,151 @@
+package org.evenmatch.format.marc;
+
+import java.io.ByteArrayInputStream;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.regex.MatchResult;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.evenmatch.base.ByteWriter;
+import org.marc4j.Constants;
+import org.marc4j.ConverterErrorHandler;
+import org.marc4j.MarcPermissiveStreamReader;
+import org.marc4j.converter.impl.AnselToUnicode;
+import org.marc4j.converter.impl.CodeTableInterface;
+import org.marc4j.marc.Record;
+
+/** marc4j's forgiving reader of MARC-8, kept from looping and from mending what is sound. */
+final class Marc8Converter extends MarcPermissiveStreamReader {
+  static final int ESCAPE = 0x1B;
+
+  private static final Pattern WIDE_REFERENCE =
+      Pattern.compile("&#x0*(10\\p{XDigit}{4}(?=;)|[1-9A-Fa-f]\\p{XDigit}{4})(?:%x)?;?");
+
+  /** The escapes to Cyrillic and to Chinese, Japanese and Korean. */
+  private static final Pattern TO_SCRIPT_WITH_BAR = Pattern.compile("\\e(?:([(,]N)|[(,]?\\$)");
+
+  /** The escapes that change only what the bytes over 0x7F mean. */
+  private static final Pattern TO_UPPER_HALF = Pattern.compile("\\e[)-]");
+
+  private final Feed feed;
+  private final Ending ansel = new Ending(this);
+
+  Marc8Converter() {
+    this(new Feed());
+  }
+
+  private Marc8Converter(Feed feed) {
+    super(feed, true, true, "MARC8");
+    this.feed = feed;
+  }
+
+  /** Reads a record with true lengths. */
+  Record convert(ByteWriter record) {
+    feed.set(record);
+    return next();
+  }
+
+  /** Nobody reads the list of what was mended. */
+  @Override
+  public void addError(int severity, String message) {}
+
+  /**
+   * Some systems turn the byte of a vertical bar, which is part of Cyrillic and Chinese letters,
+   * into a subfield delimiter. marc4j turns it back, but after any escape suspects sound delimiters
+   * too. So it sees only the stretches in which one of these scripts is in force.
+   */
+  @Override
+  public void cleanupBadFieldSeperators(byte[] field, Record record) {
+    String text = new String(field, StandardCharsets.ISO_8859_1);
+    if (text.indexOf(ESCAPE) < 0) {
+      super.cleanupBadFieldSeperators(field, record);
+      return;
+    }
+    int start = 0;
+    boolean suspect = false;
+    boolean cyrillic = false;
+    for (int at = 0; at < field.length; at++) {
+      if (field[at] == ESCAPE
+          && !TO_UPPER_HALF.matcher(text).region(at, field.length).lookingAt()) {
+        Matcher script = TO_SCRIPT_WITH_BAR.matcher(text).region(at, field.length);
+        suspect = script.lookingAt();
+        cyrillic = suspect && script.group(1) != null;
+      } else if (at == field.length - 1
+          || (field[at] == Constants.US
+              && (!suspect || (cyrillic && Character.isDigit(field[at + 1]))))) {
+        byte[] stretch = Arrays.copyOfRange(field, start, at + 1);
+        stretch[at - start] = Constants.FT;
+        super.cleanupBadFieldSeperators(stretch, record);
+        System.arraycopy(stretch, 0, field, start, at - start);
+        start = at;
+        suspect = false;
+      }
+    }
+  }
+
+  /** marc4j cuts a numeric reference to 16 bits, so a wider one is given to it as two halves. */
+  @Override
+  public String getMarc8Conversion(
+      byte[] bytes, AnselToUnicode converter, boolean permissive, Record record, boolean doNcr) {
+    String narrow =
+        WIDE_REFERENCE
+            .matcher(new String(bytes, StandardCharsets.ISO_8859_1))
+            .replaceAll(Marc8Converter::halves);
+    ansel.setTranslateNCR(converter.shouldTranslateNCR());
+    return super.getMarc8Conversion(
+        narrow.getBytes(StandardCharsets.ISO_8859_1), ansel, permissive, record, doNcr);
+  }
+
+  private static String halves(MatchResult reference) {
+    int point = Integer.parseInt(reference.group(1), 16);
+    return "&#x%X;&#x%X;"
+        .formatted((int) Character.highSurrogate(point), (int) Character.lowSurrogate(point));
+  }
+
+  /**
+   * Throws where marc4j would loop for ever. Each turn of its loops asks whether a character is a
+   * mark, and it asks at most three times about one that it then passes.
+   */
+  private static final class Ending extends AnselToUnicode {
+    private long stepsLeft;
+
+    Ending(ConverterErrorHandler faults) {
+      super(faults);
+      CodeTableInterface table = ct;
+      ct =
+          new CodeTableInterface() {
+            @Override
+            public boolean isCombining(int character, int g0, int g1) {
+              if (--stepsLeft < 0) {
+                throw new IllegalStateException("the converter has stopped advancing");
+              }
+              return table.isCombining(character, g0, g1);
+            }
+
+            @Override
+            public char getChar(int character, int mode) {
+              return table.getChar(character, mode);
+            }
+          };
+    }
+
+    @Override
+    public String convert(char[] text) {
+      stepsLeft = 3L * text.length;
+      return super.convert(text);
+    }
+  }
+
+  /** Lets one reader, which is slow to make, take record after record. */
+  private static final class Feed extends ByteArrayInputStream {
+    Feed() {
+      super(new byte[0]);
+    }
+
+    synchronized void set(ByteWriter record) {
+      buf = record.array();
+      pos = 0;
+      count = record.size();
+    }
+  }
+}

@@ -1,0 +1,316 @@
+package org.evenmatch.format.marc;
+
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Pattern;
+import org.marc4j.marc.ControlField;
+import org.marc4j.marc.DataField;
+import org.marc4j.marc.Record;
+
+/** Works out what a resource is issued on, from the places where cataloguers have recorded it. */
+final class MarcCarrier {
+  static final String TAGS = "006 007 254 338 340 347 530 533 538 753 776 856";
+
+  private static final String PRINT = "print";
+  private static final String LARGE_PRINT = "large print";
+  private static final String ONLINE = "online";
+  private static final String DISC = "disc";
+  private static final String MICROFILM = "microfilm";
+  private static final String MICROFICHE = "microfiche";
+  private static final String MICROOPAQUE = "microopaque";
+  private static final String MICROFORM = "microform";
+
+  /** Starts what accompanies an item, unless it only adds up pages. */
+  private static final Pattern PLUS =
+      Pattern.compile("\\+(?! *\\[?[0-9]+]? *(?:p|pages|l|leaves)\\b)");
+
+  private final char type;
+
+  /** The form of item in 008. */
+  private final char form;
+
+  /** Whether there is one 338, which then is about the item itself. */
+  private final boolean soleCarrierType;
+
+  /** The carrier of what only comes with the item, as a book's disc. */
+  private String accompanying = "";
+
+  /** What the description says in words, or 338 in a code. */
+  private String named = "";
+
+  /** What 006 or 007 says, which may be about another version. */
+  private String coded = "";
+
+  private String recording = "";
+  private String platform = "";
+
+  /** The words that describe a recording or a score. */
+  private String description = "";
+
+  private boolean hasOtherVersion;
+
+  MarcCarrier(Record record, String fixed) {
+    type = record.getLeader().getTypeOfRecord();
+    int position = "efgkor".indexOf(type) >= 0 ? 29 : 23;
+    form = fixed.length() > position ? fixed.charAt(position) : ' ';
+    List<DataField> carrierTypes =
+        record.getDataFields().stream().filter(field -> field.getTag().equals("338")).toList();
+    soleCarrierType =
+        carrierTypes.size() == 1
+            && carrierTypes.getFirst().getSubfields('a').size() <= 1
+            && carrierTypes.getFirst().getSubfields('b').size() <= 1;
+    record.getDataFields().stream()
+        .filter(field -> field.getTag().equals("300"))
+        .findFirst()
+        .ifPresent(this::readAccompanying);
+    record.getControlFields().forEach(this::read);
+    record.getDataFields().forEach(this::read);
+  }
+
+  /** The carrier, or all that are possible if the record says too little. */
+  List<String> carriers() {
+    String carrier = exactCarrier();
+    if (!carrier.isEmpty()) {
+      return List.of(carrier.startsWith("micro") ? MICROFORM : carrier);
+    }
+    if (type == 'm') {
+      return List.of(DISC, ONLINE);
+    }
+    if (type == 'g') {
+      return List.of("videodisc", "blu-ray", "videocassette");
+    }
+    return has(description, "disc", "disk", "disque", "platte")
+        ? List.of("audio cd", "audio disc")
+        : List.of("audio cd", "audio disc", "audiocassette");
+  }
+
+  /** Whether the form of item says "online", and not just "electronic". */
+  boolean isCodedOnline() {
+    return form == 'o';
+  }
+
+  /** The kind of microform or of score, or the platform of a program. */
+  String format() {
+    String carrier = exactCarrier();
+    if (carrier.startsWith("micro")) {
+      return carrier.equals(MICROFORM) ? "" : carrier;
+    }
+    return type == 'c' || type == 'd' ? score() : platform;
+  }
+
+  /** The form of item decides; without one the description, and then 006 and 007. */
+  private String exactCarrier() {
+    String stated = !named.isEmpty() || hasOtherVersion ? named : coded;
+    return switch (form) {
+      case 'a' -> microform(stated, MICROFILM);
+      case 'b' -> microform(stated, MICROFICHE);
+      case 'c' -> microform(stated, MICROOPAQUE);
+      case 'd' -> LARGE_PRINT;
+      case 'f' -> "braille";
+      case 'o' -> ONLINE;
+      case 'q' -> DISC;
+      case 's' ->
+          named.equals(DISC) || (named.isEmpty() && accompanying.equals(DISC))
+              ? DISC
+              : named.startsWith("micro") ? named : ONLINE;
+      default -> !stated.isEmpty() ? stated : "gijm".indexOf(type) < 0 ? PRINT : recording();
+    };
+  }
+
+  private static String microform(String stated, String usual) {
+    return stated.startsWith("micro") && !stated.equals(MICROFORM) ? stated : usual;
+  }
+
+  private void readAccompanying(DataField extent) {
+    String[] parts = PLUS.split(text(extent, "a"), 2);
+    if (ofWords(parts[0]).isEmpty() && type != 'm') {
+      accompanying = ofWords((parts.length > 1 ? parts[1] : "") + " " + text(extent, "e"));
+    }
+  }
+
+  /** The carrier of a 007 or a 338, which are also given for what accompanies the item. */
+  private String own(String carrier) {
+    boolean bothMicro = carrier.startsWith("micro") && accompanying.startsWith("micro");
+    return bothMicro || carrier.equals(accompanying) ? "" : carrier;
+  }
+
+  private void read(ControlField field) {
+    String code = field.getData();
+    if (field.getTag().equals("006")) {
+      if (code.length() > 6 && code.charAt(0) == 'm' && code.charAt(6) == 'o') {
+        coded = ONLINE;
+      }
+    } else if (field.getTag().equals("007") && code.length() >= 2) {
+      String carrier = own(ofCode(code.substring(0, 2)));
+      if ("tf".indexOf(code.charAt(0)) >= 0 && !carrier.isEmpty()) {
+        name(carrier);
+      } else if (carrier.equals(ONLINE) || carrier.startsWith("micro")) {
+        coded = carrier;
+      } else if (recording.isEmpty() && code.length() >= 5) {
+        recording =
+            switch (code.substring(0, 2)) {
+              case "sd" -> code.charAt(3) == 'f' ? "audio cd" : "audio disc";
+              case "ss" -> "audiocassette";
+              case "vd" -> code.charAt(4) == 's' ? "blu-ray" : "videodisc";
+              case "vf" -> "videocassette";
+              default -> "";
+            };
+      }
+    }
+  }
+
+  private void read(DataField field) {
+    switch (field.getTag()) {
+      case "245" -> name(ofWords(text(field, "h")));
+      case "250" -> name(ofLettering(describe(field, "a")));
+      case "254", "347", "538" -> describe(field, "ab");
+      case "300" -> {
+        name(ofWords(PLUS.split(text(field, "a"), 2)[0]));
+        name(ofLettering(text(field, "b")));
+        describe(field, "ac");
+      }
+      case "338" -> {
+        String code = text(field, "b");
+        boolean alone = soleCarrierType && field.getSubfield('3') == null;
+        for (String carrier : List.of(ofWords(describe(field, "a")), ofCode(code))) {
+          name(alone ? carrier : own(carrier));
+        }
+        hasOtherVersion |= code.equals("nc");
+        description +=
+            switch (code) {
+              case "sd" -> " audio disc";
+              case "ss" -> " audiocassette";
+              case "vd" -> " videodisc";
+              case "vf" -> " videocassette";
+              default -> "";
+            };
+      }
+      case "340" -> name(ofLettering(text(field, "n")));
+      case "530", "776" -> hasOtherVersion |= !has(text(field, "ai"), "print", "original", "paper");
+      case "533" -> name(ofWords(text(field, "a")));
+      case "753" -> platform = platform.isEmpty() ? MarcFields.joined(field, "a") : platform;
+      case "856" -> hasOtherVersion |= field.getIndicator2() == '1' || field.getIndicator2() == '2';
+      default -> {}
+    }
+  }
+
+  /** A later name replaces only a vaguer one: "electronic resource" is also said of discs. */
+  private void name(String carrier) {
+    if (!carrier.isEmpty()
+        && (named.isEmpty()
+            || named.equals(ONLINE)
+            || (named.equals(MICROFORM) && carrier.startsWith("micro")))) {
+      named = carrier;
+    }
+  }
+
+  private String describe(DataField field, String codes) {
+    boolean wanted = "cdgijm".indexOf(type) >= 0;
+    String text = wanted || codes.equals("a") ? text(field, codes) : "";
+    description += wanted ? " " + text : "";
+    return text;
+  }
+
+  /** The codes that 007 and 338 $b share. */
+  private static String ofCode(String code) {
+    return switch (code) {
+      case "cr" -> ONLINE;
+      case "cd" -> DISC;
+      case "hb", "hc", "hd", "hh", "hj" -> MICROFILM;
+      case "he", "hf" -> MICROFICHE;
+      case "hg" -> MICROOPAQUE;
+      case "ha", "hu", "hz", "h|" -> MICROFORM;
+      case "tb" -> LARGE_PRINT;
+      case "tc", "fb", "fc" -> "braille";
+      default -> "";
+    };
+  }
+
+  private static String ofWords(String text) {
+    if (text.length() < 6) {
+      return "";
+    }
+    if (has(text, "microf", "mikrof", "microo", "micro-o", "microcard", "microprint")) {
+      if (has(text, "fich", "fisch")) {
+        return MICROFICHE;
+      }
+      return text.contains("film")
+          ? MICROFILM
+          : has(text, "opaque", "card", "microprint") ? MICROOPAQUE : MICROFORM;
+    }
+    if (has(
+        text,
+        "online",
+        "electronic re",
+        "computer file",
+        "en ligne",
+        "en línea",
+        "lectronique",
+        "elektronische ress",
+        "recurso electr",
+        "risorsa elettr")) {
+      return ONLINE;
+    }
+    return has(text, "cd-rom", "dvd-rom", "computer dis", "optical disc")
+        ? DISC
+        : ofLettering(text);
+  }
+
+  private static String ofLettering(String text) {
+    if (has(
+        text,
+        "large print",
+        "large-print",
+        "large type",
+        "lg. print",
+        "grossdruck",
+        "großdruck",
+        "gros caract",
+        "letra grande")) {
+      return LARGE_PRINT;
+    }
+    return text.contains("braille") ? "braille" : "";
+  }
+
+  private String recording() {
+    if (!recording.isEmpty()) {
+      return recording;
+    }
+    if (has(description, "videodis", "dvd", "blu-ray")) {
+      return description.contains("blu-ray") ? "blu-ray" : "videodisc";
+    }
+    if (has(description, "cassette", "kassette", "casete")) {
+      return type == 'g' || description.contains("video") ? "videocassette" : "audiocassette";
+    }
+    if (has(description, "sound disc", "audio disc")) {
+      return has(description, "4 3/4", "12 cm")
+          ? "audio cd"
+          : has(description, "12 in", "10 in", " 7 in", "30 cm") ? "audio disc" : "";
+    }
+    return "";
+  }
+
+  private String score() {
+    if (has(
+        description, "vocal score", "piano score", "reduction", "klavierauszug", "chorus score")) {
+      return "reduced score";
+    }
+    if (has(description, "score", "partitur", "partition")) {
+      return "full score";
+    }
+    return has(description, " part", "stimme") ? "parts" : "";
+  }
+
+  private static String text(DataField field, String codes) {
+    return MarcFields.joined(field, codes).toLowerCase(Locale.ROOT);
+  }
+
+  private static boolean has(String text, String... words) {
+    for (String word : words) {
+      if (text.contains(word)) {
+        return true;
+      }
+    }
+    return false;
+  }
+}

@@ -1,0 +1,258 @@
+package org.evenmatch.format.marc;
+
+import org.evenmatch.format.BadRecord;
+import org.evenmatch.format.chunk.ChunkBuilder;
+import org.evenmatch.format.InputLimits;
+import org.evenmatch.format.input.LineReader;
+import java.io.IOException;
+import java.io.Reader;
+import java.nio.charset.StandardCharsets;
+import java.util.Map;
+import java.util.regex.MatchResult;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.evenmatch.record.Text;
+import org.jspecify.annotations.Nullable;
+import org.marc4j.Mrk8TranslationTable;
+import org.marc4j.converter.impl.AnselToUnicode;
+import org.marc4j.marc.DataField;
+import org.marc4j.marc.MarcFactory;
+import org.marc4j.marc.Record;
+
+/**
+ * Reads MarcEdit's mnemonic text, whose lines look like {@code =245 10$aTitle}. A record ends only
+ * where the next leader starts, so stray text rejects the record before it. marc4j's reader neither
+ * bounds a record nor goes on after a bad one.
+ */
+public final class MarcTextReader {
+  private static final Pattern FIELD =
+      Pattern.compile("\uFEFF?=(\\w{3})(?:\\h{1,2}(.*))?", Pattern.DOTALL);
+
+  private static final Pattern LENGTH = Pattern.compile("[0-9]{5}");
+
+  /** A number in braces is text, but for the bytes that mark what sorting skips. */
+  private static final Pattern MNEMONIC = Pattern.compile("\\{(?:8[89]|(?![0-9]+})\\w{2,10})}");
+
+  /** In MARC-8 a mark stands before its letter, as in "{acute}e". */
+  private static final Pattern MNEMONICS = Pattern.compile("(?:" + MNEMONIC + "){1,8}[A-Za-z]?");
+
+  /** Where a record was cut inside a line, and another file's first record follows. */
+  private static final Pattern LATE_LEADER = Pattern.compile("=LDR\\h{1,2}[0-9]{5}[a-z]{2}");
+
+  /** What ISO 2709 adds to a field's text: its entry in the directory, and its terminator. */
+  private static final int FIELD_FRAME = 13;
+
+  /** The leader, and the terminators of the directory and the record. */
+  private static final int RECORD_FRAME = MarcLeader.LENGTH + 2;
+
+  /** The letters that MARC-8 gained after marc4j's table was made, with their bytes. */
+  private static final Map<String, String> NEWER_MNEMONICS =
+      Map.of("{szlig}", "\u00C7", "{eszett}", "\u00C7", "{euro}", "\u00C8");
+
+  static {
+    // marc4j fills its table on first use, without a lock.
+    Mrk8TranslationTable.fromMrk8("{acute}");
+  }
+
+  private final MarcFactory factory = MarcFactory.newInstance();
+  private final AnselToUnicode marc8 = new AnselToUnicode();
+  private final ChunkBuilder records;
+  private final MarcRecords marc;
+  private @Nullable Record record;
+  private @Nullable BadRecord fault;
+  private String position = "";
+  private long count;
+
+  /** The record's lines so far. */
+  private final StringBuilder content = new StringBuilder();
+
+  private boolean afterBlank;
+
+  /** The bytes by which the length in the record's leader exceeds its lines so far. */
+  private long lacking;
+
+  private boolean previousLengthHeld;
+
+  /** Whether a second 001 has come after the title. */
+  private boolean lateId;
+
+  public MarcTextReader(ChunkBuilder records, MarcRecords marc) {
+    this.records = records;
+    this.marc = marc;
+  }
+
+  public void read(Reader in) throws IOException {
+    LineReader lines = new LineReader(in);
+    boolean open = false;
+    while (lines.advance()) {
+      open = lines.isOpen();
+      boolean blank = false;
+      try {
+        String line = lines.text();
+        blank = Text.isBlank(line);
+        if (!blank) {
+          addLine(afterCut(line, lines), lines);
+        }
+      } catch (BadRecord e) {
+        spoil(lines, e);
+      }
+      afterBlank = blank;
+    }
+    if (record != null && !afterBlank) {
+      endLastRecord(record, open);
+    }
+    endRecord();
+  }
+
+  /** Ends a record that no blank line follows. If its last line is open, that may be cut short. */
+  private void endLastRecord(Record last, boolean open) {
+    if (open && fault == null && !MarcRecords.hasTitle(last)) {
+      fault = new BadRecord("the file ends inside this record");
+    }
+    boolean lacksFields = previousLengthHeld && lacking >= FIELD_FRAME;
+    endRecord();
+    records.faults().endsUnterminated();
+    if (open) {
+      records.faults().endsInside(position, "the last line has no line end");
+    } else if (lacksFields || marc.endsWithoutTitle()) {
+      records
+          .faults()
+          .endsInside(position, "the last record lacks fields, and no blank line follows it");
+    } else if (lacking != 0) {
+      records.faults().endsOpen();
+    }
+  }
+
+  /** The line, or the leader in it before which a record breaks off. */
+  private String afterCut(String line, LineReader lines) {
+    int start = line.lastIndexOf("=LDR");
+    if (start <= (line.charAt(0) == '\uFEFF' ? 1 : 0)
+        || !LATE_LEADER.matcher(line).region(start, line.length()).lookingAt()) {
+      return line;
+    }
+    if (line.startsWith("=L")) {
+      endRecord();
+    }
+    spoil(lines, new BadRecord("the record breaks off in " + lines.position()));
+    content.append(line, 0, start);
+    return line.substring(start);
+  }
+
+  private void spoil(LineReader lines, BadRecord cause) {
+    open(lines);
+    fault = fault == null ? cause : fault;
+  }
+
+  private void addLine(String line, LineReader lines) {
+    Matcher field = FIELD.matcher(line);
+    String tag = field.matches() ? field.group(1) : "";
+    if (isLeader(tag)) {
+      endRecord();
+    }
+    boolean first = record == null;
+    Record open = open(lines);
+    if (content.length() + line.length() > InputLimits.RECORD_BYTES) {
+      throw BadRecord.tooLarge();
+    }
+    content.append(line).append('\n');
+    if (tag.isEmpty()) {
+      throw new BadRecord(lines.position() + " does not start with = and a tag, as .mrk lines do");
+    }
+    String data = field.group(2) == null ? "" : field.group(2);
+    lacking =
+        isLeader(tag) ? statedLength(data) - RECORD_FRAME : lacking - FIELD_FRAME - bytes(data);
+    if (isLeader(tag)) {
+      String repaired = MarcLeader.repaired(data.replace('\\', ' '));
+      open.setLeader(repaired == null ? null : factory.newLeader(repaired));
+    }
+    if (first && open.getLeader() == null) {
+      throw MarcLeader.missing();
+    }
+    if (afterBlank && !first) {
+      throw new BadRecord(
+          "a blank line splits the record, or the one at " + lines.position() + " has no leader");
+    }
+    if (tag.equals("245") && lateId) {
+      throw new BadRecord("a second record with no leader runs into it before " + lines.position());
+    }
+    lateId |= tag.equals("001") && MarcRecords.hasTitle(open) && open.getControlNumber() != null;
+    if (marc.tags().contains(tag) && tag.startsWith("00")) {
+      open.getControlFields().add(factory.newControlField(tag, text(data.replace('\\', ' '))));
+    } else if (marc.tags().contains(tag)) {
+      open.getDataFields().add(dataField(tag, data));
+    }
+  }
+
+  private static boolean isLeader(String tag) {
+    return tag.equalsIgnoreCase("LDR") || tag.equals("000");
+  }
+
+  private static int statedLength(String leader) {
+    Matcher digits = LENGTH.matcher(leader);
+    return digits.lookingAt() ? Integer.parseInt(digits.group()) : 0;
+  }
+
+  /** About the size of a field's text in ISO 2709, where a mnemonic is one byte. */
+  private static int bytes(String data) {
+    return (data.indexOf('{') < 0 ? data : MNEMONIC.matcher(data).replaceAll("?"))
+        .getBytes(StandardCharsets.UTF_8)
+        .length;
+  }
+
+  private DataField dataField(String tag, String data) {
+    String[] parts = data.split("\\$", -1);
+    String indicators = parts[0].replace('\\', ' ') + "  ";
+    MarcRecords.requireIndicators(tag, indicators, parts.length > 1);
+    DataField field = factory.newDataField(tag, indicators.charAt(0), indicators.charAt(1));
+    for (int i = 1; i < parts.length; i++) {
+      if (parts[i].length() > 1) {
+        field.addSubfield(factory.newSubfield(parts[i].charAt(0), text(parts[i].substring(1))));
+      }
+    }
+    return field;
+  }
+
+  private String text(String spelled) {
+    return spelled.indexOf('{') < 0 ? spelled : MNEMONICS.matcher(spelled).replaceAll(this::named);
+  }
+
+  private String named(MatchResult mnemonics) {
+    String spelled = mnemonics.group();
+    for (Map.Entry<String, String> newer : NEWER_MNEMONICS.entrySet()) {
+      spelled = spelled.replace(newer.getKey(), newer.getValue());
+    }
+    String bytes = Mrk8TranslationTable.fromMrk8(spelled);
+    if (bytes.indexOf('\u001B') >= 0) {
+      throw new BadRecord("the record spells another script with {esc}; save the file as UTF-8");
+    }
+    return Matcher.quoteReplacement(marc8.convert(bytes));
+  }
+
+  private Record open(LineReader lines) {
+    if (record == null) {
+      record = factory.newRecord();
+      record.setLeader(null);
+      position = "record " + ++count + " at " + lines.position();
+      content.setLength(0);
+      lateId = false;
+    }
+    return record;
+  }
+
+  private void endRecord() {
+    if (record == null) {
+      return;
+    }
+    try {
+      if (fault != null) {
+        throw fault;
+      }
+      marc.add(record);
+    } catch (BadRecord e) {
+      records.reject(position, e.in(content));
+    }
+    previousLengthHeld = lacking == 0;
+    record = null;
+    fault = null;
+  }
+}

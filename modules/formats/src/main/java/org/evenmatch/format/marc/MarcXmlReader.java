@@ -1,0 +1,267 @@
+package org.evenmatch.format.marc;
+
+import org.evenmatch.format.BadRecord;
+import org.evenmatch.format.chunk.ChunkBuilder;
+import org.evenmatch.format.InputLimits;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UnsupportedEncodingException;
+import java.nio.charset.Charset;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.apache.commons.io.input.ProxyInputStream;
+import org.jspecify.annotations.Nullable;
+import org.marc4j.marc.Record;
+import org.xml.sax.Attributes;
+import org.xml.sax.SAXParseException;
+import org.xml.sax.helpers.DefaultHandler;
+
+/**
+ * Reads MARCXML, bare or inside an envelope such as OAI-PMH or SRU. All of these have elements
+ * named {@code record}, and their namespaces are often wrong, so what each one holds tells what it
+ * is.
+ */
+public final class MarcXmlReader extends DefaultHandler {
+  /** The characters that one parser reads. */
+  public static final int STRETCH = 1 << 20;
+
+  private static final int LONGEST_IDENTIFIER = 4 * InputLimits.ID_BYTES;
+
+  /** An open element that is a record. */
+  private static final class Frame {
+    final String namespace;
+    final int depth;
+    final int line;
+    @Nullable MarcXmlRecord marc;
+    boolean holdsRecord;
+
+    // Its OAI-PMH header.
+    boolean hasHeader;
+    boolean deleted;
+    String identifier = "";
+
+    Frame(String namespace, int depth, int line) {
+      this.namespace = namespace;
+      this.depth = depth;
+      this.line = line;
+    }
+  }
+
+  private final ChunkBuilder records;
+  private final MarcRecords marcRecords;
+  private final OaiHeaders headers;
+  private final OaiEnvelope response;
+  private final List<Frame> frames = new ArrayList<>();
+  private @Nullable XmlDocument document;
+
+  /** The record in one of whose fields the parser is. */
+  private @Nullable MarcXmlRecord inField;
+
+  private @Nullable StringBuilder identifier;
+  private boolean inHeader;
+  private boolean foundMarc;
+  private int depth;
+  private long count;
+  private long bytesInRecord;
+
+  public MarcXmlReader(ChunkBuilder records, MarcRecords marcRecords, @Nullable String oaiPrefix) {
+    this.records = records;
+    this.marcRecords = marcRecords;
+    headers = new OaiHeaders(records, marcRecords, oaiPrefix);
+    response = new OaiEnvelope(records);
+  }
+
+  public void read(InputStream in, @Nullable Charset charset, int stretch) throws IOException {
+    try {
+      document = new XmlDocument(new XmlSource(new Bounded(in), charset, stretch), this);
+      document.parse();
+    } catch (SAXParseException e) {
+      String message = String.valueOf(e.getMessage());
+      throw records.unreadable(
+          "line " + e.getLineNumber(),
+          message.contains("DOCTYPE")
+              ? "a DOCTYPE is not allowed in MARCXML; remove it"
+              : "the XML is not well-formed: " + message);
+    } catch (UnsupportedEncodingException e) {
+      throw records.unreadable("line 1", "unknown encoding " + e.getMessage());
+    }
+    headers.flush();
+    if (!foundMarc && !response.isEmptyList()) {
+      throw records.unreadable("line 1", "this XML holds no MARC records");
+    }
+  }
+
+  @Override
+  public void startElement(String uri, String name, String qualified, Attributes attributes) {
+    depth++;
+    Frame frame = frames.isEmpty() ? null : frames.getLast();
+    if (inField != null) {
+      inField.start(name, attributes);
+    } else if (name.equals("record")) {
+      frames.add(new Frame(uri, depth, line()));
+    } else if (frame == null) {
+      startOutside(uri, name, attributes);
+    } else if (MarcXmlRecord.isPart(name)
+        && (uri.equals(frame.namespace)
+            || isMarc(uri)
+            || isMarc(frame.namespace)
+            || frame.marc != null)) {
+      foundMarc = true;
+      if (name.equals("leader")
+          && frame.marc != null
+          && frame.marc.hasLeader()
+          && depth > frame.depth + 1) {
+        // The element around it is a record under another name, such as holdings.
+        frame = new Frame(uri, depth - 1, line());
+        frames.add(frame);
+      }
+      if (frame.marc == null) {
+        frame.marc = new MarcXmlRecord(marcRecords.tags());
+      }
+      inField = frame.marc;
+      inField.start(name, attributes);
+    } else if (name.equals("header") && depth == frame.depth + 1) {
+      inHeader = true;
+      frame.hasHeader = true;
+      frame.deleted = "deleted".equalsIgnoreCase(attributes.getValue("status"));
+    } else if (name.equals("identifier") && inHeader) {
+      identifier = new StringBuilder();
+    }
+  }
+
+  private void startOutside(String uri, String name, Attributes attributes) {
+    if (name.equals("leader") && isMarc(uri)) {
+      count++;
+      records.reject(position(line()), new BadRecord("the leader is in no element named 'record'"));
+    }
+    foundMarc |= name.equals("collection") && isMarc(uri);
+    response.start(name, attributes);
+  }
+
+  @Override
+  public void characters(char[] chars, int start, int length) {
+    if (inField != null) {
+      inField.characters(chars, start, length);
+    } else if (identifier != null) {
+      identifier.append(chars, start, length);
+    } else if (frames.isEmpty()) {
+      response.characters(chars, start, length);
+    }
+  }
+
+  @Override
+  public void endElement(String uri, String name, String qualified) {
+    depth--;
+    if (inField != null) {
+      inField.end();
+      inField = inField.isInField() ? inField : null;
+    } else if (frames.isEmpty()) {
+      response.end(name, line());
+    } else if (frames.getLast().depth > depth) {
+      endRecord(frames.removeLast());
+    } else if (name.equals("identifier") && identifier != null) {
+      String text = XmlSource.marked(identifier.toString().strip());
+      frames.getLast().identifier = text.substring(0, Math.min(text.length(), LONGEST_IDENTIFIER));
+      identifier = null;
+    } else if (name.equals("header")) {
+      inHeader = false;
+    }
+  }
+
+  private void endRecord(Frame frame) {
+    // Records that are nested count together, as they are held together.
+    if (frames.stream().allMatch(outer -> outer.marc == null)) {
+      bytesInRecord = 0;
+    }
+    if (frames.isEmpty()) {
+      response.countRecord();
+    }
+    boolean counts =
+        frame.marc != null
+            || (!frame.holdsRecord
+                && (frame.hasHeader || frames.isEmpty() || isMarc(frame.namespace)));
+    if (!counts) {
+      return;
+    }
+    count++;
+    frames.forEach(outer -> outer.holdsRecord = true);
+    try {
+      if (frame.marc != null) {
+        add(frame.marc, envelope(frame));
+      } else if (frame.deleted) {
+        foundMarc = true;
+        headers.deleted(frame.identifier, position(frame.line));
+      } else if (frame.hasHeader) {
+        throw new BadRecord(
+            "the OAI-PMH record holds no MARC record; harvest a MARCXML metadataPrefix");
+      } else {
+        throw new BadRecord("the record has no MARC leader or fields");
+      }
+    } catch (BadRecord e) {
+      String fields = frame.marc == null ? "" : MarcRecords.content(frame.marc.record());
+      records.reject(position(frame.line), e.in(envelope(frame).identifier + fields));
+    }
+  }
+
+  /** The nearest record with an OAI-PMH header, or else the record itself. */
+  private Frame envelope(Frame record) {
+    return record.hasHeader
+        ? record
+        : frames.reversed().stream().filter(outer -> outer.hasHeader).findFirst().orElse(record);
+  }
+
+  private void add(MarcXmlRecord read, Frame envelope) {
+    Record record = read.record();
+    String named = envelope.identifier;
+    String id =
+        marcRecords.usesOaiIds() && !MarcRecords.isHoldings(record)
+            ? headers.idIn(named)
+            : marcRecords.idOf(record);
+    if (envelope.deleted && record.getLeader() != null) {
+      record.getLeader().setRecordStatus('d');
+    }
+    BadRecord fault = read.fault();
+    if (fault != null) {
+      throw fault;
+    }
+    if (!named.isEmpty() && !id.isEmpty() && MarcRecords.isBibliographic(record)) {
+      headers.live(named, id);
+    }
+    marcRecords.add(record, id);
+  }
+
+  private int line() {
+    return Objects.requireNonNull(document).line();
+  }
+
+  private String position(int line) {
+    return "record " + count + " at line " + line;
+  }
+
+  private static boolean isMarc(String namespace) {
+    return namespace.isEmpty() || namespace.contains("MARC") || namespace.contains("marc");
+  }
+
+  /** The parser holds a whole comment or attribute in memory, so the bound is on its input. */
+  private final class Bounded extends ProxyInputStream {
+    Bounded(InputStream in) {
+      super(in);
+    }
+
+    @Override
+    protected void afterRead(int read) {
+      bytesInRecord += read;
+      if (bytesInRecord > InputLimits.MARCXML_RECORD_BYTES) {
+        throw records.unreadable(
+            "record " + (count + 1),
+            "the record is over the limit of "
+                + (InputLimits.MARCXML_RECORD_BYTES >> 20)
+                + " MiB of XML");
+      }
+    }
+
+    @Override
+    public void close() {}
+  }
+}

@@ -1,0 +1,136 @@
+package org.evenmatch.format.marc;
+
+import org.evenmatch.format.input.UnpackedInput;
+import java.io.BufferedInputStream;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.Reader;
+import java.io.UnsupportedEncodingException;
+import java.nio.CharBuffer;
+import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import org.apache.commons.io.input.XmlStreamReader;
+import org.jspecify.annotations.Nullable;
+
+/** The text of an XML file, which one parser can hand over to the next at the end of a tag. */
+final class XmlSource extends Reader {
+  /** Stands for undecodable bytes. XML allows it, and Unicode keeps it out of all text. */
+  private static final char UNDECODED = '\uFDD0';
+
+  private static final int DECLARATION_BYTES = 1024;
+
+  private final Reader in;
+  private final int stretch;
+  private final char[] buffer = new char[1 << 13];
+  private int start;
+  private int end;
+  private char last;
+  private CharBuffer preamble = CharBuffer.allocate(0);
+  private long given;
+
+  /** What was given last, if that reached no further than one tag. */
+  private String latest = "";
+
+  /**
+   * Starts a file.
+   *
+   * @param charset goes before the file's declaration, but not before a byte order mark
+   * @param stretch the characters after which a parser may hand over
+   */
+  XmlSource(InputStream bytes, @Nullable Charset charset, int stretch) throws IOException {
+    InputStream all = new BufferedInputStream(bytes, DECLARATION_BYTES);
+    in = UnpackedInput.text(all, charset == null ? declared(all) : charset);
+    this.stretch = stretch;
+  }
+
+  private static Charset declared(InputStream bytes) throws IOException {
+    bytes.mark(DECLARATION_BYTES);
+    byte[] head = bytes.readNBytes(DECLARATION_BYTES);
+    bytes.reset();
+    // Wide text shows its width and order, which a name such as UCS-4 leaves open.
+    for (String wide : List.of("UTF-32BE", "UTF-32LE", "UTF-16BE", "UTF-16LE")) {
+      Charset charset = Charset.forName(wide);
+      String text = new String(head, charset);
+      if (text.startsWith("<") || text.startsWith("\uFEFF")) {
+        return charset;
+      }
+    }
+    try (XmlStreamReader sample =
+        XmlStreamReader.builder()
+            .setInputStream(new ByteArrayInputStream(head))
+            .setCharset(StandardCharsets.UTF_8)
+            .setLenient(true)
+            .get()) {
+      return Charset.forName(sample.getEncoding());
+    } catch (UnsupportedEncodingException e) {
+      throw e;
+    } catch (IOException _) {
+      // No tag ends in the head, so it has no declaration.
+      return StandardCharsets.UTF_8;
+    }
+  }
+
+  /** Parsed text, with undecodable bytes marked as in all other formats. */
+  static String marked(String text) {
+    return text.replace(UNDECODED, '\uDFFF');
+  }
+
+  /** Whether the parser has had its stretch, and has nothing past the end of this element. */
+  boolean mayHandOverAfter(String element) {
+    if (!latest.endsWith(">")) {
+      return false;
+    }
+    int tag = latest.lastIndexOf('<');
+    return latest.startsWith("</" + element, tag)
+        || (latest.startsWith("<" + element, tag) && latest.endsWith("/>"));
+  }
+
+  /** Starts the next parser's stretch with this text. */
+  void handOver(String text) {
+    preamble = CharBuffer.wrap(text);
+    given = 0;
+    latest = "";
+  }
+
+  @Override
+  public int read(char[] chars, int offset, int length) throws IOException {
+    if (preamble.hasRemaining()) {
+      return preamble.read(CharBuffer.wrap(chars, offset, length));
+    }
+    if (start == end && !fill()) {
+      latest = "";
+      return -1;
+    }
+    int count = Math.min(length, end - start);
+    if (given >= stretch) {
+      int most = count;
+      count = 1;
+      while (count < most && buffer[start + count - 1] != '>') {
+        count++;
+      }
+      latest = new String(buffer, start, count);
+    }
+    System.arraycopy(buffer, start, chars, offset, count);
+    start += count;
+    given += count;
+    return count;
+  }
+
+  private boolean fill() throws IOException {
+    start = 0;
+    end = Math.max(0, in.read(buffer));
+    for (int i = 0; i < end; i++) {
+      if (Character.isLowSurrogate(buffer[i]) && !Character.isHighSurrogate(last)) {
+        buffer[i] = UNDECODED;
+      }
+      last = buffer[i];
+    }
+    return end > 0;
+  }
+
+  /** The file stays open for the next parser. */
+  @Override
+  public void close() {}
+}

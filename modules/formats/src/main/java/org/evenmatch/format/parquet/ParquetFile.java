@@ -1,0 +1,292 @@
+package org.evenmatch.format.parquet;
+
+import org.evenmatch.format.InputLimits;
+import dev.hardwood.InputFile;
+import dev.hardwood.metadata.ColumnChunk;
+import dev.hardwood.metadata.RowGroup;
+import dev.hardwood.reader.ParquetFileReader;
+import dev.hardwood.schema.ColumnSchema;
+import dev.hardwood.schema.FileSchema;
+import dev.hardwood.schema.SchemaNode.GroupNode;
+import java.io.Closeable;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.lang.ref.WeakReference;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.time.temporal.ChronoUnit;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+
+/** The schema and the row groups of a Parquet file. */
+final class ParquetFile implements Closeable {
+  private static final ValueLayout.OfInt WORD =
+      ValueLayout.JAVA_INT_UNALIGNED.withOrder(ByteOrder.BIG_ENDIAN);
+  private static final int MAGIC = ByteBuffer.wrap(ParquetFooter.MAGIC).getInt();
+  private static final byte FIRST_THRIFT_FIELD = 0x15;
+
+  /** What the footer says, and its bytes if they are known. */
+  private record Layout(
+      byte[] footer,
+      FileSchema schema,
+      List<RowGroup> groups,
+      NavigableSet<Long> starts,
+      Map<Integer, ChronoUnit> durations) {}
+
+  /**
+   * Every piece of a file brings the same footer, which may describe thousands of columns' chunks.
+   */
+  private static volatile WeakReference<Layout> latest = new WeakReference<>(null);
+
+  private final ParquetBytes content;
+  private final long size;
+  private final long lacking;
+  private final HardwoodPages pages;
+  private final Layout layout;
+  private final List<RowGroup> groups;
+
+  /**
+   * Opens a file that lacks so many bytes before the row groups that will be read.
+   *
+   * @param footer that with which it ends, or no bytes
+   */
+  ParquetFile(ParquetBytes content, long lacking, byte[] footer, HardwoodPages pages)
+      throws IOException {
+    this.pages = pages;
+    this.lacking = lacking;
+    this.content = content;
+    size = content.size();
+    Layout known = latest.get();
+    layout = known != null && Arrays.equals(known.footer, footer) ? known : readLayout(footer);
+    groups = layout.groups;
+  }
+
+  private Layout readLayout(byte[] footer) throws IOException {
+    try (Arena arena = Arena.ofShared();
+        ParquetFileReader reader = ParquetFileReader.open(new Footer(arena), pages.context())) {
+      FileSchema schema = reader.getFileSchema();
+      List<RowGroup> filled =
+          reader.getFileMetaData().rowGroups().stream()
+              .filter(group -> group.numRows() != 0)
+              .toList();
+      Layout read =
+          new Layout(
+              footer,
+              schema,
+              filled,
+              filled.stream()
+                  .flatMap(group -> group.columns().stream())
+                  .filter(chunk -> chunk.metaData() != null)
+                  .map(ColumnChunk::chunkStartOffset)
+                  .collect(Collectors.toCollection(TreeSet::new)),
+              durations(reader.getFileMetaData().keyValueMetadata(), schema.getColumnCount()));
+      if (footer.length > 0) {
+        latest = new WeakReference<>(read);
+      }
+      return read;
+    } catch (IOException | RuntimeException e) {
+      close();
+      throw e;
+    }
+  }
+
+  private static Map<Integer, ChronoUnit> durations(Map<String, String> metadata, int columns) {
+    Map<Integer, ChronoUnit> arrow = ArrowDurations.of(metadata, columns);
+    return arrow.isEmpty() ? SparkIntervals.of(metadata, columns) : arrow;
+  }
+
+  GroupNode schema() {
+    return layout.schema.getRootNode();
+  }
+
+  int groups() {
+    return groups.size();
+  }
+
+  long rows(int group) {
+    return groups.get(group).numRows();
+  }
+
+  /** The offset of a row group's first byte. */
+  long start(int group) {
+    return chunkStarts(group).getMin();
+  }
+
+  /** Whether each row group lies before the next. */
+  boolean hasGroupsInOrder() {
+    long last = 0;
+    for (int group = 0; group < groups(); last = chunkStarts(group++).getMax()) {
+      if (start(group) <= last || rows(group) < 0) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private LongSummaryStatistics chunkStarts(int group) {
+    return groups.get(group).columns().stream()
+        .mapToLong(chunk -> chunk.metaData() == null ? 0 : chunk.chunkStartOffset())
+        .summaryStatistics();
+  }
+
+  /** The most that a row group's texts may take, beside those that repeat the row before. */
+  long unpackedLimit() {
+    return InputLimits.UNPACKED_FREE_BYTES + InputLimits.UNPACKED_RATIO * (lacking + size);
+  }
+
+  /** About the heap that one thread takes for the largest page and dictionary of any column. */
+  long memoryToUnpack(int first, int end) throws IOException {
+    long most = 0;
+    for (RowGroup group : groups.subList(first, end)) {
+      for (int column = 0; column < group.columns().size(); column++) {
+        ColumnChunk chunk = group.columns().get(column);
+        try (Arena arena = Arena.ofConfined()) {
+          MemorySegment bytes = map(chunk, arena);
+          most =
+              Math.max(
+                  most, pages.memory(layout.schema.getColumn(column), chunk.metaData(), bytes));
+        }
+      }
+    }
+    return most;
+  }
+
+  /** What the footer gives as the size of a column in a row group, unpacked. */
+  long statedBytes(int group, int column) {
+    return groups.get(group).columns().get(column).metaData().totalUncompressedSize();
+  }
+
+  void unpack(int group, int column, boolean isId, ParquetCells out) throws IOException {
+    ColumnSchema leaf = layout.schema.getColumn(column);
+    ColumnChunk chunk = groups.get(group).columns().get(column);
+    try (Arena arena = Arena.ofConfined()) {
+      pages.decode(
+          leaf,
+          chunk.metaData(),
+          map(chunk, arena),
+          new ParquetTexts(leaf, layout.durations.get(column), isId, out));
+    }
+  }
+
+  /**
+   * Whether one file ends and another starts behind the last chunk. The footer then belongs to the
+   * last of them, and would read the first one's pages if they lie alike.
+   */
+  boolean isJoined() throws IOException {
+    try (Arena arena = Arena.ofConfined()) {
+      // The footer's statistics and the page indexes quote values.
+      long footer = startOfFooter(arena);
+      if (hasIndexThatEndsAt(footer)) {
+        return false;
+      }
+      long from = endOfPages(arena);
+      MemorySegment tail = content.view(from, size - from, arena);
+      boolean ended = false;
+      for (long at = 1; at <= footer - from - Integer.BYTES; at++) {
+        if (tail.get(WORD, at) == MAGIC) {
+          // A page header or a footer follows a start, and a footer's length precedes an end.
+          if (ended && tail.get(ValueLayout.JAVA_BYTE, at + Integer.BYTES) == FIRST_THRIFT_FIELD) {
+            return true;
+          }
+          ended |= tail.get(ValueLayout.JAVA_BYTE, at - 1) == 0;
+        }
+      }
+      return false;
+    }
+  }
+
+  private long startOfFooter(Arena arena) throws IOException {
+    long trailer = size - ParquetFooter.TRAILER;
+    int length = Integer.reverseBytes(content.view(trailer, Integer.BYTES, arena).get(WORD, 0));
+    return trailer - Integer.toUnsignedLong(length);
+  }
+
+  /** If the footer finds an index right before itself, its offsets count from our first byte. */
+  private boolean hasIndexThatEndsAt(long footer) {
+    return groups.stream()
+        .flatMap(group -> group.columns().stream())
+        .filter(chunk -> chunk.offsetIndexOffset() != null && chunk.offsetIndexLength() != null)
+        .anyMatch(
+            chunk -> chunk.offsetIndexOffset() + chunk.offsetIndexLength() - lacking == footer);
+  }
+
+  /** Where the values end, which may spell anything. */
+  private long endOfPages(Arena arena) throws IOException {
+    ColumnChunk last =
+        groups.stream()
+            .flatMap(group -> group.columns().stream())
+            .filter(chunk -> chunk.metaData() != null)
+            .max(Comparator.comparingLong(ColumnChunk::chunkStartOffset))
+            .orElse(null);
+    return last == null
+        ? 0
+        : last.chunkStartOffset()
+            - lacking
+            + HardwoodPages.length(last.metaData(), map(last, arena));
+  }
+
+  int columns() {
+    return layout.schema.getColumnCount();
+  }
+
+  private MemorySegment map(ColumnChunk chunk, Arena arena) throws IOException {
+    if (!chunk.filePath().isEmpty()) {
+      throw new IOException("a column has its values in another file");
+    }
+    long start = chunk.chunkStartOffset() - lacking;
+    // A damaged page must not lead into the next chunk, whose values would pass for this one's.
+    Long next = layout.starts.higher(chunk.chunkStartOffset());
+    return content.view(
+        start, (next == null ? size : Math.min(size, next - lacking)) - start, arena);
+  }
+
+  @Override
+  public void close() throws IOException {
+    pages.close();
+    content.close();
+  }
+
+  /** The library's own mapping would hold the file's disk space until a garbage collection. */
+  private final class Footer implements InputFile {
+    private final Arena arena;
+
+    Footer(Arena arena) {
+      this.arena = arena;
+    }
+
+    @Override
+    public ByteBuffer readRange(long offset, int length) throws IOException {
+      ByteBuffer bytes = content.view(offset, length, arena).asByteBuffer();
+      long start = size < ParquetFooter.TRAILER ? -1 : startOfFooter(arena);
+      if (start < 0 || size - start > Integer.MAX_VALUE) {
+        return bytes;
+      }
+      ByteBuffer footer = content.view(start, size - start, arena).asByteBuffer();
+      return ParquetFooter.withTypedGroups(bytes, footer, start - offset);
+    }
+
+    @Override
+    public long length() {
+      return size;
+    }
+
+    @Override
+    public String name() {
+      return "file";
+    }
+
+    @Override
+    public void open() {}
+
+    @Override
+    public void close() {}
+  }
+}

@@ -1,0 +1,60 @@
+package org.evenmatch.format.parquet;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import org.apache.commons.io.IOUtils;
+
+/** The end of a Parquet file, which says where its row groups are. */
+public final class ParquetFooter {
+  /** A file with a larger one is read in sequence. */
+  public static final int MAX_BYTES = 2 << 20;
+
+  /** "PAR1", which starts and ends the file. */
+  static final byte[] MAGIC = {'P', 'A', 'R', '1'};
+
+  /** The footer's length and the magic. */
+  static final int TRAILER = 8;
+
+  /** Thrift's type of a row group. */
+  private static final byte STRUCT = 12;
+
+  private ParquetFooter() {}
+
+  /** The footer with its trailer; or no bytes if the file has none, or too large a one. */
+  public static byte[] of(Path file) throws IOException {
+    try (FileChannel channel = FileChannel.open(file)) {
+      if (channel.size() < TRAILER) {
+        return new byte[0];
+      }
+      ByteBuffer trailer = last(channel, TRAILER).order(ByteOrder.LITTLE_ENDIAN);
+      long length = Integer.toUnsignedLong(trailer.getInt()) + TRAILER;
+      return trailer.equals(ByteBuffer.wrap(MAGIC)) && length <= Math.min(MAX_BYTES, channel.size())
+          ? last(channel, (int) length).array()
+          : new byte[0];
+    }
+  }
+
+  /**
+   * Gives a type to the empty list of row groups that fastparquet writes without one, which the
+   * decoder would refuse. Returns any other bytes as they are.
+   *
+   * @param start where the footer starts among the bytes, which may be outside them
+   */
+  static ByteBuffer withTypedGroups(ByteBuffer bytes, ByteBuffer footer, long start) {
+    int groups = HardwoodInternals.startOfNoGroups(footer);
+    long at = start + groups;
+    if (groups < 0 || at < 0 || at >= bytes.remaining() || bytes.get((int) at) != 0) {
+      return bytes;
+    }
+    return ByteBuffer.allocate(bytes.remaining()).put(bytes).put((int) at, STRUCT).flip();
+  }
+
+  private static ByteBuffer last(FileChannel file, int length) throws IOException {
+    ByteBuffer bytes = ByteBuffer.allocate(length);
+    IOUtils.readFully(file.position(file.size() - length), bytes);
+    return bytes.flip();
+  }
+}

@@ -1,0 +1,231 @@
+package org.evenmatch.format.table;
+
+import org.evenmatch.format.chunk.ChunkBuilder;
+import org.evenmatch.format.BadRecord;
+import org.evenmatch.format.QuoteEvidence;
+import org.evenmatch.format.input.LineWindow;
+import org.evenmatch.format.chunk.Utf8Check;
+import org.evenmatch.format.InputLimits;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.evenmatch.base.ByteWriter;
+import org.evenmatch.record.Text;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the usual rows of a table in UTF-8 straight from their bytes. It stops before the first row
+ * that is malformed, blank, a second header or no good record, from where the full parser goes on.
+ */
+final class PlainTable {
+  private static final int NOT_PLAIN = -1;
+  private static final int CUT_OFF = -2;
+  private static final long QUOTES = LineWindow.repeated('"');
+
+  private final LineWindow window;
+  private final byte[] bytes;
+  private final ChunkBuilder records;
+  private final byte delimiter;
+  private final long delimiters;
+  private final boolean quoting;
+  private final @Nullable StrayQuotes strayQuotes;
+  private final ByteWriter unescaped = new ByteWriter();
+  private @Nullable TableHeader header;
+  private long lines;
+
+  /** Whether no row has shown yet that the writer quotes. */
+  private boolean watchesQuotes;
+
+  // The row in hand. A cell with doubled quotes has a negative length.
+  private final int[] starts = new int[InputLimits.FIELDS];
+  private final int[] lengths = new int[InputLimits.FIELDS];
+  private int cells;
+  private int innerLines;
+  private boolean quotedDelimiter;
+  private boolean doubledQuote;
+
+  /** Takes an ASCII delimiter, and the header unless that is the first row. */
+  PlainTable(
+      LineWindow window,
+      ChunkBuilder records,
+      char delimiter,
+      boolean quoting,
+      @Nullable StrayQuotes strayQuotes,
+      List<String> header) {
+    this.window = window;
+    this.bytes = window.bytes;
+    this.records = records;
+    this.delimiter = (byte) delimiter;
+    this.delimiters = LineWindow.repeated(delimiter);
+    this.quoting = quoting;
+    this.strayQuotes = strayQuotes;
+    this.header = header.isEmpty() ? null : new TableHeader(header, records);
+  }
+
+  /** Returns the evidence on the file's quotes, with that of the rows that it has taken. */
+  QuoteEvidence read(QuoteEvidence quotes) throws IOException {
+    watchesQuotes = strayQuotes != null && !quotes.sound();
+    int stop = CUT_OFF;
+    while (stop == CUT_OFF && window.advance()) {
+      stop = readWindow();
+    }
+    return strayQuotes == null || watchesQuotes ? quotes : QuoteEvidence.SOUND;
+  }
+
+  /** The lines that it has taken. */
+  long lines() {
+    return lines;
+  }
+
+  List<String> header() {
+    return header == null ? List.of() : header.cells();
+  }
+
+  private int readWindow() {
+    while (window.start < window.limit) {
+      int end = scanRow(window.start);
+      if (end < 0) {
+        return end;
+      }
+      boolean isRecord = header != null;
+      // The full parser looks for a run of lines, which takes delimiters in quotes.
+      boolean mayRun = watchesQuotes && quotedDelimiter && innerLines + 1 >= QuoteEvidence.RUN;
+      if (mayRun || !Utf8Check.isValid(bytes, window.start, end) || !keepRow()) {
+        return NOT_PLAIN;
+      }
+      watchesQuotes &= !(isRecord && (quotedDelimiter || doubledQuote || innerLines > 0));
+      window.start = end;
+      lines += 1 + innerLines;
+    }
+    return CUT_OFF;
+  }
+
+  /** Finds the cells, and returns the row's end. */
+  private int scanRow(int start) {
+    innerLines = 0;
+    quotedDelimiter = false;
+    doubledQuote = false;
+    for (int cell = 0, at = start; cell < starts.length; cell++, at++) {
+      at = quoting && bytes[at] == '"' ? scanQuoted(cell, at + 1) : scanBare(cell, at);
+      if (at < 0) {
+        return at;
+      }
+      if (bytes[at] != delimiter) {
+        cells = cell + 1;
+        return window.afterLineEnd(at);
+      }
+    }
+    return NOT_PLAIN;
+  }
+
+  private int scanBare(int cell, int start) {
+    int at = window.find(start, delimiters, delimiters);
+    while (bytes[at] != delimiter && bytes[at] != '\n' && bytes[at] != '\r') {
+      at = window.find(at + 1, delimiters, delimiters);
+    }
+    starts[cell] = start;
+    lengths[cell] = at - start;
+    return at;
+  }
+
+  private int scanQuoted(int cell, int start) {
+    boolean doubled = false;
+    int linesBefore = innerLines;
+    for (int at = start; at < window.limit; at++) {
+      at = window.find(at, QUOTES, watchesQuotes ? delimiters : QUOTES);
+      quotedDelimiter |= bytes[at] == delimiter;
+      if (bytes[at] == '"' && bytes[at + 1] != '"') {
+        starts[cell] = start;
+        lengths[cell] = doubled ? start - at : at - start;
+        return innerLines > linesBefore && mayHideRows(start, at) ? NOT_PLAIN : at + 1;
+      } else if (bytes[at] == '"') {
+        doubled = true;
+        doubledQuote = true;
+        at++;
+      } else if (bytes[at] == '\n' || bytes[at] == '\r') {
+        if (window.afterLineEnd(at) < 0) {
+          return NOT_PLAIN;
+        }
+        innerLines += bytes[at] == '\n' ? 1 : 0;
+      }
+    }
+    return CUT_OFF;
+  }
+
+  private boolean mayHideRows(int start, int end) {
+    for (int at = start; strayQuotes != null && at < end; at++) {
+      if (strayQuotes.endsCell(bytes, at)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean keepRow() {
+    TableHeader columns = header;
+    try {
+      return columns == null ? keepHeader() : keepRecord(columns);
+    } catch (BadRecord _) {
+      records.discard();
+      return false;
+    }
+  }
+
+  private boolean keepHeader() {
+    List<String> texts = texts();
+    if (texts.stream().allMatch(Text::isBlank)
+        || texts.stream().anyMatch(name -> name.length() > InputLimits.FIELD_NAME_LENGTH)) {
+      return false;
+    }
+    header = new TableHeader(texts, records);
+    return true;
+  }
+
+  private boolean keepRecord(TableHeader columns) {
+    if (cells != columns.size()
+        || (mayBeHeader(columns) && columns.kindOf(texts()) != TableHeader.Kind.RECORD)) {
+      return false;
+    }
+    for (int cell = 0; cell < cells; cell++) {
+      if (lengths[cell] >= 0) {
+        records.addChecked(columns.column(cell), bytes, starts[cell], lengths[cell]);
+      } else {
+        unescape(cell);
+        records.addChecked(columns.column(cell), unescaped.array(), 0, unescaped.size());
+      }
+    }
+    if (records.isStagedEmpty()) {
+      return false;
+    }
+    records.endRecord();
+    return true;
+  }
+
+  private boolean mayBeHeader(TableHeader columns) {
+    for (int cell = 0; cell < cells; cell++) {
+      if (columns.mayNameId(cell, bytes, starts[cell], Math.abs(lengths[cell]))
+          && columns.namesId(cell, text(cell))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private List<String> texts() {
+    return IntStream.range(0, cells).mapToObj(this::text).toList();
+  }
+
+  private String text(int cell) {
+    String written =
+        new String(bytes, starts[cell], Math.abs(lengths[cell]), StandardCharsets.UTF_8);
+    return lengths[cell] < 0 ? written.replace("\"\"", "\"") : written;
+  }
+
+  private void unescape(int cell) {
+    unescaped.truncate(0);
+    for (int at = starts[cell]; at < starts[cell] - lengths[cell]; at += bytes[at] == '"' ? 2 : 1) {
+      unescaped.writeByte(bytes[at]);
+    }
+  }
+}

@@ -1,0 +1,272 @@
+package org.evenmatch.format.table;
+
+import org.evenmatch.format.BadRecord;
+import org.evenmatch.format.chunk.ChunkBuilder;
+import org.evenmatch.format.QuoteEvidence;
+import org.evenmatch.format.InputLimits;
+import de.siegmar.fastcsv.reader.AbstractBaseCsvCallbackHandler;
+import de.siegmar.fastcsv.reader.CsvParseException;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.nio.CharBuffer;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.LongFunction;
+import org.evenmatch.format.table.TableHeader.Kind;
+import org.evenmatch.record.Text;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes a table's cells from the parser's buffer. The first row that is not empty is the header.
+ * Cells are held back only where they may be several rows between stray quotes.
+ */
+final class TableRows extends AbstractBaseCsvCallbackHandler<TableRows> {
+  static final int MAX_CELLS = 16 * InputLimits.FIELDS;
+
+  private final ChunkBuilder records;
+  private final LongFunction<String> positions;
+
+  /** Null if the file's quotes are known to be sound. */
+  private final @Nullable StrayQuotes strayQuotes;
+
+  private final List<String> held = new ArrayList<>();
+
+  /** The places of the held cells that have several lines. */
+  private final BitSet multiline = new BitSet();
+
+  /** As much of each cell as a name or an id can have, in case the row is a header or a reject. */
+  private final StringBuilder starts = new StringBuilder();
+
+  private final IntArrayList startEnds = new IntArrayList();
+  private boolean namesId;
+
+  private long heldChars;
+  private @Nullable TableHeader header;
+  private boolean onlyHeader;
+  private boolean holding;
+  private boolean filled;
+  private @Nullable BadRecord fault;
+
+  private QuoteEvidence quotes;
+  private boolean needsQuotes;
+
+  TableRows(
+      ChunkBuilder records,
+      @Nullable StrayQuotes strayQuotes,
+      QuoteEvidence quotes,
+      LongFunction<String> positions) {
+    this.quotes = quotes;
+    this.records = records;
+    this.strayQuotes = strayQuotes;
+    this.positions = positions;
+  }
+
+  /** Goes on under a header that came earlier. */
+  void resume(List<String> cells) {
+    header = new TableHeader(cells, records);
+  }
+
+  /** Whether the latest row that was not empty is the file's first header. */
+  boolean hasOnlyAHeader() {
+    return onlyHeader;
+  }
+
+  /** The cells of the latest header. */
+  List<String> header() {
+    return header == null ? List.of() : header.cells();
+  }
+
+  QuoteEvidence quotes() {
+    return quotes;
+  }
+
+  @Override
+  protected void handleField(int cell, char[] chars, int start, int length, boolean quoted) {
+    if (cell == MAX_CELLS) {
+      throw new CsvParseException("over the maximum limit of " + MAX_CELLS);
+    }
+    filled = filled || !Text.isBlank(CharBuffer.wrap(chars, start, length));
+    TableHeader columns = header;
+    // A character may take two chars, and an id may stand in another column.
+    int nameLength =
+        Math.min(length, Math.max(InputLimits.ID_BYTES, 2 * InputLimits.FIELD_NAME_LENGTH) + 1);
+    startEnds.add(starts.append(chars, start, nameLength).length());
+    namesId |=
+        columns != null
+            && columns.mayNameId(cell, chars, start, length)
+            && columns.namesId(cell, new String(chars, start, nameLength));
+    if (columns == null) {
+      return;
+    }
+    if (quoted && strayQuotes != null && !quotes.sound()) {
+      watchQuoted(strayQuotes.delimiter(), chars, start, length);
+    }
+    if (holding || (quoted && strayQuotes != null && mayHaveLines(chars, start, length))) {
+      hold(cell, chars, start, length, quoted);
+    } else if (filled && cell < columns.size() && fault == null) {
+      try {
+        records.add(columns.column(cell), chars, start, length);
+      } catch (BadRecord e) {
+        fault = e;
+      }
+    }
+  }
+
+  private void watchQuoted(char delimiter, char[] chars, int start, int length) {
+    for (int i = start; i < start + length; i++) {
+      char c = chars[i];
+      needsQuotes |= c == delimiter || c == '\n' || c == '\r';
+      quotes = c == '"' ? QuoteEvidence.SOUND : quotes;
+    }
+  }
+
+  private void hold(int cell, char[] chars, int start, int length, boolean quoted) {
+    heldChars += length;
+    if (heldChars > 3L * InputLimits.RECORD_BYTES) {
+      throw new CsvParseException("the row is too long");
+    }
+    String text = new String(chars, start, length);
+    multiline.set(cell, quoted && (text.contains("\n") || text.contains("\r")));
+    held.add(text);
+    holding = true;
+  }
+
+  /** Whether the text may have a line end, which is one of the lowest characters. */
+  private static boolean mayHaveLines(char[] chars, int start, int length) {
+    int below = 0;
+    for (int i = start; i < start + length; i++) {
+      below |= chars[i] - '\r' - 1;
+    }
+    return below < 0;
+  }
+
+  @Override
+  protected TableRows buildRecord() {
+    return this;
+  }
+
+  /** Ends the row whose cells came last. */
+  void keep() {
+    if (filled) {
+      keepRow();
+    }
+    held.clear();
+    multiline.clear();
+    heldChars = 0;
+    holding = false;
+    needsQuotes = false;
+    starts.setLength(0);
+    startEnds.clear();
+    namesId = false;
+    filled = false;
+  }
+
+  private void keepRow() {
+    TableHeader columns = header;
+    Kind kind = columns != null && namesId ? columns.kindOf(names()) : Kind.RECORD;
+    int staged = getFieldCount() - held.size();
+    onlyHeader = columns == null;
+    if (columns == null || kind == Kind.HEADER) {
+      keepHeader();
+    } else if (kind == Kind.UNCLEAR) {
+      throw records.unreadable(
+          positions.apply(line()),
+          "the row could be a record, or a second header with a new column; if files were joined, load them apart");
+    } else if (!keepHiddenRows(columns, staged)) {
+      if (needsQuotes && strayQuotes != null) {
+        quotes =
+            quotes.with(
+                cells(staged, held),
+                columns.size(),
+                strayQuotes.delimiter(),
+                positions.apply(line()));
+      }
+      keepRecord(columns, staged, held, line());
+    }
+  }
+
+  private List<String> names() {
+    List<String> names = new ArrayList<>();
+    for (int i = 0; i < startEnds.size(); i++) {
+      names.add(starts.substring(i == 0 ? 0 : startEnds.getInt(i - 1), startEnds.getInt(i)));
+    }
+    return names;
+  }
+
+  private List<String> cells(int staged, List<String> rest) {
+    List<String> cells = new ArrayList<>(names().subList(0, staged));
+    cells.addAll(rest);
+    return cells;
+  }
+
+  private void keepHeader() {
+    records.discard();
+    fault = null;
+    try {
+      header = new TableHeader(names(), records);
+    } catch (BadRecord e) {
+      throw records.unreadable(positions.apply(line()), e.reason());
+    }
+  }
+
+  /** Keeps the lines of the row as rows, if its quotes were text. */
+  private boolean keepHiddenRows(TableHeader columns, int staged) {
+    if (strayQuotes == null || multiline.isEmpty() || columns.size() < 2) {
+      return false;
+    }
+    List<String> cells = cells(staged, held);
+    List<List<String>> lines = strayQuotes.lines(cells, multiline);
+    StrayQuotes.Verdict verdict = strayQuotes.judge(columns, cells, lines);
+    if (verdict == StrayQuotes.Verdict.UNCLEAR) {
+      throw records.unreadable(
+          positions.apply(line()),
+          "the quotes from here to %s enclose lines that could be rows; %s"
+              .formatted(positions.apply(line() + lines.size() - 1), StrayQuotes.REMEDY));
+    }
+    if (verdict == StrayQuotes.Verdict.ONE_ROW) {
+      return false;
+    }
+    for (int i = 0; i < lines.size(); i++) {
+      int from = i == 0 ? staged : 0;
+      List<String> rest = lines.get(i).subList(from, lines.get(i).size());
+      if (!StrayQuotes.isBlank(rest)) {
+        keepRecord(columns, from, rest, line() + i);
+      }
+    }
+    return true;
+  }
+
+  /** Ends a row of so many cells that are staged, and the rest. */
+  private void keepRecord(TableHeader columns, int staged, List<String> rest, long line) {
+    try {
+      int count = staged + rest.size();
+      if (count != columns.size()) {
+        throw new BadRecord(
+            "the row has %d values but the header has %d%s"
+                .formatted(
+                    count,
+                    columns.size(),
+                    count > columns.size()
+                        ? "; a value that holds the delimiter needs quotes"
+                        : ""));
+      }
+      if (fault != null) {
+        throw fault;
+      }
+      for (int i = 0; i < rest.size(); i++) {
+        records.add(columns.column(staged + i), rest.get(i));
+      }
+      records.endRecord();
+    } catch (BadRecord e) {
+      List<String> cells = cells(staged, rest);
+      // In a row of the wrong width, any cell may be the id, and rows may have run together.
+      String id = cells.size() == columns.size() ? cells.get(columns.idColumn()) : null;
+      records.reject(positions.apply(line), e.withId(id).in(String.join("\n", cells)));
+    }
+    fault = null;
+  }
+
+  long line() {
+    return getStartingLineNumber();
+  }
+}
