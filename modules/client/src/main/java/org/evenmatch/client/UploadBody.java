@@ -15,8 +15,8 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import org.evenmatch.base.Failure;
 import org.evenmatch.format.input.InputFolders;
-import org.evenmatch.format.parquet.ParquetFooter;
 import org.evenmatch.format.input.WatchedFile;
+import org.evenmatch.format.parquet.ParquetFooter;
 import org.jspecify.annotations.Nullable;
 
 /**

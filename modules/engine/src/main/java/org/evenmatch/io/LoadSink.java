@@ -14,12 +14,12 @@ import org.evenmatch.dataset.Batch;
 import org.evenmatch.dataset.BatchWriter;
 import org.evenmatch.dataset.NameRules;
 import org.evenmatch.format.Format;
-import org.evenmatch.format.marc.MarcRevisions;
 import org.evenmatch.format.OaiPage;
 import org.evenmatch.format.PieceReaders;
 import org.evenmatch.format.RecordSink;
 import org.evenmatch.format.Reject;
 import org.evenmatch.format.RejectedRecord;
+import org.evenmatch.format.marc.MarcRevisions;
 import org.evenmatch.record.RecordChunk;
 import org.jspecify.annotations.Nullable;
 

@@ -16,9 +16,9 @@ import org.evenmatch.files.FileSink;
 import org.evenmatch.format.Piece;
 import org.evenmatch.format.PieceReaders;
 import org.evenmatch.format.ReaderState;
-import org.evenmatch.format.read.RecordFiles;
 import org.evenmatch.format.RecordSink;
 import org.evenmatch.format.RejectedRecord;
+import org.evenmatch.format.read.RecordFiles;
 import org.evenmatch.record.RecordChunk;
 import org.jspecify.annotations.Nullable;
 

@@ -225,4 +225,3 @@ class MarcPresetCasesTest {
     return field.substring(0, 3) + " " + indicators + field.substring(field.indexOf('$'));
   }
 }
-

@@ -208,4 +208,3 @@ class MarcPresetTest {
     assertThat(matches(records.toArray(Record[]::new))).isEmpty();
   }
 }
-

@@ -59,4 +59,3 @@ public final class BadRecord extends RuntimeException {
     return Objects.requireNonNull(getMessage());
   }
 }
-

@@ -96,4 +96,3 @@ public enum Format {
     return Arrays.stream(values()).map(Format::label).collect(Collectors.joining(", "));
   }
 }
-

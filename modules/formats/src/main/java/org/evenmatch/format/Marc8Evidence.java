@@ -1,6 +1,5 @@
 package org.evenmatch.format;
 
-
 import org.jspecify.annotations.Nullable;
 
 /** Lets a file's clearly MARC-8 records vouch for those that could also be Latin-1. */
@@ -85,4 +84,3 @@ public final class Marc8Evidence {
         && clear >= CLEAR_FOR_EACH_UNLIKELY * unlikely + CLEAR_FOR_EACH_REJECTED * rejected;
   }
 }
-

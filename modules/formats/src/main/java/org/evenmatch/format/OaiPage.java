@@ -12,4 +12,3 @@ package org.evenmatch.format;
  */
 public record OaiPage(
     String file, String set, String asked, String next, long cursor, long listSize, long records) {}
-

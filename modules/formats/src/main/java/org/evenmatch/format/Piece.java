@@ -1,8 +1,5 @@
 package org.evenmatch.format;
 
-import java.io.BufferedReader;
-import java.io.IOException;
-import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
 
@@ -29,11 +26,8 @@ public record Piece(
     return new Piece(file, format, options, newCarry, newOffset, newGroups);
   }
 
-  
-
   /** Whether its text is UTF-8 with no byte order mark, given its first byte. */
   public boolean isUtf8(byte first) {
     return options.charset().equals(StandardCharsets.UTF_8) && (offset > 0 || first > 0);
   }
 }
-

@@ -106,4 +106,3 @@ public final class PieceQueue implements AutoCloseable {
     started.forEach(piece -> piece.read.cancel(true));
   }
 }
-

@@ -34,4 +34,3 @@ public interface PieceReaders {
   /** Starts to read. The result is empty if the piece cannot be read by itself. */
   Future<Optional<Read>> start(Piece piece, ByteBuffer bytes);
 }
-

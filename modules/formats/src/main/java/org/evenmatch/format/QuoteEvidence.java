@@ -40,4 +40,3 @@ public record QuoteEvidence(boolean sound, @Nullable String firstRun) {
         : new QuoteEvidence(false, Reject.shifted(later.firstRun, shift));
   }
 }
-

@@ -35,7 +35,6 @@ public record ReadOptions(
   /** What follows {@code --oai-prefix} in that identifier. */
   public static final String OAI_END = "oai-end";
 
-
   public static final ReadOptions DEFAULT = new ReadOptions(null, null, null, null, null, 0);
 
   /** The names of all the options but the source, in the HTTP API. */
@@ -114,8 +113,7 @@ public record ReadOptions(
    * Takes each id from what follows this text in an OAI-PMH identifier, as {@code oai-end} does.
    */
   public ReadOptions withOaiPrefix(String prefix) {
-    return new ReadOptions(
-        format, OAI_END, source, encoding, delimiter, skipRows, prefix);
+    return new ReadOptions(format, OAI_END, source, encoding, delimiter, skipRows, prefix);
   }
 
   /** The format in which the named file will be read. */
@@ -139,4 +137,3 @@ public record ReadOptions(
     }
   }
 }
-

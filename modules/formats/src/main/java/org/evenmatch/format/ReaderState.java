@@ -90,4 +90,3 @@ public record ReaderState(
         sum);
   }
 }
-

@@ -1,13 +1,13 @@
 package org.evenmatch.format;
 
-import org.evenmatch.base.MemoryUse;
-import java.util.Map;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.MemoryBudget;
+import org.evenmatch.base.MemoryUse;
 import org.evenmatch.record.RecordChunk;
 import org.jspecify.annotations.Nullable;
 
@@ -75,4 +75,3 @@ public interface RecordSink {
   /** Hears that a file, which may be one in an archive, has given all that it holds. */
   default void ended(String file, Format format) {}
 }
-

@@ -21,4 +21,3 @@ public record Reject(String file, String position, String cause) {
     return String.join(" ", words);
   }
 }
-

@@ -15,4 +15,3 @@ public record RejectedRecord(Reject reject, @Nullable String id, @Nullable Long 
     return new RejectedRecord(reject.shifted(count), id, hash);
   }
 }
-

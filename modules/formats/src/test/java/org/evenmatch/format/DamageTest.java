@@ -41,4 +41,3 @@ class DamageTest {
     assertThat(loaded.rejects).hasSize(1);
   }
 }
-

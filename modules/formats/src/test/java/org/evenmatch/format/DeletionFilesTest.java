@@ -1,6 +1,5 @@
 package org.evenmatch.format;
 
-import org.evenmatch.format.read.DeletionFiles;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -13,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
+import org.evenmatch.format.read.DeletionFiles;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -95,4 +95,3 @@ class DeletionFilesTest {
     return loaded.rows();
   }
 }
-

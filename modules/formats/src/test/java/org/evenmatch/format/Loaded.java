@@ -1,6 +1,5 @@
 package org.evenmatch.format;
 
-import org.evenmatch.format.read.RecordFiles;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.ByteArrayInputStream;
@@ -13,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeSet;
+import org.evenmatch.format.read.RecordFiles;
 import org.evenmatch.record.RecordChunk;
 
 /** What reading a file gave. Each record is text such as {@code "7 title=[A] isbn=[1, 2]"}. */
@@ -38,15 +38,18 @@ public final class Loaded implements RecordSink {
     return ReadOptions.fromParameters(parameters::get);
   }
 
-  public static List<String> records(String name, String text, String... options) throws IOException {
+  public static List<String> records(String name, String text, String... options)
+      throws IOException {
     return records(name, text.getBytes(UTF_8), options);
   }
 
-  public static List<String> records(String name, byte[] bytes, String... options) throws IOException {
+  public static List<String> records(String name, byte[] bytes, String... options)
+      throws IOException {
     return new Loaded(false).read(name, bytes, options).rows();
   }
 
-  public static Loaded withRejects(String name, byte[] bytes, String... options) throws IOException {
+  public static Loaded withRejects(String name, byte[] bytes, String... options)
+      throws IOException {
     return new Loaded(true).read(name, bytes, options);
   }
 
@@ -107,4 +110,3 @@ public final class Loaded implements RecordSink {
     mayBeCut = true;
   }
 }
-

@@ -1,7 +1,5 @@
 package org.evenmatch.format;
 
-import org.evenmatch.format.read.RecordFiles;
-import org.evenmatch.format.parquet.ParquetFooter;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -26,6 +24,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.Wire;
+import org.evenmatch.format.parquet.ParquetFooter;
+import org.evenmatch.format.read.RecordFiles;
 import org.evenmatch.record.RecordChunk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -301,4 +301,3 @@ class PiecesTest {
     }
   }
 }
-

@@ -1,6 +1,5 @@
 package org.evenmatch.format;
 
-import org.evenmatch.format.chunk.Utf8Check;
 import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -11,6 +10,7 @@ import java.nio.CharBuffer;
 import java.util.List;
 import java.util.Random;
 import org.evenmatch.base.Failure;
+import org.evenmatch.format.chunk.Utf8Check;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -148,4 +148,3 @@ class PlainTextTest {
     return options[random.nextInt(options.length)];
   }
 }
-

@@ -1,6 +1,5 @@
 package org.evenmatch.format;
 
-import org.evenmatch.format.read.RecordFiles;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -20,6 +19,7 @@ import java.util.Random;
 import java.util.zip.GZIPOutputStream;
 import org.apache.commons.io.input.BrokenInputStream;
 import org.evenmatch.base.Failure;
+import org.evenmatch.format.read.RecordFiles;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -150,4 +150,3 @@ class RecordFilesTest {
     assertThat(records("a.jsonl.gz", file.toByteArray())).hasSize(1);
   }
 }
-

@@ -131,4 +131,3 @@ class RejectedRecordTest {
     return Loaded.withRejects(name, text.getBytes(ISO_8859_1), "source", "s");
   }
 }
-

@@ -73,4 +73,3 @@ class RowWriterTest {
             "\uFEFFid,score\r\n'=1+1", "'+1", "'-1", "'@a", "' =1", "'\t1", "a;'=1", "a-b");
   }
 }
-

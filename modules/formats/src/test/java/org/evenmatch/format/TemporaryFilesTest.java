@@ -1,6 +1,5 @@
 package org.evenmatch.format;
 
-import org.evenmatch.format.read.RecordFiles;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.ByteArrayInputStream;
@@ -12,6 +11,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import org.apache.commons.io.input.ProxyInputStream;
 import org.evenmatch.base.Failure;
+import org.evenmatch.format.read.RecordFiles;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -40,4 +40,3 @@ class TemporaryFilesTest {
         .isEqualTo(Failure.Kind.DISK_FULL);
   }
 }
-

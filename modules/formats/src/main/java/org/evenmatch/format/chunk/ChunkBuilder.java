@@ -1,12 +1,5 @@
 package org.evenmatch.format.chunk;
 
-import org.evenmatch.format.Reject;
-import org.evenmatch.format.RecordSink;
-import org.evenmatch.format.InputLimits;
-import org.evenmatch.format.ReadOptions;
-import org.evenmatch.format.ReaderState;
-import org.evenmatch.format.Piece;
-import org.evenmatch.format.BadRecord;
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.nio.charset.CharsetEncoder;
@@ -22,6 +15,13 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.evenmatch.base.ByteWriter;
 import org.evenmatch.base.Failure;
+import org.evenmatch.format.BadRecord;
+import org.evenmatch.format.InputLimits;
+import org.evenmatch.format.Piece;
+import org.evenmatch.format.ReadOptions;
+import org.evenmatch.format.ReaderState;
+import org.evenmatch.format.RecordSink;
+import org.evenmatch.format.Reject;
 import org.evenmatch.record.Column;
 import org.evenmatch.record.ColumnBuilder;
 import org.evenmatch.record.FieldNames;
@@ -210,11 +210,11 @@ public final class ChunkBuilder {
             .formatted(field.spelling, name, field.name));
   }
 
-  void add(Field field, String value) {
+  public void add(Field field, String value) {
     add(field, value.toCharArray(), 0, value.length());
   }
 
-  void add(Field field, char[] chars, int start, int length) {
+  public void add(Field field, char[] chars, int start, int length) {
     // Most values are the first of their field and ASCII, and go straight into its column.
     if (length > 0
         && chars[start] > ' '
@@ -254,7 +254,7 @@ public final class ChunkBuilder {
   }
 
   /** Adds bytes that should be UTF-8. */
-  void add(Field field, byte[] bytes, int start, int length) {
+  public void add(Field field, byte[] bytes, int start, int length) {
     if (length > InputLimits.RECORD_BYTES) {
       throw BadRecord.tooLarge();
     }

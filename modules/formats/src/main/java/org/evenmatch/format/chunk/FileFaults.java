@@ -1,15 +1,15 @@
 package org.evenmatch.format.chunk;
 
-import org.evenmatch.format.BadRecord;
-import org.evenmatch.format.Reject;
-import org.evenmatch.format.RecordSink;
-import org.evenmatch.format.RejectedRecord;
 import java.nio.ByteBuffer;
 import org.apache.commons.codec.digest.DigestUtils;
+import org.evenmatch.format.BadRecord;
+import org.evenmatch.format.RecordSink;
+import org.evenmatch.format.Reject;
+import org.evenmatch.format.RejectedRecord;
 import org.jspecify.annotations.Nullable;
 
 /** Tells a sink of one file's rejects, and of the signs that the file was cut short. */
-final class FileFaults {
+public final class FileFaults {
   private final String fileName;
   private final RecordSink sink;
   private @Nullable RejectedRecord justRejected;
@@ -36,28 +36,28 @@ final class FileFaults {
   }
 
   /** The latest record, if it was rejected. */
-  @Nullable RejectedRecord justRejected() {
+  public @Nullable RejectedRecord justRejected() {
     return justRejected;
   }
 
   /** Notes that the file lacks the line end or terminator of its last record. */
-  void endsUnterminated() {
+  public void endsUnterminated() {
     if (justRejected != null) {
       sink.endedInside(justRejected.reject());
     }
   }
 
   /** Notes that a record which may be readable looks cut off by the end of the file. */
-  void endsInside(String position, String cause) {
+  public void endsInside(String position, String cause) {
     sink.endedInside(new Reject(fileName, position, cause));
   }
 
   /** Notes that nothing shows the last record to be whole. */
-  void endsOpen() {
+  public void endsOpen() {
     open = true;
   }
 
-  boolean isOpen() {
+  public boolean isOpen() {
     return open;
   }
 }

@@ -1,10 +1,10 @@
 package org.evenmatch.format.chunk;
 
-import org.evenmatch.format.BadRecord;
-import org.evenmatch.format.ReaderState;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.evenmatch.format.BadRecord;
+import org.evenmatch.format.ReaderState;
 import org.evenmatch.format.chunk.ChunkBuilder.Field;
 
 /**

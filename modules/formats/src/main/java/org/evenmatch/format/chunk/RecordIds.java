@@ -1,14 +1,14 @@
 package org.evenmatch.format.chunk;
 
-import org.evenmatch.format.BadRecord;
-import org.evenmatch.format.ReadOptions;
-import org.evenmatch.format.InputLimits;
 import java.nio.charset.StandardCharsets;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.regex.Pattern;
+import org.evenmatch.format.BadRecord;
+import org.evenmatch.format.InputLimits;
+import org.evenmatch.format.ReadOptions;
 import org.evenmatch.record.Column;
 import org.evenmatch.record.ColumnBuilder;
 import org.evenmatch.record.Text;

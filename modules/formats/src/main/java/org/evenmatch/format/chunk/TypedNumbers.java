@@ -1,12 +1,12 @@
 package org.evenmatch.format.chunk;
 
+import java.math.BigDecimal;
+import java.time.LocalDateTime;
+import java.time.LocalTime;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
 import org.evenmatch.format.BadRecord;
 import org.evenmatch.format.InputLimits;
-import java.time.format.DateTimeFormatter;
-import java.time.ZoneOffset;
-import java.time.LocalTime;
-import java.time.LocalDateTime;
-import java.math.BigDecimal;
 
 /** Spells the numbers and times of JSON and Parquet. */
 public final class TypedNumbers {

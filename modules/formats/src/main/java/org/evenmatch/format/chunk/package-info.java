@@ -1,4 +1,6 @@
-/** Collects the records that any reader finds into chunks, under the rules that all formats share. */
+/**
+ * Collects the records that any reader finds into chunks, under the rules that all formats share.
+ */
 @NullMarked
 package org.evenmatch.format.chunk;
 

@@ -1,6 +1,5 @@
 package org.evenmatch.format.input;
 
-import org.evenmatch.format.InputLimits;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -16,6 +15,7 @@ import org.apache.commons.compress.archivers.tar.TarArchiveInputStream;
 import org.apache.commons.io.function.IOConsumer;
 import org.apache.commons.io.input.BoundedInputStream;
 import org.evenmatch.base.Failure;
+import org.evenmatch.format.InputLimits;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the files of a zip or tar archive in their order. An archive that is not whole fails. */

@@ -1,10 +1,10 @@
 package org.evenmatch.format.input;
 
-import org.evenmatch.format.InputLimits;
 import java.io.IOException;
 import java.io.InputStream;
 import org.apache.commons.io.function.IOSupplier;
 import org.apache.commons.io.input.ProxyInputStream;
+import org.evenmatch.format.InputLimits;
 import org.jspecify.annotations.Nullable;
 
 /** Bounds what a library reads as a header, since it gathers names and comments on the heap. */

@@ -1,11 +1,11 @@
 package org.evenmatch.format.input;
 
-import org.evenmatch.format.BadRecord;
-import org.evenmatch.format.InputLimits;
 import java.io.IOException;
 import java.io.Reader;
 import java.nio.CharBuffer;
 import java.util.Arrays;
+import org.evenmatch.format.BadRecord;
+import org.evenmatch.format.InputLimits;
 
 /** Splits text at LF, CRLF or CR, and holds no more than one record's limit in memory. */
 public final class LineReader {
@@ -19,12 +19,12 @@ public final class LineReader {
   private boolean afterReturn;
   private boolean tooLong;
 
-  LineReader(Reader in) {
+  public LineReader(Reader in) {
     this(in, 0);
   }
 
   /** Starts after so many lines. */
-  LineReader(Reader in, long before) {
+  public LineReader(Reader in, long before) {
     this.in = in;
     number = before;
   }

@@ -18,10 +18,10 @@ public final class LineWindow {
   public final byte[] bytes = new byte[BYTES + Long.BYTES];
 
   /** The first byte that is not taken. */
-  int start;
+  public int start;
 
   /** The place after the last line feed. */
-  int limit;
+  public int limit;
 
   private final InputStream in;
   private int filled;

@@ -1,8 +1,5 @@
 package org.evenmatch.format.input;
 
-import org.evenmatch.format.Format;
-import org.evenmatch.format.InputLimits;
-import org.evenmatch.format.Piece;
 import java.io.BufferedInputStream;
 import java.io.BufferedReader;
 import java.io.Closeable;
@@ -21,6 +18,9 @@ import org.apache.commons.io.function.IORunnable;
 import org.apache.commons.io.input.BOMInputStream;
 import org.apache.commons.io.input.ProxyInputStream;
 import org.evenmatch.base.Failure;
+import org.evenmatch.format.Format;
+import org.evenmatch.format.InputLimits;
+import org.evenmatch.format.Piece;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,7 +59,7 @@ public final class UnpackedInput implements Closeable {
 
   private final boolean plain;
 
-  UnpackedInput(String fileName, InputStream in) throws IOException {
+  public UnpackedInput(String fileName, InputStream in) throws IOException {
     this(fileName, in, null);
   }
 
@@ -86,7 +86,7 @@ public final class UnpackedInput implements Closeable {
   }
 
   /** The first bytes, which stay unread, each as a character. */
-  String head() throws IOException {
+  public String head() throws IOException {
     return head(bytes);
   }
 
@@ -119,12 +119,12 @@ public final class UnpackedInput implements Closeable {
     }
   }
 
-  BufferedReader text(Charset fallback) throws IOException {
+  public BufferedReader text(Charset fallback) throws IOException {
     return text(bytes, fallback);
   }
 
   /** A file's text, in the encoding that a byte order mark names, or else in the given one. */
-  static BufferedReader text(InputStream bytes, Charset fallback) throws IOException {
+  public static BufferedReader text(InputStream bytes, Charset fallback) throws IOException {
     BOMInputStream in =
         BOMInputStream.builder()
             .setInputStream(bytes)

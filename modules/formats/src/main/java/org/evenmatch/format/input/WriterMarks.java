@@ -1,6 +1,5 @@
 package org.evenmatch.format.input;
 
-import tools.jackson.core.json.JsonFactory;
 import com.dynatrace.hash4j.hashing.Hashing;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -68,7 +67,7 @@ final class WriterMarks {
       return;
     }
     String beside = relativePath.substring(0, relativePath.lastIndexOf('/') + 1);
-    try (JsonParser json = new JsonFactory().createParser(ObjectReadContext.empty(), in)) {
+    try (JsonParser json = JsonInput.JSON.createParser(ObjectReadContext.empty(), in)) {
       json.nextToken();
       for (String name; (name = json.nextName()) != null; json.skipChildren()) {
         if (json.nextToken() == JsonToken.START_ARRAY && name.equals("removed")) {

@@ -1,9 +1,5 @@
 package org.evenmatch.format.json;
 
-import org.evenmatch.format.BadRecord;
-import org.evenmatch.format.chunk.ChunkBuilder;
-import org.evenmatch.format.input.LineReader;
-import org.evenmatch.format.InputLimits;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.Reader;
@@ -12,31 +8,20 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import org.apache.commons.io.IOUtils;
+import org.evenmatch.format.BadRecord;
+import org.evenmatch.format.InputLimits;
+import org.evenmatch.format.chunk.ChunkBuilder;
+import org.evenmatch.format.input.JsonInput;
+import org.evenmatch.format.input.LineReader;
 import org.evenmatch.record.Text;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 import tools.jackson.core.ObjectReadContext;
-import tools.jackson.core.StreamReadConstraints;
-import tools.jackson.core.StreamReadFeature;
 import tools.jackson.core.exc.StreamConstraintsException;
-import tools.jackson.core.json.JsonFactory;
-import tools.jackson.core.json.JsonReadFeature;
 
 /** Finds the records in JSON. Each of JSON Lines is parsed alone, so it never spoils the next. */
 public final class JsonLines {
-  static final JsonFactory JSON =
-      JsonFactory.builder()
-          .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
-          .disable(StreamReadFeature.AUTO_CLOSE_SOURCE)
-          .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
-          .streamReadConstraints(
-              StreamReadConstraints.builder()
-                  .maxNestingDepth(InputLimits.NESTING)
-                  .maxNumberLength(InputLimits.NUMBER_DIGITS)
-                  .maxStringLength(InputLimits.RECORD_BYTES)
-                  .build())
-          .build();
 
   private static final int PEEK_CHARS = 4096;
   private static final Pattern DOCUMENT = Pattern.compile("\\s*+(\\[\\s*+[{\\]]|\\{ *+[\\r\\n])");
@@ -46,7 +31,7 @@ public final class JsonLines {
   /**
    * Gives each line that is not blank to a reader of records, and rejects those that it refuses.
    */
-  static void read(LineReader lines, ChunkBuilder records, Consumer<CharBuffer> record)
+  public static void read(LineReader lines, ChunkBuilder records, Consumer<CharBuffer> record)
       throws IOException {
     while (lines.advance()) {
       try {
@@ -83,7 +68,7 @@ public final class JsonLines {
    */
   public static void readDocument(Reader in, ChunkBuilder records, Consumer<JsonParser> record) {
     long count = 0;
-    try (JsonParser json = JSON.createParser(ObjectReadContext.empty(), in)) {
+    try (JsonParser json = JsonInput.JSON.createParser(ObjectReadContext.empty(), in)) {
       for (JsonToken token = json.nextToken(); token != null; token = json.nextToken()) {
         int depth = json.streamReadContext().getNestingDepth();
         if (token != JsonToken.END_ARRAY && (token != JsonToken.START_ARRAY || depth > 1)) {
@@ -127,7 +112,7 @@ public final class JsonLines {
    */
   public static <T> T parse(CharBuffer line, Function<JsonParser, T> parse) {
     try (JsonParser json =
-        JSON.createParser(
+        JsonInput.JSON.createParser(
             ObjectReadContext.empty(), line.array(), line.position(), line.remaining())) {
       if (json.nextToken() != JsonToken.START_OBJECT) {
         throw new BadRecord(

@@ -1,19 +1,5 @@
 package org.evenmatch.format.json;
 
-import org.evenmatch.format.Format;
-import org.evenmatch.format.chunk.ChunkBuilder;
-import org.evenmatch.format.input.UnpackedInput;
-import org.evenmatch.format.input.LineWindow;
-import org.evenmatch.format.chunk.Utf8Check;
-import org.evenmatch.format.chunk.TypedNumbers;
-import org.evenmatch.format.InputLimits;
-import org.evenmatch.format.input.Peek;
-import org.evenmatch.format.ReadOptions;
-import org.evenmatch.format.input.LineReader;
-import org.evenmatch.format.ReaderState;
-import org.evenmatch.format.Piece;
-import org.evenmatch.format.BadRecord;
-import org.evenmatch.format.chunk.RecordIds;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.CharBuffer;
@@ -21,7 +7,21 @@ import java.nio.charset.StandardCharsets;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.regex.Pattern;
+import org.evenmatch.format.BadRecord;
+import org.evenmatch.format.Format;
+import org.evenmatch.format.InputLimits;
+import org.evenmatch.format.Piece;
+import org.evenmatch.format.ReadOptions;
+import org.evenmatch.format.ReaderState;
+import org.evenmatch.format.chunk.ChunkBuilder;
 import org.evenmatch.format.chunk.ChunkBuilder.Field;
+import org.evenmatch.format.chunk.RecordIds;
+import org.evenmatch.format.chunk.TypedNumbers;
+import org.evenmatch.format.chunk.Utf8Check;
+import org.evenmatch.format.input.LineReader;
+import org.evenmatch.format.input.LineWindow;
+import org.evenmatch.format.input.Peek;
+import org.evenmatch.format.input.UnpackedInput;
 import org.evenmatch.record.FieldNames;
 import org.evenmatch.record.Text;
 import org.jspecify.annotations.Nullable;
@@ -49,7 +49,8 @@ public final class JsonLinesReader {
     Peek peek = new Peek(stream, PEEK_BYTES);
     InputStream in = peek.all();
     long lines = piece.state().count();
-    if (lines == 0 && isDocument(JsonLines.head(UnpackedInput.textOf(piece, peek.head())), piece.format())) {
+    if (lines == 0
+        && isDocument(JsonLines.head(UnpackedInput.textOf(piece, peek.head())), piece.format())) {
       JsonLines.readDocument(UnpackedInput.textOf(piece, in), records, json -> end(record(json)));
       return null;
     }

@@ -1,14 +1,14 @@
 package org.evenmatch.format.json;
 
-import org.evenmatch.format.BadRecord;
-import org.evenmatch.format.chunk.ChunkBuilder;
-import org.evenmatch.format.chunk.Utf8Check;
-import org.evenmatch.format.InputLimits;
-import org.evenmatch.format.input.LineWindow;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.Map;
+import org.evenmatch.format.BadRecord;
+import org.evenmatch.format.InputLimits;
+import org.evenmatch.format.chunk.ChunkBuilder;
 import org.evenmatch.format.chunk.ChunkBuilder.Field;
+import org.evenmatch.format.chunk.Utf8Check;
+import org.evenmatch.format.input.LineWindow;
 import org.jspecify.annotations.Nullable;
 
 /**

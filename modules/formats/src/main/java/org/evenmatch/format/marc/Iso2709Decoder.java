@@ -1,9 +1,5 @@
 package org.evenmatch.format.marc;
 
-import org.evenmatch.format.BadRecord;
-import org.evenmatch.format.ReadOptions;
-import org.evenmatch.format.chunk.Utf8Check;
-import org.evenmatch.format.Marc8Evidence;
 import static org.evenmatch.format.marc.Marc8Converter.ESCAPE;
 
 import java.nio.charset.Charset;
@@ -13,8 +9,12 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.regex.Pattern;
 import org.evenmatch.base.ByteWriter;
-import org.evenmatch.format.marc.Iso2709Layout.Span;
+import org.evenmatch.format.BadRecord;
+import org.evenmatch.format.Marc8Evidence;
 import org.evenmatch.format.Marc8Evidence.Verdict;
+import org.evenmatch.format.ReadOptions;
+import org.evenmatch.format.chunk.Utf8Check;
+import org.evenmatch.format.marc.Iso2709Layout.Span;
 import org.jspecify.annotations.Nullable;
 import org.marc4j.Constants;
 import org.marc4j.marc.DataField;

@@ -1,11 +1,11 @@
 package org.evenmatch.format.marc;
 
-import org.evenmatch.format.BadRecord;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import org.evenmatch.format.BadRecord;
 import org.jspecify.annotations.Nullable;
 import org.marc4j.Constants;
 

@@ -1,17 +1,17 @@
 package org.evenmatch.format.marc;
 
-import org.evenmatch.format.BadRecord;
-import org.evenmatch.format.chunk.ChunkBuilder;
-import org.evenmatch.format.input.ZeroBlocks;
-import org.evenmatch.format.ReaderState;
-import org.evenmatch.format.InputLimits;
-import org.evenmatch.format.Marc8Evidence;
-import org.evenmatch.format.Piece;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import org.evenmatch.base.Failure;
+import org.evenmatch.format.BadRecord;
+import org.evenmatch.format.InputLimits;
+import org.evenmatch.format.Marc8Evidence;
+import org.evenmatch.format.Piece;
+import org.evenmatch.format.ReaderState;
+import org.evenmatch.format.chunk.ChunkBuilder;
+import org.evenmatch.format.input.ZeroBlocks;
 import org.jspecify.annotations.Nullable;
 import org.marc4j.Constants;
 import org.marc4j.marc.Record;

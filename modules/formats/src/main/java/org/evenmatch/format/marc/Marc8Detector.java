@@ -1,6 +1,5 @@
 package org.evenmatch.format.marc;
 
-import org.evenmatch.format.Marc8Evidence.Verdict;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
@@ -8,6 +7,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.evenmatch.format.Marc8Evidence.Verdict;
 
 /**
  * Tells MARC-8 from Latin-1 and its like, whose accented letters have the bytes of MARC-8's marks.
@@ -17,7 +17,6 @@ import java.util.regex.Pattern;
  * <p>The patterns match at a byte over 0x7F, and are written as those bytes look in Latin-1.
  */
 final class Marc8Detector {
-  
 
   /** Common in MARC-8, and foreign to the spelling of the languages that use Latin-1. */
   private static final Pattern ONLY_MARC8 =

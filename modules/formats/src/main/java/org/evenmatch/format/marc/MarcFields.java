@@ -1,6 +1,5 @@
 package org.evenmatch.format.marc;
 
-import org.evenmatch.format.chunk.ChunkBuilder;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.nio.ByteBuffer;
@@ -18,6 +17,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.evenmatch.format.chunk.ChunkBuilder;
 import org.evenmatch.format.chunk.ChunkBuilder.Field;
 import org.evenmatch.record.Text;
 import org.marc4j.marc.ControlField;

@@ -1,13 +1,13 @@
 package org.evenmatch.format.marc;
 
-import org.evenmatch.format.BadRecord;
-import org.evenmatch.format.chunk.ChunkBuilder;
-import org.evenmatch.format.json.JsonLines;
-import org.evenmatch.format.input.LineReader;
-import org.evenmatch.format.InputLimits;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.util.function.Consumer;
+import org.evenmatch.format.BadRecord;
+import org.evenmatch.format.InputLimits;
+import org.evenmatch.format.chunk.ChunkBuilder;
+import org.evenmatch.format.input.LineReader;
+import org.evenmatch.format.json.JsonLines;
 import org.marc4j.marc.DataField;
 import org.marc4j.marc.MarcFactory;
 import org.marc4j.marc.Record;

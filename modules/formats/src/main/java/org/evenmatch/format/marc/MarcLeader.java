@@ -1,8 +1,8 @@
 package org.evenmatch.format.marc;
 
-import org.evenmatch.format.BadRecord;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.evenmatch.format.BadRecord;
 import org.jspecify.annotations.Nullable;
 
 /** Repairs leaders that have lost or gained characters. */

@@ -1,9 +1,5 @@
 package org.evenmatch.format.marc;
 
-import org.evenmatch.format.BadRecord;
-import org.evenmatch.format.chunk.ChunkBuilder;
-import org.evenmatch.format.ReadOptions;
-import org.evenmatch.format.RejectedRecord;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -13,6 +9,10 @@ import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.evenmatch.base.Failure;
+import org.evenmatch.format.BadRecord;
+import org.evenmatch.format.ReadOptions;
+import org.evenmatch.format.RejectedRecord;
+import org.evenmatch.format.chunk.ChunkBuilder;
 import org.evenmatch.record.Text;
 import org.jspecify.annotations.Nullable;
 import org.marc4j.marc.ControlField;
@@ -22,7 +22,6 @@ import org.marc4j.marc.Subfield;
 
 /** Decides what each record of a MARC file is, and finds its id. */
 public final class MarcRecords {
-  
 
   private static final Pattern ID_PLACE =
       Pattern.compile("(00[1-9])|((?!00)[0-9]{3})_?\\$?([a-z0-9])");

@@ -1,9 +1,5 @@
 package org.evenmatch.format.marc;
 
-import org.evenmatch.format.BadRecord;
-import org.evenmatch.format.chunk.ChunkBuilder;
-import org.evenmatch.format.InputLimits;
-import org.evenmatch.format.input.LineReader;
 import java.io.IOException;
 import java.io.Reader;
 import java.nio.charset.StandardCharsets;
@@ -11,6 +7,10 @@ import java.util.Map;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.evenmatch.format.BadRecord;
+import org.evenmatch.format.InputLimits;
+import org.evenmatch.format.chunk.ChunkBuilder;
+import org.evenmatch.format.input.LineReader;
 import org.evenmatch.record.Text;
 import org.jspecify.annotations.Nullable;
 import org.marc4j.Mrk8TranslationTable;

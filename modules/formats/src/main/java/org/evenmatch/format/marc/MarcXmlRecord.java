@@ -1,8 +1,8 @@
 package org.evenmatch.format.marc;
 
-import org.evenmatch.format.BadRecord;
 import java.util.Set;
 import java.util.regex.Pattern;
+import org.evenmatch.format.BadRecord;
 import org.evenmatch.record.Text;
 import org.jspecify.annotations.Nullable;
 import org.marc4j.marc.DataField;

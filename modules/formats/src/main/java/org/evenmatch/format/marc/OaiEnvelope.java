@@ -1,8 +1,8 @@
 package org.evenmatch.format.marc;
 
-import org.evenmatch.format.chunk.ChunkBuilder;
-import org.evenmatch.format.OaiPage;
 import java.util.Objects;
+import org.evenmatch.format.OaiPage;
+import org.evenmatch.format.chunk.ChunkBuilder;
 import org.evenmatch.record.Text;
 import org.jspecify.annotations.Nullable;
 import org.xml.sax.Attributes;

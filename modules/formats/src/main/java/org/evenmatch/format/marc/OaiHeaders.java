@@ -1,7 +1,5 @@
 package org.evenmatch.format.marc;
 
-import org.evenmatch.format.BadRecord;
-import org.evenmatch.format.chunk.ChunkBuilder;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
@@ -11,6 +9,8 @@ import java.util.List;
 import java.util.Set;
 import org.apache.commons.codec.DecoderException;
 import org.apache.commons.codec.net.PercentCodec;
+import org.evenmatch.format.BadRecord;
+import org.evenmatch.format.chunk.ChunkBuilder;
 import org.jspecify.annotations.Nullable;
 
 /**

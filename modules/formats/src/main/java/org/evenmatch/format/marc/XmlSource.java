@@ -1,6 +1,5 @@
 package org.evenmatch.format.marc;
 
-import org.evenmatch.format.input.UnpackedInput;
 import java.io.BufferedInputStream;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -12,6 +11,7 @@ import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import org.apache.commons.io.input.XmlStreamReader;
+import org.evenmatch.format.input.UnpackedInput;
 import org.jspecify.annotations.Nullable;
 
 /** The text of an XML file, which one parser can hand over to the next at the end of a tag. */

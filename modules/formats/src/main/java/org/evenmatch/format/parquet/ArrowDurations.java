@@ -1,6 +1,5 @@
 package org.evenmatch.format.parquet;
 
-import org.evenmatch.format.InputLimits;
 import java.nio.ByteBuffer;
 import java.time.temporal.ChronoUnit;
 import java.util.Base64;
@@ -12,6 +11,7 @@ import org.apache.arrow.flatbuf.Field;
 import org.apache.arrow.flatbuf.Message;
 import org.apache.arrow.flatbuf.Schema;
 import org.apache.arrow.flatbuf.Type;
+import org.evenmatch.format.InputLimits;
 
 /**
  * Parquet has no type for durations. pandas, Polars and Arrow store them as bare integers, and

@@ -1,8 +1,5 @@
 package org.evenmatch.format.parquet;
 
-import org.evenmatch.format.BadRecord;
-import org.evenmatch.format.chunk.ChunkBuilder;
-import org.evenmatch.format.InputLimits;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -20,6 +17,9 @@ import org.evenmatch.base.ByteReader;
 import org.evenmatch.base.ByteWriter;
 import org.evenmatch.base.DiskSpace;
 import org.evenmatch.base.Failure;
+import org.evenmatch.format.BadRecord;
+import org.evenmatch.format.InputLimits;
+import org.evenmatch.format.chunk.ChunkBuilder;
 import org.evenmatch.format.chunk.ChunkBuilder.Field;
 import org.jspecify.annotations.Nullable;
 

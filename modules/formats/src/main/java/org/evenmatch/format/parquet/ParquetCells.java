@@ -1,6 +1,7 @@
 package org.evenmatch.format.parquet;
 
 import org.evenmatch.format.BadRecord;
+
 /** Takes the texts of one Parquet column, row by row. */
 interface ParquetCells {
   void startRow();

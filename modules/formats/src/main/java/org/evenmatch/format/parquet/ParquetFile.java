@@ -1,6 +1,5 @@
 package org.evenmatch.format.parquet;
 
-import org.evenmatch.format.InputLimits;
 import dev.hardwood.InputFile;
 import dev.hardwood.metadata.ColumnChunk;
 import dev.hardwood.metadata.RowGroup;
@@ -25,6 +24,7 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import org.evenmatch.format.InputLimits;
 
 /** The schema and the row groups of a Parquet file. */
 final class ParquetFile implements Closeable {

@@ -1,16 +1,13 @@
 package org.evenmatch.format.parquet;
 
-import org.evenmatch.format.BadRecord;
-import java.util.Map;
 import org.evenmatch.base.MemoryBudget;
 import org.evenmatch.base.MemoryUse;
+import org.evenmatch.format.BadRecord;
 
 /** A Parquet reader's reservations. A page is decoded whole, and its writer chose its size. */
 record ParquetMemory(MemoryBudget budget) {
   /** A reader that runs alone may take so many times what readers share. */
   private static final int ALONE = 3;
-
-  
 
   long sharedBytes() {
     return budget.quota(MemoryUse.PARQUET).limit();

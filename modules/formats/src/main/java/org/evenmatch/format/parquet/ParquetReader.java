@@ -1,9 +1,5 @@
 package org.evenmatch.format.parquet;
 
-import org.evenmatch.format.chunk.ChunkBuilder;
-import org.evenmatch.format.InputLimits;
-import org.evenmatch.format.ReaderState;
-import org.evenmatch.format.BadRecord;
 import dev.hardwood.schema.SchemaNode;
 import dev.hardwood.schema.SchemaNode.GroupNode;
 import dev.hardwood.schema.SchemaNode.PrimitiveNode;
@@ -20,6 +16,10 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.MemoryBudget;
+import org.evenmatch.format.BadRecord;
+import org.evenmatch.format.InputLimits;
+import org.evenmatch.format.ReaderState;
+import org.evenmatch.format.chunk.ChunkBuilder;
 import org.evenmatch.format.chunk.ChunkBuilder.Field;
 import org.evenmatch.record.Column;
 import org.evenmatch.record.RecordChunk;

@@ -1,12 +1,5 @@
 package org.evenmatch.format.parquet;
 
-import org.evenmatch.format.chunk.ChunkBuilder;
-import org.evenmatch.format.input.SpooledFile;
-import org.evenmatch.format.RecordSink;
-import org.evenmatch.format.PieceQueue;
-import org.evenmatch.format.PieceReaders;
-import org.evenmatch.format.ReaderState;
-import org.evenmatch.format.Piece;
 import java.io.ByteArrayInputStream;
 import java.io.EOFException;
 import java.io.FileInputStream;
@@ -22,6 +15,13 @@ import java.util.Collections;
 import java.util.List;
 import org.apache.commons.io.input.CloseShieldInputStream;
 import org.evenmatch.base.Failure;
+import org.evenmatch.format.Piece;
+import org.evenmatch.format.PieceQueue;
+import org.evenmatch.format.PieceReaders;
+import org.evenmatch.format.ReaderState;
+import org.evenmatch.format.RecordSink;
+import org.evenmatch.format.chunk.ChunkBuilder;
+import org.evenmatch.format.input.SpooledFile;
 import org.evenmatch.record.RecordChunk;
 
 /**

@@ -1,10 +1,5 @@
 package org.evenmatch.format.parquet;
 
-import org.evenmatch.format.chunk.Utf8Check;
-import org.evenmatch.format.InputLimits;
-import org.evenmatch.format.chunk.TypedNumbers;
-import org.evenmatch.format.BadRecord;
-import org.evenmatch.format.chunk.RecordIds;
 import dev.hardwood.metadata.LogicalType;
 import dev.hardwood.metadata.PhysicalType;
 import dev.hardwood.schema.ColumnSchema;
@@ -28,6 +23,11 @@ import java.util.HexFormat;
 import java.util.UUID;
 import java.util.function.IntConsumer;
 import org.apache.commons.codec.digest.DigestUtils;
+import org.evenmatch.format.BadRecord;
+import org.evenmatch.format.InputLimits;
+import org.evenmatch.format.chunk.RecordIds;
+import org.evenmatch.format.chunk.TypedNumbers;
+import org.evenmatch.format.chunk.Utf8Check;
 import org.jspecify.annotations.Nullable;
 
 /** Turns the pages of one Parquet leaf column into rows of texts. */
@@ -192,8 +192,6 @@ final class ParquetTexts {
   private void addTimestamp(Instant time, boolean utc) {
     add(TypedNumbers.timestamp(LocalDateTime.ofInstant(time, ZoneOffset.UTC), utc));
   }
-
-  
 
   private void addDuration(int months, Duration duration) {
     long days = duration.abs().toDays();

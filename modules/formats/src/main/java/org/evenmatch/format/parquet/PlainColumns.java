@@ -1,13 +1,13 @@
 package org.evenmatch.format.parquet;
 
-import org.evenmatch.format.BadRecord;
-import org.evenmatch.format.chunk.Utf8Check;
-import org.evenmatch.format.InputLimits;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.evenmatch.format.BadRecord;
+import org.evenmatch.format.InputLimits;
+import org.evenmatch.format.chunk.Utf8Check;
 import org.evenmatch.record.Column;
 import org.evenmatch.record.ColumnBuilder;
 import org.evenmatch.record.RecordChunk;

@@ -1,6 +1,5 @@
 package org.evenmatch.format.parquet;
 
-import org.evenmatch.format.input.SpooledFile;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
@@ -11,6 +10,7 @@ import java.nio.file.Path;
 import org.apache.commons.io.IOUtils;
 import org.apache.commons.io.input.UncheckedFilterInputStream;
 import org.evenmatch.base.Failure;
+import org.evenmatch.format.input.SpooledFile;
 import org.jspecify.annotations.Nullable;
 
 /** The dictionary of a Parquet column chunk, in a temporary file that is mapped. */

@@ -1,7 +1,5 @@
 package org.evenmatch.format.parquet;
 
-import org.evenmatch.format.BadRecord;
-import org.evenmatch.format.input.Packing;
 import com.aayushatharva.brotli4j.Brotli4jLoader;
 import com.aayushatharva.brotli4j.decoder.BrotliInputStream;
 import dev.hardwood.metadata.CompressionCodec;
@@ -21,6 +19,8 @@ import org.apache.commons.compress.compressors.snappy.SnappyCompressorInputStrea
 import org.apache.commons.io.function.IORunnable;
 import org.apache.commons.io.function.Uncheck;
 import org.apache.commons.io.input.BoundedInputStream;
+import org.evenmatch.format.BadRecord;
+import org.evenmatch.format.input.Packing;
 import org.evenmatch.format.parquet.HardwoodInternals.Runs;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.util.ByteBufferBackedInputStream;

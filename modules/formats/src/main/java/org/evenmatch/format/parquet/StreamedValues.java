@@ -1,7 +1,5 @@
 package org.evenmatch.format.parquet;
 
-import org.evenmatch.format.InputLimits;
-import org.evenmatch.format.BadRecord;
 import dev.hardwood.metadata.Encoding;
 import dev.hardwood.metadata.PhysicalType;
 import dev.hardwood.schema.ColumnSchema;
@@ -17,6 +15,8 @@ import java.util.function.IntConsumer;
 import org.apache.commons.io.function.IORunnable;
 import org.apache.commons.io.input.CloseShieldInputStream;
 import org.evenmatch.base.ByteReader;
+import org.evenmatch.format.BadRecord;
+import org.evenmatch.format.InputLimits;
 import org.evenmatch.format.parquet.HardwoodInternals.Deltas;
 import org.evenmatch.format.parquet.HardwoodInternals.Runs;
 import tools.jackson.databind.util.ByteBufferBackedInputStream;

@@ -1,14 +1,5 @@
 package org.evenmatch.format.read;
 
-import org.evenmatch.format.chunk.ChunkBuilder;
-import org.evenmatch.format.input.UnpackedInput;
-import org.evenmatch.format.input.Peek;
-import org.evenmatch.format.Format;
-import org.evenmatch.format.ReadOptions;
-import org.evenmatch.format.RecordSink;
-import org.evenmatch.format.input.Archives;
-import org.evenmatch.format.ReaderState;
-import org.evenmatch.format.table.TableReader;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
@@ -16,6 +7,15 @@ import java.util.Map;
 import java.util.regex.Pattern;
 import org.apache.commons.io.IOUtils;
 import org.evenmatch.base.Failure;
+import org.evenmatch.format.Format;
+import org.evenmatch.format.ReadOptions;
+import org.evenmatch.format.ReaderState;
+import org.evenmatch.format.RecordSink;
+import org.evenmatch.format.chunk.ChunkBuilder;
+import org.evenmatch.format.input.Archives;
+import org.evenmatch.format.input.Peek;
+import org.evenmatch.format.input.UnpackedInput;
+import org.evenmatch.format.table.TableReader;
 
 /** Reads the file of a deletion, which is a list of ids or a table that has them. */
 public final class DeletionFiles {

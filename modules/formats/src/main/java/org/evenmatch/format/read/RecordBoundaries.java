@@ -1,10 +1,10 @@
 package org.evenmatch.format.read;
 
-import org.evenmatch.format.marc.Iso2709Reader;
-import org.evenmatch.format.Piece;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.util.regex.Pattern;
+import org.evenmatch.format.Piece;
+import org.evenmatch.format.marc.Iso2709Reader;
 
 /**
  * Finds a late place in some bytes at which a record starts. For a table that is a guess, which the

@@ -1,26 +1,5 @@
 package org.evenmatch.format.read;
 
-import org.evenmatch.format.marc.MarcXmlReader;
-import org.evenmatch.format.marc.MarcRecords;
-import org.evenmatch.format.marc.MarcTextReader;
-import org.evenmatch.format.Format;
-import org.evenmatch.format.marc.Iso2709Reader;
-import org.evenmatch.format.chunk.LongIds;
-import org.evenmatch.format.chunk.ChunkBuilder;
-import org.evenmatch.format.input.UnpackedInput;
-import org.evenmatch.format.RecordSink;
-import org.evenmatch.format.input.Archives;
-import org.evenmatch.format.input.ZeroBlocks;
-import org.evenmatch.format.ReadOptions;
-import org.evenmatch.format.PieceReaders;
-import org.evenmatch.format.input.LineReader;
-import org.evenmatch.format.ReaderState;
-import org.evenmatch.format.Piece;
-import org.evenmatch.format.table.TableReader;
-import org.evenmatch.format.BadRecord;
-import org.evenmatch.format.marc.MarcJsonReader;
-import org.evenmatch.format.parquet.ParquetSplitter;
-import org.evenmatch.format.json.JsonLinesReader;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
@@ -28,6 +7,27 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
 import org.evenmatch.base.Failure;
+import org.evenmatch.format.BadRecord;
+import org.evenmatch.format.Format;
+import org.evenmatch.format.Piece;
+import org.evenmatch.format.PieceReaders;
+import org.evenmatch.format.ReadOptions;
+import org.evenmatch.format.ReaderState;
+import org.evenmatch.format.RecordSink;
+import org.evenmatch.format.chunk.ChunkBuilder;
+import org.evenmatch.format.chunk.LongIds;
+import org.evenmatch.format.input.Archives;
+import org.evenmatch.format.input.LineReader;
+import org.evenmatch.format.input.UnpackedInput;
+import org.evenmatch.format.input.ZeroBlocks;
+import org.evenmatch.format.json.JsonLinesReader;
+import org.evenmatch.format.marc.Iso2709Reader;
+import org.evenmatch.format.marc.MarcJsonReader;
+import org.evenmatch.format.marc.MarcRecords;
+import org.evenmatch.format.marc.MarcTextReader;
+import org.evenmatch.format.marc.MarcXmlReader;
+import org.evenmatch.format.parquet.ParquetSplitter;
+import org.evenmatch.format.table.TableReader;
 import org.evenmatch.record.Text;
 import org.jspecify.annotations.Nullable;
 
@@ -147,8 +147,6 @@ public final class RecordFiles {
         ? readStream(piece, in, ChunkBuilder.of(piece, sink), false)
         : new ParquetSplitter(piece, tempDir, sink).readPiece(in, piece.groups());
   }
-
-  
 
   private static @Nullable ReaderState readStream(
       Piece piece, InputStream in, ChunkBuilder records, boolean last) throws IOException {

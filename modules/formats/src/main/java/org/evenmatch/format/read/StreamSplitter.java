@@ -1,9 +1,5 @@
 package org.evenmatch.format.read;
 
-import org.evenmatch.format.PieceQueue;
-import org.evenmatch.format.RecordSink;
-import org.evenmatch.format.PieceReaders;
-import org.evenmatch.format.Piece;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -13,6 +9,10 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import org.apache.commons.io.input.CloseShieldInputStream;
+import org.evenmatch.format.Piece;
+import org.evenmatch.format.PieceQueue;
+import org.evenmatch.format.PieceReaders;
+import org.evenmatch.format.RecordSink;
 import org.evenmatch.record.RecordChunk;
 
 /** Cuts text or binary MARC into pieces as it comes, each of which fills about one chunk. */

@@ -1,16 +1,16 @@
 package org.evenmatch.format.table;
 
-import org.evenmatch.format.chunk.ChunkBuilder;
-import org.evenmatch.format.BadRecord;
-import org.evenmatch.format.QuoteEvidence;
-import org.evenmatch.format.input.LineWindow;
-import org.evenmatch.format.chunk.Utf8Check;
-import org.evenmatch.format.InputLimits;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.evenmatch.base.ByteWriter;
+import org.evenmatch.format.BadRecord;
+import org.evenmatch.format.InputLimits;
+import org.evenmatch.format.QuoteEvidence;
+import org.evenmatch.format.chunk.ChunkBuilder;
+import org.evenmatch.format.chunk.Utf8Check;
+import org.evenmatch.format.input.LineWindow;
 import org.evenmatch.record.Text;
 import org.jspecify.annotations.Nullable;
 

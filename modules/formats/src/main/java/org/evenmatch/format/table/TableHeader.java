@@ -1,13 +1,13 @@
 package org.evenmatch.format.table;
 
-import org.evenmatch.format.BadRecord;
-import org.evenmatch.format.chunk.ChunkBuilder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.evenmatch.format.BadRecord;
+import org.evenmatch.format.chunk.ChunkBuilder;
 import org.evenmatch.format.chunk.ChunkBuilder.Field;
 import org.evenmatch.record.FieldNames;
 import org.evenmatch.record.Text;

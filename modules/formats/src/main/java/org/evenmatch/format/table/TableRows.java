@@ -1,9 +1,5 @@
 package org.evenmatch.format.table;
 
-import org.evenmatch.format.BadRecord;
-import org.evenmatch.format.chunk.ChunkBuilder;
-import org.evenmatch.format.QuoteEvidence;
-import org.evenmatch.format.InputLimits;
 import de.siegmar.fastcsv.reader.AbstractBaseCsvCallbackHandler;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -12,6 +8,10 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.LongFunction;
+import org.evenmatch.format.BadRecord;
+import org.evenmatch.format.InputLimits;
+import org.evenmatch.format.QuoteEvidence;
+import org.evenmatch.format.chunk.ChunkBuilder;
 import org.evenmatch.format.table.TableHeader.Kind;
 import org.evenmatch.record.Text;
 import org.jspecify.annotations.Nullable;

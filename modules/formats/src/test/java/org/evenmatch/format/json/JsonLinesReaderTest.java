@@ -1,7 +1,5 @@
 package org.evenmatch.format.json;
 
-import org.evenmatch.format.Loaded;
-import org.evenmatch.format.InputLimits;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -11,6 +9,8 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import org.evenmatch.format.InputLimits;
+import org.evenmatch.format.Loaded;
 import org.evenmatch.record.RecordChunk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -1,8 +1,5 @@
 package org.evenmatch.format.marc;
 
-import org.evenmatch.format.MarcSamples;
-import org.evenmatch.format.Loaded;
-import org.evenmatch.format.Format;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.evenmatch.format.MarcSamples.book;
@@ -12,6 +9,9 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import org.evenmatch.format.Format;
+import org.evenmatch.format.Loaded;
+import org.evenmatch.format.MarcSamples;
 import org.evenmatch.format.output.RowWriter;
 import org.evenmatch.format.output.TableFormat;
 import org.junit.jupiter.params.ParameterizedTest;

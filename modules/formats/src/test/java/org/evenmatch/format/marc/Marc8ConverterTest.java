@@ -1,9 +1,9 @@
 package org.evenmatch.format.marc;
 
-import org.evenmatch.format.MarcSamples;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import org.evenmatch.format.MarcSamples;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;

@@ -1,7 +1,5 @@
 package org.evenmatch.format.marc;
 
-import org.evenmatch.format.Loaded;
-import org.evenmatch.format.MarcSamples;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -11,6 +9,8 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Random;
+import org.evenmatch.format.Loaded;
+import org.evenmatch.format.MarcSamples;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;

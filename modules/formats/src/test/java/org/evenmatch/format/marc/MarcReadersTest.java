@@ -1,7 +1,5 @@
 package org.evenmatch.format.marc;
 
-import org.evenmatch.format.MarcSamples;
-import org.evenmatch.format.Loaded;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -18,6 +16,8 @@ import java.util.Map;
 import java.util.Random;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
+import org.evenmatch.format.Loaded;
+import org.evenmatch.format.MarcSamples;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;

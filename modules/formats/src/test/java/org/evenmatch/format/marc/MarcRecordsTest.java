@@ -1,7 +1,5 @@
 package org.evenmatch.format.marc;
 
-import org.evenmatch.format.Loaded;
-import org.evenmatch.format.MarcSamples;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -13,6 +11,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import org.evenmatch.format.Loaded;
+import org.evenmatch.format.MarcSamples;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;

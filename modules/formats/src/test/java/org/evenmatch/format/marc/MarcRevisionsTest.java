@@ -1,8 +1,5 @@
 package org.evenmatch.format.marc;
 
-import org.evenmatch.format.MarcSamples;
-import org.evenmatch.format.read.RecordFiles;
-import org.evenmatch.format.ReadOptions;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.ByteArrayInputStream;
@@ -10,6 +7,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.Set;
+import org.evenmatch.format.MarcSamples;
+import org.evenmatch.format.ReadOptions;
+import org.evenmatch.format.read.RecordFiles;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 

@@ -1,10 +1,5 @@
 package org.evenmatch.format.marc;
 
-import org.evenmatch.format.chunk.ChunkBuilder;
-import org.evenmatch.format.MarcSamples;
-import org.evenmatch.format.Loaded;
-import org.evenmatch.format.ReadOptions;
-import org.evenmatch.format.ReaderState;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -21,6 +16,11 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.evenmatch.base.Failure;
+import org.evenmatch.format.Loaded;
+import org.evenmatch.format.MarcSamples;
+import org.evenmatch.format.ReadOptions;
+import org.evenmatch.format.ReaderState;
+import org.evenmatch.format.chunk.ChunkBuilder;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;

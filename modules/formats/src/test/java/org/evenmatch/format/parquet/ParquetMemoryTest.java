@@ -1,9 +1,5 @@
 package org.evenmatch.format.parquet;
 
-import org.evenmatch.format.BadRecord;
-import org.evenmatch.format.read.RecordFiles;
-import org.evenmatch.format.ReadOptions;
-import org.evenmatch.format.RecordSink;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -15,6 +11,10 @@ import java.time.Duration;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.MemoryBudget;
+import org.evenmatch.format.BadRecord;
+import org.evenmatch.format.ReadOptions;
+import org.evenmatch.format.RecordSink;
+import org.evenmatch.format.read.RecordFiles;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 

@@ -1,10 +1,5 @@
 package org.evenmatch.format.parquet;
 
-import org.evenmatch.format.chunk.ChunkBuilder;
-import org.evenmatch.format.read.RecordFiles;
-import org.evenmatch.format.Loaded;
-import org.evenmatch.format.ReadOptions;
-import org.evenmatch.format.ReaderState;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -20,8 +15,13 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
+import org.evenmatch.format.Loaded;
+import org.evenmatch.format.ReadOptions;
+import org.evenmatch.format.ReaderState;
+import org.evenmatch.format.chunk.ChunkBuilder;
 import org.evenmatch.format.output.RowWriter;
 import org.evenmatch.format.output.TableFormat;
+import org.evenmatch.format.read.RecordFiles;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -1,6 +1,5 @@
 package org.evenmatch.format.parquet;
 
-import org.evenmatch.format.BadRecord;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -24,6 +23,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import org.apache.commons.compress.compressors.lz4.BlockLZ4CompressorOutputStream;
+import org.evenmatch.format.BadRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -160,7 +160,8 @@ class StreamedPagesTest {
   }
 
   private byte[] resource(String name) throws IOException {
-    try (InputStream in = getClass().getResourceAsStream("/org/evenmatch/format/" + name + ".parquet")) {
+    try (InputStream in =
+        getClass().getResourceAsStream("/org/evenmatch/format/" + name + ".parquet")) {
       return in.readAllBytes();
     }
   }

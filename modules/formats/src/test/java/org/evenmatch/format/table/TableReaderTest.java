@@ -1,7 +1,5 @@
 package org.evenmatch.format.table;
 
-import org.evenmatch.format.Loaded;
-import org.evenmatch.format.InputLimits;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -12,6 +10,8 @@ import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import org.evenmatch.base.Failure;
+import org.evenmatch.format.InputLimits;
+import org.evenmatch.format.Loaded;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;

@@ -8,8 +8,8 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.evenmatch.format.marc.MarcRevisions;
 import org.evenmatch.format.ReadOptions;
+import org.evenmatch.format.marc.MarcRevisions;
 import org.evenmatch.metadata.DatasetFields;
 import org.junit.jupiter.api.Test;
 
