@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import org.apache.commons.io.input.ProxyInputStream;
 import org.evenmatch.base.Failure;
+import org.evenmatch.format.read.RecordFiles;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
