@@ -33,7 +33,12 @@ public final class BatchLimit {
 
   /** Counts one more file, and throws BAD_INPUT if that is one too many. */
   public void count() {
-    if (stored.incrementAndGet() > files) {
+    check(stored.incrementAndGet());
+  }
+
+  /** Throws BAD_INPUT if a batch may not have so many files. */
+  public void check(int count) {
+    if (count > files) {
       throw Failure.badInput(
           String.format(
               Locale.ROOT,

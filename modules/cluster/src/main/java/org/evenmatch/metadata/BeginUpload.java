@@ -7,9 +7,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param source that of its batch, if it has one
  * @param pinned whether it holds the data set as it is now, as deletions did before format 4
+ * @param reuses true if its batch may list files that the data set has now, so that those are held
  */
-public record BeginUpload(DatasetTable.Upload upload, @Nullable String source, boolean pinned)
+public record BeginUpload(
+    DatasetTable.Upload upload, @Nullable String source, boolean pinned, @Nullable Boolean reuses)
     implements Command<BeginUpload.Answer> {
+  public BeginUpload(DatasetTable.Upload upload, @Nullable String source, boolean pinned) {
+    this(upload, source, pinned, false);
+  }
+
   /**
    * What the upload meets.
    *
@@ -25,6 +31,9 @@ public record BeginUpload(DatasetTable.Upload upload, @Nullable String source, b
     BatchReceipt earlier = BatchKeys.receipt(state, upload).orElse(null);
     if (earlier == null) {
       state.datasets().begin(upload, pinned, state.files());
+      if (Boolean.TRUE.equals(reuses)) {
+        HeldBatches.hold(state, upload, source);
+      }
     }
     return new Answer(
         earlier,

@@ -1,6 +1,7 @@
 package org.evenmatch.metadata;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -18,6 +19,7 @@ import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.dataset.Batch;
 import org.evenmatch.dataset.Snapshot;
+import org.evenmatch.files.FileNames;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.metadata.BatchList.Entry;
 import org.evenmatch.metadata.ChangeOrder.Mark;
@@ -279,10 +281,22 @@ public final class DatasetTable extends OldKeyHistories.OfDatasets {
     }
   }
 
-  /** Closes an upload with some of its files, and returns the sequence at which it began. */
+  /**
+   * Closes an upload with some of its files, and returns the sequence at which it began. Only an
+   * upload with {@link HeldBatches} may name files of others.
+   */
   private long keepFiles(Upload upload, List<FileRef> kept, FileTable files) {
-    files.adopt(upload.id(), kept);
-    files.close(upload.id(), kept.stream().map(FileRef::name).toList());
+    List<FileRef> own = new ArrayList<>();
+    for (FileRef file : kept) {
+      if (FileNames.owner(file.name()).equals(upload.id())
+          || !pins.containsKey(HeldBatches.pinOf(upload.id()))) {
+        own.add(file);
+      } else if (files.find(file.name()).isEmpty()) {
+        throw Failure.notNow("file " + file.name() + " is no longer kept; send the dump again");
+      }
+    }
+    files.adopt(upload.id(), own);
+    files.close(upload.id(), own.stream().map(FileRef::name).toList());
     long start = starts.getOrDefault(upload.id(), sequence);
     forget(upload.id());
     return start;
@@ -413,6 +427,7 @@ public final class DatasetTable extends OldKeyHistories.OfDatasets {
     starts.remove(upload);
     staged.remove(upload);
     unpin(upload);
+    unpin(HeldBatches.pinOf(upload));
   }
 
   private Snapshot snapshot(Pin pin, Predicate<Batch> wanted, FileTable files) {

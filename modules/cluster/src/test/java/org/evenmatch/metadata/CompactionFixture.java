@@ -29,8 +29,8 @@ public final class CompactionFixture {
 
   private static final RunFigures NONE = RunFigures.NONE;
 
-  final MemoryFiles files = new MemoryFiles();
-  ClusterState state = ClusterState.empty();
+  final MemoryFiles files;
+  ClusterState state;
 
   /** That of the next loads. With 0 they are as those of format 4. */
   long fingerprint;
@@ -39,7 +39,13 @@ public final class CompactionFixture {
   private int keys;
 
   public CompactionFixture(Path scratch) {
+    this(scratch, ClusterState.empty(), new MemoryFiles());
+  }
+
+  public CompactionFixture(Path scratch, ClusterState state, MemoryFiles files) {
     this.scratch = scratch;
+    this.state = state;
+    this.files = files;
   }
 
   /** A row without a value is a deletion. */
@@ -110,7 +116,7 @@ public final class CompactionFixture {
   }
 
   /** Compacts until nothing is left to do. */
-  void compact(int maxEntries) {
+  public void compact(int maxEntries) {
     tidy();
     for (int round = 0; startCompaction(); round++) {
       if (round > 8) {

@@ -1,6 +1,7 @@
 package org.evenmatch.dataset;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -15,16 +16,18 @@ import tools.jackson.databind.annotation.JsonDeserialize;
 import tools.jackson.databind.annotation.JsonSerialize;
 
 /**
- * What one {@code load} or {@code delete} stored. Its rows are its segments' rows, in order.
+ * What one {@code load} or {@code delete} stored. Its rows are its segments' rows, but for any
+ * omissions. Earlier batches of its source, which it replaces, may list the same files.
  *
  * @param source the source that all its ids belong to, if it has one
  * @param replaces whether it ends all earlier records of its source
- * @param index one entry for each row and deletion, sorted by id hash across the files
+ * @param index the entries of its rows and deletions; overridden ones may be left out
  * @param ids the range of those entries' ids, unless there are none
  * @param fieldBytes the uncompressed size of each field's columns
  * @param displaced the rows that a later row or deletion of this batch overrides
  * @param marcReader the version of the oldest reader that made a MARC record in it, or {@link
  *     #NO_MARC}
+ * @param omissions null if it has all rows of its segments, numbered from 0 without a gap
  */
 public record Batch(
     @Nullable String source,
@@ -39,7 +42,8 @@ public record Batch(
     int rows,
     int deletions,
     int displaced,
-    int marcReader) {
+    int marcReader,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Omissions omissions) {
   /** The most rows and deletions in one batch. */
   public static final int MAX_ROWS = 1_000_000_000;
 
@@ -72,7 +76,8 @@ public record Batch(
         rows,
         deletions,
         displaced,
-        NO_MARC);
+        NO_MARC,
+        null);
   }
 
   /** Formats 1 to 5 did not store the reader. */
@@ -88,7 +93,8 @@ public record Batch(
       @JsonProperty("rows") int rows,
       @JsonProperty("deletions") int deletions,
       @JsonProperty("displaced") int displaced,
-      @JsonProperty("marcReader") @Nullable Integer marcReader) {
+      @JsonProperty("marcReader") @Nullable Integer marcReader,
+      @JsonProperty("omissions") @Nullable Omissions omissions) {
     return new Batch(
         source,
         replaces,
@@ -102,7 +108,8 @@ public record Batch(
         displaced,
         marcReader != null
             ? marcReader
-            : OlderBatches.marcReader(source, FieldSizes.copyOf(fieldBytes).names(), index));
+            : OlderBatches.marcReader(source, FieldSizes.copyOf(fieldBytes).names(), index),
+        omissions);
   }
 
   /** The oldest reader of the MARC records in some batches, or {@link #NO_MARC}. */
@@ -127,7 +134,8 @@ public record Batch(
         rows,
         deletions,
         displaced,
-        reader);
+        reader,
+        omissions);
   }
 
   /** The names of its fields. Batches with the same fields give the same list object. */
@@ -135,9 +143,12 @@ public record Batch(
     return FieldSizes.copyOf(fieldBytes).names();
   }
 
-  /** Where its segments and then its index files are stored. */
+  /** Where its segments, its index files and its masks are stored. */
   public List<Part> parts() {
-    return Stream.concat(segments.stream().map(Segment::part), index.stream().map(IndexFile::part))
+    Stream<Part> masks = omissions == null ? Stream.of() : omissions.masks().stream();
+    return Stream.of(
+            segments.stream().map(Segment::part), index.stream().map(IndexFile::part), masks)
+        .flatMap(parts -> parts)
         .toList();
   }
 
@@ -176,7 +187,8 @@ public record Batch(
         rows,
         deletions,
         displaced,
-        marcReader);
+        marcReader,
+        omissions == null ? null : omissions.withParts(move));
   }
 
   /** The same batch with another index of the same entries. */
@@ -192,7 +204,8 @@ public record Batch(
         rows,
         deletions,
         displaced,
-        marcReader);
+        marcReader,
+        omissions);
   }
 
   /** Whether it has rows that a release before 0.5.0 indexed. */
@@ -215,8 +228,22 @@ public record Batch(
     return ids != null && ids.overlaps(range);
   }
 
+  /** Each segment with the rows that the batch omits. */
+  List<SnapshotPart.Piece> pieces() {
+    return omissions != null
+        ? omissions.applyTo(segments)
+        : segments.stream().map(each -> new SnapshotPart.Piece(each, each.rows(), null)).toList();
+  }
+
   /** The first row of each segment. */
   int[] segmentStarts() {
+    return omissions == null
+        ? startsOf(segments)
+        : omissions.starts().stream().mapToInt(Integer::intValue).toArray();
+  }
+
+  /** The same for segments whose rows are numbered without a gap. */
+  static int[] startsOf(List<Segment> segments) {
     int[] starts = new int[segments.size()];
     for (int i = 1; i < starts.length; i++) {
       starts[i] = starts[i - 1] + segments.get(i - 1).rows();

@@ -2,28 +2,30 @@ package org.evenmatch.dataset;
 
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.evenmatch.base.ComputeThreads;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.Parallel;
 import org.evenmatch.files.FileSink;
-import org.evenmatch.files.FileSource;
+import org.evenmatch.record.KnownRecords;
 import org.evenmatch.record.RecordChunk;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Stores a stream of chunks as a batch, in bounded memory. While the caller parses, other threads
  * compress and save segments and sort each one's ids into a run. The runs become the index.
+ *
+ * <p>A dump stores only the records that are not among its {@link ReusableRows}.
  */
 public final class BatchWriter implements Consumer<RecordChunk>, AutoCloseable {
   /** Each file has its own limit, but all names of a batch are held, here and by every voter. */
@@ -31,13 +33,19 @@ public final class BatchWriter implements Consumer<RecordChunk>, AutoCloseable {
 
   private static final int MOST_NAME_BYTES = 4 << 20;
 
-  private record Written(List<Segment> segments, List<IndexFile> run, int firstRow, IdRange ids) {}
+  /**
+   * A chunk, whose new rows are in a segment of its own, or else in the pool from {@code pooledAt}
+   * on.
+   */
+  private record Written(@Nullable Segment segment, int pooledAt, IndexFile run, IdRange ids) {}
 
   private record Merged(List<IndexFile> index, int displaced) {}
 
   private final FileSink sink;
   private final RunSpool spool;
   private final ChunkSlots slots;
+  private final @Nullable ReusableRows reusable;
+  private final RowPool pool;
   private final ExecutorService threads = ComputeThreads.executor();
   private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
   private final Map<Integer, Written> written = Collections.synchronizedMap(new TreeMap<>());
@@ -62,6 +70,14 @@ public final class BatchWriter implements Consumer<RecordChunk>, AutoCloseable {
 
   /** Starts a batch that shares its slots with others. */
   public BatchWriter(FileSink sink, Path scratch, ChunkSlots slots) {
+    this(sink, scratch, slots, null);
+  }
+
+  /** The same for a batch that may replace those of the {@code reusable} rows. */
+  public BatchWriter(
+      FileSink sink, Path scratch, ChunkSlots slots, @Nullable ReusableRows reusable) {
+    this.reusable = reusable;
+    this.pool = new RowPool(sink);
     this.sink = sink;
     this.spool = new RunSpool(scratch);
     this.slots = slots;
@@ -78,30 +94,18 @@ public final class BatchWriter implements Consumer<RecordChunk>, AutoCloseable {
 
   /** Takes the next chunk, whose segment is stored already. */
   public void append(StoredChunk chunk) {
-    int firstRow = count(chunk.rows(), chunk.entries(), chunk.idBytes(), chunk.fieldBytes());
-    written.put(started++, spooled(chunk, firstRow));
-  }
-
-  /** Takes the entries of a stored batch that has some. Its segments stay where they are. */
-  public void append(Batch batch, FileSource files) {
-    int firstRow =
-        count(batch.rows(), batch.rows() + batch.deletions(), batch.idBytes(), batch.fieldBytes());
-    List<IndexFile> run =
-        batch.index().stream().map(file -> spooled(file, file.part().read(files))).toList();
-    written.put(
-        started++,
-        new Written(batch.segments(), run, firstRow, Objects.requireNonNull(batch.ids())));
-  }
-
-  /** Counts entries that are stored already, and returns the number of their first row. */
-  private int count(int moreRows, int entries, long moreIdBytes, Map<String, Long> moreBytes) {
-    checkRoom(entries);
+    checkRoom(chunk.entries());
     joiner.flush();
-    idBytes += moreIdBytes;
-    moreBytes.forEach(this::countField);
-    rows += moreRows;
-    deletions += entries - moreRows;
-    return rows - moreRows;
+    idBytes += chunk.idBytes();
+    chunk.fieldBytes().forEach(this::countField);
+    rows += chunk.rows();
+    deletions += chunk.entries() - chunk.rows();
+    written.put(started++, spooled(chunk));
+  }
+
+  /** The records that it takes unparsed. */
+  public KnownRecords known() {
+    return reusable == null ? KnownRecords.NONE : reusable;
   }
 
   /** Stores the index and waits for every file. */
@@ -112,32 +116,39 @@ public final class BatchWriter implements Consumer<RecordChunk>, AutoCloseable {
     if (written.size() < started) {
       throw Failure.notNow("interrupted");
     }
-    List<List<IndexFile>> runs = written.values().stream().map(Written::run).toList();
-    int[] firstRows = written.values().stream().mapToInt(Written::firstRow).toArray();
+    if (reusable != null && !replaces) {
+      throw new IllegalStateException("a snapshot would list the reused segments twice");
+    }
+    List<Written> chunks = List.copyOf(written.values());
+    List<Segment> segments =
+        chunks.stream().flatMap(chunk -> Stream.ofNullable(chunk.segment())).toList();
+    List<List<IndexFile>> runs = chunks.stream().map(chunk -> List.of(chunk.run())).toList();
+    int[] firstRows = firstRows(chunks, segments.stream().mapToInt(Segment::rows).sum());
+    DumpLayout layout =
+        reusable == null ? null : new DumpLayout(reusable, segments, pool, sink, spool, slots);
     int slices = Math.clamp((rows + deletions) / IndexFile.MAX_ENTRIES, 1, slots.count());
     List<Merged> merged =
-        Parallel.compute(
-            IntStream.range(0, slices).boxed().toList(),
-            slices,
-            slice -> {
-              slots.take();
-              try {
-                return merge(runs, firstRows, HashRange.slice(slice, slices));
-              } finally {
-                slots.release();
-              }
-            });
+        slots.compute(
+            slices, slice -> merge(runs, firstRows, HashRange.slice(slice, slices), layout));
+    List<IndexFile> index = merged.stream().flatMap(part -> part.index().stream()).toList();
+    long bytes = idBytes + fieldBytes.values().stream().mapToLong(Long::longValue).sum();
+    DumpLayout.Stored stored =
+        layout == null
+            ? new DumpLayout.Stored(segments, index, null)
+            : layout.finish(index, slices, bytes / Math.max(1, rows));
     return new Batch(
         source,
         replaces,
-        written.values().stream().flatMap(part -> part.segments().stream()).toList(),
-        merged.stream().flatMap(part -> part.index().stream()).toList(),
-        written.values().stream().map(Written::ids).reduce(IdRange::span).orElse(null),
+        stored.segments(),
+        stored.index(),
+        chunks.stream().map(Written::ids).reduce(IdRange::span).orElse(null),
         idBytes,
         fieldBytes,
         rows,
         deletions,
-        merged.stream().mapToInt(Merged::displaced).sum());
+        merged.stream().mapToInt(Merged::displaced).sum(),
+        Batch.NO_MARC,
+        stored.omissions());
   }
 
   /** Whether the finished batch has an id twice, in rows or deletions. */
@@ -155,13 +166,12 @@ public final class BatchWriter implements Consumer<RecordChunk>, AutoCloseable {
     Parallel.rethrow(failure.get());
     slots.take();
     int number = started++;
-    int firstRow = rows;
     deletions += chunk.deletions().cardinality();
     rows += chunk.rows() - chunk.deletions().cardinality();
     threads.execute(
         () -> {
           try {
-            written.put(number, spooled(StoredChunk.write(chunk, sink), firstRow));
+            written.put(number, spooled(StoredChunk.write(chunk, sink, reusable)));
           } catch (RuntimeException | Error e) {
             failure.compareAndSet(null, e);
           } finally {
@@ -189,30 +199,50 @@ public final class BatchWriter implements Consumer<RecordChunk>, AutoCloseable {
     }
   }
 
-  private Written spooled(StoredChunk chunk, int firstRow) {
+  private Written spooled(StoredChunk chunk) {
+    StoredChunk.Few few = chunk.few();
+    byte[] run = chunk.indexBytes();
     return new Written(
-        chunk.segment() == null ? List.of() : List.of(chunk.segment()),
-        List.of(spooled(chunk.index(), chunk.indexBytes())),
-        firstRow,
+        chunk.segment(),
+        few == null ? 0 : pool.add(new RecordChunk(few.ids(), few.fields(), new BitSet())),
+        chunk.index().at(new Part(spool.save(run, run.length), null)),
         chunk.ids());
   }
 
-  private IndexFile spooled(IndexFile index, byte[] content) {
-    return index.at(new Part(spool.save(content, content.length), null));
+  /**
+   * The number of each chunk's first new row. The pool's rows follow those of all other segments.
+   */
+  private int[] firstRows(List<Written> chunks, int poolStart) {
+    int[] firstRows = new int[chunks.size()];
+    for (int i = 0, next = 0; i < firstRows.length; i++) {
+      Segment own = chunks.get(i).segment();
+      firstRows[i] = own != null || reusable == null ? next : poolStart + chunks.get(i).pooledAt();
+      next += own == null ? 0 : own.rows();
+    }
+    return firstRows;
   }
 
-  private Merged merge(List<List<IndexFile>> runs, int[] firstRows, HashRange range) {
-    IndexWriter index = new IndexWriter(sink, (long) rows + deletions);
+  /** Stores a slice of the index, or spools that slice of a layout's winners. */
+  private Merged merge(
+      List<List<IndexFile>> runs, int[] firstRows, HashRange range, @Nullable DumpLayout layout) {
+    IndexWriter index = new IndexWriter(layout == null ? sink : spool, (long) rows + deletions);
     int[] displaced = {0};
     IndexMerge.run(
         spool,
         runs,
         range,
-        (id, run, position, latest) -> {
-          index.add(id, IndexFile.deletionPosition(firstRows[run]) + position);
+        (id, run, inChunk, latest) -> {
+          int position =
+              inChunk < 0 ? inChunk : IndexFile.deletionPosition(firstRows[run]) + inChunk;
+          if (layout == null) {
+            index.add(id, position);
+          } else if (latest) {
+            index.add(id, position);
+            layout.keep(position);
+          }
           if (!latest) {
             repeatsIds = true;
-            displaced[0] += IndexFile.holdsRow(position) ? 1 : 0;
+            displaced[0] += position < 0 || IndexFile.holdsRow(position) ? 1 : 0;
           }
         });
     return new Merged(index.finish(), displaced[0]);

@@ -37,8 +37,12 @@ public final class BundleSink implements FileSink {
     return saved;
   }
 
-  /** A batch that was written to a bundle, with its places in the files of {@link #finish}. */
+  /**
+   * A batch that was written to a bundle, with its places in the files of {@link #finish}. The
+   * older files that it lists stay where they are.
+   */
   public static Batch locate(Batch batch, List<FileRef> files) {
-    return batch.withParts(part -> Packer.locate(part.file(), files));
+    return batch.withParts(
+        part -> Packer.isStandIn(part.file()) ? Packer.locate(part.file(), files) : part);
   }
 }

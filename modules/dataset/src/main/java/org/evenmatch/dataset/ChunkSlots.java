@@ -1,10 +1,14 @@
 package org.evenmatch.dataset;
 
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.evenmatch.base.MemoryBudget;
 import org.evenmatch.base.MemoryBudget.Quota;
 import org.evenmatch.base.MemoryUse;
+import org.evenmatch.base.Parallel;
 
 /**
  * The reservations for the chunks and pieces that a process's loads have on their way to the store.
@@ -35,6 +39,21 @@ public final class ChunkSlots {
 
   int count() {
     return budget.quota(MemoryUse.CHUNK).atOnce();
+  }
+
+  /** Runs some numbered computations, each in a slot, and returns their results in order. */
+  <T> List<T> compute(int computations, Function<Integer, T> work) {
+    return Parallel.compute(
+        IntStream.range(0, computations).boxed().toList(),
+        count(),
+        number -> {
+          take();
+          try {
+            return work.apply(number);
+          } finally {
+            release();
+          }
+        });
   }
 
   void take() {

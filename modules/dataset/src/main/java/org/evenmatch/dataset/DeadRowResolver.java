@@ -44,10 +44,7 @@ final class DeadRowResolver {
     this.replaced = ReplacedSources.of(batches);
     this.firstPiece = new int[batches.size() + 1];
     for (int i = 0; i < batches.size(); i++) {
-      batches
-          .get(i)
-          .segments()
-          .forEach(segment -> pieces.add(new SnapshotPart.Piece(segment, segment.rows(), null)));
+      pieces.addAll(batches.get(i).pieces());
       firstPiece[i + 1] = pieces.size();
     }
   }

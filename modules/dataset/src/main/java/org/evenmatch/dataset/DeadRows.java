@@ -10,10 +10,19 @@ import org.evenmatch.base.ByteWriter;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSink;
 import org.evenmatch.files.FileSource;
+import org.jspecify.annotations.Nullable;
 
-/** The replaced and deleted rows of one segment: a slot in a file of them. */
-public record DeadRows(FileRef file, int slot) {
+/**
+ * The replaced, deleted and omitted rows of one segment: a slot in a file of them.
+ *
+ * @param extent its place in the file, if that is a pack
+ */
+public record DeadRows(FileRef file, int slot, @Nullable Extent extent) {
   private static final int VERSION = 1;
+
+  public DeadRows(FileRef file, int slot) {
+    this(file, slot, null);
+  }
 
   /** Writes a file with a slot for each of some segments, and returns how many rows each has. */
   static int[] write(FileSink sink, int slots, IntFunction<BitSet> rowsOfSlot) {
@@ -45,7 +54,7 @@ public record DeadRows(FileRef file, int slot) {
 
   /** Reads some slots, starting with this one. */
   List<BitSet> read(FileSource files, int slots) {
-    FileSource source = StoredFiles.prefetchIfSmall(files, file);
+    FileSource source = new Part(file, extent).open(files);
     ByteReader table = new ByteReader(source.read(file, 0, tableOffset(slot + slots + 1)));
     StoredFiles.checkVersion(file, table.readByte(), VERSION);
     table.skip(slot * Integer.BYTES);

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSource;
 import org.evenmatch.task.TaskContext;
 import org.evenmatch.task.Work;
@@ -20,22 +21,35 @@ record FindDeadRows(List<List<Member>> groups, int slice, int slices) implements
    * What this task needs of a batch.
    *
    * @param toScan by number, the segments in which this task looks for rows of replaced sources
+   * @param omitted by segment, the rows that the batch omits, as far as this task passes them on
    */
   record Member(
       List<IndexFile> index,
       int[] segmentStarts,
       ReplacedSources replaced,
-      Map<Integer, Segment> toScan) {
+      Map<Integer, Segment> toScan,
+      Map<Integer, DeadRows> omitted) {
     static Member of(Batch batch, ReplacedSources replaced, int slice, int slices) {
       Map<Integer, Segment> toScan = new TreeMap<>();
       for (int i = slice; replaced.any() && i < batch.segments().size(); i += slices) {
         toScan.put(i, batch.segments().get(i));
       }
+      Map<Integer, DeadRows> omitted = new TreeMap<>();
+      List<SnapshotPart.Piece> pieces = batch.pieces();
+      for (int i = slice; i < pieces.size(); i += slices) {
+        omitted.computeIfAbsent(i, number -> pieces.get(number).dead());
+      }
       return new Member(
           HashRange.slice(slice, slices).filesOf(batch.index()),
           batch.segmentStarts(),
           replaced,
-          toScan);
+          toScan,
+          omitted);
+    }
+
+    Stream<FileRef> files() {
+      return Stream.concat(
+          index.stream().map(IndexFile::file), omitted.values().stream().map(DeadRows::file));
     }
   }
 
@@ -43,11 +57,7 @@ record FindDeadRows(List<List<Member>> groups, int slice, int slices) implements
   public DeadCounts run(TaskContext context) {
     FileSource files =
         new SharedFiles(
-            context.files(),
-            groups.stream()
-                .flatMap(List::stream)
-                .flatMap(member -> member.index().stream())
-                .map(IndexFile::file));
+            context.files(), groups.stream().flatMap(List::stream).flatMap(Member::files));
     List<CharArrayList> slots = new ArrayList<>();
     for (List<Member> group : groups) {
       context.progress(0);
@@ -66,6 +76,12 @@ record FindDeadRows(List<List<Member>> groups, int slice, int slices) implements
                     member
                         .replaced()
                         .rowsOf(segment, files)
+                        .forEach(row -> slots.get(first + number).add((char) row)));
+        member
+            .omitted()
+            .forEach(
+                (number, rows) ->
+                    rows.read(files).stream()
                         .forEach(row -> slots.get(first + number).add((char) row)));
       }
       IndexMerge.run(

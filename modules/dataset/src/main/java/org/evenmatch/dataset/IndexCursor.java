@@ -1,6 +1,7 @@
 package org.evenmatch.dataset;
 
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 import org.evenmatch.base.ByteReader;
 import org.evenmatch.files.FileSource;
 import org.jspecify.annotations.Nullable;
@@ -19,35 +20,41 @@ final class IndexCursor {
   int position;
   boolean ended;
 
-  private final FileSource files;
-  private final List<IndexFile> index;
-  private final HashRange range;
-  private final int bufferBytes;
-  private @Nullable IndexPages pages;
-  private IndexPages.Span unread = new IndexPages.Span(0, 0);
-  private boolean checked;
-  private ByteReader buffer = new ByteReader(new byte[0]);
-  private int file = -1;
+  private final Run base;
+  private final Run patch;
 
   IndexCursor(FileSource files, List<IndexFile> index, HashRange range, int rank, int bufferBytes) {
-    this.files = files;
-    this.index = range.filesOf(index);
-    this.range = range;
+    this(
+        new Run(files, IndexFile.baseOf(index), range, bufferBytes, IntUnaryOperator.identity()),
+        new Run(
+            files, IndexFile.patchOf(index), range, bufferBytes / 4, IntUnaryOperator.identity()),
+        rank);
+  }
+
+  /** Walks the entries that only one of two runs has. */
+  IndexCursor(Run base, Run patch, int rank) {
+    this.base = base;
+    this.patch = patch;
     this.rank = rank;
-    this.bufferBytes = bufferBytes;
   }
 
   /** Moves to the next entry, or ends. */
   IndexCursor advance() {
-    do {
-      if (!buffer.hasMore() && !fill()) {
-        return end();
+    while (patch.hasEntry()) {
+      int order = base.hasEntry() ? base.id.compareTo(patch.id) : 1;
+      order = order != 0 ? order : Integer.compare(base.position, patch.position);
+      if (order != 0) {
+        return take(order < 0 ? base : patch);
       }
-      id = IdHash.read(buffer, checked);
-      high = id.high();
-      position = buffer.readInt();
-    } while (high < range.first());
-    return high <= range.last() ? this : end();
+      base.taken = true;
+      patch.taken = true;
+    }
+    if (base.hasEntry()) {
+      return take(base);
+    }
+    ended = true;
+    high = Long.MAX_VALUE;
+    return this;
   }
 
   /** Orders cursors by entry and then by rank, with ended ones last. */
@@ -59,27 +66,82 @@ final class IndexCursor {
     return order != 0 ? order < 0 : rank < other.rank;
   }
 
-  private IndexCursor end() {
-    ended = true;
-    high = Long.MAX_VALUE;
+  private IndexCursor take(Run run) {
+    run.taken = true;
+    id = run.id;
+    high = id.high();
+    position = run.position;
     return this;
   }
 
-  private boolean fill() {
-    while (pages == null || unread.first() == unread.end()) {
-      if (++file >= index.size()) {
-        return false;
+  /** Reads one ascending run of index files. */
+  static final class Run {
+    private final FileSource files;
+    private final List<IndexFile> index;
+    private final HashRange range;
+    private final int bufferBytes;
+    private final IntUnaryOperator renumber;
+    private @Nullable IndexPages pages;
+    private IndexPages.Span unread = new IndexPages.Span(0, 0);
+    private boolean checked;
+    private ByteReader buffer = new ByteReader(new byte[0]);
+    private int file = -1;
+    private IdHash id = NONE;
+    private int position;
+    private boolean taken = true;
+    private boolean ended;
+
+    /** {@code renumber} gives an entry's position from the stored one. */
+    Run(
+        FileSource files,
+        List<IndexFile> index,
+        HashRange range,
+        int bufferBytes,
+        IntUnaryOperator renumber) {
+      this.files = files;
+      this.index = range.filesOf(index);
+      this.range = range;
+      this.bufferBytes = bufferBytes;
+      this.renumber = renumber;
+    }
+
+    /** Moves on if the entry in hand is taken. */
+    private boolean hasEntry() {
+      if (taken) {
+        taken = false;
+        ended = !next();
       }
-      pages = new IndexPages(index.get(file), files);
-      checked = pages.areChecked();
-      unread = pages.holding(range);
+      return !ended;
     }
-    IndexPages.Span next = pages.start(unread, bufferBytes);
-    buffer = new ByteReader(pages.read(next));
-    unread = new IndexPages.Span(next.end(), unread.end());
-    if (unread.first() == unread.end()) {
-      pages = null;
+
+    private boolean next() {
+      do {
+        if (!buffer.hasMore() && !fill()) {
+          return false;
+        }
+        id = IdHash.read(buffer, checked);
+        position = buffer.readInt();
+      } while (id.high() < range.first());
+      position = renumber.applyAsInt(position);
+      return id.high() <= range.last();
     }
-    return true;
+
+    private boolean fill() {
+      while (pages == null || unread.first() == unread.end()) {
+        if (++file >= index.size()) {
+          return false;
+        }
+        pages = new IndexPages(index.get(file), files);
+        checked = pages.areChecked();
+        unread = pages.holding(range);
+      }
+      IndexPages.Span next = pages.start(unread, bufferBytes);
+      buffer = new ByteReader(pages.read(next));
+      unread = new IndexPages.Span(next.end(), unread.end());
+      if (unread.first() == unread.end()) {
+        pages = null;
+      }
+      return true;
+    }
   }
 }

@@ -1,5 +1,8 @@
 package org.evenmatch.dataset;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import java.util.List;
+import java.util.stream.Stream;
 import org.evenmatch.files.FileRef;
 import org.jspecify.annotations.Nullable;
 
@@ -10,10 +13,20 @@ import org.jspecify.annotations.Nullable;
  * <p>Row r has the position 2r + 1 and a deletion that precedes it 2r, so that positions order
  * both.
  *
+ * <p>An index may have a <i>patch</i>: a second ascending run of files. An entry that both runs
+ * have is not in the index, and every other entry is. So a batch can share most of an older one's
+ * index. An id that the patch names is left with one entry at most.
+ *
  * @param extent its place in the file, if that is a pack
+ * @param patch true if it belongs to the patch, and otherwise null
  */
 public record IndexFile(
-    FileRef file, int entries, long firstHash, long lastHash, @Nullable Extent extent) {
+    FileRef file,
+    int entries,
+    long firstHash,
+    long lastHash,
+    @Nullable Extent extent,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean patch) {
   static final int VERSION = 2;
   static final int MOST_ENTRY_BYTES = IdHash.MOST_BYTES + Integer.BYTES;
 
@@ -27,7 +40,29 @@ public record IndexFile(
   static final int FULL_BYTES = MAX_ENTRIES * (IdHash.LEAST_BYTES + Integer.BYTES);
 
   public IndexFile(FileRef file, int entries, long firstHash, long lastHash) {
-    this(file, entries, firstHash, lastHash, null);
+    this(file, entries, firstHash, lastHash, null, null);
+  }
+
+  /** The files of an index that are not its patch. */
+  static List<IndexFile> baseOf(List<IndexFile> index) {
+    return index.stream().filter(file -> file.patch == null).toList();
+  }
+
+  /** The patch of an index, as an index of its own. */
+  static List<IndexFile> patchOf(List<IndexFile> index) {
+    return index.stream().filter(file -> file.patch != null).map(file -> file.as(null)).toList();
+  }
+
+  static List<IndexFile> patched(List<IndexFile> base, List<IndexFile> patch) {
+    return Stream.concat(base.stream(), patch.stream().map(file -> file.as(true))).toList();
+  }
+
+  static long entriesOf(List<IndexFile> files) {
+    return files.stream().mapToLong(IndexFile::entries).sum();
+  }
+
+  private IndexFile as(@Nullable Boolean inPatch) {
+    return new IndexFile(file, entries, firstHash, lastHash, extent, inPatch);
   }
 
   /** Whether it is of version 1. Its size tells, since a check makes every entry longer. */
@@ -41,7 +76,7 @@ public record IndexFile(
   }
 
   IndexFile at(Part part) {
-    return new IndexFile(part.file(), entries, firstHash, lastHash, part.extent());
+    return new IndexFile(part.file(), entries, firstHash, lastHash, part.extent(), patch);
   }
 
   static int rowPosition(int row) {

@@ -34,16 +34,22 @@ final class IndexWriter {
 
   /** The same for the ids in a range of hashes. */
   static List<IndexFile> write(RecordChunk chunk, int firstRow, HashRange range, FileSink sink) {
-    Column ids = chunk.ids();
+    int[] positions = new int[chunk.rows()];
+    int row = firstRow;
+    for (int i = 0; i < positions.length; i++) {
+      positions[i] =
+          chunk.deletions().get(i) ? IndexFile.deletionPosition(row) : IndexFile.rowPosition(row++);
+    }
+    return write(chunk.ids(), positions, range, sink);
+  }
+
+  /** Writes ids with any positions. The entries of one id stay in the order given. */
+  static List<IndexFile> write(Column ids, int[] positions, HashRange range, FileSink sink) {
     IdHash[] hashes = new IdHash[ids.rows()];
     long[] high = new long[ids.rows()];
-    int[] positions = new int[ids.rows()];
-    int row = firstRow;
     for (int i = 0; i < positions.length; i++) {
       hashes[i] = IdHash.of(ids.bytes(), ids.start(i), ids.length(i));
       high[i] = hashes[i].high();
-      positions[i] =
-          chunk.deletions().get(i) ? IndexFile.deletionPosition(row) : IndexFile.rowPosition(row++);
     }
     IntStream all = IntStream.range(0, positions.length);
     int[] order =
@@ -74,6 +80,12 @@ final class IndexWriter {
     lastHash = id.high();
     if (out.size() >= IndexFile.FULL_BYTES) {
       flush();
+    }
+  }
+
+  void addAll(IndexCursor cursor) {
+    while (!cursor.advance().ended) {
+      add(cursor.id, cursor.position);
     }
   }
 

@@ -96,7 +96,8 @@ record MergeBatches(List<Output> outputs) implements Work<MergeBatches.Written> 
           rows,
           deletions,
           0,
-          like.marcReader());
+          like.marcReader(),
+          null);
     }
 
     @Override

@@ -42,6 +42,10 @@ final class Packer implements FileSink {
     }
   }
 
+  static boolean isStandIn(FileRef file) {
+    return file.name().matches(IN_PACK + "?[0-9]+");
+  }
+
   /** The place of a stand-in among the files that its task saved. */
   static Part locate(FileRef standIn, List<FileRef> saved) {
     String name = standIn.name();

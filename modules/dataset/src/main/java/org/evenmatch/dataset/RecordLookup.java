@@ -177,11 +177,19 @@ public final class RecordLookup {
   /** The last entry of each id that has one. */
   private static Map<String, Hit> latest(
       FileWork.Runner runner, List<Batch> batches, Collection<String> ids) {
-    Map<String, Hit> latest = new HashMap<>();
-    for (List<Hit> hits :
-        Parallel.map(probes(batches, ids), runner.atOnce(), probe -> probe(runner, probe))) {
-      hits.forEach(hit -> latest.put(hit.id(), hit));
+    List<Probe> probes = probes(batches, ids);
+    List<List<Hit>> found = Parallel.map(probes, runner.atOnce(), probe -> probe(runner, probe));
+    Map<String, List<Hit>> entries = new HashMap<>();
+    for (int i = 0; i < probes.size(); i++) {
+      for (Hit hit : found.get(i)) {
+        List<Hit> ofId = entries.computeIfAbsent(hit.id(), _ -> new ArrayList<>());
+        if (probes.get(i).file().patch() == null || !ofId.remove(hit)) {
+          ofId.add(hit);
+        }
+      }
     }
+    Map<String, Hit> latest = new HashMap<>();
+    entries.values().forEach(hits -> hits.forEach(hit -> latest.put(hit.id(), hit)));
     return latest;
   }
 

@@ -1,6 +1,8 @@
 package org.evenmatch.dataset;
 
 import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -17,14 +19,19 @@ import org.evenmatch.files.FileSink;
 import org.evenmatch.files.FileSource;
 import org.jspecify.annotations.Nullable;
 
-/** Scratch files for one batch's sorted runs: in memory while small, then in one temporary file. */
+/**
+ * Room for one batch's sorted runs and tables: in memory while small, then in one temporary file.
+ */
 final class RunSpool implements FileSink, FileSource, AutoCloseable {
   private static final int MEMORY_BYTES = 1 << 20;
+  private static final int SLAB_BYTES = 64 << 20;
 
   private final Path folder;
   private final long memoryBytes;
   private final Map<String, byte[]> inMemory = new ConcurrentHashMap<>();
   private @Nullable FileChannel channel;
+  private @Nullable Arena arena;
+  private MemorySegment slab = MemorySegment.NULL;
   private long size;
 
   RunSpool(Path folder) {
@@ -47,15 +54,19 @@ final class RunSpool implements FileSink, FileSource, AutoCloseable {
     FileRef file = new FileRef(Long.toString(start), length, List.of());
     if (start + length <= memoryBytes) {
       inMemory.put(file.name(), Arrays.copyOf(content, length));
-      return file;
+    } else {
+      write(content, length, start);
     }
+    return file;
+  }
+
+  private void write(byte[] content, int length, long start) {
     try {
       DiskSpace.of(folder).require(length);
       ByteBuffer bytes = ByteBuffer.wrap(content, 0, length);
       while (bytes.hasRemaining()) {
         channel().write(bytes, start + bytes.position());
       }
-      return file;
     } catch (IOException e) {
       throw failure(e);
     }
@@ -81,9 +92,40 @@ final class RunSpool implements FileSink, FileSource, AutoCloseable {
     }
   }
 
+  /**
+   * Zeroed memory outside the heap, which lasts until the spool is closed. Beyond the first bytes
+   * it is a mapping of the file, so the system keeps as much of it in memory as it has room for.
+   */
+  synchronized MemorySegment allocate(long bytes) {
+    arena = arena == null ? Arena.ofShared() : arena;
+    if (slab.byteSize() < bytes) {
+      // A process may have only some 65,000 mappings.
+      long length = Math.max(bytes, Math.min(size / 8, SLAB_BYTES));
+      long start = reserve(length);
+      slab = start + length <= memoryBytes ? arena.allocate(length) : map(start, length, arena);
+    }
+    MemorySegment taken = slab.asSlice(0, bytes);
+    slab = slab.asSlice(bytes);
+    return taken;
+  }
+
+  /** Writes the zeros first, as a mapping has no good way to report a full disk. */
+  private MemorySegment map(long start, long length, Arena owner) {
+    byte[] zeros = new byte[(int) Math.min(length, MEMORY_BYTES)];
+    for (long at = 0; at < length; at += zeros.length) {
+      write(zeros, (int) Math.min(zeros.length, length - at), start + at);
+    }
+    try {
+      return channel().map(FileChannel.MapMode.READ_WRITE, start, length, owner);
+    } catch (IOException e) {
+      throw failure(e);
+    }
+  }
+
   @Override
   public synchronized void close() {
-    try {
+    try (var _ = arena) {
+      arena = null;
       if (channel != null) {
         channel.close();
       }
@@ -92,7 +134,7 @@ final class RunSpool implements FileSink, FileSource, AutoCloseable {
     }
   }
 
-  private synchronized long reserve(int length) {
+  private synchronized long reserve(long length) {
     size += length;
     return size - length;
   }

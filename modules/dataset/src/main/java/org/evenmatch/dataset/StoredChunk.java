@@ -1,34 +1,64 @@
 package org.evenmatch.dataset;
 
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.evenmatch.files.FileSink;
+import org.evenmatch.record.Column;
 import org.evenmatch.record.RecordChunk;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A chunk that is in the store, but has no place in a batch yet. Any node can make one.
  *
- * @param segment null if it has only deletions
- * @param index with rows counted from the chunk's first; it is not stored
+ * @param segment its new rows, unless there are none or they are {@code few}
+ * @param few new rows that are left to be stored with those of other chunks
+ * @param rows its records, reused ones included
+ * @param index with new rows counted from the chunk's first, and the position {@code ~n} for the
+ *     reused row n; it is not stored
  * @param indexBytes its content
  */
 public record StoredChunk(
     @Nullable Segment segment,
+    @Nullable Few few,
+    int rows,
     IndexFile index,
     byte[] indexBytes,
     IdRange ids,
     long idBytes,
     Map<String, Long> fieldBytes) {
-  /** Stores a chunk that has rows. */
-  public static StoredChunk write(RecordChunk chunk, FileSink sink) {
+
+  /** Rows that fill less than a quarter of a segment. */
+  public record Few(Column ids, Map<String, Column> fields) {}
+
+  /** Stores a chunk that has rows, but for those that are reusable. */
+  public static StoredChunk write(
+      RecordChunk chunk, FileSink sink, @Nullable ReusableRows reusable) {
     Map<String, Long> fieldBytes = new LinkedHashMap<>();
     Chunks.countBytes(chunk, fieldBytes);
-    RecordChunk records = Chunks.without(chunk, chunk.deletions());
+    int[] reused = reusable == null ? null : reusable.find(chunk, fieldBytes);
+    BitSet unwritten = (BitSet) chunk.deletions().clone();
+    int[] positions = new int[chunk.rows()];
+    for (int i = 0, row = 0; i < positions.length; i++) {
+      if (reused != null && reused[i] != DigestTable.ABSENT) {
+        positions[i] = ~reused[i];
+        unwritten.set(i);
+      } else {
+        positions[i] =
+            unwritten.get(i) ? IndexFile.deletionPosition(row) : IndexFile.rowPosition(row++);
+      }
+    }
+    RecordChunk fresh = Chunks.without(chunk, unwritten);
+    boolean few =
+        reusable != null
+            && 4 * fresh.rows() < RecordChunk.MAX_ROWS
+            && 4 * Chunks.rawBytes(fresh) < RecordChunk.TARGET_BYTES;
     RunSpool memory = RunSpool.inMemory();
-    IndexFile index = IndexWriter.write(chunk, 0, memory).getFirst();
+    IndexFile index = IndexWriter.write(chunk.ids(), positions, HashRange.ALL, memory).getFirst();
     return new StoredChunk(
-        records.rows() == 0 ? null : Segment.write(records, sink),
+        fresh.rows() == 0 || few ? null : Segment.write(fresh, sink),
+        fresh.rows() > 0 && few ? new Few(fresh.ids(), fresh.fields()) : null,
+        chunk.rows() - chunk.deletions().cardinality(),
         index,
         memory.read(index.file()),
         IdRange.of(chunk.ids()),
@@ -39,9 +69,5 @@ public record StoredChunk(
   /** Its records and deletions. */
   public int entries() {
     return index.entries();
-  }
-
-  int rows() {
-    return segment == null ? 0 : segment.rows();
   }
 }

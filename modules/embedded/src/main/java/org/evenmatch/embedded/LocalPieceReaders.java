@@ -46,7 +46,7 @@ final class LocalPieceReaders implements PieceReaders, AutoCloseable {
     InputStream in = new ByteBufferBackedInputStream(bytes.slice());
     return threads.submit(
         () ->
-            StoredPiece.read(piece, in, sink, workspace.scratch(), workspace.slots())
+            StoredPiece.read(piece, in, sink, workspace.scratch(), workspace.slots(), null)
                 .asRead(batch));
   }
 

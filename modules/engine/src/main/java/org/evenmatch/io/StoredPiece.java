@@ -11,6 +11,7 @@ import org.evenmatch.base.Failure;
 import org.evenmatch.base.MemoryBudget;
 import org.evenmatch.base.MemoryUse;
 import org.evenmatch.dataset.ChunkSlots;
+import org.evenmatch.dataset.ReusableRows;
 import org.evenmatch.dataset.StoredChunk;
 import org.evenmatch.files.FileSink;
 import org.evenmatch.format.Piece;
@@ -19,6 +20,7 @@ import org.evenmatch.format.ReaderState;
 import org.evenmatch.format.RecordFiles;
 import org.evenmatch.format.RecordSink;
 import org.evenmatch.format.RejectedRecord;
+import org.evenmatch.record.KnownRecords;
 import org.evenmatch.record.RecordChunk;
 import org.jspecify.annotations.Nullable;
 
@@ -32,11 +34,19 @@ public record StoredPiece(
   /** A file with more rejects in one piece is read in sequence, which holds none of them. */
   private static final int MOST_REJECTS = 2000;
 
-  /** Reads and stores a piece, once one of the slots is free. */
+  /**
+   * Reads and stores a piece, once one of the slots is free. {@code known} is what the batch's
+   * writer knows, or null if the records need no digests.
+   */
   public static StoredPiece read(
-      Piece piece, InputStream bytes, FileSink sink, Path scratch, ChunkSlots slots)
+      Piece piece,
+      InputStream bytes,
+      FileSink sink,
+      Path scratch,
+      ChunkSlots slots,
+      @Nullable KnownRecords known)
       throws IOException {
-    Found found = new Found(sink, slots.budget());
+    Found found = new Found(sink, slots.budget(), known);
     try (var _ = slots.budget().reserve(MemoryUse.PIECE)) {
       ReaderState state = RecordFiles.readPiece(piece, bytes, scratch, found);
       return new StoredPiece(state, found.chunks, found.rejects);
@@ -60,8 +70,10 @@ public record StoredPiece(
     final List<RejectedRecord> rejects = new ArrayList<>();
     private final FileSink sink;
     private final MemoryBudget budget;
+    private final @Nullable KnownRecords known;
 
-    Found(FileSink sink, MemoryBudget budget) {
+    Found(FileSink sink, MemoryBudget budget, @Nullable KnownRecords known) {
+      this.known = known;
       this.sink = sink;
       this.budget = budget;
     }
@@ -74,7 +86,8 @@ public record StoredPiece(
     @Override
     public void accept(RecordChunk chunk) {
       if (chunk.rows() > 0) {
-        chunks.add(StoredChunk.write(chunk, sink));
+        chunks.add(
+            StoredChunk.write(chunk, sink, known instanceof ReusableRows rows ? rows : null));
       }
     }
 

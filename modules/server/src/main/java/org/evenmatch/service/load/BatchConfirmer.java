@@ -7,9 +7,11 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.Parallel;
 import org.evenmatch.dataset.Batch;
@@ -113,7 +115,7 @@ final class BatchConfirmer {
               needed,
               ids == null ? _ -> {} : ids::mark);
       check(staged, count);
-      Batch batch = onLiveNodes(count.batch());
+      Batch batch = count.batch().withFiles(onLiveNodes(Stream.of(count.batch())));
       boolean completed = batch.rows() > staged.batch().rows();
       ConfirmBatch.Answer answer =
           metadata.submit(
@@ -154,11 +156,13 @@ final class BatchConfirmer {
       Map<String, StagedBatch> bySource,
       List<FileRef> files,
       @Nullable Long position) {
-    List<FileRef> live = restore.apply(files);
-    List<StagedBatch> staged =
+    List<StagedBatch> located =
         bySource.values().stream()
-            .map(each -> each.with(BundleSink.locate(each.batch(), live), List.of()))
+            .map(each -> each.with(BundleSink.locate(each.batch(), files), List.of()))
             .toList();
+    Function<FileRef, FileRef> live = onLiveNodes(located.stream().map(StagedBatch::batch));
+    List<StagedBatch> staged =
+        located.stream().map(each -> each.with(each.batch().withFiles(live), List.of())).toList();
     List<CurrentBatches> queries =
         staged.stream().map(each -> BatchCounter.query(each, isChecked(each))).toList();
     List<CurrentBatches.Answer> before =
@@ -278,10 +282,10 @@ final class BatchConfirmer {
   }
 
   /** Makes sure that every copy is on a live node, as a holder may have died during the upload. */
-  private Batch onLiveNodes(Batch batch) {
+  private Function<FileRef, FileRef> onLiveNodes(Stream<Batch> batches) {
     Map<String, FileRef> restored =
-        restore.apply(batch.files()).stream()
+        restore.apply(batches.flatMap(batch -> batch.files().stream()).distinct().toList()).stream()
             .collect(Collectors.toMap(FileRef::name, file -> file));
-    return batch.withFiles(file -> restored.getOrDefault(file.name(), file));
+    return file -> restored.getOrDefault(file.name(), file);
   }
 }

@@ -28,6 +28,7 @@ import org.evenmatch.dataset.BundleSink;
 import org.evenmatch.dataset.ChunkSlots;
 import org.evenmatch.dataset.FirstIds;
 import org.evenmatch.dataset.NameRules;
+import org.evenmatch.dataset.ReusableRows;
 import org.evenmatch.dataset.StoredChunk;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSink;
@@ -77,11 +78,25 @@ public final class Datasets {
   /** Or once its different field names have so many characters, as one command holds them all. */
   private static final int BUNDLE_NAME_CHARACTERS = 1 << 20;
 
-  /** What loads need of the store. */
+  /** A smaller dump in a bundle is stored again, as that costs less than listing older files. */
+  private static final int LEAST_REUSING_BYTES = 4 << 10;
+
+  /**
+   * What loads need of the store.
+   *
+   * @param sound those of some files whose copies prove intact
+   */
   record Storage(
-      FileSource files, Function<String, FileSink> sinks, UnaryOperator<List<FileRef>> restore) {
+      FileSource files,
+      Function<String, FileSink> sinks,
+      UnaryOperator<List<FileRef>> restore,
+      UnaryOperator<List<FileRef>> sound) {
     static Storage of(FileStore store) {
-      return new Storage(store, store::spreadingSink, store::restore);
+      return new Storage(
+          store,
+          store::spreadingSink,
+          store::restore,
+          files -> HeldSources.sound(store.check(files)));
     }
 
     FileSink sink(String owner) {
@@ -190,8 +205,10 @@ public final class Datasets {
         dataset,
         null,
         "bundle " + caller.key(),
+        maxShrink != null,
         (upload, _) -> {
           BundleSink sink = new BundleSink(storage.sink(upload.id()));
+          HeldSources held = held(upload);
           Map<String, StagedBatch> staged = new LinkedHashMap<>();
           Set<String> fields = new HashSet<>();
           long nameCharacters = 0;
@@ -213,12 +230,16 @@ public final class Datasets {
                 new Upload(upload.id() + "/" + n, dataset, caller.key() + "." + n, upload.node());
             Iterator<File> one =
                 List.of(new File(file.name(), new ByteArrayInputStream(bytes))).iterator();
-            try (BatchWriter writer = new BatchWriter(sink, scratch, slots)) {
+            try {
               NameRules.checkBatch(dataset, source);
               BatchRequest request =
                   BatchRequest.load(options.withSource(source), maxShrink, one, null, scratch);
-              StagedBatch written =
-                  request.write(own, writer, null, stored, titles(own, request), budget);
+              StagedBatch written;
+              try (ReusableRows reusable =
+                      bytes.length < LEAST_REUSING_BYTES ? null : held.open(request);
+                  BatchWriter writer = new BatchWriter(sink, scratch, slots, reusable)) {
+                written = request.write(own, writer, null, stored, titles(own, request), budget);
+              }
               staged.put(source, written);
               for (String field : written.batch().fields()) {
                 nameCharacters += fields.add(field) ? field.length() : 0;
@@ -335,6 +356,7 @@ public final class Datasets {
         dataset,
         request.options().source(),
         request.deleted() != null ? "delete " + caller.key() : caller.key(),
+        request.maxShrink() != null,
         (upload, begun) -> {
           BatchReceipt earlier = begun.earlier();
           if (earlier != null) {
@@ -342,7 +364,7 @@ public final class Datasets {
             Fingerprint again = request.readAgain(titles(upload, request), budget);
             return Fingerprint.check(earlier, again.value(), again.digest());
           }
-          StagedBatch staged = write(request, upload);
+          StagedBatch staged = write(request, upload, begun.before().sourceExists());
           BatchReceipt receipt =
               confirmer.confirm(staged, caller, request.deleted(), begun.before());
           return Fingerprint.check(receipt, staged.fingerprint(), staged.digest());
@@ -350,7 +372,8 @@ public final class Datasets {
   }
 
   /** Runs the work of an upload, which gets the receipt of its key if that is applied already. */
-  private <T> T uploading(String dataset, @Nullable String source, String key, UploadWork<T> work)
+  private <T> T uploading(
+      String dataset, @Nullable String source, String key, boolean dumps, UploadWork<T> work)
       throws IOException {
     try (var _ = admit()) {
       while (true) {
@@ -360,7 +383,7 @@ public final class Datasets {
         active.add(upload.id());
         try {
           BeginUpload.Answer begun =
-              cluster.metadata().submit(new BeginUpload(upload, source, false));
+              cluster.metadata().submit(new BeginUpload(upload, source, false, dumps));
           seenPosition = begun.before().position();
           if (!begun.closed()) {
             return work.apply(upload, begun);
@@ -377,7 +400,8 @@ public final class Datasets {
     }
   }
 
-  private StagedBatch write(BatchRequest request, Upload upload) throws IOException {
+  private StagedBatch write(BatchRequest request, Upload upload, boolean sourceExists)
+      throws IOException {
     BatchLimit limit = new BatchLimit(cluster.peers().stream().map(Cluster.Peer::member).toList());
     FileSink files = storage.sink(upload.id());
     FileSink counted =
@@ -386,12 +410,25 @@ public final class Datasets {
           return files.save(content, length);
         };
     Consumer<StoredChunk> countPiece = _ -> limit.count();
-    try (BatchWriter writer = new BatchWriter(counted, scratch, slots);
+    try (ReusableRows reusable = sourceExists ? held(upload).open(request) : null;
+        BatchWriter writer = new BatchWriter(counted, scratch, slots, reusable);
         PieceDispatcher readers =
             new PieceDispatcher(
-                cluster, rpc, pieces, upload.id(), countPiece.andThen(writer::append))) {
-      return request.write(upload, writer, readers, stored, titles(upload, request), budget);
+                cluster,
+                rpc,
+                pieces,
+                upload.id(),
+                countPiece.andThen(writer::append),
+                writer.known())) {
+      StagedBatch staged =
+          request.write(upload, writer, readers, stored, titles(upload, request), budget);
+      limit.check(staged.batch().parts().size());
+      return staged;
     }
+  }
+
+  private HeldSources held(Upload upload) {
+    return new HeldSources(cluster.metadata(), storage, scratch, slots, upload.id());
   }
 
   private Predicate<String> titles(Upload upload, BatchRequest request) {

@@ -21,11 +21,13 @@ import org.evenmatch.base.Failure;
 import org.evenmatch.base.MemoryBudget;
 import org.evenmatch.base.MemoryUse;
 import org.evenmatch.base.Waits;
+import org.evenmatch.dataset.ReusableRows;
 import org.evenmatch.dataset.StoredChunk;
 import org.evenmatch.format.Piece;
 import org.evenmatch.format.PieceReaders;
 import org.evenmatch.membership.Cluster;
 import org.evenmatch.metadata.Member;
+import org.evenmatch.record.KnownRecords;
 import org.evenmatch.rpc.Rpc;
 import org.evenmatch.store.Copysets;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +39,9 @@ import tools.jackson.databind.util.ByteBufferBackedInputStream;
  * Gives each piece of one load to the next free reader: on this node, or once the load proves
  * large, on a few idle nodes of its copysets. One that fails costs only the time to read its pieces
  * again.
+ *
+ * <p>Only this node knows the rows that a dump can reuse, and sending a piece costs more than
+ * finding them. So the others get no piece while such rows are being found.
  */
 final class PieceDispatcher implements PieceReaders, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(PieceDispatcher.class);
@@ -61,6 +66,7 @@ final class PieceDispatcher implements PieceReaders, AutoCloseable {
   private final PieceService local;
   private final String upload;
   private final Consumer<StoredChunk> kept;
+  private final KnownRecords known;
   private final Member self;
   private final MemoryBudget.Reservation readAhead;
   private final ExecutorService threads = ComputeThreads.executor();
@@ -68,6 +74,9 @@ final class PieceDispatcher implements PieceReaders, AutoCloseable {
 
   /** Each node, once for every further piece that it would take now. */
   private final BlockingQueue<Member> free = new LinkedBlockingQueue<>();
+
+  /** What was taken out of {@link #free} while rows were being reused. */
+  private final BlockingQueue<Member> resting = new LinkedBlockingQueue<>();
 
   private final Map<Member, Integer> offers = new ConcurrentHashMap<>();
 
@@ -77,7 +86,13 @@ final class PieceDispatcher implements PieceReaders, AutoCloseable {
   private int started;
 
   PieceDispatcher(
-      Cluster cluster, Rpc rpc, PieceService local, String upload, Consumer<StoredChunk> kept) {
+      Cluster cluster,
+      Rpc rpc,
+      PieceService local,
+      String upload,
+      Consumer<StoredChunk> kept,
+      KnownRecords known) {
+    this.known = known;
     this.cluster = cluster;
     this.rpc = rpc;
     this.local = local;
@@ -101,9 +116,12 @@ final class PieceDispatcher implements PieceReaders, AutoCloseable {
 
   @Override
   public Future<Optional<Read>> start(Piece piece, ByteBuffer bytes) {
-    if (++started % ASKED_EVERY
-        == (self.threads() == 1 ? FIRST_ASKED_BY_ONE_THREAD : FIRST_ASKED_AT)) {
-      neighbours().forEach(node -> threads.execute(() -> ask(node)));
+    if (!isReusing()) {
+      resting.drainTo(free);
+      if (++started % ASKED_EVERY
+          == (self.threads() == 1 ? FIRST_ASKED_BY_ONE_THREAD : FIRST_ASKED_AT)) {
+        neighbours().forEach(node -> threads.execute(() -> ask(node)));
+      }
     }
     PieceService.Request request = new PieceService.Request(upload, piece);
     return threads.submit(() -> read(request, bytes).piece().asRead(kept));
@@ -114,6 +132,10 @@ final class PieceDispatcher implements PieceReaders, AutoCloseable {
     threads.shutdownNow();
     threads.close();
     readAhead.close();
+  }
+
+  private boolean isReusing() {
+    return known instanceof ReusableRows rows && rows.isFinding();
   }
 
   private long memoryShare() {
@@ -162,9 +184,13 @@ final class PieceDispatcher implements PieceReaders, AutoCloseable {
       if (dismissed.contains(node)) {
         continue;
       }
+      if (!node.equals(self) && isReusing()) {
+        resting.add(node);
+        continue;
+      }
       try {
         if (node.equals(self)) {
-          return local.read(request, new ByteBufferBackedInputStream(bytes.slice()));
+          return local.read(request, new ByteBufferBackedInputStream(bytes.slice()), known);
         }
         PieceService.Answer answer = send(node, request, bytes);
         if (answer != null) {

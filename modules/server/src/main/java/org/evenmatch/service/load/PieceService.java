@@ -9,6 +9,7 @@ import org.evenmatch.dataset.ChunkSlots;
 import org.evenmatch.files.FileSink;
 import org.evenmatch.format.Piece;
 import org.evenmatch.io.StoredPiece;
+import org.evenmatch.record.KnownRecords;
 import org.evenmatch.rpc.Operation;
 import org.evenmatch.rpc.Rpc;
 
@@ -44,7 +45,9 @@ final class PieceService {
     this.slots = slots;
     this.own = own;
     rpc.serve(OFFER, this::offer);
-    rpc.serveUpload(READ, (request, bytes) -> ComputeThreads.call(() -> read(request, bytes)));
+    rpc.serveUpload(
+        READ,
+        (request, bytes) -> ComputeThreads.call(() -> read(request, bytes, KnownRecords.NONE)));
   }
 
   int atOnce() {
@@ -59,9 +62,10 @@ final class PieceService {
     return own.count();
   }
 
-  Answer read(Request request, InputStream bytes) throws IOException {
+  Answer read(Request request, InputStream bytes, KnownRecords known) throws IOException {
     FileSink sink = storage.sink(request.upload());
-    return new Answer(StoredPiece.read(request.piece(), bytes, sink, scratch, slots), offer(0));
+    return new Answer(
+        StoredPiece.read(request.piece(), bytes, sink, scratch, slots, known), offer(0));
   }
 
   private int offer(long age) {

@@ -7,11 +7,13 @@ import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.Wire;
 import org.evenmatch.dataset.Batch;
+import org.evenmatch.dataset.BatchUnion;
 import org.evenmatch.dataset.BatchWriter;
 import org.evenmatch.dataset.ChunkSlots;
 import org.evenmatch.dataset.RecordLookup;
 import org.evenmatch.dataset.Snapshot;
 import org.evenmatch.files.FileRef;
+import org.evenmatch.files.FileSink;
 import org.evenmatch.files.FileWork;
 import org.evenmatch.io.DumpGaps;
 import org.evenmatch.metadata.DatasetTable.Upload;
@@ -66,14 +68,16 @@ final class StoredVersions {
     if (ids.isEmpty()) {
       return dump;
     }
-    try (BatchWriter writer = new BatchWriter(storage.sink(staged.upload().id()), scratch, slots)) {
+    FileSink sink = storage.sink(staged.upload().id());
+    try (BatchWriter writer = new BatchWriter(sink, scratch, slots)) {
       if (!copy(ids, Objects.requireNonNull(before), writer)) {
         return dump;
       }
-      writer.append(dump, storage.files());
+      Batch versions = writer.finish(dump.source(), false);
       Stream<Batch> origins =
           Stream.concat(Stream.of(dump), RecordLookup.holders(runner, before, ids));
-      return writer.finish(dump.source(), true).withMarcReader(Batch.oldestReader(origins));
+      return BatchUnion.of(dump, versions, storage.files(), sink)
+          .withMarcReader(Batch.oldestReader(origins));
     }
   }
 

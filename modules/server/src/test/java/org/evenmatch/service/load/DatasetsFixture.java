@@ -13,11 +13,13 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import org.evenmatch.dataset.TestSnapshots;
+import org.evenmatch.files.FileRef;
 import org.evenmatch.files.MemoryFiles;
 import org.evenmatch.format.ReadOptions;
 import org.evenmatch.membership.FakeCluster;
@@ -44,16 +46,7 @@ abstract class DatasetsFixture {
   @BeforeEach
   void start() {
     for (String id : List.of("a", "b", "c", "d")) {
-      Rpc rpc = network.node(id + ":1");
-      nodes.put(
-          id,
-          new Datasets(
-              cluster.add(id, id + ":1", rpc),
-              rpc,
-              new Datasets.Storage(files, files::sink, refs -> refs),
-              scratch,
-              MemoryPlan.of(1L << 30, 4).nodeBudget(1),
-              Duration.ofMillis(1)));
+      nodes.put(id, node(id, new Datasets.Storage(files, files::sink, refs -> refs, this::sound)));
     }
     datasets = nodes.get("b");
   }
@@ -80,10 +73,8 @@ abstract class DatasetsFixture {
   /** A node that lets something happen between its first count and its confirmation. */
   Datasets interrupted(Executable meanwhile) {
     AtomicBoolean happened = new AtomicBoolean();
-    Rpc rpc = network.node("e:1");
-    return new Datasets(
-        cluster.add("e", "e:1", rpc),
-        rpc,
+    return node(
+        "e",
         new Datasets.Storage(
             files,
             files::sink,
@@ -92,10 +83,24 @@ abstract class DatasetsFixture {
                 assertDoesNotThrow(meanwhile);
               }
               return refs;
-            }),
+            },
+            this::sound));
+  }
+
+  Datasets node(String id, Datasets.Storage storage) {
+    Rpc rpc = network.node(id + ":1");
+    return new Datasets(
+        cluster.add(id, id + ":1", rpc),
+        rpc,
+        storage,
         scratch,
         MemoryPlan.of(1L << 30, 4).nodeBudget(1),
         Duration.ofMillis(1));
+  }
+
+  List<FileRef> sound(List<FileRef> some) {
+    Set<String> stored = files.names();
+    return some.stream().filter(file -> stored.contains(file.name())).toList();
   }
 
   Map<String, String> current() {

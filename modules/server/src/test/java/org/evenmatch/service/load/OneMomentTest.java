@@ -83,7 +83,7 @@ class OneMomentTest extends DatasetsFixture {
           return files.read(file, offset, length);
         };
     Rpc rpc = network.node("e:1");
-    Datasets.Storage storage = new Datasets.Storage(racing, files::sink, refs -> refs);
+    Datasets.Storage storage = new Datasets.Storage(racing, files::sink, refs -> refs, this::sound);
     return new Datasets(
         cluster.add("e", "e:1", rpc),
         rpc,

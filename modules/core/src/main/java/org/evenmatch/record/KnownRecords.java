@@ -1,0 +1,25 @@
+package org.evenmatch.record;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The stored records that a reader need not parse again. A <i>digest</i> is 16 bytes of a SHA-256
+ * over a record's raw bytes and all else that decides how those are read. So records with one
+ * digest have one id and the same values.
+ */
+@FunctionalInterface
+public interface KnownRecords {
+  /**
+   * The reserved column of the digests. A record that was not parsed has only its id and its
+   * digest, with one more byte. Such a row is never stored.
+   */
+  String DIGESTS = " digest";
+
+  int DIGEST_BYTES = 16;
+
+  /** Knows none, so that every record is parsed and gets its digest. */
+  KnownRecords NONE = _ -> null;
+
+  /** The id of the stored record whose digest starts the array, if there is one. */
+  @Nullable String idOf(byte[] digest);
+}

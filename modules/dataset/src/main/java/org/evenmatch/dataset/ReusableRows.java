@@ -1,0 +1,236 @@
+package org.evenmatch.dataset;
+
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.evenmatch.base.ByteReader;
+import org.evenmatch.base.Failure;
+import org.evenmatch.base.Waits;
+import org.evenmatch.files.FileRef;
+import org.evenmatch.files.FileSource;
+import org.evenmatch.record.Column;
+import org.evenmatch.record.KnownRecords;
+import org.evenmatch.record.RecordChunk;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The stored rows that a dump may list again instead of storing their records anew.
+ *
+ * <p>A row is reused only for a record of the dump that has its digest, and so its id and values.
+ * It does not matter whether the row is live, or what happens to its batch meanwhile: the dump
+ * means what it would mean if it stored every record. The caller keeps the files until the dump
+ * lists them.
+ */
+public final class ReusableRows implements KnownRecords, AutoCloseable {
+  /** A segment is decoded in full only if one in so many of its rows lacks a reader's digest. */
+  private static final int RARE = 16;
+
+  /**
+   * A segment, and its first row in the index that the dump may patch, or -1 if it is not in that.
+   */
+  record Offer(Segment segment, int indexedAt) {}
+
+  private final FileSource files;
+  private final RunSpool spool;
+  private final List<Offer> offers;
+  private final List<IndexFile> index;
+  private final int[] starts;
+  private final DigestTable table;
+  private final RowDigests digests = new RowDigests();
+
+  /** For each segment with readers' digests, where each id starts, and then the ids. */
+  private final MemorySegment[] ids;
+
+  private final Map<String, Double> meanBytes = new HashMap<>();
+  private volatile boolean finding = true;
+
+  private ReusableRows(
+      List<Offer> offers, List<IndexFile> index, FileSource files, RunSpool spool) {
+    this.files = files;
+    this.spool = spool;
+    this.offers = offers;
+    this.index = index;
+    starts = Batch.startsOf(offers.stream().map(Offer::segment).toList());
+    table = new DigestTable(rows(), spool);
+    ids = new MemorySegment[offers.size()];
+  }
+
+  /**
+   * Reads the digests of a source's batches. Returns null if they offer no row.
+   *
+   * @param sound whether a file may be listed again; one that cannot be read is passed over too
+   */
+  public static @Nullable ReusableRows of(
+      List<Batch> batches,
+      Predicate<FileRef> sound,
+      FileSource files,
+      Path scratch,
+      ChunkSlots slots) {
+    List<Batch> largestFirst =
+        batches.stream().sorted(Comparator.comparingInt(Batch::rows).reversed()).toList();
+    List<Offer> offers = new ArrayList<>();
+    long rows = 0;
+    for (int number = 0; number < largestFirst.size(); number++) {
+      int[] indexed = largestFirst.get(number).segmentStarts();
+      for (int i = 0; i < indexed.length; i++) {
+        Segment segment = largestFirst.get(number).segments().get(i);
+        if (sound.test(segment.file()) && rows + segment.rows() <= Batch.MAX_ROWS) {
+          offers.add(new Offer(segment, number == 0 ? indexed[i] : -1));
+          rows += segment.rows();
+        }
+      }
+    }
+    if (offers.isEmpty()) {
+      return null;
+    }
+    List<IndexFile> index = IndexFile.baseOf(largestFirst.getFirst().index());
+    boolean patchable =
+        index.stream().allMatch(file -> sound.test(file.file()) && !file.lacksChecks());
+    RunSpool spool = new RunSpool(scratch);
+    try {
+      ReusableRows reusable = new ReusableRows(offers, patchable ? index : List.of(), files, spool);
+      reusable.read(batches, slots);
+      return reusable;
+    } catch (RuntimeException | Error e) {
+      spool.close();
+      throw e;
+    }
+  }
+
+  @Override
+  public @Nullable String idOf(byte[] digest) {
+    int row = table.find(ByteReader.longAt(digest, 0), ByteReader.longAt(digest, Long.BYTES), 0);
+    if (row == DigestTable.ABSENT) {
+      return null;
+    }
+    int segment = Batch.segmentOf(starts, row);
+    long text = Integer.BYTES * (offers.get(segment).segment().rows() + 1L);
+    int start = ids[segment].getAtIndex(ValueLayout.JAVA_INT_UNALIGNED, row - starts[segment]);
+    int end = ids[segment].getAtIndex(ValueLayout.JAVA_INT_UNALIGNED, row - starts[segment] + 1L);
+    byte[] id = ids[segment].asSlice(text + start, end - start).toArray(ValueLayout.JAVA_BYTE);
+    return new String(id, StandardCharsets.UTF_8);
+  }
+
+  /** Whether the latest chunk had enough stored rows to be worth reading where they are known. */
+  public boolean isFinding() {
+    return finding;
+  }
+
+  @Override
+  public void close() {
+    spool.close();
+  }
+
+  /**
+   * For each entry of a chunk, the number of an equal row or {@link DigestTable#ABSENT}.
+   *
+   * @param fieldBytes gains the likely sizes of the records that were not parsed
+   */
+  int[] find(RecordChunk chunk, Map<String, Long> fieldBytes) {
+    long[] halves = digests.of(chunk, true);
+    Column given = chunk.field(DIGESTS);
+    int[] rows = new int[chunk.rows()];
+    int found = 0;
+    int unparsed = 0;
+    for (int i = 0, guess = 0; i < rows.length; i++) {
+      rows[i] =
+          chunk.deletions().get(i)
+              ? DigestTable.ABSENT
+              : table.find(halves[2 * i], halves[2 * i + 1], guess);
+      boolean parsed = given.count(i) == 0 || given.length(given.rowStarts()[i]) == DIGEST_BYTES;
+      if (rows[i] != DigestTable.ABSENT) {
+        guess = rows[i] + 1;
+        found++;
+        unparsed += parsed ? 0 : 1;
+      } else if (!parsed) {
+        throw new IllegalStateException(chunk.ids().text(i) + " is neither parsed nor stored");
+      }
+    }
+    finding = 8 * found >= rows.length;
+    long skipped = unparsed;
+    // Each row has counted one byte already.
+    fieldBytes.replaceAll(
+        (name, bytes) ->
+            name.equals(DIGESTS)
+                ? bytes
+                : bytes + Math.round(skipped * (meanBytes.getOrDefault(name, 1.0) - 1)));
+    return rows;
+  }
+
+  List<Offer> offers() {
+    return offers;
+  }
+
+  /** The number of each offer's first row, as {@link #find} counts. */
+  int[] starts() {
+    return starts;
+  }
+
+  int rows() {
+    return starts[starts.length - 1] + offers.getLast().segment().rows();
+  }
+
+  /** The index that the dump may patch, or none. */
+  List<IndexFile> index() {
+    return index;
+  }
+
+  /**
+   * Reads the offered files. The loss of one is no reason to give up, as a new try does without it.
+   */
+  FileSource files() {
+    return (file, offset, length) -> {
+      try {
+        return files.read(file, offset, length);
+      } catch (Failure lost) {
+        throw new Failure(Failure.Kind.NOT_NOW, lost.getMessage() + "; send the dump again", lost);
+      }
+    };
+  }
+
+  private void read(List<Batch> batches, ChunkSlots slots) {
+    double rows = batches.stream().mapToLong(Batch::rows).sum();
+    for (Batch batch : batches) {
+      batch.fieldBytes().forEach((name, bytes) -> meanBytes.merge(name, bytes / rows, Double::sum));
+    }
+    slots.compute(offers.size(), this::read);
+  }
+
+  /** Returns whether the offer could be read. If not, no record finds its rows. */
+  private boolean read(int offer) {
+    Segment segment = offers.get(offer).segment();
+    RecordChunk chunk;
+    boolean whole;
+    try {
+      chunk = segment.read(files, meanBytes.containsKey(DIGESTS) ? DIGESTS::equals : _ -> true);
+      whole = RARE * (chunk.rows() - chunk.field(DIGESTS).values()) >= chunk.rows();
+      chunk = whole && meanBytes.containsKey(DIGESTS) ? segment.read(files, _ -> true) : chunk;
+    } catch (Failure _) {
+      Waits.checkInterrupt();
+      return false;
+    }
+    if (chunk.fields().containsKey(DIGESTS)) {
+      Column column = chunk.ids();
+      long text = Integer.BYTES * (column.rows() + 1L);
+      ids[offer] = spool.allocate(text + column.byteSize());
+      MemorySegment.copy(
+          column.valueStarts(),
+          0,
+          ids[offer],
+          ValueLayout.JAVA_INT_UNALIGNED,
+          0,
+          column.rows() + 1);
+      MemorySegment.copy(
+          column.bytes(), 0, ids[offer], ValueLayout.JAVA_BYTE, text, column.byteSize());
+    }
+    table.add(starts[offer], digests.of(chunk, whole));
+    return true;
+  }
+}
