@@ -53,6 +53,11 @@ public record Batch(
     fieldBytes = FieldSizes.copyOf(fieldBytes);
   }
 
+  /** A batch that omits no row. */
+  public Batch(@Nullable String source, boolean replaces, List<Segment> segments, List<IndexFile> index, @Nullable IdRange ids, long idBytes, Map<String, Long> fieldBytes, int rows, int deletions, int displaced, int marcReader) {
+    this(source, replaces, segments, index, ids, idBytes, fieldBytes, rows, deletions, displaced, marcReader, null);
+  }
+
   /** A batch without MARC records. */
   public Batch(
       @Nullable String source,

@@ -96,8 +96,7 @@ record MergeBatches(List<Output> outputs) implements Work<MergeBatches.Written> 
           rows,
           deletions,
           0,
-          like.marcReader(),
-          null);
+          like.marcReader());
     }
 
     @Override
