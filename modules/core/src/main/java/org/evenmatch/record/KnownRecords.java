@@ -22,4 +22,10 @@ public interface KnownRecords {
 
   /** The id of the stored record whose digest starts the array, if there is one. */
   @Nullable String idOf(byte[] digest);
+
+  /** How many rows of a chunk were not parsed. */
+  static int unparsed(RecordChunk chunk) {
+    Column digests = chunk.fields().get(DIGESTS);
+    return digests == null ? 0 : digests.byteSize() - DIGEST_BYTES * digests.values();
+  }
 }

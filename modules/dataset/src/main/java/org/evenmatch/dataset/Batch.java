@@ -54,8 +54,31 @@ public record Batch(
   }
 
   /** A batch that omits no row. */
-  public Batch(@Nullable String source, boolean replaces, List<Segment> segments, List<IndexFile> index, @Nullable IdRange ids, long idBytes, Map<String, Long> fieldBytes, int rows, int deletions, int displaced, int marcReader) {
-    this(source, replaces, segments, index, ids, idBytes, fieldBytes, rows, deletions, displaced, marcReader, null);
+  public Batch(
+      @Nullable String source,
+      boolean replaces,
+      List<Segment> segments,
+      List<IndexFile> index,
+      @Nullable IdRange ids,
+      long idBytes,
+      Map<String, Long> fieldBytes,
+      int rows,
+      int deletions,
+      int displaced,
+      int marcReader) {
+    this(
+        source,
+        replaces,
+        segments,
+        index,
+        ids,
+        idBytes,
+        fieldBytes,
+        rows,
+        deletions,
+        displaced,
+        marcReader,
+        null);
   }
 
   /** A batch without MARC records. */

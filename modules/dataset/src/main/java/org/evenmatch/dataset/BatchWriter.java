@@ -2,7 +2,6 @@ package org.evenmatch.dataset;
 
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
-import java.util.BitSet;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -88,7 +87,7 @@ public final class BatchWriter implements Consumer<RecordChunk>, AutoCloseable {
   public void accept(RecordChunk chunk) {
     checkRoom(chunk.rows());
     idBytes += Chunks.rawBytes(chunk.ids());
-    chunk.fields().forEach((name, column) -> countField(name, Chunks.rawBytes(column)));
+    ReusableRows.fieldBytes(chunk, reusable).forEach(this::countField);
     joiner.add(chunk);
   }
 
@@ -204,7 +203,7 @@ public final class BatchWriter implements Consumer<RecordChunk>, AutoCloseable {
     byte[] run = chunk.indexBytes();
     return new Written(
         chunk.segment(),
-        few == null ? 0 : pool.add(new RecordChunk(few.ids(), few.fields(), new BitSet())),
+        few == null ? 0 : pool.add(few.chunk()),
         chunk.index().at(new Part(spool.save(run, run.length), null)),
         chunk.ids());
   }

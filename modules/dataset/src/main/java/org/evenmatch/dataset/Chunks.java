@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import org.evenmatch.record.Column;
+import org.evenmatch.record.KnownRecords;
 import org.evenmatch.record.Originals;
 import org.evenmatch.record.RecordChunk;
 
@@ -87,6 +88,7 @@ public final class Chunks {
   /** Adds the {@link #rawBytes} of each field to its total. */
   static void countBytes(RecordChunk chunk, Map<String, Long> totals) {
     chunk.fields().forEach((name, column) -> totals.merge(name, rawBytes(column), Long::sum));
+    totals.remove(KnownRecords.DIGESTS);
   }
 
   /** About the size of a column once it is written out, before compression. */

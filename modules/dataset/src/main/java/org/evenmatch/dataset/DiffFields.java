@@ -8,6 +8,9 @@ import java.util.List;
 import java.util.Set;
 import org.evenmatch.base.ByteWriter;
 import org.evenmatch.record.Column;
+import org.evenmatch.record.FieldNames;
+import org.evenmatch.record.KnownRecords;
+import org.evenmatch.record.Originals;
 import org.evenmatch.record.RecordChunk;
 import org.jspecify.annotations.Nullable;
 
@@ -24,12 +27,15 @@ record DiffFields(@Nullable List<String> names) {
   }
 
   boolean has(String name) {
-    return names == null || Collections.binarySearch(names, name) >= 0;
+    return names == null
+        ? !name.equals(KnownRecords.DIGESTS)
+        : Collections.binarySearch(names, name) >= 0;
   }
 
   /**
-   * The SHA-256 of the rows' ids and fields. It is all of SHA-256, since one sender writes both
-   * versions of a record. A missing field counts the same whether or not its segment has a column.
+   * The SHA-256 of the rows' ids, fields and originals. It is all of SHA-256, since one sender
+   * writes both versions of a record. A missing field counts the same whether or not its segment
+   * has a column.
    */
   static final class Digests {
     private final MessageDigest digest = StrongHash.newDigest();
@@ -37,10 +43,15 @@ record DiffFields(@Nullable List<String> names) {
     private final Column ids;
     private final Column[] columns;
     private final byte[][] labels;
+    private final Originals originals;
+    private final byte[] originalLabel;
 
     Digests(DiffFields fields, RecordChunk chunk) {
-      List<String> present = chunk.fields().keySet().stream().sorted().toList();
+      List<String> present = chunk.fields().keySet().stream().filter(fields::has).sorted().toList();
       ids = chunk.ids();
+      originals = fields.has(FieldNames.ORIGINAL) ? chunk.originals() : Originals.NONE;
+      originalLabel =
+          fields.has(FieldNames.ORIGINAL) ? fields.label(FieldNames.ORIGINAL) : new byte[0];
       columns = present.stream().map(chunk::field).toArray(Column[]::new);
       labels = present.stream().map(fields::label).toArray(byte[][]::new);
     }
@@ -57,6 +68,11 @@ record DiffFields(@Nullable List<String> names) {
             text.writeSized(column.bytes(), column.start(value), column.length(value));
           }
         }
+      }
+      byte[] original = originals.get(row);
+      if (original != null) {
+        text.write(originalLabel);
+        text.writeSized(original, 0, original.length);
       }
       digest.update(text.array(), 0, text.size());
       try {

@@ -7,10 +7,12 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import org.evenmatch.base.ByteReader;
+import org.evenmatch.base.ByteWriter;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.Waits;
 import org.evenmatch.files.FileRef;
@@ -43,7 +45,6 @@ public final class ReusableRows implements KnownRecords, AutoCloseable {
   private final List<IndexFile> index;
   private final int[] starts;
   private final DigestTable table;
-  private final RowDigests digests = new RowDigests();
 
   /** For each segment with readers' digests, where each id starts, and then the ids. */
   private final MemorySegment[] ids;
@@ -128,40 +129,37 @@ public final class ReusableRows implements KnownRecords, AutoCloseable {
     spool.close();
   }
 
-  /**
-   * For each entry of a chunk, the number of an equal row or {@link DigestTable#ABSENT}.
-   *
-   * @param fieldBytes gains the likely sizes of the records that were not parsed
-   */
-  int[] find(RecordChunk chunk, Map<String, Long> fieldBytes) {
-    long[] halves = digests.of(chunk, true);
-    Column given = chunk.field(DIGESTS);
+  /** For each entry of a chunk, the number of an equal row or {@link DigestTable#ABSENT}. */
+  int[] find(RecordChunk chunk) {
+    long[] halves = digests(chunk, true);
     int[] rows = new int[chunk.rows()];
     int found = 0;
-    int unparsed = 0;
     for (int i = 0, guess = 0; i < rows.length; i++) {
       rows[i] =
           chunk.deletions().get(i)
               ? DigestTable.ABSENT
               : table.find(halves[2 * i], halves[2 * i + 1], guess);
-      boolean parsed = given.count(i) == 0 || given.length(given.rowStarts()[i]) == DIGEST_BYTES;
       if (rows[i] != DigestTable.ABSENT) {
         guess = rows[i] + 1;
         found++;
-        unparsed += parsed ? 0 : 1;
-      } else if (!parsed) {
-        throw new IllegalStateException(chunk.ids().text(i) + " is neither parsed nor stored");
       }
     }
     finding = 8 * found >= rows.length;
-    long skipped = unparsed;
-    // Each row has counted one byte already.
-    fieldBytes.replaceAll(
-        (name, bytes) ->
-            name.equals(DIGESTS)
-                ? bytes
-                : bytes + Math.round(skipped * (meanBytes.getOrDefault(name, 1.0) - 1)));
     return rows;
+  }
+
+  /** The sizes of a chunk's fields. Those of the records that were not parsed are estimates. */
+  static Map<String, Long> fieldBytes(RecordChunk chunk, @Nullable ReusableRows reusable) {
+    Map<String, Long> sizes = new LinkedHashMap<>();
+    Chunks.countBytes(chunk, sizes);
+    if (reusable != null) {
+      int unparsed = KnownRecords.unparsed(chunk);
+      // Each row has counted one byte already.
+      sizes.replaceAll(
+          (name, bytes) ->
+              bytes + Math.round(unparsed * (reusable.meanBytes.getOrDefault(name, 1.0) - 1)));
+    }
+    return sizes;
   }
 
   List<Offer> offers() {
@@ -209,9 +207,11 @@ public final class ReusableRows implements KnownRecords, AutoCloseable {
     RecordChunk chunk;
     boolean whole;
     try {
-      chunk = segment.read(files, meanBytes.containsKey(DIGESTS) ? DIGESTS::equals : _ -> true);
+      // Only records with originals have readers' digests.
+      boolean plain = segment.originals() == null;
+      chunk = segment.read(files, name -> plain || name.equals(DIGESTS));
       whole = RARE * (chunk.rows() - chunk.field(DIGESTS).values()) >= chunk.rows();
-      chunk = whole && meanBytes.containsKey(DIGESTS) ? segment.read(files, _ -> true) : chunk;
+      chunk = whole && !plain ? segment.read(files, _ -> true) : chunk;
     } catch (Failure _) {
       Waits.checkInterrupt();
       return false;
@@ -230,7 +230,34 @@ public final class ReusableRows implements KnownRecords, AutoCloseable {
       MemorySegment.copy(
           column.bytes(), 0, ids[offer], ValueLayout.JAVA_BYTE, text, column.byteSize());
     }
-    table.add(starts[offer], digests.of(chunk, whole));
+    table.add(starts[offer], digests(chunk, whole));
     return true;
+  }
+
+  /**
+   * Two halves for each row: of its reader's digest, or else of a SHA-256 of its id and all its
+   * values.
+   *
+   * @param whole whether the chunk has all its values; if not, a row without a reader's digest gets
+   *     zeros
+   */
+  private static long[] digests(RecordChunk chunk, boolean whole) {
+    Column given = chunk.field(DIGESTS);
+    DiffFields.Digests ofContent = new DiffFields.Digests(DiffFields.of(null), chunk);
+    ByteWriter digest = new ByteWriter();
+    long[] halves = new long[2 * chunk.rows()];
+    for (int row = 0; row < chunk.rows(); row++) {
+      digest.truncate(0);
+      if (given.count(row) > 0) {
+        digest.write(given.bytes(), given.start(given.rowStarts()[row]), DIGEST_BYTES);
+      } else if (whole) {
+        ofContent.write(row, digest);
+      } else {
+        continue;
+      }
+      halves[2 * row] = ByteReader.longAt(digest.array(), 0);
+      halves[2 * row + 1] = ByteReader.longAt(digest.array(), Long.BYTES);
+    }
+    return halves;
   }
 }

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.evenmatch.files.FileSink;
+import org.evenmatch.record.Originals;
 import org.evenmatch.record.RecordChunk;
 
 /** Stores the small chunks of several threads together, as segments of a good size. */
@@ -26,12 +27,14 @@ final class RowPool {
 
   /** Returns the number of the chunk's first row among all rows of the pool. */
   int add(RecordChunk chunk) {
+    // The joiner would compress selected originals under the lock.
+    RecordChunk packed = chunk.with(Originals.of(chunk.originals().pages(chunk.rows())));
     int first;
     Map<Integer, RecordChunk> due;
     synchronized (this) {
       first = rows;
       rows += chunk.rows();
-      joiner.add(chunk);
+      joiner.add(packed);
       due = Map.copyOf(full);
       full.clear();
     }

@@ -58,6 +58,7 @@ final class SegmentRenewal {
     List<Integer> small =
         used.stream()
             .filter(i -> !chosen.get(i) && SMALL * (long) kept[i] < fullRows)
+            .filter(i -> segments.get(i).part().size() < RecordChunk.ORIGINAL_BYTES / 4)
             .sorted(Comparator.comparingInt(i -> kept[i]))
             .toList();
     long joined = 0;

@@ -1,10 +1,12 @@
 package org.evenmatch.dataset;
 
 import java.util.BitSet;
-import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.evenmatch.files.FileSink;
 import org.evenmatch.record.Column;
+import org.evenmatch.record.KnownRecords;
+import org.evenmatch.record.Originals;
 import org.evenmatch.record.RecordChunk;
 import org.jspecify.annotations.Nullable;
 
@@ -29,14 +31,17 @@ public record StoredChunk(
     Map<String, Long> fieldBytes) {
 
   /** Rows that fill less than a quarter of a segment. */
-  public record Few(Column ids, Map<String, Column> fields) {}
+  public record Few(Column ids, Map<String, Column> fields, List<Originals.Page> originals) {
+    RecordChunk chunk() {
+      return new RecordChunk(ids, fields, new BitSet(), Originals.of(originals));
+    }
+  }
 
   /** Stores a chunk that has rows, but for those that are reusable. */
   public static StoredChunk write(
       RecordChunk chunk, FileSink sink, @Nullable ReusableRows reusable) {
-    Map<String, Long> fieldBytes = new LinkedHashMap<>();
-    Chunks.countBytes(chunk, fieldBytes);
-    int[] reused = reusable == null ? null : reusable.find(chunk, fieldBytes);
+    Map<String, Long> fieldBytes = ReusableRows.fieldBytes(chunk, reusable);
+    int[] reused = reusable == null ? null : reusable.find(chunk);
     BitSet unwritten = (BitSet) chunk.deletions().clone();
     int[] positions = new int[chunk.rows()];
     for (int i = 0, row = 0; i < positions.length; i++) {
@@ -49,15 +54,22 @@ public record StoredChunk(
       }
     }
     RecordChunk fresh = Chunks.without(chunk, unwritten);
+    fresh = fresh.with(Originals.of(fresh.originals().pages(fresh.rows())));
+    if (KnownRecords.unparsed(fresh) > 0) {
+      throw new IllegalStateException("a record is neither parsed nor stored");
+    }
     boolean few =
         reusable != null
             && 4 * fresh.rows() < RecordChunk.MAX_ROWS
-            && 4 * Chunks.rawBytes(fresh) < RecordChunk.TARGET_BYTES;
+            && 4 * (Chunks.rawBytes(fresh) + fresh.originals().heldBytes())
+                < RecordChunk.TARGET_BYTES;
     RunSpool memory = RunSpool.inMemory();
     IndexFile index = IndexWriter.write(chunk.ids(), positions, HashRange.ALL, memory).getFirst();
     return new StoredChunk(
         fresh.rows() == 0 || few ? null : Segment.write(fresh, sink),
-        fresh.rows() > 0 && few ? new Few(fresh.ids(), fresh.fields()) : null,
+        fresh.rows() > 0 && few
+            ? new Few(fresh.ids(), fresh.fields(), fresh.originals().pages(fresh.rows()))
+            : null,
         chunk.rows() - chunk.deletions().cardinality(),
         index,
         memory.read(index.file()),

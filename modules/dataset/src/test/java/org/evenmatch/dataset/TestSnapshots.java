@@ -28,17 +28,17 @@ public final class TestSnapshots {
 
   record Rows(List<Row> rows) {}
 
-  record ReadPart(SnapshotPart part) implements Work<Rows> {
+  record ReadPart(SnapshotPart part, String field) implements Work<Rows> {
     @Override
     public Rows run(TaskContext context) {
       List<Row> rows = new ArrayList<>();
       part.read(
           context,
-          Set.of("v"),
+          Set.of(field),
           chunk -> {
             for (int row = 0; row < chunk.rows(); row++) {
               rows.add(
-                  new Row(chunk.ids().text(row), String.join("|", chunk.field("v").texts(row))));
+                  new Row(chunk.ids().text(row), String.join("|", chunk.field(field).texts(row))));
             }
           });
       if (rows.size() != part.rows()) {
@@ -72,11 +72,18 @@ public final class TestSnapshots {
 
   /** The live records as a job sees them. It fails if an id comes twice. */
   public static Map<String, String> read(MemoryFiles files, Snapshot snapshot, int workers) {
+    return read(files, snapshot, workers, "v");
+  }
+
+  /** The same with another field's values. */
+  public static Map<String, String> read(
+      MemoryFiles files, Snapshot snapshot, int workers, String field) {
     Map<String, String> live = new HashMap<>();
     new LocalFlows(workers, files)
         .run(
             flow -> {
-              live.putAll(read(flow, "read", SnapshotParts.plan(flow, snapshot, Set.of("v"))));
+              live.putAll(
+                  read(flow, "read", SnapshotParts.plan(flow, snapshot, Set.of(field)), field));
               return new Flow.Commit("", List.of());
             });
     return live;
@@ -85,11 +92,18 @@ public final class TestSnapshots {
   /** The same for some parts, which a stage of this name reads. */
   static Map<String, String> read(
       FlowContext flow, String stage, List<SnapshotParts.Placed> parts) {
+    return read(flow, stage, parts, "v");
+  }
+
+  private static Map<String, String> read(
+      FlowContext flow, String stage, List<SnapshotParts.Placed> parts, String field) {
     Map<String, String> live = new HashMap<>();
     List<Task<Rows>> tasks =
         parts.stream()
             .map(
-                placed -> new Task<>(new ReadPart(placed.part()), List.of(), placed.worker(), 0, 1))
+                placed ->
+                    new Task<>(
+                        new ReadPart(placed.part(), field), List.of(), placed.worker(), 0, 1))
             .toList();
     for (Stage.Accepted<Rows> task : flow.submit(stage, Rows.class, tasks).await()) {
       for (Row row : task.summary().rows()) {

@@ -1,8 +1,10 @@
 package org.evenmatch.service.load;
 
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.Wire;
@@ -18,6 +20,8 @@ import org.evenmatch.files.FileWork;
 import org.evenmatch.io.DumpGaps;
 import org.evenmatch.metadata.DatasetTable.Upload;
 import org.evenmatch.metadata.StagedBatch;
+import org.evenmatch.record.FieldNames;
+import org.evenmatch.record.KnownRecords;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -84,12 +88,14 @@ final class StoredVersions {
   /** Returns whether any of the ids is live. */
   private boolean copy(List<String> ids, Snapshot from, BatchWriter writer) {
     boolean[] found = {false};
+    Set<String> everything = new HashSet<>(from.fields());
+    everything.addAll(List.of(FieldNames.ORIGINAL, KnownRecords.DIGESTS));
     try {
       RecordLookup.visit(
           runner,
           from,
           ids,
-          null,
+          everything,
           record -> {
             writer.accept(record);
             found[0] = true;

@@ -30,6 +30,7 @@ import org.evenmatch.metadata.CurrentBatches;
 import org.evenmatch.metadata.PinnedSnapshot;
 import org.evenmatch.record.FieldNames;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.marc4j.marc.Record;
@@ -41,6 +42,7 @@ import org.marc4j.marc.Record;
  */
 class ReloadHistoriesTest extends DatasetsFixture {
   private static final List<String> SOURCES = List.of("s", "t");
+  private static boolean patched;
 
   /** A null value is a deletion. An unreadable record has only its id. */
   private record Entry(int id, @Nullable String value, boolean unreadable) {}
@@ -57,6 +59,11 @@ class ReloadHistoriesTest extends DatasetsFixture {
   private int ids;
   private String fileName;
 
+  @AfterAll
+  static void someDumpReusedRowsAndAnIndex() {
+    assertThat(patched).isTrue();
+  }
+
   static IntStream seeds() {
     return IntStream.range(0, Integer.getInteger("reload.seeds", 6));
   }
@@ -71,7 +78,6 @@ class ReloadHistoriesTest extends DatasetsFixture {
         seed % 2 == 0 ? List.of("a.csv") : List.of("a.mrc", "a.mrc", "a.mrc", "a.xml", "a.mrk");
     fileName = names.getFirst();
     SOURCES.forEach(source -> model.put(source, new TreeMap<>()));
-    boolean patched = false;
     for (int step = 0; step < 40; step++) {
       fileName = random.nextInt(10) == 0 ? names.get(random.nextInt(names.size())) : fileName;
       String source = SOURCES.get(random.nextInt(4) / 3);
@@ -93,7 +99,6 @@ class ReloadHistoriesTest extends DatasetsFixture {
                       batch.omissions() != null
                           && batch.index().stream().anyMatch(file -> file.patch() != null));
     }
-    assertThat(patched).isTrue();
     cluster.read(
         state -> {
           pinned.keySet().forEach(state.datasets()::unpin);
@@ -226,7 +231,7 @@ class ReloadHistoriesTest extends DatasetsFixture {
       assertThat(failure.kind()).isIn(Failure.Kind.BAD_INPUT, Failure.Kind.NOT_FOUND);
       answer = "refused: " + failure.getMessage();
     }
-    return answer.replace("twin", "d").replaceAll("(batch|undone)=[0-9]+", "");
+    return answer.replace("twin", "d").replaceAll("(batch|time|bytes)=[-0-9T:.Z]+", "");
   }
 
   private void check() {

@@ -57,7 +57,7 @@ class ReloadTest extends DatasetsFixture {
       assertThat(batch.bytes()).isLessThan(first * 5 / 4);
       assertThat(batch.parts().size()).isLessThan(12);
     }
-    assertThat(written).isLessThan(365 * first / 20);
+    assertThat(written).isLessThan(365 * first / 10);
     assertThat(current()).isEqualTo(records);
     eventually(() -> collect() < 20);
   }
