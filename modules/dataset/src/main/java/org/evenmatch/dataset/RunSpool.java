@@ -96,6 +96,7 @@ final class RunSpool implements FileSink, FileSource, AutoCloseable {
    * Zeroed memory outside the heap, which lasts until the spool is closed. Beyond the first bytes
    * it is a mapping of the file, so the system keeps as much of it in memory as it has room for.
    */
+  @SuppressWarnings("MustBeClosedChecker") // The spool closes it.
   synchronized MemorySegment allocate(long bytes) {
     arena = arena == null ? Arena.ofShared() : arena;
     if (slab.byteSize() < bytes) {
