@@ -3,9 +3,11 @@ package org.evenmatch.format;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.MemoryBudget;
+import org.evenmatch.base.MemoryUse;
 import org.evenmatch.record.RecordChunk;
 import org.jspecify.annotations.Nullable;
 
@@ -41,7 +43,12 @@ public interface RecordSink {
 
   /** Where readers reserve memory. By default, each Parquet reader has the heap to itself. */
   default MemoryBudget budget() {
-    return ParquetMemory.unshared(Runtime.getRuntime().maxMemory());
+    return unshared(Runtime.getRuntime().maxMemory());
+  }
+
+  /** The budget of a reader that has this heap to itself. */
+  static MemoryBudget unshared(long heap) {
+    return new MemoryBudget(heap, Map.of(MemoryUse.PARQUET, MemoryBudget.Quota.upTo(heap / 5)));
   }
 
   /** Lets a large file be read in pieces, unless it is null. */
