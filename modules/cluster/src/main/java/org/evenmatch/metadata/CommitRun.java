@@ -1,5 +1,7 @@
 package org.evenmatch.metadata;
 
+import java.util.function.Predicate;
+import java.util.TreeMap;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -19,6 +21,7 @@ import org.evenmatch.files.FileRef;
  * @param files kept files that the flow itself saved
  * @param keep the names of the kept files, which may include those of the run's inputs
  * @param keepStages stages all of whose files are kept, and are left out of {@code keep}
+ * @param keepInputs the same for input runs, each with those of its files that are not kept
  */
 public record CommitRun(
     String id,
@@ -26,14 +29,15 @@ public record CommitRun(
     Map<String, Integer> stageSizes,
     List<FileRef> files,
     List<String> keep,
-    List<String> keepStages,
-    byte[] result,
+    List<String> keepStages, Map<String, List<String>> keepInputs, byte[] result,
     RunFigures news,
     long time)
     implements Command<RunInfo> {
   public CommitRun {
     // Formats 1 to 4 have none.
     keepStages = Objects.requireNonNullElse(keepStages, List.of());
+// Nor has format 5 these.
+keepInputs = Objects.requireNonNullElse(keepInputs, Map.of());
   }
 
   public CommitRun(
@@ -45,13 +49,14 @@ public record CommitRun(
       byte[] result,
       RunFigures news,
       long time) {
-    this(id, epoch, stageSizes, files, keep, List.of(), result, news, time);
+    this(id, epoch, stageSizes, files, keep, List.of(), Map.of(), result, news, time);
   }
 
   /**
-   * The same commit, naming whole stages where it can, so that its size does not grow with them.
+   * The same commit, naming whole stages and inputs where it can, so that its size does not grow with them.
    */
-  public CommitRun abridged(Run run) {
+  public CommitRun abridged(ClusterState state) {
+Run run = state.runs().get(id);
     Set<String> rest = new LinkedHashSet<>(keep);
     List<String> whole = new ArrayList<>(keepStages);
     for (String stage : stageSizes.keySet()) {
@@ -61,8 +66,16 @@ public record CommitRun(
         saved.forEach(rest::remove);
       }
     }
-    return new CommitRun(
-        id, epoch, stageSizes, files, List.copyOf(rest), whole, result, news, time);
+    Map<String, List<String>> inputs = new TreeMap<>(keepInputs);
+for (String input : run.info.inputRuns()) {
+  List<String> offered = state.files().keptBy(input);
+  List<String> unwanted = offered.stream().filter(name -> !rest.contains(name)).toList();
+  if (2 * unwanted.size() < offered.size()) {
+    inputs.put(input, unwanted);
+    offered.forEach(rest::remove);
+  }
+}
+return new CommitRun( id, epoch, stageSizes, files, List.copyOf(rest), whole, inputs, result, news, time);
   }
 
   @Override
@@ -72,9 +85,9 @@ public record CommitRun(
     }
     Run run = state.runs().current(id, epoch);
     stageSizes.forEach((stage, size) -> checkCovered(run, stage, size));
-    List<String> kept =
-        Stream.concat(keep.stream(), keepStages.stream().flatMap(stage -> filesOf(run, stage)))
-            .toList();
+    List<String> kept = new ArrayList<>(keep);
+keepStages.forEach(stage -> filesOf(run, stage).forEach(kept::add));
+keepInputs.forEach((input, unwanted) -> state.files().keptBy(input).stream().filter(Predicate.not(Set.copyOf(unwanted)::contains)).forEach(kept::add));
     checkKept(state.files(), kept, run.info.inputRuns());
     state.files().adopt(id, files);
     state.files().close(id, kept);

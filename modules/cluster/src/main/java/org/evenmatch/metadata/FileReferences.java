@@ -1,10 +1,14 @@
 package org.evenmatch.metadata;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -13,36 +17,46 @@ import java.util.stream.Collectors;
 /**
  * The files that owners and {@link Reference named references} keep but did not write. Such a file
  * goes with the last who keeps it.
+ *
+ * <p>Jobs that build on each other keep nearly the same files. So the heap and a snapshot hold each
+ * name once, however many keep it.
  */
 final class FileReferences {
-  private final TreeMap<String, TreeSet<String>> byKeeper = new TreeMap<>();
-  private final Map<String, Integer> keeperCounts = new HashMap<>();
+  /** The files that have just these keepers, such as a layer of a result. */
+  record Group(List<String> keepers, List<String> names) {}
+
+  private static final class Referenced {
+    final String name;
+    int keepers;
+
+    Referenced(String name) {
+      this.name = name;
+    }
+  }
+
+  /** Each list is sorted. */
+  private final TreeMap<String, List<String>> byKeeper = new TreeMap<>();
+
+  private final Map<String, Referenced> referenced = new HashMap<>();
 
   /** Referenced files that their writers have given up. */
   @JsonProperty private final TreeSet<String> orphans = new TreeSet<>();
 
-  void add(String keeper, String name) {
-    if (byKeeper.computeIfAbsent(keeper, _ -> new TreeSet<>()).add(name)) {
-      keeperCounts.merge(name, 1, Integer::sum);
-    }
-  }
-
   boolean has(String keeper, String name) {
-    Set<String> names = byKeeper.get(keeper);
-    return names != null && names.contains(name);
+    return Collections.binarySearch(of(keeper), name) >= 0;
   }
 
   /** The names of the files that a keeper refers to, in order. */
   List<String> of(String keeper) {
-    Set<String> names = byKeeper.get(keeper);
-    return names == null ? List.of() : List.copyOf(names);
+    return byKeeper.getOrDefault(keeper, List.of());
   }
 
   /** Takes files that their writer gives up, and returns those that must stay. */
   Set<String> releaseWriter(List<String> names) {
-    Set<String> referenced = names.stream().filter(this::isReferenced).collect(Collectors.toSet());
-    orphans.addAll(referenced);
-    return referenced;
+    Set<String> staying =
+        names.stream().filter(referenced::containsKey).collect(Collectors.toSet());
+    orphans.addAll(staying);
+    return staying;
   }
 
   /**
@@ -50,31 +64,59 @@ final class FileReferences {
    * Returns the files that nobody keeps any more.
    */
   Collection<String> replace(Map<String, List<String>> kept) {
-    Set<String> former = new TreeSet<>();
-    for (String keeper : kept.keySet()) {
-      for (String name : of(keeper)) {
-        keeperCounts.computeIfPresent(name, (_, count) -> count == 1 ? null : count - 1);
-        former.add(name);
+    List<String> former = kept.keySet().stream().flatMap(keeper -> of(keeper).stream()).toList();
+    kept.forEach(this::put);
+    Set<String> unkept = new TreeSet<>();
+    for (String name : former) {
+      if (--Objects.requireNonNull(referenced.get(name)).keepers == 0) {
+        referenced.remove(name);
+        if (orphans.remove(name)) {
+          unkept.add(name);
+        }
       }
-      byKeeper.remove(keeper);
     }
-    kept.forEach((keeper, names) -> names.forEach(name -> add(keeper, name)));
-    former.removeIf(name -> isReferenced(name) || !orphans.contains(name));
-    orphans.removeAll(former);
-    return former;
+    return unkept;
   }
 
-  private boolean isReferenced(String name) {
-    return keeperCounts.containsKey(name);
+  private void put(String keeper, List<String> names) {
+    List<String> sorted = new ArrayList<>();
+    for (String name : new TreeSet<>(names)) {
+      Referenced file = referenced.computeIfAbsent(name, Referenced::new);
+      file.keepers++;
+      sorted.add(file.name);
+    }
+    byKeeper.compute(keeper, (_, _) -> sorted.isEmpty() ? null : List.copyOf(sorted));
   }
 
-  @JsonProperty("byOwner")
-  Map<String, ? extends Set<String>> snapshotKeepers() {
-    return byKeeper;
+  @JsonProperty("groups")
+  List<Group> snapshotGroups() {
+    Map<String, List<String>> keepers = new HashMap<>();
+    byKeeper.forEach(
+        (keeper, names) ->
+            names.forEach(
+                name -> keepers.computeIfAbsent(name, _ -> new ArrayList<>()).add(keeper)));
+    Map<List<String>, Group> groups = new LinkedHashMap<>();
+    new TreeMap<>(keepers)
+        .forEach(
+            (name, own) ->
+                groups.computeIfAbsent(own, _ -> new Group(own, new ArrayList<>())).names.add(name));
+    return List.copyOf(groups.values());
   }
 
+  @JsonProperty("groups")
+  void restoreGroups(List<Group> groups) {
+    Map<String, List<String>> kept = new HashMap<>();
+    for (Group group : groups) {
+      for (String keeper : group.keepers) {
+        kept.computeIfAbsent(keeper, _ -> new ArrayList<>()).addAll(group.names);
+      }
+    }
+    restoreKeepers(kept);
+  }
+
+  /** Formats 4 and 5 list the names under each keeper. */
   @JsonProperty("byOwner")
   void restoreKeepers(Map<String, List<String>> restored) {
-    restored.forEach((keeper, names) -> names.forEach(name -> add(keeper, name)));
+    restored.forEach(this::put);
   }
 }

@@ -1,5 +1,6 @@
 package org.evenmatch.metadata;
 
+import java.util.stream.Stream;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
@@ -144,14 +145,17 @@ public final class FileTable {
       }
     }
     end(owner, keep);
-    keep.stream()
-        .filter(name -> !FileNames.owner(name).equals(owner))
-        .forEach(name -> references.add(owner, name));
+    references.replace(Map.of(owner, keep.stream().filter(name -> !FileNames.owner(name).equals(owner)).toList()));
   }
 
   /** Whether a known file is an owner's own, or kept by it. */
   boolean keeps(String owner, String name) {
     return FileNames.owner(name).equals(owner) || references.has(owner, name);
+  }
+
+  /** The names of all files that an owner keeps, in order. */
+  List<String> keptBy(String owner) {
+    return Stream.concat(namesOf(owner).stream(), references.of(owner).stream()).sorted().toList();
   }
 
   /** Ends an owner if it is open, and makes garbage of all files that only it keeps. */

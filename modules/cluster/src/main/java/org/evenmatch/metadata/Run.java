@@ -1,5 +1,6 @@
 package org.evenmatch.metadata;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
@@ -19,6 +20,10 @@ public final class Run {
   @JsonProperty final TreeMap<String, TreeMap<Integer, AcceptedAttempt>> stages = new TreeMap<>();
   @JsonProperty final RunJournal journal = new RunJournal();
 
+  @JsonProperty @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Kinship kinship;
+
+  @JsonProperty @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String fellBackBecause;
+
   @JsonCreator
   Run(@JsonProperty("requestKey") String requestKey, @JsonProperty("info") RunInfo info) {
     this.requestKey = requestKey;
@@ -32,6 +37,16 @@ public final class Run {
   /** Changes whenever accepted work is taken back. Work of another epoch is refused. */
   public int epoch() {
     return epoch;
+  }
+
+  /** Empty unless it is a job of format 6 or later. */
+  public Optional<Kinship> kinship() {
+    return Optional.ofNullable(kinship);
+  }
+
+  /** Why it plays its flow's fallback, if it does. */
+  public Optional<String> fellBackBecause() {
+    return Optional.ofNullable(fellBackBecause);
   }
 
   /** Whether the log holds any of its flow's steps. */

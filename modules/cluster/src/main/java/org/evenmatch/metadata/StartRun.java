@@ -33,6 +33,10 @@ public record StartRun(
     this(requestKey, kind, source, child, List.of(), input, time);
   }
 
+  StartRun reading(String run) {
+    return new StartRun(requestKey, kind, source, child, List.of(run), input, time);
+  }
+
   @Override
   public RunInfo apply(ClusterState state) {
     RunTable runs = state.runs();

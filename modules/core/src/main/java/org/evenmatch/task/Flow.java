@@ -1,5 +1,6 @@
 package org.evenmatch.task;
 
+import java.util.Optional;
 import java.util.List;
 import org.evenmatch.files.FileRef;
 
@@ -19,4 +20,12 @@ public interface Flow {
   record Commit(Object result, List<FileRef> keep) {}
 
   Commit run(FlowContext context);
+
+  /**
+   * A flow that commits the same answers without any input run. If this flow fails, or a file of an
+   * input run is lost, the run takes back all its steps and plays that one.
+   */
+  default Optional<Flow> fallback(String why) {
+    return Optional.empty();
+  }
 }

@@ -80,8 +80,19 @@ public record LocalRunner(
     return "w" + index;
   }
 
-  /** Runs a flow to its end, and frees its partitions. */
-  public Finished run(Flow flow, Listener listener) {
+  /** Runs a flow to its end, or its fallback after a failed check or a damaged file. */
+public Finished run(Flow flow, Listener listener) {
+  try {
+    return play(flow, listener);
+  } catch (Failure failure) {
+    if (failure.kind() != Failure.Kind.INTERNAL && failure.kind() != Failure.Kind.DAMAGED) {
+      throw failure;
+    }
+    return play(flow.fallback(failure.getMessage()).orElseThrow(() -> failure), listener);
+  }
+}
+
+private Finished play(Flow flow, Listener listener) {
     try (LocalFlowContext context =
         new LocalFlowContext(this, "local-" + RUNS.incrementAndGet(), listener)) {
       Flow.Commit commit = flow.run(context);

@@ -103,13 +103,13 @@ public final class Coordinator {
     return workerSet;
   }
 
-  /** A pinned snapshot never changes, so even a deposed leader reads the right one. */
+  
   Flow flow(RunInfo run) {
     FlowFactory factory = flows.get(run.kind());
     if (factory == null) {
       throw Failure.badInput("this release cannot run " + run.id() + ", of the kind " + run.kind());
     }
-    return factory.create(run, () -> leadership.read(new PinnedSnapshot(run.pin())::read));
+    return factory.create(run, new FlowFactory.Pinned(leadership, run));
   }
 
   public CompletableFuture<Assignments> sync(WorkerReport report) {

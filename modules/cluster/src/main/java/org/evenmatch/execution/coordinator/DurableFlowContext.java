@@ -1,5 +1,6 @@
 package org.evenmatch.execution.coordinator;
 
+import org.evenmatch.metadata.FallBack;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -64,6 +65,7 @@ final class DurableFlowContext implements FlowContext {
   private final Map<String, Submitted<?>> stages = new LinkedHashMap<>();
   private final Set<FileRef> unadopted = ConcurrentHashMap.newKeySet();
   private final LostFiles lost;
+private boolean mayFallBack;
 
   DurableFlowContext(Coordinator leader, RunDriver driver, RunSchedule schedule) {
     this.leader = leader;
@@ -189,8 +191,23 @@ final class DurableFlowContext implements FlowContext {
     };
   }
 
-  /** Makes sure of every stage and every kept file, and then publishes the result. */
-  void commit(Flow.Commit commit) {
+  /** Plays a flow up to its commit. */
+void play(Flow flow) {
+  mayFallBack = flow.fallback("").isPresent();
+  commit(flow.run(this));
+}
+
+/** Takes back all work if the flow that has failed has a fallback, and returns whether so. */
+boolean fallBack(String why) {
+  if (mayFallBack) {
+    driver.log(new FallBack(key.id(), key.epoch(), why));
+    driver.stats.note(RunEvent.Type.RETRY, "it starts again in full: " + why);
+  }
+  return mayFallBack;
+}
+
+/** Makes sure of every stage and every kept file, and then publishes the result. */
+private void commit(Flow.Commit commit) {
     Map<String, Integer> sizes = new TreeMap<>();
     for (Submitted<?> stage : stages.values()) {
       stage.awaitComplete();
@@ -210,7 +227,7 @@ final class DurableFlowContext implements FlowContext {
             Wire.encode(commit.result()),
             driver.stats.all(),
             leader.leadership.now());
-    driver.log(logged(command::abridged));
+    driver.log(leader.leadership.read(command::abridged));
   }
 
   /**
@@ -269,7 +286,14 @@ final class DurableFlowContext implements FlowContext {
     }
     if (findLoss().isPresent()) {
       throw Failure.damaged("files of " + key.id() + " are lost");
-    }
+}
+if (mayFallBack && lost.hasForeignSuspects()) {
+  Set<String> up = liveNodes();
+  Optional<String> file = leader.leadership.read(state -> lost.findOfInputRun(state, up, System.nanoTime()));
+  if (file.isPresent()) {
+    throw Failure.damaged("no intact copy of file " + file.get() + " is within reach");
+  }
+}
   }
 
   private <T> T needing(List<FileRef> files, Supplier<T> action) {

@@ -1,5 +1,6 @@
 package org.evenmatch.execution.coordinator;
 
+import org.evenmatch.metadata.Kinship;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
@@ -63,10 +64,10 @@ public final class RunClient {
         .submit(new StartRun(requestKey, kind, dataset, false, inputRuns, input, now()));
   }
 
-  /** The same, but the key starts nothing even after its run has been dropped. */
-  public FindRun.Answer startOnce(String requestKey, String kind, String dataset, byte[] input) {
-    StartRun start = new StartRun(requestKey, kind, dataset, false, input, now());
-    return cluster.metadata().submit(new UnlessKeyUsed<>(new StartOnce(start)));
+  /** The same, but the log chooses the input, and the key outlasts a drop of its run. */
+  public FindRun.Answer startOnce(String requestKey, String kind, String dataset, byte[] input, Kinship kinship) {
+ StartRun start = new StartRun(requestKey, kind, dataset, false, input, now());
+    return cluster.metadata().submit(new UnlessKeyUsed<>(new StartOnce(start, kinship)));
   }
 
   /** Queues a run that reads a committed run's snapshot and is dropped with it. */

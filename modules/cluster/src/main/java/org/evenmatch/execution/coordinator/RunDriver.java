@@ -145,10 +145,11 @@ final class RunDriver {
       if (!current.begin()) {
         return false;
       }
-      current.commit(leader.flow(info).run(current));
+      Flow flow = leader.flow(info);
+current.play(leader.leadership.read(state -> state.runs().get(id).fellBackBecause()).flatMap(flow::fallback).orElse(flow));
       return true;
     } catch (RuntimeException e) {
-      if (stopped || !current.rewindIfFilesAreLost()) {
+      if (stopped || !(current.rewindIfFilesAreLost() || fallBack(current, e))) {
         throw e;
       }
       return false;
@@ -157,11 +158,24 @@ final class RunDriver {
     }
   }
 
-  private void abort(Throwable cause) {
+  private boolean fallBack(DurableFlowContext failed, RuntimeException cause) {
+  boolean passes = cause instanceof Failure failure && failure.kind() == Failure.Kind.NOT_NOW;
+  if (passes || !failed.fallBack(describe(cause))) {
+    return false;
+  }
+  LOG.warn("{} starts again in full", id, cause);
+  return true;
+}
+
+private static String describe(Throwable cause) {
+  return cause instanceof Failure failure ? failure.getMessage() : cause.toString();
+}
+
+private void abort(Throwable cause) {
     if (!(cause instanceof Failure)) {
       LOG.error("{} failed", id, cause);
     }
-    String why = cause instanceof Failure failure ? failure.getMessage() : cause.toString();
+    String why = describe(cause);
     try {
       patiently(() -> log(new AbortRun(id, why, stats.all(), leader.leadership.now())), () -> {});
       LOG.warn("the run fails: {}", why);
