@@ -15,7 +15,7 @@ import org.evenmatch.task.TaskContext;
 /**
  * Prepares a chunk in short runs of rows, whose derived fields and keys stay small and in cache.
  */
-final class ChunkSlicer {
+public final class ChunkSlicer {
   private static final int ROWS = 512;
   private static final long BYTES = 512 << 10;
   private static final long KEYS = 1 << 16;
@@ -26,7 +26,7 @@ final class ChunkSlicer {
   private ChunkSlicer() {}
 
   /** Gives the ids and the prepared fields of a few records at a time. */
-  static void prepare(
+  public static void prepare(
       TaskContext context,
       Preparer preparer,
       RecordChunk chunk,

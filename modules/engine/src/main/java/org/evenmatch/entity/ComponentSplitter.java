@@ -9,9 +9,9 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.evenmatch.dataset.SnapshotParts;
-import org.evenmatch.files.FileRef;
 import org.evenmatch.job.JobSpec;
 import org.evenmatch.result.Manifest;
+import org.evenmatch.result.MaskedFile;
 import org.evenmatch.score.Outcomes;
 import org.evenmatch.task.FlowContext;
 import org.evenmatch.task.Input;
@@ -323,7 +323,7 @@ final class ComponentSplitter {
   private static <S> List<Task<S>> scans(
       List<ResultShare> shares,
       List<FlowContext.Route> located,
-      BiFunction<List<FileRef>, Integer, Work<S>> work) {
+      BiFunction<List<MaskedFile>, Integer, Work<S>> work) {
     List<Task<S>> tasks = new ArrayList<>();
     for (ResultShare share : shares) {
       int scan = tasks.size();

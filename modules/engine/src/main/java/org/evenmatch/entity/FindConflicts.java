@@ -4,7 +4,7 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
 import java.util.function.LongPredicate;
-import org.evenmatch.files.FileRef;
+import org.evenmatch.result.MaskedFile;
 import org.evenmatch.task.TaskContext;
 import org.evenmatch.task.Work;
 
@@ -13,7 +13,7 @@ import org.evenmatch.task.Work;
  * and returns those components. No pair travels: a member's owner gets the sum of a 64-bit hash of
  * each member that it conflicts with. Members with equal sums have the same conflicts.
  */
-record FindConflicts(List<FileRef> files, int share, int owners) implements Work<long[]> {
+record FindConflicts(List<MaskedFile> files, int share, int owners) implements Work<long[]> {
   @Override
   public long[] run(TaskContext context) {
     LargeMembers members = LargeMembers.read(context, share, SplitSparse.isOpen(context));

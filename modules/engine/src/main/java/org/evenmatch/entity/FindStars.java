@@ -2,8 +2,8 @@ package org.evenmatch.entity;
 
 import java.util.List;
 import java.util.function.LongPredicate;
-import org.evenmatch.files.FileRef;
 import org.evenmatch.record.Column;
+import org.evenmatch.result.MaskedFile;
 import org.evenmatch.result.ResultFile;
 import org.evenmatch.task.TaskContext;
 
@@ -23,7 +23,7 @@ final class FindStars {
     this.out = out;
   }
 
-  void run(TaskContext context, List<FileRef> files, long memory) {
+  void run(TaskContext context, List<MaskedFile> files, long memory) {
     SectionReader.forEach(
         context,
         files,

@@ -1,14 +1,14 @@
 package org.evenmatch.entity;
 
 import java.util.List;
-import org.evenmatch.files.FileRef;
 import org.evenmatch.record.Column;
+import org.evenmatch.result.MaskedFile;
 import org.evenmatch.score.measure.Dictionary;
 import org.evenmatch.task.TaskContext;
 import org.evenmatch.task.Work;
 
 /** Tells their homes which records have pairs that matter in one share of the result files. */
-record ListIds(List<FileRef> files, int share, Homes homes) implements Work<Long> {
+record ListIds(List<MaskedFile> files, int share, Homes homes) implements Work<Long> {
   /** The tiles of a block repeat its ids, and so many are remembered to leave repeats out. */
   private static final int REMEMBERED = 100_000;
 

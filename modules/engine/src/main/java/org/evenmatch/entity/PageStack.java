@@ -67,8 +67,7 @@ record PageStack(
               .toArray();
       if (IntStream.of(planes).anyMatch(plane -> plane != RowBits.NONE)) {
         int above = ((PageShape.Rectangle) page.shape()).firstRow() - firstRow;
-        RowBits.scan(
-            codes, columns, count, planes, (row, bits) -> visitor.accept(above + row, bits));
+        page.scanPlanes(count, planes, (row, bits) -> visitor.accept(above + row, bits));
       }
     }
   }

@@ -7,15 +7,15 @@ import java.util.Objects;
 import java.util.function.ToLongFunction;
 import org.evenmatch.dataset.FileShares;
 import org.evenmatch.dataset.Placement;
-import org.evenmatch.files.FileRef;
 import org.evenmatch.result.Manifest;
+import org.evenmatch.result.MaskedFile;
 import org.evenmatch.task.FlowContext;
 import org.evenmatch.task.Input;
 import org.evenmatch.task.Task;
 import org.evenmatch.task.Work;
 
 /** The result files that one task scans, on a worker that holds them. */
-record ResultShare(List<FileRef> files, String worker, double cost) {
+record ResultShare(List<MaskedFile> files, String worker, double cost) {
   /** A byte of a result file costs about as much to scan as this many pairs. */
   private static final int PAIRS_PER_BYTE = 8;
 
@@ -35,35 +35,28 @@ record ResultShare(List<FileRef> files, String worker, double cost) {
 
   static List<ResultShare> plan(
       FlowContext flow, String name, Manifest manifest, double minScore, int pairsPerByte) {
-    ToLongFunction<Manifest.Part> weight =
+    ToLongFunction<MaskedFile> weight =
         part -> part.pairs() + (long) pairsPerByte * part.file().size();
-    List<Manifest.Part> parts = manifest.partsReaching(minScore);
+    List<MaskedFile> parts = manifest.partsReaching(minScore);
     long least =
         Math.clamp(
             LEAST_PAIRS_PER_THREAD * Placement.threads(flow.workers()), LEAST_PAIRS, MOST_PAIRS);
     return FileShares.plan(
-            flow,
-            name,
-            parts,
-            Manifest.Part::file,
-            weight,
-            new FileShares.Limits(least, MOST_PAIRS))
+            flow, name, parts, MaskedFile::file, weight, new FileShares.Limits(least, MOST_PAIRS))
         .stream()
         .map(
             share ->
                 new ResultShare(
-                    share.items().stream().map(Manifest.Part::file).toList(),
-                    share.worker(),
-                    share.items().stream().mapToLong(weight).sum()))
+                    share.items(), share.worker(), share.items().stream().mapToLong(weight).sum()))
         .toList();
   }
 
   /** The same shares of whole parts, with only the files to read for at least this score. */
   static List<ResultShare> narrow(List<ResultShare> shares, Manifest manifest, double minScore) {
-    Map<String, FileRef> sources = new HashMap<>();
+    Map<String, MaskedFile> sources = new HashMap<>();
     for (int part = 0; part < manifest.parts().size(); part++) {
       if (manifest.reaches(part, minScore)) {
-        FileRef source = manifest.source(part, minScore).file();
+        MaskedFile source = manifest.source(part, minScore);
         sources.put(manifest.parts().get(part).file().name(), source);
       }
     }
@@ -72,7 +65,7 @@ record ResultShare(List<FileRef> files, String worker, double cost) {
             share ->
                 new ResultShare(
                     share.files().stream()
-                        .map(file -> sources.get(file.name()))
+                        .map(whole -> sources.get(whole.file().name()))
                         .filter(Objects::nonNull)
                         .toList(),
                     share.worker(),

@@ -1,7 +1,7 @@
 package org.evenmatch.entity;
 
 import java.util.List;
-import org.evenmatch.files.FileRef;
+import org.evenmatch.result.MaskedFile;
 import org.evenmatch.task.TaskContext;
 import org.evenmatch.task.Work;
 
@@ -13,7 +13,7 @@ import org.evenmatch.task.Work;
  */
 record ScanInputs(
     List<SpreadIds> parts,
-    List<FileRef> files,
+    List<MaskedFile> files,
     EntityJob.Shared job,
     ContractionLevel level,
     long memory)

@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
-import org.evenmatch.files.FileRef;
+import org.evenmatch.result.MaskedFile;
 import org.evenmatch.task.Task;
 
 /**
@@ -19,11 +19,11 @@ final class ScanPlan {
 
   private static final class Pack {
     final List<SpreadIds> parts = new ArrayList<>();
-    final List<FileRef> files = new ArrayList<>();
+    final List<MaskedFile> files = new ArrayList<>();
     double cost;
   }
 
-  private record Item(List<SpreadIds> parts, List<FileRef> files, double cost) {}
+  private record Item(List<SpreadIds> parts, List<MaskedFile> files, double cost) {}
 
   private final Map<String, List<Item>> byWorker = new TreeMap<>();
   private double totalCost;
@@ -43,7 +43,7 @@ final class ScanPlan {
         (worker, items) -> {
           for (Pack pack : pack(items, sizes.threads())) {
             ScanInputs work = new ScanInputs(pack.parts, pack.files, job, level, sizes.memory());
-            long bytes = pack.files.stream().mapToLong(FileRef::size).sum();
+            long bytes = pack.files.stream().mapToLong(part -> part.file().size()).sum();
             tasks.add(new Task<>(work, List.of(), worker, 0, pack.cost).withLocalBytes(bytes));
           }
         });

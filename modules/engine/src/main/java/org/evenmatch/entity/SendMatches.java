@@ -2,7 +2,7 @@ package org.evenmatch.entity;
 
 import java.util.Arrays;
 import java.util.List;
-import org.evenmatch.files.FileRef;
+import org.evenmatch.result.MaskedFile;
 import org.evenmatch.task.TaskContext;
 import org.evenmatch.task.Work;
 import org.jspecify.annotations.Nullable;
@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param components the decision that lists their keys in rising order; null for all located ones
  */
-record SendMatches(List<FileRef> files, int share, int owners, @Nullable String components)
+record SendMatches(List<MaskedFile> files, int share, int owners, @Nullable String components)
     implements Work<Long> {
   /** The large components that break a rule, and were not finished. */
   static final String BROKEN = "broken-components";

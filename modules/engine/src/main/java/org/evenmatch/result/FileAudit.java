@@ -20,7 +20,7 @@ import org.evenmatch.score.Scorer;
  *
  * @param sampleSizes the pairs to sample in each file
  */
-public record FileAudit(String jobFile, List<FileRef> files, int[] sampleSizes, long seed)
+public record FileAudit(String jobFile, List<MaskedFile> files, int[] sampleSizes, long seed)
     implements FileWork<FileAudit.Answer> {
   /** A stored pair. */
   public record Sample(String left, String right, long outcome) {}
@@ -28,16 +28,16 @@ public record FileAudit(String jobFile, List<FileRef> files, int[] sampleSizes, 
   /**
    * What the files hold.
    *
-   * @param pairs those of each file
-   * @param maxScores the highest score in each file
-   * @param histogram all of them by outcome, as {@link Histogram#encode} writes it
+   * @param pairs those that each file stores, masked ones too
+   * @param maxScores the highest score among those
+   * @param histogram the pairs that are not masked, as {@link Histogram#encode} writes it
    */
   public record Answer(long[] pairs, double[] maxScores, byte[] histogram, List<Sample> samples)
       implements Packed {}
 
   @Override
   public FileRef file() {
-    return files.getFirst();
+    return files.getFirst().file();
   }
 
   @Override
@@ -50,16 +50,16 @@ public record FileAudit(String jobFile, List<FileRef> files, int[] sampleSizes, 
     double[] maxScores = new double[files.size()];
     for (int i = 0; i < pairs.length; i++) {
       ResultFile content = ResultFile.read(source, files.get(i));
-      samples.addAll(audit(files.get(i), content, sampleSizes[i], random));
-      long before = histogram.pairs();
+      samples.addAll(audit(files.get(i).file(), content, sampleSizes[i], random));
+
       maxScores[i] = Double.NEGATIVE_INFINITY;
       for (ResultFile.Section section : content.sections()) {
         for (ResultFile.Page page : section.pages()) {
-          histogram.add(page.codes());
+          page.countInto(histogram);
+          pairs[i] += page.codes().pairs();
           maxScores[i] = Math.max(maxScores[i], outcomes.maxScore(page.codes()));
         }
       }
-      pairs[i] = histogram.pairs() - before;
     }
     return new Answer(pairs, maxScores, histogram.encode(), samples);
   }
@@ -175,7 +175,7 @@ public record FileAudit(String jobFile, List<FileRef> files, int[] sampleSizes, 
       if (left >= right || right >= ids.rows()) {
         throw damaged("a pair outside its members");
       }
-      if (++found[outcome] == sampled[outcome]) {
+      if (++found[outcome] == sampled[outcome] && !page.isMasked(left, right)) {
         samples.add(
             new Sample(ids.text(left), ids.text(right), levels.outcome(left, right, outcome)));
       }

@@ -3,10 +3,12 @@ package org.evenmatch.result;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.Arrays;
+import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.evenmatch.base.ByteReader;
 import org.evenmatch.base.ByteWriter;
+import org.evenmatch.base.Failure;
 import org.evenmatch.score.CodePage;
 import org.evenmatch.score.Outcomes;
 import org.evenmatch.score.Scorer;
@@ -51,9 +53,52 @@ public final class Histogram {
   }
 
   public void add(CodePage page) {
-    for (int i = 0; i < page.outcomes().length; i++) {
-      add(page.outcomes()[i], page.counts()[i]);
+    add(page.outcomes(), page.counts());
+  }
+
+  void add(long[] some, int[] countOfEach) {
+    for (int i = 0; i < some.length; i++) {
+      add(some[i], countOfEach[i]);
     }
+  }
+
+  /**
+   * Takes away pairs that were counted here, and fails if they were not. Neither histogram may have
+   * bins, which would stay wider than the remaining pairs need.
+   */
+  public Histogram subtract(Histogram gone) {
+    if (binWidth() > 0) {
+      throw new IllegalStateException("a histogram with bins must be counted again");
+    }
+    Histogram taken = new Histogram(outcomes).addEncoded(gone.encode());
+    for (Histogram each : List.of(this, taken)) {
+      while (each.level < Math.max(level, taken.level)) {
+        each.coarsen();
+      }
+    }
+    taken.counts.forEach(
+        (key, count) -> {
+          long left = counts.addTo(key, -count) - count;
+          if (left < 0 || binWidth() > 0) {
+            throw new Failure(
+                Failure.Kind.INTERNAL,
+                "more pairs with score %s went than the result had".formatted(score(level, key)));
+          }
+          counts.remove((long) key, 0L);
+        });
+    pairs -= taken.pairs;
+    checksum -= taken.checksum;
+    return this;
+  }
+
+  /**
+   * Whether both count the same pairs, as far as both know them. Unlike their bytes, this does not
+   * depend on which pairs lay in factored pages.
+   */
+  public boolean agreesWith(Histogram other) {
+    return isByOutcome() && other.isByOutcome()
+        ? counts.equals(other.counts)
+        : binWidth() == other.binWidth() && byScore().equals(other.byScore());
   }
 
   /** Adds the counts that {@link #encode} wrote. Earlier releases wrote any number of outcomes. */

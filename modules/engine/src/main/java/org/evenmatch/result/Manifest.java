@@ -2,9 +2,11 @@ package org.evenmatch.result;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.evenmatch.base.ByteWriter;
@@ -25,27 +27,33 @@ import org.jspecify.annotations.Nullable;
 /**
  * The list of a result's files, and the index from a blocking key to those that hold its pairs.
  *
- * <p>Only {@code scores} depends on the job's weights, prior and threshold. The rest, and the
- * levels in every part, hold for any job that differs only in those.
+ * <p>A full job's result is one <i>layer</i>. A job that builds on another adds a layer with the
+ * pairs of the record versions that came, and puts those that went into the {@link Mask}. Parts are
+ * numbered through all layers, and are read as the {@link MaskedFile}s that the manifest gives.
+ *
+ * <p>Only {@code scores} and the counts of factored pages depend on the job's weights, prior and
+ * threshold. The rest, and the levels in every part, hold for any job that differs only in those.
  *
  * @param revisions of the functions that made its keys and outcomes
- * @param outcomes all pairs by outcome, as {@link Histogram#encode} writes them; null if there are
- *     too many outcomes, or if a page is factored
+ * @param layers the index of each, oldest first
+ * @param outcomes all unmasked pairs by outcome, as {@link Histogram#encode} writes them; null if
+ *     there are too many outcomes, or if a page is factored
  */
 public record Manifest(
     Revisions revisions,
     List<Part> parts,
-    Index index,
+    List<Index> layers,
+    Mask mask,
     byte @Nullable [] outcomes,
     ScoreSummary scores) {
   /** A manifest's first byte. It rises with the layout, and with the numbering of outcomes. */
   static final int VERSION = Outcomes.VERSION + OlderManifest.NEWEST;
 
-  /** A {@link ResultFile} with its pair count. */
+  /** A {@link ResultFile} with the number of pairs that it stores, masked ones too. */
   public record Part(FileRef file, long pairs) {}
 
   /**
-   * Which parts hold the pairs of a key.
+   * Which parts of one layer hold the pairs of a key.
    *
    * @param keyHash the hash by which it knows its keys
    * @param firstBuckets of each shard, and then the number of buckets
@@ -70,6 +78,18 @@ public record Manifest(
     /** The split blocks that own their pairs before all other keys, in that order. */
     public List<Split> firstOwners() {
       return splitsOwnFirst ? splits : List.of();
+    }
+
+    /** The same index after a change to the parts' numbers that keeps their order. */
+    Index renumbered(IntUnaryOperator number) {
+      List<Split> moved = new ArrayList<>();
+      for (Split split : splits) {
+        int[] tiles = split.tiles.clone();
+        Arrays.setAll(tiles, at -> at % 4 < 2 ? tiles[at] : number.applyAsInt(tiles[at]));
+        moved.add(new Split(split.keyHigh, split.keyLow, split.runs, tiles));
+      }
+      int[] starts = IntStream.of(shardStarts).map(number).toArray();
+      return new Index(keyHash, firstBuckets, starts, moved, splitsOwnFirst);
     }
 
     /** The files of the split blocks' rank lists. */
@@ -123,7 +143,10 @@ public record Manifest(
     }
   }
 
-  /** Takes the parts' pairs, and each part's highest score under the histogram's weights. */
+  /**
+   * A result of one layer. Takes the parts' pairs, and each part's highest score under the
+   * histogram's weights.
+   */
   public static Manifest of(
       Revisions revisions,
       List<Part> parts,
@@ -131,11 +154,23 @@ public record Manifest(
       Histogram pairs,
       double[] maxScores,
       ScoreSummary.Kept kept) {
+    return of(revisions, parts, List.of(index), Mask.NONE, pairs, maxScores, kept);
+  }
+
+  static Manifest of(
+      Revisions revisions,
+      List<Part> parts,
+      List<Index> layers,
+      Mask mask,
+      Histogram pairs,
+      double[] maxScores,
+      ScoreSummary.Kept kept) {
     byte[] encoded = pairs.encode();
     return new Manifest(
         revisions,
         parts,
-        index,
+        layers,
+        mask,
         pairs.isByOutcome() ? encoded : null,
         new ScoreSummary(
             pairs.weightsHash(), maxScores, pairs.isByOutcome() ? null : encoded, kept));
@@ -186,32 +221,74 @@ public record Manifest(
         .addEncoded(outcomes != null ? outcomes : Objects.requireNonNull(scores.histogram()));
   }
 
-  /** Whether the part with this number has a pair with at least this score. */
+  /** The index of the full job that the result began with. */
+  public Index index() {
+    return layers.getFirst();
+  }
+
+  /** The record versions that have gone since that job. */
+  public long maskedRecords() {
+    return mask.records();
+  }
+
+  /** The number of a layer's first part. After the last layer, it is the number of parts. */
+  public int firstPart(int layer) {
+    return layer < layers.size() ? layers.get(layer).shardStarts[0] : parts.size();
+  }
+
+  /** Whether the part with this number may have a pair with at least this score. */
   public boolean reaches(int part, double minScore) {
     return scores.maxScores()[part] >= minScore;
   }
 
-  /** The cheapest file to read for a part's pairs with at least this score. */
-  public Part source(int part, double minScore) {
-    ScoreSummary.Kept kept = scores.kept();
-    return minScore >= kept.threshold()
-        ? kept.files().getOrDefault(part, parts.get(part))
-        : parts.get(part);
+  /** The file with all of a part's pairs. */
+  public MaskedFile source(int part) {
+    return masked(part, parts.get(part));
   }
 
-  /** The {@link #source} of each part that has a pair with at least this score. */
-  public List<Part> partsReaching(double minScore) {
+  /** The cheapest file to read for a part's pairs with at least this score. */
+  public MaskedFile source(int part, double minScore) {
+    ScoreSummary.Kept kept = scores.kept();
+    Part matches = minScore >= kept.threshold() ? kept.files().get(part) : null;
+    return matches == null ? source(part) : masked(part, matches);
+  }
+
+  private MaskedFile masked(int number, Part part) {
+    int layer = layers.size() - 1;
+    while (layer > 0 && firstPart(layer) > number) {
+      layer--;
+    }
+    return new MaskedFile(part.file, part.pairs, layer, mask.of(number));
+  }
+
+  /** The file of every part. */
+  public List<MaskedFile> sources() {
+    return IntStream.range(0, parts.size()).mapToObj(this::source).toList();
+  }
+
+  /**
+   * The {@link #source(int, double) source} of each part that may have a pair with at least this
+   * score.
+   */
+  public List<MaskedFile> partsReaching(double minScore) {
     return IntStream.range(0, parts.size())
         .filter(part -> reaches(part, minScore))
         .mapToObj(part -> source(part, minScore))
         .toList();
   }
 
-  /** The parts' files, their match files and the index's. */
+  /** The files of the layers' indexes and of the mask. */
+  public List<FileRef> sideFiles() {
+    return Stream.concat(
+            layers.stream().flatMap(layer -> layer.files().stream()), mask.files().stream())
+        .toList();
+  }
+
+  /** The parts' files, their match files and the {@link #sideFiles}. */
   public List<FileRef> files() {
     return Stream.concat(
             Stream.concat(parts.stream(), scores.kept().files().values().stream()).map(Part::file),
-            index.files().stream())
+            sideFiles().stream())
         .distinct()
         .toList();
   }

@@ -14,17 +14,22 @@ import org.evenmatch.score.Outcomes;
  * Hashes the ids and outcomes of a file's pairs with at least some score, in their order. A result
  * file and its {@link MatchFile} give the same answer.
  */
-public record MatchDigest(String jobFile, FileRef file, double minScore)
+public record MatchDigest(String jobFile, MaskedFile part, double minScore)
     implements FileWork<MatchDigest.Answer> {
   /** The number of those pairs, and their hash. */
   public record Answer(long pairs, long hash) implements Packed {}
+
+  @Override
+  public FileRef file() {
+    return part.file();
+  }
 
   @Override
   public Answer run(FileSource source) {
     Outcomes outcomes = new Outcomes(JobFile.parse(jobFile).model());
     HashStream64 hash = Hashing.xxh3_64().hashStream();
     long[] pairs = new long[1];
-    for (ResultFile.Section section : ResultFile.read(source, file).sections()) {
+    for (ResultFile.Section section : ResultFile.read(source, part).sections()) {
       Column ids = section.ids();
       for (ResultFile.Page page : section.pages()) {
         page.scan(

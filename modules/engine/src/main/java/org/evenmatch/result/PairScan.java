@@ -18,7 +18,6 @@ import java.util.stream.LongStream;
 import org.evenmatch.base.ByteReader;
 import org.evenmatch.base.ByteWriter;
 import org.evenmatch.base.Packed;
-import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSource;
 import org.evenmatch.record.Column;
 import org.evenmatch.score.Outcomes;
@@ -32,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * @param page the number of the page to go on in, counted through the file
  * @param skip the selected pairs of that page that were already given
  */
-public record PairScan(FileRef file, double minScore, List<String> records, int page, int skip) {
+public record PairScan(MaskedFile file, double minScore, List<String> records, int page, int skip) {
   private static final int MAX_PAIRS = 1 << 17;
 
   /** Some pairs, and the request for the rest if there may be more. */
@@ -45,7 +44,7 @@ public record PairScan(FileRef file, double minScore, List<String> records, int 
   public record Found(byte[] packedIds, int count, byte[] pairs) {
     /** The outcomes of the pairs that have a record. */
     public LongStream outcomesWith(String id) {
-      Column ids = new ResultFile.Section(packedIds, List.of()).ids();
+      Column ids = PackedIds.unpack(packedIds);
       LongStream.Builder outcomes = LongStream.builder();
       for (ByteReader in = new ByteReader(pairs); in.hasMore(); ) {
         List<String> pair = List.of(ids.text(in.readVarInt()), ids.text(in.readVarInt()));
@@ -58,7 +57,7 @@ public record PairScan(FileRef file, double minScore, List<String> records, int 
     }
 
     public PairBatch decode(Outcomes outcomes) {
-      Column ids = new ResultFile.Section(packedIds, List.of()).ids();
+      Column ids = PackedIds.unpack(packedIds);
       PairBatch batch = new PairBatch(ids, new int[count], new int[count], new double[count]);
       Long2DoubleOpenHashMap scores = new Long2DoubleOpenHashMap();
       Long2DoubleFunction score = outcomes::score;
@@ -177,7 +176,8 @@ public record PairScan(FileRef file, double minScore, List<String> records, int 
 
     Collector(ResultFile.Section section, @Nullable IdSet asked, int limit) {
       this.section = section;
-      this.excerpt = asked == null ? null : new Excerpt(section.ids(), asked);
+      this.excerpt =
+          asked == null ? null : new Excerpt(PackedIds.unpack(section.packedIds()), asked);
       this.limit = limit;
     }
 

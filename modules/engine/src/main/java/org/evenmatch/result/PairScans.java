@@ -19,10 +19,8 @@ public final class PairScans {
   private PairScans() {}
 
   /** A scan of each part for the pairs with at least this score. */
-  public static List<PairScan> ofAll(List<Manifest.Part> parts, double minScore) {
-    return parts.stream()
-        .map(part -> new PairScan(part.file(), minScore, List.of(), 0, 0))
-        .toList();
+  public static List<PairScan> ofAll(List<MaskedFile> parts, double minScore) {
+    return parts.stream().map(part -> new PairScan(part, minScore, List.of(), 0, 0)).toList();
   }
 
   /** Gives the scans' pairs in order, while {@code runner} works on the next few. */

@@ -58,16 +58,24 @@ public final class RecordIndex {
     }
   }
 
-  private final Manifest.Index index;
-  private final Map<Key, BitSet> bySplit = new HashMap<>();
-  private final Map<Integer, BitSet> byShard = new HashMap<>();
+  private final List<Manifest.Index> layers;
+
+  /** For each layer, the records in its split blocks and in its shards. */
+  private final List<Map<Key, BitSet>> bySplit = new ArrayList<>();
+
+  private final List<Map<Integer, BitSet>> byShard = new ArrayList<>();
   private final IntArrayList idHashes = new IntArrayList();
 
   public RecordIndex(Manifest manifest) {
-    this.index = manifest.index();
-    index
-        .splits()
-        .forEach(split -> bySplit.put(new Key(split.keyHigh(), split.keyLow()), new BitSet(0)));
+    layers = manifest.layers();
+    for (Manifest.Index layer : layers) {
+      Map<Key, BitSet> splits = new HashMap<>();
+      layer
+          .splits()
+          .forEach(split -> splits.put(new Key(split.keyHigh(), split.keyLow()), new BitSet(0)));
+      bySplit.add(splits);
+      byShard.add(new HashMap<>());
+    }
   }
 
   /** Adds a prepared chunk of one row. Records are numbered from 0, in the order of adding. */
@@ -77,24 +85,32 @@ public final class RecordIndex {
     record.forEachKey(
         0,
         (_, _, high, low) -> {
-          BitSet members = bySplit.get(new Key(high, low));
-          if (members == null) {
-            members = byShard.computeIfAbsent(index.shardOf(high), _ -> new BitSet());
+          Key key = new Key(high, low);
+          for (int layer = 0; layer < layers.size(); layer++) {
+            BitSet members = bySplit.get(layer).get(key);
+            if (members == null) {
+              int shard = layers.get(layer).shardOf(high);
+              members = byShard.get(layer).computeIfAbsent(shard, _ -> new BitSet());
+            }
+            members.set(number);
           }
-          members.set(number);
         });
   }
 
   /** By the number of a part, the records that may have pairs in it. */
   public SortedMap<Integer, BitSet> find(FileWork.Runner runner) {
     SortedMap<Integer, BitSet> byPart = new TreeMap<>();
-    int[] starts = index.shardStarts();
-    byShard.forEach((shard, members) -> mark(byPart, starts[shard], starts[shard + 1], members));
     List<Search> searches = new ArrayList<>();
-    for (Manifest.Split split : index.splits()) {
-      BitSet members = bySplit.get(new Key(split.keyHigh(), split.keyLow()));
-      if (members != null && !members.isEmpty()) {
-        split.runs().forEach(run -> searches.add(new Search(split, run, members)));
+    for (int layer = 0; layer < layers.size(); layer++) {
+      int[] starts = layers.get(layer).shardStarts();
+      byShard
+          .get(layer)
+          .forEach((shard, members) -> mark(byPart, starts[shard], starts[shard + 1], members));
+      for (Manifest.Split split : layers.get(layer).splits()) {
+        BitSet members = bySplit.get(layer).get(new Key(split.keyHigh(), split.keyLow()));
+        if (members != null && !members.isEmpty()) {
+          split.runs().forEach(run -> searches.add(new Search(split, run, members)));
+        }
       }
     }
     List<Ranks> ranks = Parallel.map(searches, runner.atOnce(), search -> runner.run(work(search)));

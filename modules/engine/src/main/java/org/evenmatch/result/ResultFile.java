@@ -5,18 +5,22 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.LongPredicate;
+import java.util.function.Supplier;
 import org.evenmatch.base.ByteReader;
 import org.evenmatch.base.Failure;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSource;
 import org.evenmatch.record.Column;
 import org.evenmatch.score.CodePage;
+import org.evenmatch.score.MaskedPlaces;
 import org.evenmatch.score.Outcomes;
+import org.evenmatch.score.RowBits;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A file of scored pairs. It needs no other file: each section lists its members' ids, and its
- * pages give the outcomes of pairs of those members.
+ * pages give the outcomes of pairs of those members. A page's scans leave out every pair with a
+ * member in the result's {@link Mask}. An open file is for one thread.
  */
 public record ResultFile(List<Section> sections) {
   private static final int LAYOUT_CHANGES = 2;
@@ -27,42 +31,153 @@ public record ResultFile(List<Section> sections) {
   private static final int OLDEST = 1;
 
   /** Some members and pages about them. */
-  public record Section(byte[] packedIds, List<Page> pages) {
-    /** Decodes the ids. A member's number is its row. */
+  public record Section(Members members, List<Page> pages) {
+    /** A section without masked members. */
+    public Section(byte[] packedIds, List<Page> pages) {
+      this(new Members(packedIds, null), pages);
+    }
+
+    public byte[] packedIds() {
+      return members.packedIds;
+    }
+
+    /** Decodes the ids, masked ones too. A member's number is its row. */
     public Column ids() {
-      return PackedIds.unpack(packedIds);
+      Column ids = PackedIds.unpack(members.packedIds);
+      members.findMasked(() -> ids);
+      return ids;
     }
   }
 
-  /** Outcomes, and the pairs that they belong to. */
-  public record Page(PageShape shape, CodePage codes) {
+  /** A section's members in their stored form, and which of them are masked. */
+  public static final class Members {
+    private static final Members UNMASKED = new Members(new byte[0], null);
+
+    private final byte[] packedIds;
+    private BitSet masked = new BitSet(0);
+
+    /** Null once {@link #masked} is right. */
+    private @Nullable MaskedIds pending;
+
+    Members(byte[] packedIds, @Nullable MaskedIds mask) {
+      this.packedIds = packedIds;
+      this.pending = mask;
+    }
+
+    private BitSet masked() {
+      findMasked(() -> PackedIds.unpack(packedIds));
+      return masked;
+    }
+
+    private void findMasked(Supplier<Column> ids) {
+      if (pending != null) {
+        masked = pending.rowsIn(ids.get());
+        pending = null;
+      }
+    }
+  }
+
+  /**
+   * Outcomes, and the pairs that they belong to.
+   *
+   * @param codes as they are stored, with masked pairs too
+   */
+  public record Page(PageShape shape, CodePage codes, Members members) {
+    /** A page that is fresh from the scorer. */
+    public Page(PageShape shape, CodePage codes) {
+      this(shape, codes, Members.UNMASKED);
+    }
+
     /** Visits the pairs with a wanted outcome, which is given as an index into the page's. */
     public void scan(LongPredicate wanted, PageShape.PairVisitor pairs) {
       boolean[] selected = select(wanted);
       if (selected != null) {
-        codes.scan(selected, shape.toPairs(pairs));
+        codes.scan(selected, shape.toPairs(unmasked(pairs)));
       }
     }
 
     /** Visits those of them that have one of these members. */
-    void scan(LongPredicate wanted, BitSet members, PageShape.PairVisitor pairs) {
-      if (!(shape instanceof PageShape.Rectangle rectangle)) {
-        scan(
-            wanted,
-            (left, right, outcome) -> {
-              if (members.get(left) || members.get(right)) {
-                pairs.accept(left, right, outcome);
+    void scan(LongPredicate wanted, BitSet some, PageShape.PairVisitor pairs) {
+      scanStored(wanted, some, unmasked(pairs));
+    }
+
+    /** Visits the rows of a rectangular page, as {@link RowBits#scan} does. */
+    public void scanPlanes(int planes, int[] planeOfOutcome, RowBits.Visitor rows) {
+      PageShape.Rectangle rectangle = (PageShape.Rectangle) shape;
+      MaskedPlaces masked = maskedPlaces();
+      int words = RowBits.words(rectangle.columns());
+      RowBits.scan(
+          codes,
+          rectangle.columns(),
+          planes,
+          planeOfOutcome,
+          (row, bits) -> {
+            long[] columns = masked.inRow(row);
+            for (int plane = 0; plane < planes; plane++) {
+              for (int word = 0; word < columns.length; word++) {
+                bits[plane * words + word] &= ~columns[word];
               }
-            });
+            }
+            rows.accept(row, bits);
+          });
+    }
+
+    /** Counts the pairs that are not masked. It decodes the page only if some may be. */
+    void countInto(Histogram histogram) {
+      int[] counts = codes.counts().clone();
+      if (codes.isFactored()) {
+        maskedPlaces().subtractFrom(counts, codes);
+      } else if (!members.masked().isEmpty()) {
+        scanStored(_ -> true, members.masked(), (_, _, outcome) -> counts[outcome]--);
+      }
+      histogram.add(codes.outcomes(), counts);
+    }
+
+    boolean isMasked(int left, int right) {
+      return members.masked().get(left) || members.masked().get(right);
+    }
+
+    /** Those of a rectangular page. */
+    MaskedPlaces maskedPlaces() {
+      PageShape.Rectangle at = (PageShape.Rectangle) shape;
+      BitSet masked = members.masked();
+      return new MaskedPlaces(
+          masked.get(at.firstRow(), at.firstRow() + places() / at.columns()),
+          masked.get(at.firstColumn(), at.firstColumn() + at.columns()),
+          at.columns());
+    }
+
+    private PageShape.PairVisitor unmasked(PageShape.PairVisitor pairs) {
+      BitSet masked = members.masked();
+      if (masked.isEmpty()) {
+        return pairs;
+      }
+      return (left, right, outcome) -> {
+        if (!masked.get(left) && !masked.get(right)) {
+          pairs.accept(left, right, outcome);
+        }
+      };
+    }
+
+    private void scanStored(LongPredicate wanted, BitSet some, PageShape.PairVisitor pairs) {
+      if (!(shape instanceof PageShape.Rectangle rectangle)) {
+        new Page(shape, codes)
+            .scan(
+                wanted,
+                (left, right, outcome) -> {
+                  if (some.get(left) || some.get(right)) {
+                    pairs.accept(left, right, outcome);
+                  }
+                });
         return;
       }
       int rows = places() / rectangle.columns();
       boolean named =
-          hasAny(members, rectangle.firstRow(), rows)
-              || hasAny(members, rectangle.firstColumn(), rectangle.columns());
+          hasAny(some, rectangle.firstRow(), rows)
+              || hasAny(some, rectangle.firstColumn(), rectangle.columns());
       boolean[] selected = named ? select(wanted) : null;
       if (selected != null) {
-        codes.scanRuns(selected, rectangle.toPairsOf(members, rows, pairs));
+        codes.scanRuns(selected, rectangle.toPairsOf(some, rows, pairs));
       }
     }
 
@@ -114,21 +229,23 @@ public record ResultFile(List<Section> sections) {
     }
   }
 
-  public static ResultFile read(FileSource files, FileRef file) {
+  public static ResultFile read(FileSource files, MaskedFile source) {
+    FileRef file = source.file();
     ByteReader in = new ByteReader(files.read(file));
     int version = in.readVarInt();
     if (version < OLDEST || version > VERSION) {
       throw Failure.damaged(
           "result file " + file.name() + " has unknown format version " + version);
     }
+    MaskedIds mask = new MaskedIds(files, source);
     List<Section> sections = new ArrayList<>();
     while (in.hasMore()) {
-      byte[] ids = in.readSized();
+      Members members = mask.section(in.readSized());
       List<Page> pages = new ArrayList<>();
       for (int left = in.readVarInt(); left > 0; left--) {
-        pages.add(new Page(PageShape.readFrom(in), CodePage.readFrom(in)));
+        pages.add(new Page(PageShape.readFrom(in), CodePage.readFrom(in), members));
       }
-      sections.add(new Section(ids, pages));
+      sections.add(new Section(members, pages));
     }
     return new ResultFile(sections);
   }

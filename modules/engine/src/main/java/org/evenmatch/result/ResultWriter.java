@@ -9,6 +9,7 @@ import org.evenmatch.record.Column;
 import org.evenmatch.record.ColumnBuilder;
 import org.evenmatch.score.CodePage;
 import org.evenmatch.score.Outcomes;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes one task's pages into {@link ResultFile}s of bounded size, each followed by its {@link
@@ -20,8 +21,6 @@ public final class ResultWriter {
 
   /** Members with longer ids than this fill a section sooner. */
   private static final int ID_BYTES = 64;
-
-  private static final int LOGGED_HISTOGRAM_BYTES = 4096;
 
   /** The numbers of a tile's first members. */
   public record Corner(int row, int column) {}
@@ -36,6 +35,7 @@ public final class ResultWriter {
   private final ByteWriter pages = new ByteWriter(1 << 16);
   private final ColumnBuilder ids = new ColumnBuilder();
   private final IdentityHashMap<Column, Integer> firstMembers = new IdentityHashMap<>();
+  private byte @Nullable [] copiedIds;
   private int pageCount;
   private long savedPairs;
   private double maxScore = Double.NEGATIVE_INFINITY;
@@ -97,14 +97,20 @@ public final class ResultWriter {
   }
 
   public WrittenFiles finish() {
+    return WrittenFiles.of(endFiles(), histogram, sink);
+  }
+
+  /** Begins a section with the members of a stored one. Such a writer takes no other members. */
+  void copyMembers(ResultFile.Section section) {
+    endSection();
+    copiedIds = section.packedIds();
+  }
+
+  /** Saves what is left, and tells what each result file holds. */
+  List<WrittenFiles.Content> endFiles() {
     endSection();
     endFile();
-    byte[] encoded = histogram.encode();
-    if (encoded.length <= LOGGED_HISTOGRAM_BYTES) {
-      return new WrittenFiles(contents, encoded);
-    }
-    sink.save(encoded, encoded.length);
-    return new WrittenFiles(contents, null);
+    return contents;
   }
 
   private void makeRoom(int mostMembers) {
@@ -129,7 +135,7 @@ public final class ResultWriter {
     if (file.size() == 0) {
       file.writeVar(ResultFile.VERSION);
     }
-    byte[] packed = PackedIds.pack(ids.build());
+    byte[] packed = copiedIds != null ? copiedIds : PackedIds.pack(ids.build());
     file.writeSized(packed, 0, packed.length);
     matches.endSection(packed);
     file.writeVar(pageCount);

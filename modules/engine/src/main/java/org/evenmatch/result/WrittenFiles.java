@@ -1,6 +1,9 @@
 package org.evenmatch.result;
 
 import java.util.List;
+import org.evenmatch.files.FileRef;
+import org.evenmatch.files.FileSink;
+import org.evenmatch.files.FileSource;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param histogram its pairs by outcome; null if that is too long for the log and is its last file
  */
 public record WrittenFiles(List<Content> contents, byte @Nullable [] histogram) {
+  private static final int LOGGED_HISTOGRAM_BYTES = 4096;
+
   /**
    * A result file's pair count and highest score.
    *
@@ -17,6 +22,20 @@ public record WrittenFiles(List<Content> contents, byte @Nullable [] histogram) 
    *     none
    */
   public record Content(long pairs, double maxScore, long keptMatches) {}
+
+  static WrittenFiles of(List<Content> contents, Histogram pairs, FileSink sink) {
+    byte[] encoded = pairs.encode();
+    if (encoded.length <= LOGGED_HISTOGRAM_BYTES) {
+      return new WrittenFiles(contents, encoded);
+    }
+    sink.save(encoded, encoded.length);
+    return new WrittenFiles(contents, null);
+  }
+
+  /** The histogram of the task that saved these files. */
+  public byte[] readHistogram(FileSource files, List<FileRef> saved) {
+    return histogram != null ? histogram : files.read(saved.getLast());
+  }
 
   public long pairs() {
     return contents.stream().mapToLong(Content::pairs).sum();

@@ -49,6 +49,15 @@ public record CodePage(long[] outcomes, int[] counts, byte[] packed, @Nullable K
     return outcomes[index] != Scorer.SKIPPED && counts[index] > 0;
   }
 
+  /** The places that have a pair. */
+  public int pairs() {
+    int pairs = 0;
+    for (int index = 0; index < counts.length; index++) {
+      pairs += hasPairs(index) ? counts[index] : 0;
+    }
+    return pairs;
+  }
+
   /** Visits every place whose outcome's index is {@code wanted}. */
   public void scan(boolean[] wanted, Visitor visitor) {
     scanRuns(

@@ -28,8 +28,13 @@ final class FactoredPage implements RowSums.Source {
   }
 
   private final long[] outcomes;
-  private final Shape shape;
-  private final Ladders ladders;
+  final Shape shape;
+  final Ladders ladders;
+
+  /** The stored bytes that follow the ladders: the rest of the head, and the packed lines. */
+  private final ByteReader restOfHead;
+
+  private final byte[] packedLines;
 
   /** By test and row. */
   private final long[][] @Nullable [] lines;
@@ -39,12 +44,14 @@ final class FactoredPage implements RowSums.Source {
     ByteReader packed = new ByteReader(page.packed());
     packed.skip(1);
     ByteReader head = new ByteReader(Compression.decompress(packed.readSized()));
-    ByteReader bits = new ByteReader(Compression.decompress(packed.readSized()));
+    packedLines = packed.readSized();
+    ByteReader bits = new ByteReader(Compression.decompress(packedLines));
     int rows = head.readVarInt();
     int columns = head.readVarInt();
     int diagonal = head.readVarInt();
     shape = new Shape(rows, columns, diagonal > 0, Math.max(0, diagonal - 1));
     ladders = Ladders.readFrom(head);
+    restOfHead = new ByteReader(head.array(), head.position(), head.end() - head.position());
     lines = new long[head.readVarInt()][][];
     Arrays.setAll(lines, _ -> LineCode.read(rows, columns, head, bits));
   }
@@ -60,12 +67,8 @@ final class FactoredPage implements RowSums.Source {
       LineCode.@Nullable Writer[] tests,
       int[] pairsOfSum,
       KeptPlaces.Builder kept) {
-    ByteWriter head = new ByteWriter();
+    ByteWriter head = beginHead(shape, ladders);
     ByteWriter bits = new ByteWriter();
-    head.writeVar(shape.rows);
-    head.writeVar(shape.columns);
-    head.writeVar(shape.diagonal ? shape.offset + 1 : 0);
-    ladders.writeTo(head);
     head.writeVar(tests.length);
     for (LineCode.Writer test : tests) {
       if (test == null) {
@@ -78,6 +81,31 @@ final class FactoredPage implements RowSums.Source {
     packed.writeByte(MARK);
     PageWriter.pack(head.array(), head.size(), packed);
     PageWriter.pack(bits.array(), bits.size(), packed);
+    return counted(shape, ladders, packed, pairsOfSum, kept);
+  }
+
+  /** The same lines under other ladders, by which they give so many pairs of each sum. */
+  CodePage repack(Ladders other, int[] pairsOfSum, KeptPlaces.Builder kept) {
+    ByteWriter head = beginHead(shape, other);
+    head.write(restOfHead.array(), restOfHead.position(), restOfHead.end() - restOfHead.position());
+    ByteWriter packed = new ByteWriter(head.size() + packedLines.length);
+    packed.writeByte(MARK);
+    PageWriter.pack(head.array(), head.size(), packed);
+    packed.writeSized(packedLines, 0, packedLines.length);
+    return counted(shape, other, packed, pairsOfSum, kept);
+  }
+
+  private static ByteWriter beginHead(Shape shape, Ladders ladders) {
+    ByteWriter head = new ByteWriter();
+    head.writeVar(shape.rows);
+    head.writeVar(shape.columns);
+    head.writeVar(shape.diagonal ? shape.offset + 1 : 0);
+    ladders.writeTo(head);
+    return head;
+  }
+
+  private static CodePage counted(
+      Shape shape, Ladders ladders, ByteWriter packed, int[] pairsOfSum, KeptPlaces.Builder kept) {
     int[] sums = IntStream.range(0, pairsOfSum.length).filter(s -> pairsOfSum[s] > 0).toArray();
     long[] outcomes = new long[sums.length + 1];
     int[] counts = new int[outcomes.length];
@@ -139,6 +167,11 @@ final class FactoredPage implements RowSums.Source {
     return line(lines.length - 1, row);
   }
 
+  /** Adds up the row with this number, and returns its pairs. */
+  int addUp(int number, RowSums row) {
+    return row.add(number, shape.firstColumn(number), skipped(number));
+  }
+
   /** The whole outcome of a place that has a pair. */
   long outcome(int place) {
     int row = place / shape.columns;
@@ -162,7 +195,7 @@ final class FactoredPage implements RowSums.Source {
   }
 
   /** For each sum, the index of its outcome. One that the page does not list counts as skipped. */
-  private int[] indexOfSum() {
+  int[] indexOfSum() {
     int[] indexes = new int[ladders.sums()];
     long lowest = ladders.prior() + ladders.lowest();
     for (int index = 1; index < outcomes.length; index++) {
@@ -177,7 +210,7 @@ final class FactoredPage implements RowSums.Source {
     SumCounts sums = new SumCounts(ladders.sums());
     int[] counts = new int[outcomes.length];
     for (int number = 0; number < shape.rows; number++) {
-      int pairs = row.add(number, shape.firstColumn(number), skipped(number));
+      int pairs = addUp(number, row);
       if (pairs > 0) {
         sums.add(row, pairs);
       }
@@ -206,7 +239,7 @@ final class FactoredPage implements RowSums.Source {
         continue;
       }
       int next = start;
-      if (row.add(number, shape.firstColumn(number), skipped(number)) > 0) {
+      if (addUp(number, row) > 0) {
         boolean all = wanted[0] || range.length == 0;
         row.select(all ? 0 : range[0], all ? indexes.length - 1 : range[range.length - 1], found);
         for (int word = row.firstWord; word < row.endWord; word++) {
@@ -241,7 +274,7 @@ final class FactoredPage implements RowSums.Source {
     long[] bits = new long[(planes + 1) * words];
     for (int number = 0; number < shape.rows; number++) {
       Arrays.fill(bits, 0);
-      boolean hasPairs = row.add(number, shape.firstColumn(number), skipped(number)) > 0;
+      boolean hasPairs = addUp(number, row) > 0;
       for (int i = 0; hasPairs && i < ranges.size(); i++) {
         Range range = ranges.get(i);
         row.select(range.least, range.most, found);

@@ -119,7 +119,7 @@ class SplitSparseTest {
                 .collect(Collectors.joining(", "))
             + "}";
     EntityFlow flow = block.flow(files, scratch, 2, wide);
-    assertThat(flow.manifest().partsReaching(1)).isNotEqualTo(flow.manifest().parts());
+    assertThat(flow.manifest().partsReaching(1)).isNotEqualTo(flow.manifest().sources());
     Map<String, String> found = Books.rows(files, Books.run(files, flow, 2, 64 << 20));
     assertThat(found.equals(block.expected())).as("the entities are as defined").isTrue();
   }

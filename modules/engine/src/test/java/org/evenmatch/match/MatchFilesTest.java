@@ -18,6 +18,7 @@ import org.evenmatch.job.JobFile;
 import org.evenmatch.record.Column;
 import org.evenmatch.record.RecordChunk;
 import org.evenmatch.result.Manifest;
+import org.evenmatch.result.MaskedFile;
 import org.evenmatch.result.MatchDigest;
 import org.evenmatch.result.PairScans;
 import org.evenmatch.runtime.LocalFlows;
@@ -53,18 +54,20 @@ class MatchFilesTest {
         (number, matches) -> {
           FileRef part = manifest.parts().get(number).file();
           assertThat(commit.keep()).contains(matches.file());
-          assertThat(manifest.partsReaching(4)).contains(matches);
+          assertThat(manifest.partsReaching(4))
+              .contains(MaskedFile.whole(matches.file(), matches.pairs()));
           assertThat(matches.file().size()).isLessThan(part.size());
-          MatchDigest.Answer digest = new MatchDigest(job, matches.file(), -9).run(files);
+          MatchDigest.Answer digest =
+              new MatchDigest(job, manifest.source(number, 4), -9).run(files);
           assertThat(digest)
-              .isEqualTo(new MatchDigest(job, part, 4).run(files))
-              .isNotEqualTo(new MatchDigest(job, part, 5).run(files));
+              .isEqualTo(new MatchDigest(job, manifest.source(number), 4).run(files))
+              .isNotEqualTo(new MatchDigest(job, manifest.source(number), 5).run(files));
           assertThat(digest.pairs()).isEqualTo(matches.pairs());
         });
     for (double minScore : new double[] {3, 4, 4.5}) {
       assertThat(read(job, manifest.partsReaching(minScore), minScore))
           .isNotEmpty()
-          .isEqualTo(read(job, manifest.parts(), minScore));
+          .isEqualTo(read(job, manifest.sources(), minScore));
     }
   }
 
@@ -73,7 +76,7 @@ class MatchFilesTest {
     Manifest manifest = manifest(run(job(1), 6000, 6000), job(1));
 
     assertThat(manifest.scores().kept().files()).isEmpty();
-    assertThat(manifest.partsReaching(1)).isEqualTo(manifest.parts());
+    assertThat(manifest.partsReaching(1)).isEqualTo(manifest.sources());
   }
 
   @Test
@@ -83,7 +86,7 @@ class MatchFilesTest {
     assertThat(manifest(run(job, 6000, 6000), job).scores().kept().files()).isEmpty();
   }
 
-  private List<String> read(String job, List<Manifest.Part> parts, double minScore) {
+  private List<String> read(String job, List<MaskedFile> parts, double minScore) {
     Outcomes outcomes = new Outcomes(JobFile.parse(job).model());
     List<String> pairs = new ArrayList<>();
     PairScans.read(

@@ -31,6 +31,7 @@ import org.evenmatch.plan.Planner;
 import org.evenmatch.record.Column;
 import org.evenmatch.record.RecordChunk;
 import org.evenmatch.result.Manifest;
+import org.evenmatch.result.MaskedFile;
 import org.evenmatch.result.PairScan;
 import org.evenmatch.result.RecordIndex;
 import org.evenmatch.runtime.LocalFlows;
@@ -75,7 +76,7 @@ class MatchFlowTest {
     Manifest manifest = Manifest.read(files, result.manifest(), job);
     List<String> expected = catalog.bruteForce();
     assertThat(
-            read(catalog.job(), manifest.parts(), Double.NEGATIVE_INFINITY, List.of())
+            read(catalog.job(), manifest.sources(), Double.NEGATIVE_INFINITY, List.of())
                 .equals(expected))
         .as("all pairs")
         .isTrue();
@@ -140,7 +141,7 @@ class MatchFlowTest {
     AnalysisReport preview = preview(new LocalFlows(2, files), job, snapshot).findings();
 
     assertThat(preview.pairsAtMost()).isEqualTo(3);
-    assertThat(read(job, run(job, snapshot, 2).parts(), Double.NEGATIVE_INFINITY, List.of()))
+    assertThat(read(job, run(job, snapshot, 2).sources(), Double.NEGATIVE_INFINITY, List.of()))
         .containsExactly("0 1 0.0", "0 4 0.0", "2 3 0.0");
   }
 
@@ -151,7 +152,7 @@ class MatchFlowTest {
         snapshot(IntStream.range(0, 30_000).mapToObj(i -> List.of("k" + i / 40)).toList());
 
     List<String> pairs =
-        read(job, run(job, snapshot, 1).parts(), Double.NEGATIVE_INFINITY, List.of());
+        read(job, run(job, snapshot, 1).sources(), Double.NEGATIVE_INFINITY, List.of());
 
     assertThat(pairs.size()).isEqualTo(750 * 780).isEqualTo(new HashSet<>(pairs).size());
   }
@@ -201,7 +202,7 @@ class MatchFlowTest {
 
     Manifest manifest = Manifest.read(files, result.manifest(), JobFile.parse(job));
     assertThat(
-            read(job, manifest.parts(), Double.NEGATIVE_INFINITY, List.of())
+            read(job, manifest.sources(), Double.NEGATIVE_INFINITY, List.of())
                 .equals(List.copyOf(expected)))
         .as("all pairs")
         .isTrue();
@@ -242,7 +243,7 @@ class MatchFlowTest {
     assertThat(
             read(
                 job,
-                Manifest.read(files, result.manifest(), JobFile.parse(job)).parts(),
+                Manifest.read(files, result.manifest(), JobFile.parse(job)).sources(),
                 Double.NEGATIVE_INFINITY,
                 List.of()))
         .hasSize(6 + 4 * partners)
@@ -268,7 +269,8 @@ class MatchFlowTest {
   @Test
   void commitsAnEmptySnapshot() {
     assertThat(
-            run("{dataset: d, blocking: [[key]], compare: []}", new Snapshot(List.of()), 3).parts())
+            run("{dataset: d, blocking: [[key]], compare: []}", new Snapshot(List.of()), 3)
+                .sources())
         .isEmpty();
   }
 
@@ -309,21 +311,21 @@ class MatchFlowTest {
     return Manifest.read(files, ((MatchResult) result).manifest(), JobFile.parse(job));
   }
 
-  private List<Manifest.Part> indexed(String job, Snapshot snapshot, Manifest manifest, String id) {
+  private List<MaskedFile> indexed(String job, Snapshot snapshot, Manifest manifest, String id) {
     FileWork.Runner runner = FileWork.Runner.here(files);
     RecordChunk record = RecordLookup.find(runner, snapshot, List.of(id)).get(id);
     RecordIndex index = new RecordIndex(manifest);
     index.add(
         EntryFormat.idHash(record.ids(), 0), new Preparer(JobFile.parse(job)).prepare(record));
-    return index.find(runner).keySet().stream().map(manifest.parts()::get).toList();
+    return index.find(runner).keySet().stream().map(manifest::source).toList();
   }
 
   private List<String> read(
-      String job, List<Manifest.Part> parts, double minScore, List<String> records) {
+      String job, List<MaskedFile> parts, double minScore, List<String> records) {
     Outcomes outcomes = new Outcomes(JobFile.parse(job).model());
     List<String> pairs = new ArrayList<>();
-    for (Manifest.Part part : parts) {
-      PairScan scan = new PairScan(part.file(), minScore, records, 0, 0);
+    for (MaskedFile part : parts) {
+      PairScan scan = new PairScan(part, minScore, records, 0, 0);
       while (scan != null) {
         PairScan.Answer answer = scan.run(files, () -> outcomes);
         answer.sections().forEach(found -> RandomCatalog.describe(found.decode(outcomes), pairs));

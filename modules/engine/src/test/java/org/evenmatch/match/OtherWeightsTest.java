@@ -22,6 +22,7 @@ import org.evenmatch.record.RecordChunk;
 import org.evenmatch.result.FileAudit;
 import org.evenmatch.result.Histogram;
 import org.evenmatch.result.Manifest;
+import org.evenmatch.result.MaskedFile;
 import org.evenmatch.result.ResultFile;
 import org.evenmatch.runtime.LocalFlows;
 import org.evenmatch.score.CodePage;
@@ -58,7 +59,7 @@ class OtherWeightsTest {
         .isEqualTo(second);
     assertThat(first.outcomes() == null).isEqualTo(fields == 16);
 
-    List<FileRef> parts = first.parts().stream().map(Manifest.Part::file).toList();
+    List<MaskedFile> parts = first.sources();
     FileAudit.Answer counted = new FileAudit(other, parts, new int[parts.size()], 0).run(files);
 
     assertThat(counted.maxScores())
@@ -77,8 +78,8 @@ class OtherWeightsTest {
     Outcomes outcomes = new Outcomes(JobFile.parse(other).model());
     Histogram added = new Histogram(outcomes);
     boolean anyFactored = false;
-    for (Manifest.Part part : read(run(whole, snapshot), whole).parts()) {
-      for (ResultFile.Section section : ResultFile.read(files, part.file()).sections()) {
+    for (MaskedFile part : read(run(whole, snapshot), whole).sources()) {
+      for (ResultFile.Section section : ResultFile.read(files, part).sections()) {
         for (ResultFile.Page page : section.pages()) {
           anyFactored |= LongStream.of(page.codes().outcomes()).anyMatch(Outcomes::isScoreCode);
           CodePage.Levels levels = page.codes().levels();

@@ -98,7 +98,7 @@ class SkewTest {
       RecordIndex index = new RecordIndex(manifest);
       index.add(0, new Preparer(JobFile.parse(JOB)).prepare(record));
       assertThat(index.find(runner).keySet())
-          .flatMap(part -> ResultFile.read(files, manifest.parts().get(part).file()).sections())
+          .flatMap(part -> ResultFile.read(files, manifest.source(part)).sections())
           .anyMatch(section -> holds(section.ids(), id));
     }
   }
@@ -236,8 +236,8 @@ class SkewTest {
     MatchFlow flow = new MatchFlow("{dataset: d, blocking: [[v]]}", snapshot);
     Object result = new LocalFlows(1, files).run(flow).commit().result();
 
-    assertThat(Manifest.read(files, ((MatchResult) result).manifest(), flow.job()).parts())
-        .flatMap(part -> ResultFile.read(files, part.file()).sections())
+    assertThat(Manifest.read(files, ((MatchResult) result).manifest(), flow.job()).sources())
+        .flatMap(part -> ResultFile.read(files, part).sections())
         .map(section -> section.ids().byteSize())
         .isNotEmpty()
         .allMatch(bytes -> bytes < 3 << 20);

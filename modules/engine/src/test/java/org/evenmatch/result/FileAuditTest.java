@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -50,7 +51,9 @@ class FileAuditTest {
         }
       }
       FileRef file = file(shape, CodePage.of(places, places.length));
-      FileAudit twice = new FileAudit(JOB, List.of(file, file), new int[] {3, 0}, seed);
+      FileAudit twice =
+          new FileAudit(
+              JOB, Collections.nCopies(2, MaskedFile.whole(file, 0)), new int[] {3, 0}, seed);
 
       if (sound) {
         FileAudit.Answer answer = Wire.decode(Wire.encode(twice.run(files)), twice.answerType());
@@ -76,7 +79,9 @@ class FileAuditTest {
               new PageShape.Rectangle(0, 6, 2),
               new CodePage(page.outcomes(), counts, page.packed()));
 
-      assertThatThrownBy(() -> new FileAudit(JOB, List.of(file), new int[1], 0).run(files))
+      assertThatThrownBy(
+              () ->
+                  new FileAudit(JOB, List.of(MaskedFile.whole(file, 0)), new int[1], 0).run(files))
           .hasMessageContaining("disagrees with its counts");
     }
   }

@@ -78,6 +78,7 @@ class ResultVersionTest {
         .hasMessageContaining("version");
     assertThatThrownBy(() -> Manifest.read(files, older, job("fold", "exact: true")))
         .hasMessageContaining("version");
-    assertThatThrownBy(() -> ResultFile.read(files, part)).hasMessageContaining("version");
+    assertThatThrownBy(() -> ResultFile.read(files, MaskedFile.whole(part, 0)))
+        .hasMessageContaining("version");
   }
 }

@@ -12,6 +12,7 @@ import org.evenmatch.entity.EntityExplainer;
 import org.evenmatch.entity.EntityExplanation.Match;
 import org.evenmatch.metadata.RunInfo;
 import org.evenmatch.result.Manifest;
+import org.evenmatch.result.MaskedFile;
 import org.evenmatch.result.PairBatch;
 import org.evenmatch.result.PairScan;
 import org.evenmatch.result.PairScans;
@@ -60,7 +61,7 @@ public final class Results {
 
   /** Streams one part. Every node gives the same pairs in the same order. */
   public void pairs(CommittedJob job, Filter filter, int part, Consumer<PairBatch> batches) {
-    List<List<Manifest.Part>> parts = cut(job, filter);
+    List<List<MaskedFile>> parts = cut(job, filter);
     if (part < 0 || part >= parts.size()) {
       throw Failure.badInput("there is no part " + part + ": this selection has " + parts.size());
     }
@@ -134,8 +135,8 @@ public final class Results {
     }
   }
 
-  private static List<List<Manifest.Part>> cut(CommittedJob job, Filter filter) {
-    List<List<Manifest.Part>> parts = new ArrayList<>(List.of(new ArrayList<>()));
+  private static List<List<MaskedFile>> cut(CommittedJob job, Filter filter) {
+    List<List<MaskedFile>> parts = new ArrayList<>(List.of(new ArrayList<>()));
     if (!filter.records().isEmpty()) {
       return parts;
     }

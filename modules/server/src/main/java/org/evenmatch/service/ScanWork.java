@@ -19,7 +19,7 @@ record ScanWork(String yaml, PairScan scan) implements FileWork<PairScan.Answer>
 
   @Override
   public FileRef file() {
-    return scan.file();
+    return scan.file().file();
   }
 
   @Override

@@ -87,7 +87,7 @@ final class StoredPairs {
   private static List<PairScan> scansOfAllFiles(
       CommittedJob job, List<String> ids, double minScore) {
     return job.manifest().partsReaching(minScore).stream()
-        .map(part -> new PairScan(part.file(), minScore, ids, 0, 0))
+        .map(part -> new PairScan(part, minScore, ids, 0, 0))
         .toList();
   }
 
@@ -119,7 +119,7 @@ final class StoredPairs {
             .map(
                 part ->
                     new PairScan(
-                        manifest.source(part.getKey(), minScore).file(),
+                        manifest.source(part.getKey(), minScore),
                         minScore,
                         part.getValue().stream().mapToObj(ids::get).toList(),
                         0,

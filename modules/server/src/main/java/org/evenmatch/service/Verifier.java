@@ -19,6 +19,7 @@ import org.evenmatch.files.FileWork;
 import org.evenmatch.result.FileAudit;
 import org.evenmatch.result.Histogram;
 import org.evenmatch.result.Manifest;
+import org.evenmatch.result.MaskedFile;
 import org.evenmatch.result.MatchDigest;
 import org.evenmatch.result.ScoreSummary;
 
@@ -92,7 +93,7 @@ public final class Verifier {
     Map<String, Integer> numbers = new HashMap<>();
     manifest.parts().forEach(part -> numbers.put(part.file().name(), numbers.size()));
     Parallel.map(
-        audits(job.yaml(), manifest.parts(), new SplittableRandom().nextLong()),
+        audits(job.yaml(), manifest.sources(), new SplittableRandom().nextLong()),
         calls.atOnce(),
         audit -> {
           FileAudit.Answer answer = calls.runLong(audit);
@@ -107,7 +108,7 @@ public final class Verifier {
           return new Done();
         });
     Parallel.map(
-        manifest.index().files(), calls.atOnce(), file -> calls.runLong(new ReadThrough(file)));
+        manifest.sideFiles(), calls.atOnce(), file -> calls.runLong(new ReadThrough(file)));
     faults.addAll(compareMatchFiles(job.yaml(), manifest, calls.atOnce(), calls::runLong));
     if (total.pairs() != job.result().findings().pairs()) {
       faults.add(
@@ -117,7 +118,11 @@ public final class Verifier {
               + job.result().findings().pairs());
     }
 
-    if (!Arrays.equals(total.encode(), manifest.histogram(job.outcomes()).encode())) {
+    Histogram listed = manifest.histogram(job.outcomes());
+    // Masked pairs were subtracted as they were scored again, perhaps in another kind of page.
+    if (manifest.maskedRecords() > 0
+        ? !total.agreesWith(listed)
+        : !Arrays.equals(total.encode(), listed.encode())) {
       faults.add("the files' scores differ from the manifest's histogram");
     }
     if (!job.reproducible()) {
@@ -150,20 +155,20 @@ public final class Verifier {
       Function<MatchDigest, MatchDigest.Answer> digests) {
     ScoreSummary.Kept kept = manifest.scores().kept();
     return Parallel.map(
-            ResultCalls.scattered(List.copyOf(kept.files().entrySet())),
+            ResultCalls.scattered(List.copyOf(kept.files().keySet())),
             atOnce,
-            entry -> {
-              FileRef part = manifest.parts().get(entry.getKey()).file();
-              Manifest.Part matches = entry.getValue();
+            number -> {
+              MaskedFile part = manifest.source(number);
+              MaskedFile matches = manifest.source(number, kept.threshold());
               MatchDigest.Answer expected =
                   digests.apply(new MatchDigest(yaml, part, kept.threshold()));
               MatchDigest.Answer found =
-                  digests.apply(new MatchDigest(yaml, matches.file(), Double.NEGATIVE_INFINITY));
+                  digests.apply(new MatchDigest(yaml, matches, Double.NEGATIVE_INFINITY));
               return found.equals(expected) && found.pairs() == matches.pairs()
                   ? List.<String>of()
                   : List.of(
                       "file %s does not hold the matches of file %s"
-                          .formatted(matches.file().name(), part.name()));
+                          .formatted(matches.file().name(), part.file().name()));
             })
         .stream()
         .flatMap(List::stream)
@@ -171,31 +176,29 @@ public final class Verifier {
   }
 
   /** Every file is in one audit, and has an even share of the sample. */
-  static List<FileAudit> audits(String yaml, List<Manifest.Part> parts, long seed) {
+  static List<FileAudit> audits(String yaml, List<MaskedFile> parts, long seed) {
     List<FileAudit> audits = new ArrayList<>();
     long before = 0;
-    for (List<Manifest.Part> group : ResultCalls.scattered(groups(parts))) {
+    for (List<MaskedFile> group : ResultCalls.scattered(groups(parts))) {
       int[] sampleSizes = new int[group.size()];
       for (int i = 0; i < sampleSizes.length; i++, before++) {
         sampleSizes[i] =
             (int)
                 ((before + 1) * SAMPLE_PAIRS / parts.size() - before * SAMPLE_PAIRS / parts.size());
       }
-      audits.add(
-          new FileAudit(
-              yaml, group.stream().map(Manifest.Part::file).toList(), sampleSizes, seed + before));
+      audits.add(new FileAudit(yaml, group, sampleSizes, seed + before));
     }
     return audits;
   }
 
-  private static List<List<Manifest.Part>> groups(List<Manifest.Part> parts) {
-    Map<Set<String>, List<Manifest.Part>> byHolders =
+  private static List<List<MaskedFile>> groups(List<MaskedFile> parts) {
+    Map<Set<String>, List<MaskedFile>> byHolders =
         parts.stream().collect(Collectors.groupingBy(part -> Set.copyOf(part.file().holders())));
-    List<List<Manifest.Part>> groups = new ArrayList<>();
-    for (List<Manifest.Part> held : byHolders.values()) {
+    List<List<MaskedFile>> groups = new ArrayList<>();
+    for (List<MaskedFile> held : byHolders.values()) {
       long pairs = PAIRS_PER_CALL;
       long bytes = 0;
-      for (Manifest.Part part : held) {
+      for (MaskedFile part : held) {
         if (pairs >= PAIRS_PER_CALL || bytes >= BYTES_PER_CALL) {
           groups.add(new ArrayList<>());
           pairs = 0;

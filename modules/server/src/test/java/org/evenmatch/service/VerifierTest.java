@@ -3,6 +3,7 @@ package org.evenmatch.service;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -11,6 +12,8 @@ import java.util.stream.IntStream;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.result.FileAudit;
 import org.evenmatch.result.Manifest;
+import org.evenmatch.result.Mask;
+import org.evenmatch.result.MaskedFile;
 import org.evenmatch.result.MatchDigest;
 import org.evenmatch.result.ScoreSummary;
 import org.junit.jupiter.api.Test;
@@ -22,7 +25,8 @@ class VerifierTest {
         new Manifest(
             null,
             List.of(new Manifest.Part(new FileRef("f", 1, List.of()), 3)),
-            null,
+            Collections.singletonList(null),
+            Mask.NONE,
             null,
             new ScoreSummary(0, new double[] {2.5}, null, ScoreSummary.Kept.NONE));
 
@@ -45,7 +49,8 @@ class VerifierTest {
         new Manifest(
             null,
             List.of(new Manifest.Part(new FileRef("f", 1, List.of()), 3)),
-            null,
+            Collections.singletonList(null),
+            Mask.NONE,
             null,
             new ScoreSummary(0, new double[] {2.5}, null, kept));
 
@@ -64,20 +69,27 @@ class VerifierTest {
 
   @Test
   void everyFileIsAuditedOnceWithOthersOfItsHolders() {
-    List<Manifest.Part> parts =
+    List<MaskedFile> parts =
         IntStream.range(0, 3000)
             .mapToObj(i -> new FileRef("f" + i, 1 << 20, List.of("a" + i % 10, "b" + i % 3)))
-            .map(file -> new Manifest.Part(file, 20_000_000))
+            .map(file -> MaskedFile.whole(file, 20_000_000))
             .toList();
 
     List<FileAudit> audits = Verifier.audits("", parts, 1);
 
-    assertThat(audits.stream().flatMap(audit -> audit.files().stream()).map(FileRef::name).sorted())
+    assertThat(
+            audits.stream()
+                .flatMap(audit -> audit.files().stream())
+                .map(part -> part.file().name())
+                .sorted())
         .isEqualTo(parts.stream().map(part -> part.file().name()).sorted().toList());
     assertThat(audits)
         .hasSize(300)
         .allMatch(
-            audit -> Set.copyOf(audit.files().stream().map(FileRef::holders).toList()).size() == 1);
+            audit ->
+                Set.copyOf(audit.files().stream().map(part -> part.file().holders()).toList())
+                        .size()
+                    == 1);
     assertThat(audits.stream().flatMapToInt(audit -> Arrays.stream(audit.sampleSizes())).sum())
         .isEqualTo(1000);
     assertThat(Verifier.audits("", List.of(), 1)).isEmpty();

@@ -23,6 +23,7 @@ import org.evenmatch.job.JobSpec;
 import org.evenmatch.record.Column;
 import org.evenmatch.record.RecordChunk;
 import org.evenmatch.result.Manifest;
+import org.evenmatch.result.MaskedFile;
 import org.evenmatch.result.PairScan;
 import org.evenmatch.runtime.LocalFlows;
 import org.evenmatch.score.Outcomes;
@@ -172,9 +173,9 @@ class MatchFaultsTest {
   private List<String> pairs(JobSpec job, byte[] result) {
     Outcomes outcomes = new Outcomes(job.model());
     List<String> pairs = new ArrayList<>();
-    for (Manifest.Part part :
-        Manifest.read(files, Wire.decode(result, MatchResult.class).manifest(), job).parts()) {
-      for (PairScan scan = new PairScan(part.file(), 0, List.of(), 0, 0); scan != null; ) {
+    for (MaskedFile part :
+        Manifest.read(files, Wire.decode(result, MatchResult.class).manifest(), job).sources()) {
+      for (PairScan scan = new PairScan(part, 0, List.of(), 0, 0); scan != null; ) {
         PairScan.Answer answer = scan.run(files, () -> outcomes);
         answer.sections().forEach(found -> RandomCatalog.describe(found.decode(outcomes), pairs));
         scan = answer.next();

@@ -1,0 +1,125 @@
+package org.evenmatch.result;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
+import it.unimi.dsi.fastutil.longs.LongSortedSet;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.evenmatch.files.FileRange;
+import org.evenmatch.files.FileRef;
+import org.evenmatch.job.Keys;
+
+/**
+ * The ids of the records whose pairs in older layers no longer count, because the records have
+ * changed or gone since. Key hashes are cut into equal <i>buckets</i>, and an id is listed in the
+ * {@link MaskBucket} of each key that its old version had. A part holds the pairs of only a few
+ * keys or of one range of keys, so its reader needs only their buckets.
+ *
+ * @param records the record versions that it masks
+ * @param pieces all buckets, in order
+ * @param spans for each part that it applies to, the first and the end of each range of buckets
+ */
+public record Mask(long records, int buckets, List<Piece> pieces, int[][] spans) {
+  /** The mask of a full job's result. */
+  public static final Mask NONE = new Mask(0, 0, List.of(), new int[0][]);
+
+  /** So many bytes cost about as much to decode as another read does. */
+  private static final int GAP_BYTES = 8 << 10;
+
+  /**
+   * Consecutive buckets, end to end in one file.
+   *
+   * @param starts where each begins, and then the file's size
+   */
+  public record Piece(FileRef file, int firstBucket, int[] starts) {
+    int endBucket() {
+      return firstBucket + starts.length - 1;
+    }
+  }
+
+  /** The same ids, for the parts of these layers. */
+  Mask over(List<Manifest.Index> layers, int parts) {
+    if (pieces.isEmpty()) {
+      return this;
+    }
+    List<LongSortedSet> found =
+        Stream.<LongSortedSet>generate(LongAVLTreeSet::new).limit(parts).toList();
+    for (Manifest.Index layer : layers) {
+      int[] bounds = layer.firstBuckets();
+      int all = bounds[bounds.length - 1];
+      for (int shard = 0; shard < bounds.length - 1; shard++) {
+        addSpan(
+            found.subList(layer.shardStarts()[shard], layer.shardStarts()[shard + 1]),
+            (int) ((long) bounds[shard] * buckets / all),
+            (int) Math.ceilDiv((long) bounds[shard + 1] * buckets, all));
+      }
+      for (Manifest.Split split : layer.splits()) {
+        int bucket = Keys.range(split.keyHigh(), buckets);
+        for (int at = 0; at < split.tiles().length; at += 4) {
+          addSpan(found.subList(split.tiles()[at + 2], split.tiles()[at + 3]), bucket, bucket + 1);
+        }
+      }
+    }
+    if (found.stream().anyMatch(LongSortedSet::isEmpty)) {
+      throw new IllegalStateException("no index names a part, so the mask would miss it");
+    }
+    return new Mask(records, buckets, pieces, found.stream().map(Mask::join).toArray(int[][]::new));
+  }
+
+  private static void addSpan(List<LongSortedSet> parts, int first, int end) {
+    parts.forEach(own -> own.add((long) first << Integer.SIZE | end));
+  }
+
+  /** Joins rising spans that overlap or touch. */
+  private static int[] join(LongSortedSet spans) {
+    IntArrayList joined = new IntArrayList();
+    for (long span : spans.toLongArray()) {
+      int first = (int) (span >>> Integer.SIZE);
+      if (joined.isEmpty() || first > joined.topInt()) {
+        joined.add(first);
+        joined.add((int) span);
+      } else {
+        joined.add(Math.max(joined.popInt(), (int) span));
+      }
+    }
+    return joined.toIntArray();
+  }
+
+  /** The buckets that a part's reader needs. Others do no harm, as their ids are masked too. */
+  List<FileRange> of(int part) {
+    List<FileRange> ranges = new ArrayList<>();
+    for (int at = 0; part < spans.length && at < spans[part].length; at += 2) {
+      for (FileRange next : between(spans[part][at], spans[part][at + 1])) {
+        int from =
+            !ranges.isEmpty() && isNear(ranges.getLast(), next)
+                ? ranges.removeLast().offset()
+                : next.offset();
+        ranges.add(new FileRange(next.file(), from, next.offset() + next.length() - from));
+      }
+    }
+    return ranges;
+  }
+
+  private static boolean isNear(FileRange one, FileRange later) {
+    return one.file().equals(later.file())
+        && later.offset() - one.offset() - one.length() <= GAP_BYTES;
+  }
+
+  /** Where the buckets from {@code first} up to {@code end} are stored. */
+  public List<FileRange> between(int first, int end) {
+    List<FileRange> ranges = new ArrayList<>();
+    for (Piece piece : pieces) {
+      if (piece.firstBucket < end && first < piece.endBucket()) {
+        int from = piece.starts[Math.max(0, first - piece.firstBucket)];
+        int to = piece.starts[Math.min(end, piece.endBucket()) - piece.firstBucket];
+        ranges.add(new FileRange(piece.file, from, to - from));
+      }
+    }
+    return ranges;
+  }
+
+  public List<FileRef> files() {
+    return pieces.stream().map(Piece::file).toList();
+  }
+}

@@ -1,0 +1,106 @@
+package org.evenmatch.match.layer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.evenmatch.entity.EntityFlow;
+import org.evenmatch.entity.EntitySet;
+import org.evenmatch.files.FileRef;
+import org.evenmatch.files.MemoryFiles;
+import org.evenmatch.match.RandomCatalog;
+import org.evenmatch.match.layer.LayeredHistory.Model;
+import org.evenmatch.result.Histogram;
+import org.evenmatch.result.Manifest;
+import org.evenmatch.result.PairScans;
+import org.evenmatch.runtime.LocalFlows;
+import org.evenmatch.score.Outcomes;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** A layered result reads as a full job's does. */
+class NextLayerTest {
+  private final MemoryFiles files = new MemoryFiles();
+  @TempDir Path scratch;
+
+  static IntStream seeds() {
+    return IntStream.range(0, Integer.getInteger("layers.seeds", 4));
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void equalsAFullJobNightAfterNight(int seed) {
+    Model model = seed % 2 == 0 ? Model.NARROW : Model.WHOLE_WEIGHTS;
+    LayeredHistory history = new LayeredHistory(files, scratch, seed, 250, model);
+    for (int night = 0; night < 5; night++) {
+      if (night == 2 || night == 3) {
+        history.reweigh(night == 3 && seed % 4 == 1 ? Model.ANY_WEIGHTS : model);
+      }
+      history.night(night == 2 ? 0 : 40);
+      assertSame(history);
+    }
+    assertThat(history.layered().layers().size()).isGreaterThan(4);
+  }
+
+  @Test
+  void binsBecomeExactScoresAgainWhenEnoughPairsGo() {
+    LayeredHistory history = new LayeredHistory(files, scratch, 1, 720, Model.ANY_WEIGHTS);
+    history.night(5);
+    assertSame(history);
+    assertThat(history.layered().histogram(history.outcomes()).binWidth()).isPositive();
+    history.deleteHalf();
+    assertSame(history);
+    assertThat(history.layered().histogram(history.outcomes()).binWidth()).isZero();
+  }
+
+  private void assertSame(LayeredHistory history) {
+    Outcomes outcomes = history.outcomes();
+    Manifest full = history.full();
+    Manifest layered = history.layered();
+    Histogram expected = full.histogram(outcomes);
+    assertThat(layered.histogram(outcomes).byScore()).isEqualTo(expected.byScore());
+    assertThat(layered.histogram(outcomes).binWidth()).isEqualTo(expected.binWidth());
+    double threshold = full.scores().kept().threshold();
+    for (double minScore : new double[] {Double.NEGATIVE_INFINITY, threshold}) {
+      List<String> pairs = pairs(full, outcomes, minScore);
+      assertThat(pairs).isNotEmpty();
+      assertThat(pairs(layered, outcomes, minScore).equals(pairs)).as("from " + minScore).isTrue();
+    }
+    assertThat(entities(history, layered, threshold)).isEqualTo(entities(history, full, threshold));
+  }
+
+  private List<String> pairs(Manifest manifest, Outcomes outcomes, double minScore) {
+    List<String> pairs = new ArrayList<>();
+    PairScans.read(
+        PairScans.ofAll(manifest.partsReaching(minScore), minScore),
+        2,
+        scan -> scan.run(files, () -> outcomes),
+        outcomes,
+        batch -> RandomCatalog.describe(batch, pairs));
+    Collections.sort(pairs);
+    return pairs;
+  }
+
+  private Map<String, String> entities(LayeredHistory history, Manifest result, double minScore) {
+    EntityFlow flow = new EntityFlow(history.snapshot(), result, history.job(), minScore);
+    EntitySet set =
+        EntitySet.read(files, (FileRef) new LocalFlows(2, files).run(flow).commit().result());
+    Map<String, String> entities = new TreeMap<>();
+    for (int part = 0; part < set.parts().size(); part++) {
+      set.readPart(
+          files,
+          part,
+          (ids, entityIds) ->
+              IntStream.range(0, ids.rows())
+                  .forEach(row -> entities.put(ids.text(row), entityIds.text(row))));
+    }
+    return entities;
+  }
+}
