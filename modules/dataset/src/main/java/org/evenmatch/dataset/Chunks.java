@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import org.evenmatch.record.Column;
+import org.evenmatch.record.Originals;
 import org.evenmatch.record.RecordChunk;
 
 /** Operations on whole chunks. */
@@ -21,7 +22,11 @@ public final class Chunks {
   public static RecordChunk select(RecordChunk chunk, int[] rows) {
     Map<String, Column> fields = new LinkedHashMap<>();
     chunk.fields().forEach((name, column) -> fields.put(name, column.select(rows, 0, rows.length)));
-    return new RecordChunk(chunk.ids().select(rows, 0, rows.length), fields, new BitSet());
+    return new RecordChunk(
+        chunk.ids().select(rows, 0, rows.length),
+        fields,
+        new BitSet(),
+        chunk.originals().select(rows));
   }
 
   public static long idHash(Column ids, int row) {
@@ -32,13 +37,19 @@ public final class Chunks {
    * One in {@code rate} records, by a hash of their ids. A lower rate draws all that a higher does.
    */
   public static RecordChunk draw(RecordChunk chunk, int rate) {
+    int[] rows = drawn(chunk.ids(), rate);
+    return rows.length == chunk.rows() ? chunk : select(chunk, rows);
+  }
+
+  /** The rows that {@link #draw} picks. */
+  static int[] drawn(Column ids, int rate) {
     IntArrayList rows = new IntArrayList();
-    for (int row = 0; row < chunk.rows(); row++) {
-      if (Math.unsignedMultiplyHigh(idHash(chunk.ids(), row), rate) == 0) {
+    for (int row = 0; row < ids.rows(); row++) {
+      if (Math.unsignedMultiplyHigh(idHash(ids, row), rate) == 0) {
         rows.add(row);
       }
     }
-    return rows.size() == chunk.rows() ? chunk : select(chunk, rows.toIntArray());
+    return rows.toIntArray();
   }
 
   static RecordChunk without(RecordChunk chunk, BitSet unwanted) {
@@ -65,7 +76,8 @@ public final class Chunks {
       chunk.deletions().stream().forEach(row -> deletions.set(first + row));
       rows += chunk.rows();
     }
-    return new RecordChunk(concatenate(chunks, RecordChunk::ids), fields, deletions);
+    return new RecordChunk(
+        concatenate(chunks, RecordChunk::ids), fields, deletions, Originals.concatenate(chunks));
   }
 
   private static Column concatenate(List<RecordChunk> chunks, Function<RecordChunk, Column> pick) {
