@@ -84,7 +84,7 @@ public final class Histogram {
                 Failure.Kind.INTERNAL,
                 "more pairs with score %s went than the result had".formatted(score(level, key)));
           }
-          counts.remove((long) key, 0L);
+          counts.remove(key, 0L);
         });
     pairs -= taken.pairs;
     checksum -= taken.checksum;
@@ -96,7 +96,7 @@ public final class Histogram {
    * depend on which pairs lay in factored pages.
    */
   public boolean agreesWith(Histogram other) {
-    return isByOutcome() && other.isByOutcome()
+    return (isByOutcome() && other.isByOutcome())
         ? counts.equals(other.counts)
         : binWidth() == other.binWidth() && byScore().equals(other.byScore());
   }

@@ -144,7 +144,7 @@ public final class LayeredHistory {
                     "{field: f%d, levels: [{exact: true, weight: %s}, {levenshtein: 1, weight: %s}], else: %s}"
                         .formatted(field, exact[field], weight(model), -weight(model)))
             .collect(Collectors.joining(", "));
-    return "{dataset: d, blocking: [[key], [tags]], prior: %s, threshold: %d, entities: {apart_below: 0}, compare: [%s]}"
+    return "{dataset: d, blocking: [[key], [tags]], prior: %s, threshold: %s, entities: {apart_below: 0}, compare: [%s]}"
         .formatted(prior, threshold, comparisons);
   }
 
