@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param progress from 0 to 1, by the planned cost of the phase's tasks
  * @param waitingFor what holds the job up, or null
+ * @param parent with the next two, the result's {@link Origin}
+ * @param comparisons the pairs that this job's workers have scored
  * @param scoreBinWidth 0, unless {@code scores} holds the lower edges of bins that are this wide
  */
 public record Report(
@@ -23,9 +25,7 @@ public record Report(
     double progress,
     @Nullable String waitingFor,
     long submittedAt,
-    double threshold,
-    long records,
-    long pairs,
+    double threshold, @Nullable String parent, @Nullable Long changedRecords, @Nullable String fullBecause, long records, long pairs, long comparisons,
     long resultBytes,
     long storedBytes,
     Seconds seconds,
@@ -73,8 +73,8 @@ public record Report(
   public static Report of(Run run, @Nullable StoredResult committed, int copies) {
     AnalysisReport found = committed == null ? AnalysisReport.NONE : committed.result().findings();
     long bytes = committed == null ? 0 : committed.result().bytes();
-    List<Score> scores =
-        committed == null
+    Origin origin = committed == null ? new Origin(null, null, null) : committed.result().origin();
+List<Score> scores = committed == null
             ? List.of()
             : committed.scores().entrySet().stream()
                 .map(e -> new Score(e.getKey(), e.getValue()))
@@ -89,10 +89,7 @@ public record Report(
         run.waitingFor(),
         run.submittedAt(),
         committed == null ? 0 : committed.spec().threshold(),
-        found.records(),
-        found.pairs(),
-        bytes,
-        bytes * copies,
+        origin.parent(), origin.changedRecords(), origin.fullBecause(), found.records(), found.pairs(), run.workers().stream().mapToLong(WorkerFigures::comparisons).sum(), bytes, committed == null ? 0 : committed.result().keptBytes() * copies,
         run.seconds(),
         scores,
         committed == null ? 0 : committed.binWidth(),

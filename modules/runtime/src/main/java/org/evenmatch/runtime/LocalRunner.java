@@ -1,5 +1,6 @@
 package org.evenmatch.runtime;
 
+import org.evenmatch.base.Failure;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;

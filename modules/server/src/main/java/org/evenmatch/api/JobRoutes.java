@@ -50,7 +50,7 @@ final class JobRoutes {
         Route.post("/v1/previews", this::preview).taking("matrix"),
         Route.post(
             "/v1/jobs",
-            request -> Map.of("job", jobs.submit(request.idempotencyKey(), request.text()))),
+            this::submit).taking("full"),
         Route.get("/v1/jobs", this::list).taking("all"),
         Route.get("/v1/jobs/{job}", this::status).taking("wait").asLight(),
         Route.delete("/v1/jobs/{job}", this::drop),
@@ -61,7 +61,11 @@ final class JobRoutes {
         Route.get("/v1/jobs/{job}/report", this::report));
   }
 
-  private Object report(ApiRequest request) {
+  private Object submit(ApiRequest request) throws IOException {
+  return Map.of("job", jobs.submit(request.idempotencyKey(), request.text(), request.flag("full")));
+}
+
+private Object report(ApiRequest request) {
     request.takeShare(MemoryUse.LOOK_UP);
     return jobs.report(job(request));
   }

@@ -23,6 +23,7 @@ import org.evenmatch.service.Results;
 import org.evenmatch.service.Verifier;
 import org.evenmatch.service.load.Compactor;
 import org.evenmatch.service.load.Datasets;
+import org.evenmatch.service.load.Overrides;
 import org.evenmatch.store.FileStore;
 import org.evenmatch.warmup.WarmUpScheduler;
 import org.slf4j.Logger;
@@ -41,7 +42,7 @@ public final class Node implements AutoCloseable {
     CommittedJobs committed = new CommittedJobs(cluster.metadata(), runs, store);
     Map<String, FlowFactory> flows =
         Map.of(
-            Jobs.MATCH, (run, snapshot) -> Jobs.matchFlow(run, snapshot.get()),
+            Jobs.MATCH, Jobs::matchFlow,
             Jobs.PREVIEW, (run, snapshot) -> Jobs.previewFlow(run, snapshot.get()),
             Entities.KIND, (run, snapshot) -> Entities.flow(committed, run, snapshot.get()),
             Compaction.KIND, (run, _) -> Compactor.flow(run));
@@ -61,6 +62,7 @@ public final class Node implements AutoCloseable {
                 stages,
                 runs,
                 datasets,
+                new Overrides(cluster.metadata(), store),
                 new Jobs(cluster, runs, store, committed),
                 new ReadLeases(cluster),
                 new Results(committed, calls),

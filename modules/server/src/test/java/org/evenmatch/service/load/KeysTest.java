@@ -55,12 +55,12 @@ class KeysTest extends DatasetsFixture {
     Cluster node = cluster.add("e");
     RunClient runs = new RunClient(node);
     Jobs jobs = new Jobs(node, runs, files, new CommittedJobs(node.metadata(), runs, files));
-    String job = jobs.submit("k", JOB);
+    String job = jobs.submit("k", JOB, false);
     runs.drop(runs.cancel(job).id());
     cluster.setLeader("c");
 
-    assertThatThrownBy(() -> jobs.submit("k", "garbage")).hasMessageContaining("another job file");
-    assertThat(jobs.submit("k", JOB)).isEqualTo(job);
+    assertThatThrownBy(() -> jobs.submit("k", "garbage", false)).hasMessageContaining("another job file");
+    assertThat(jobs.submit("k", JOB, false)).isEqualTo(job);
   }
 
   @Test
@@ -143,7 +143,7 @@ class KeysTest extends DatasetsFixture {
     Cluster node = cluster.add("e");
     RunClient runs = new RunClient(node);
     Jobs jobs = new Jobs(node, runs, files, new CommittedJobs(node.metadata(), runs, files));
-    runs.drop(runs.cancel(jobs.submit("old", JOB)).id());
+    runs.drop(runs.cancel(jobs.submit("old", JOB, false)).id());
     useKeysOfEachKind(50_000);
     load("s", true, "1,new\n");
     cluster.setLeader("c");
@@ -153,7 +153,7 @@ class KeysTest extends DatasetsFixture {
     assertThatThrownBy(() -> datasets.undo("d", "s", caller("old")))
         .hasMessageContaining("long ago");
     assertThatThrownBy(() -> datasets.drop("d", caller("old"))).hasMessageContaining("long ago");
-    assertThatThrownBy(() -> jobs.submit("old", JOB)).hasMessageContaining("long ago");
+    assertThatThrownBy(() -> jobs.submit("old", JOB, false)).hasMessageContaining("long ago");
     assertThat(current()).isEqualTo(Map.of("s:1", "new"));
   }
 
