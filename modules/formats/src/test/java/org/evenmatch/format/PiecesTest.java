@@ -24,6 +24,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.Wire;
+import org.evenmatch.format.parquet.ParquetFooter;
+import org.evenmatch.format.read.RecordFiles;
 import org.evenmatch.record.RecordChunk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;

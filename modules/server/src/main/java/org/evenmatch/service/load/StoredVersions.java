@@ -1,21 +1,27 @@
 package org.evenmatch.service.load;
 
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.Wire;
 import org.evenmatch.dataset.Batch;
+import org.evenmatch.dataset.BatchUnion;
 import org.evenmatch.dataset.BatchWriter;
 import org.evenmatch.dataset.ChunkSlots;
 import org.evenmatch.dataset.RecordLookup;
 import org.evenmatch.dataset.Snapshot;
 import org.evenmatch.files.FileRef;
+import org.evenmatch.files.FileSink;
 import org.evenmatch.files.FileWork;
 import org.evenmatch.io.DumpGaps;
 import org.evenmatch.metadata.DatasetTable.Upload;
 import org.evenmatch.metadata.StagedBatch;
+import org.evenmatch.record.FieldNames;
+import org.evenmatch.record.KnownRecords;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,26 +72,30 @@ final class StoredVersions {
     if (ids.isEmpty()) {
       return dump;
     }
-    try (BatchWriter writer = new BatchWriter(storage.sink(staged.upload().id()), scratch, slots)) {
+    FileSink sink = storage.sink(staged.upload().id());
+    try (BatchWriter writer = new BatchWriter(sink, scratch, slots)) {
       if (!copy(ids, Objects.requireNonNull(before), writer)) {
         return dump;
       }
-      writer.append(dump, storage.files());
+      Batch versions = writer.finish(dump.source(), false);
       Stream<Batch> origins =
           Stream.concat(Stream.of(dump), RecordLookup.holders(runner, before, ids));
-      return writer.finish(dump.source(), true).withMarcReader(Batch.oldestReader(origins));
+      return BatchUnion.of(dump, versions, storage.files(), sink)
+          .withMarcReader(Batch.oldestReader(origins));
     }
   }
 
   /** Returns whether any of the ids is live. */
   private boolean copy(List<String> ids, Snapshot from, BatchWriter writer) {
     boolean[] found = {false};
+    Set<String> everything = new HashSet<>(from.fields());
+    everything.addAll(List.of(FieldNames.ORIGINAL, KnownRecords.DIGESTS));
     try {
       RecordLookup.visit(
           runner,
           from,
           ids,
-          null,
+          everything,
           record -> {
             writer.accept(record);
             found[0] = true;
