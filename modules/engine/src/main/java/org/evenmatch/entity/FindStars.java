@@ -1,9 +1,12 @@
 package org.evenmatch.entity;
 
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.LongPredicate;
-import org.evenmatch.files.FileRef;
+import java.util.function.Predicate;
 import org.evenmatch.record.Column;
+import org.evenmatch.result.MaskedFile;
+import org.evenmatch.result.PageShape;
 import org.evenmatch.result.ResultFile;
 import org.evenmatch.task.TaskContext;
 
@@ -14,16 +17,19 @@ final class FindStars {
 
   private final LongPredicate matches;
   private final boolean counted;
+  private final Predicate<IdView> wanted;
   private final StarWriter out;
   private final StarBuilder gathered = new StarBuilder();
 
-  FindStars(EntityJob job, StarWriter out) {
+  /** It may leave out any star that has a record which is not wanted. */
+  FindStars(EntityJob job, Predicate<IdView> wanted, StarWriter out) {
+    this.wanted = wanted;
     this.matches = job::isMatch;
     this.counted = job.rules().limitsScores();
     this.out = out;
   }
 
-  void run(TaskContext context, List<FileRef> files, long memory) {
+  void run(TaskContext context, List<MaskedFile> files, long memory) {
     SectionReader.forEach(
         context,
         files,
@@ -44,10 +50,20 @@ final class FindStars {
   private void add(ResultFile.Section section) {
     Column column = section.ids();
     StarWriter.Ids ids = (row, view) -> view.set(column, row);
-    SectionComponents components = new SectionComponents(section, column.rows(), matches);
     IdView id = new IdView();
+    BitSet rows = new BitSet(column.rows());
+    for (int row = 0; row < column.rows(); row++) {
+      if (wanted.test(id.set(column, row))) {
+        rows.set(row);
+      }
+    }
+    SectionComponents components =
+        new SectionComponents(among(section, rows), column.rows(), matches);
     components.forEach(
         members -> {
+          if (!rows.get(members.getInt(0))) {
+            return;
+          }
           long count = counted ? components.matches(members) : 0;
           if (!components.isInTile(members.getInt(0))) {
             out.write(members, ids, count);
@@ -59,5 +75,19 @@ final class FindStars {
             gathered.unite(first, gathered.add(ids.get(members.getInt(i), id)));
           }
         });
+  }
+
+  /** A section without the pages that cannot hold a pair of these members. */
+  private static ResultFile.Section among(ResultFile.Section section, BitSet members) {
+    return new ResultFile.Section(
+        section.members(),
+        section.pages().stream().filter(page -> mayHold(page, members)).toList());
+  }
+
+  private static boolean mayHold(ResultFile.Page page, BitSet members) {
+    return page.shape() instanceof PageShape.Rectangle(int row, int column, int columns)
+        ? !members.get(row, row + page.places() / columns).isEmpty()
+            && !members.get(column, column + columns).isEmpty()
+        : !members.isEmpty();
   }
 }

@@ -6,8 +6,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
-import org.evenmatch.files.FileRef;
+import org.evenmatch.result.MaskedFile;
 import org.evenmatch.task.Task;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Packs each worker's parts and result files into tasks. Every task costs the leader and all homes
@@ -19,11 +20,11 @@ final class ScanPlan {
 
   private static final class Pack {
     final List<SpreadIds> parts = new ArrayList<>();
-    final List<FileRef> files = new ArrayList<>();
+    final List<MaskedFile> files = new ArrayList<>();
     double cost;
   }
 
-  private record Item(List<SpreadIds> parts, List<FileRef> files, double cost) {}
+  private record Item(List<SpreadIds> parts, List<MaskedFile> files, double cost) {}
 
   private final Map<String, List<Item>> byWorker = new TreeMap<>();
   private double totalCost;
@@ -37,13 +38,17 @@ final class ScanPlan {
   }
 
   List<Task<LevelOutput>> tasks(
-      EntityJob.Shared job, ContractionLevel level, ContractionLimits sizes) {
+      EntityJob.Shared job,
+      ContractionLevel level,
+      ContractionLimits sizes,
+      @Nullable IdFilter only) {
     List<Task<LevelOutput>> tasks = new ArrayList<>();
     byWorker.forEach(
         (worker, items) -> {
           for (Pack pack : pack(items, sizes.threads())) {
-            ScanInputs work = new ScanInputs(pack.parts, pack.files, job, level, sizes.memory());
-            long bytes = pack.files.stream().mapToLong(FileRef::size).sum();
+            ScanInputs work =
+                new ScanInputs(pack.parts, pack.files, job, level, sizes.memory(), only);
+            long bytes = pack.files.stream().mapToLong(part -> part.file().size()).sum();
             tasks.add(new Task<>(work, List.of(), worker, 0, pack.cost).withLocalBytes(bytes));
           }
         });

@@ -1,12 +1,68 @@
 package org.evenmatch.match;
 
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import org.evenmatch.files.FileRef;
+import org.evenmatch.task.Flow;
+import org.evenmatch.task.FlowContext;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a job's commit publishes.
  *
- * @param bytes the size of one copy of the result's files
+ * @param bytes the size of one copy of the result's files, inherited ones too
  * @param heavyCopies as delivered to the workers whose attempts were accepted
+ * @param analysis null before format 6
  */
 public record MatchResult(
-    FileRef manifest, long bytes, long heavyCopies, AnalysisReport findings) {}
+    FileRef manifest,
+    long bytes,
+    long heavyCopies,
+    AnalysisReport findings,
+    @Nullable Analysis analysis,
+    Origin origin) {
+
+  /**
+   * The job's {@link StoredAnalysis}.
+   *
+   * @param bytes the size of one copy of the files that only it needs
+   */
+  public record Analysis(FileRef file, long bytes) {}
+
+  public MatchResult {
+    origin = Objects.requireNonNullElse(origin, Origin.full("a release before 0.6.0 ran it"));
+  }
+
+  /** One copy of all files that the job keeps. */
+  long keptBytes() {
+    return bytes + (analysis == null ? 0 : analysis.bytes());
+  }
+
+  /** Saves the manifest of a whole result, whose analysis is saved already. */
+  static Flow.Commit commit(FlowContext flow, MatchPass whole, FileRef analysis, Origin origin) {
+    FileRef manifest = whole.manifest().save(flow.sink());
+    Map<String, FileRef> keep = new LinkedHashMap<>();
+    long bytes = add(keep, whole.manifest().files()) + add(keep, List.of(manifest));
+    long more = add(keep, whole.analysis().files()) + add(keep, List.of(analysis));
+    return new Flow.Commit(
+        new MatchResult(
+            manifest,
+            bytes,
+            whole.heavyCopies(),
+            whole.findings().storing(bytes),
+            new Analysis(analysis, more),
+            origin),
+        List.copyOf(keep.values()));
+  }
+
+  /** Returns the size of the files that are new. */
+  private static long add(Map<String, FileRef> keep, List<FileRef> files) {
+    long bytes = 0;
+    for (FileRef file : files) {
+      bytes += keep.putIfAbsent(file.name(), file) == null ? file.size() : 0;
+    }
+    return bytes;
+  }
+}

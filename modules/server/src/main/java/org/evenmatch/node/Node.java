@@ -42,9 +42,9 @@ public final class Node implements AutoCloseable {
     CommittedJobs committed = new CommittedJobs(cluster.metadata(), runs, store);
     Map<String, FlowFactory> flows =
         Map.of(
-            Jobs.MATCH, (run, snapshot) -> Jobs.matchFlow(run, snapshot.get()),
+            Jobs.MATCH, Jobs::matchFlow,
             Jobs.PREVIEW, (run, snapshot) -> Jobs.previewFlow(run, snapshot.get()),
-            Entities.KIND, (run, snapshot) -> Entities.flow(committed, run, snapshot.get()),
+            Entities.KIND, (run, pinned) -> Entities.flow(committed, run, pinned),
             Compaction.KIND, (run, _) -> Compactor.flow(run));
     MemoryBudget budget = Worker.budget(cluster.self().member());
     ExecutionService stages =

@@ -313,6 +313,10 @@ paths:
       summary: Fix the snapshot and queue a job
       x-changes: true
       parameters:
+        - name: full
+          in: query
+          description: Scores every pair, instead of building on an earlier job. The answers are the same.
+          schema: {type: boolean}
         - $ref: "#/components/parameters/key"
       requestBody: {$ref: "#/components/requestBodies/JobFile"}
       responses:
@@ -873,8 +877,14 @@ components:
         waiting_for: {type: [string, "null"]}
         threshold: {type: number, description: "The job file's threshold, once committed."}
         submitted_at: {type: integer}
+        parent: {type: [string, "null"], description: "The job that it built on, once committed."}
+        changed_records:
+          type: [integer, "null"]
+          description: The records that were added, changed or deleted since the parent. Null without a parent.
+        full_because: {type: [string, "null"], description: Why a committed job has no parent.}
         records: {type: integer}
         pairs: {type: integer}
+        comparisons: {type: integer, description: The pairs that this job's workers have scored.}
         result_bytes: {type: integer}
         stored_bytes: {type: integer}
         seconds: {$ref: "#/components/schemas/Seconds"}

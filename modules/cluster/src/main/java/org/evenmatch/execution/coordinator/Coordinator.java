@@ -16,7 +16,6 @@ import org.evenmatch.execution.worker.LeaderCalls;
 import org.evenmatch.files.RunFiles;
 import org.evenmatch.membership.Cluster;
 import org.evenmatch.membership.Leadership;
-import org.evenmatch.metadata.PinnedSnapshot;
 import org.evenmatch.metadata.Run;
 import org.evenmatch.metadata.RunInfo;
 import org.evenmatch.metadata.WorkerCounters;
@@ -103,13 +102,12 @@ public final class Coordinator {
     return workerSet;
   }
 
-  /** A pinned snapshot never changes, so even a deposed leader reads the right one. */
   Flow flow(RunInfo run) {
     FlowFactory factory = flows.get(run.kind());
     if (factory == null) {
       throw Failure.badInput("this release cannot run " + run.id() + ", of the kind " + run.kind());
     }
-    return factory.create(run, () -> leadership.read(new PinnedSnapshot(run.pin())::read));
+    return factory.create(run, new FlowFactory.Pinned(leadership, run));
   }
 
   public CompletableFuture<Assignments> sync(WorkerReport report) {
