@@ -108,6 +108,21 @@ public final class ColumnBuilder {
         bytes.array(), valueStarts[value], valueStarts[value + 1] - valueStarts[value]);
   }
 
+  public boolean hasOpenValue(byte[] utf8, int offset, int length) {
+    for (int value = rowStarts[rows]; value < values; value++) {
+      if (Arrays.equals(
+          bytes.array(),
+          valueStarts[value],
+          valueStarts[value + 1],
+          utf8,
+          offset,
+          offset + length)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Removes the values of the open row. */
   public void clearOpenRow() {
     values = rowStarts[rows];

@@ -8,6 +8,9 @@ public final class InputLimits {
   /** XML spells a record at several times its size. */
   public static final int MARCXML_RECORD_BYTES = 16 << 20;
 
+  /** A MARC record with all the records that continue it. */
+  public static final int CONTINUED_RECORD_BYTES = 16 << 20;
+
   public static final int ID_BYTES = 1024;
 
   /** The different field names in one file. */

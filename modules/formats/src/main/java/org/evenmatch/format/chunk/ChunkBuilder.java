@@ -6,11 +6,9 @@ import java.nio.charset.CharsetEncoder;
 import java.nio.charset.CoderResult;
 import java.nio.charset.StandardCharsets;
 import java.util.BitSet;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.evenmatch.base.ByteWriter;
@@ -25,6 +23,7 @@ import org.evenmatch.format.Reject;
 import org.evenmatch.record.Column;
 import org.evenmatch.record.ColumnBuilder;
 import org.evenmatch.record.FieldNames;
+import org.evenmatch.record.Originals;
 import org.evenmatch.record.RecordChunk;
 import org.evenmatch.record.Text;
 import org.jspecify.annotations.Nullable;
@@ -42,8 +41,7 @@ public final class ChunkBuilder {
     private long lastRecord = -1;
     private String spelling = "";
 
-    /** How many of its staged values are in the index. */
-    private int indexed;
+    private final RepeatedValues repeats = new RepeatedValues();
 
     private Field(String name) {
       this.name = name;
@@ -58,9 +56,6 @@ public final class ChunkBuilder {
     }
   }
 
-  private record Value(Field field, ByteBuffer bytes) {}
-
-  private static final int SHORT_LIST = 24;
   private static final int SMALL_RECORD_BYTES = 4096;
 
   /**
@@ -90,13 +85,11 @@ public final class ChunkBuilder {
   private int stagedBytes;
   private int stagedValues;
 
-  /** The staged values of long lists. */
-  private Set<Value> index = new HashSet<>();
-
   private long record;
 
   private ColumnBuilder ids = new ColumnBuilder();
   private BitSet deletions = new BitSet();
+  private Originals.@Nullable Builder originals;
   private long chunkBytes;
   private boolean emitted;
   private boolean sized;
@@ -146,6 +139,19 @@ public final class ChunkBuilder {
   public LongIds watchLongIds() {
     fromTable = true;
     return longIds;
+  }
+
+  /**
+   * Lets rows have originals. The latest may still grow, so the caller must {@link #emitIfFull}.
+   */
+  public Originals.Builder keepOriginals() {
+    originals = new Originals.Builder();
+    return originals;
+  }
+
+  /** The rows of the open chunk. */
+  public int rows() {
+    return ids.rows();
   }
 
   public Field id() {
@@ -416,7 +422,7 @@ public final class ChunkBuilder {
     if (field.lastRecord != record) {
       field.lastRecord = record;
       catchUp(field);
-    } else if (isStaged(field, ByteBuffer.wrap(bytes, start, length))) {
+    } else if (field.repeats.isIn(field.column, bytes, start, length)) {
       return;
     }
     field.column.add(bytes, start, length);
@@ -426,36 +432,27 @@ public final class ChunkBuilder {
 
   /** Brings a field's column to the staged record. */
   private void catchUp(Field field) {
-    field.indexed = 0;
+    field.repeats.startRow();
     if (field != idField || idIsField) {
       endRows(field, ids.rows());
     }
-  }
-
-  private boolean isStaged(Field field, ByteBuffer value) {
-    int count = field.column.openValues();
-    if (count > SHORT_LIST) {
-      for (; field.indexed < count; field.indexed++) {
-        index.add(new Value(field, field.column.openValue(field.indexed)));
-      }
-      return index.contains(new Value(field, value));
-    }
-    for (int earlier = 0; earlier < count; earlier++) {
-      if (field.column.openValue(earlier).equals(value)) {
-        return true;
-      }
-    }
-    return false;
   }
 
   private void startRecord() {
     record++;
     stagedBytes = 0;
     stagedValues = 0;
-    if (!index.isEmpty()) {
-      index = new HashSet<>();
+
+    if (originals == null) {
+      emitIfFull();
     }
-    if (ids.rows() == RecordChunk.MAX_ROWS || chunkBytes >= RecordChunk.TARGET_BYTES) {
+  }
+
+  /** Passes on a full chunk. No record may be staged. */
+  public void emitIfFull() {
+    if (ids.rows() == RecordChunk.MAX_ROWS
+        || chunkBytes >= RecordChunk.TARGET_BYTES
+        || (originals != null && originals.heldBytes() >= RecordChunk.ORIGINAL_BYTES)) {
       emit(false);
     } else if (ids.rows() == SAMPLE_ROWS && !emitted && !sized) {
       sized = true;
@@ -469,6 +466,7 @@ public final class ChunkBuilder {
   }
 
   private ColumnBuilder closed(Field field) {
+    field.repeats.startRow();
     endRows(field, ids.rows());
     return field.column;
   }
@@ -485,7 +483,8 @@ public final class ChunkBuilder {
     deletions = new BitSet();
     chunkBytes = 0;
     emitted = true;
-    sink.accept(chunk);
+    sink.accept(
+        originals == null ? chunk : chunk.with(Originals.of(originals.finish(chunk.rows()))));
   }
 
   private static void endRows(Field field, int rows) {

@@ -1,49 +1,47 @@
 package org.evenmatch.format.marc;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.evenmatch.format.marc.Marc8Converter.ESCAPE;
+import static org.evenmatch.format.marc.Marc8Fields.LOST_ESCAPE;
 
 import java.nio.charset.Charset;
-import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
-import java.util.Iterator;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.regex.Pattern;
-import org.evenmatch.base.ByteWriter;
+import java.util.stream.IntStream;
+import org.evenmatch.base.ByteReader;
 import org.evenmatch.format.BadRecord;
 import org.evenmatch.format.Marc8Evidence;
 import org.evenmatch.format.Marc8Evidence.Verdict;
 import org.evenmatch.format.ReadOptions;
 import org.evenmatch.format.chunk.Utf8Check;
-import org.evenmatch.format.marc.Iso2709Layout.Span;
 import org.jspecify.annotations.Nullable;
 import org.marc4j.Constants;
-import org.marc4j.marc.DataField;
-import org.marc4j.marc.MarcFactory;
-import org.marc4j.marc.Record;
 
 /**
  * Decodes the fields of an ISO 2709 record. Leaders mislabel the encoding both ways, so the bytes
  * decide: a record is UTF-8 if more of its special characters are valid in it than not. The rest go
  * to marc4j as MARC-8, if the {@link Marc8Detector} finds signs of it in them, or in enough of
  * their file's records.
+ *
+ * <p>Only the used fields can reject a record. In the others, undecodable bytes become U+FFFD.
  */
 final class Iso2709Decoder {
   private static final char UNDECODED = '\uFFFD';
-
-  /** Starts a subfield of MARC-8 Chinese from which the escapes were stripped. */
-  private static final String LOST_ESCAPE = "a$1!";
-
   private static final Pattern SUBFIELD_CODE = Pattern.compile("\\x1F.");
 
   /** Notes and links of which only ASCII words count. Their addresses follow no spelling. */
   private static final List<String> ADDRESS_TAGS = List.of("530", "856");
 
-  private final MarcFactory factory = MarcFactory.newInstance();
-  private final Marc8Converter converter = new Marc8Converter();
   private final Marc8Evidence tally;
   private final List<String> unjudged;
   private final boolean marc8;
   private final @Nullable Charset charset;
+
+  /** Slow to make, and most files never need it. */
+  private @Nullable Marc8Fields converter;
 
   Iso2709Decoder(ReadOptions options, Marc8Evidence tally) {
     this.tally = tally;
@@ -53,248 +51,203 @@ final class Iso2709Decoder {
   }
 
   /** The leader and the fields of one tag, in a record that does not decode. */
-  Record outline(byte[] bytes, Iso2709Layout layout, String tag) {
-    Record record = newRecord(layout);
-    for (Span span : layout.spans()) {
-      if (span.tag().equals(tag)) {
-        String text = new String(bytes, span.start(), span.length(), StandardCharsets.UTF_8);
-        if (tag.startsWith("00") || text.indexOf(Constants.US) >= 0) {
-          add(record, tag, text);
-        }
+  MarcRecord outline(byte[] bytes, Iso2709Layout layout, String tag) {
+    MarcRecord record = newRecord(layout);
+    for (int field : layout.used()) {
+      if (layout.tag(bytes, field).equals(tag)) {
+        record.addField(tag, layout.text(bytes, field, UTF_8), layout.key(field));
       }
     }
     return record;
   }
 
-  private Record newRecord(Iso2709Layout layout) {
-    return factory.newRecord(leader(0, layout.codes().substring(0, 3) + " a", 0));
+  private static MarcRecord newRecord(Iso2709Layout layout) {
+    MarcRecord record = new MarcRecord(MarcRecord.Syntax.BINARY);
+    record.setLeader(layout.leader());
+    return record;
   }
 
-  Record decode(byte[] bytes, Iso2709Layout layout) {
-    Record record = newRecord(layout);
-    layout.codes().getChars(12, 15, record.getLeader().getImplDefined2(), 0);
+  /** Returns {@code blank} filled with the record's bytes, or else a record that is decoded. */
+  MarcRecord decode(byte[] bytes, Iso2709Layout layout, MarcRecord blank) {
+    blank.setLeader(layout.leader());
+    boolean usual = true;
+    for (int field = 0; field < layout.fields(); field++) {
+      layout.copy(bytes, field, blank);
+      usual &= layout.isUsual(bytes, field);
+    }
+    return usual && needsNoDecoding(blank) ? blank : decodeTexts(bytes, layout);
+  }
+
+  private boolean needsNoDecoding(MarcRecord copy) {
+    byte[] bytes = copy.bytes();
+    int end = copy.size();
+    long all = 0;
+    long escapes = 0;
+    long exclamations = 0;
+    int terminators = 0;
+    for (int at = MarcLeader.LENGTH; at < end; at += Long.BYTES) {
+      long word =
+          at + Long.BYTES <= end ? ByteReader.longAt(bytes, at) : ByteReader.wordAt(bytes, at, end);
+      all |= word;
+      escapes |= ByteSearch.matches(word, ESCAPE);
+      exclamations |= ByteSearch.matches(word, '!');
+      terminators += Long.bitCount(ByteSearch.matches(word, Constants.FT));
+    }
+    return (charset == null || charset.equals(UTF_8))
+        && escapes == 0
+        && terminators == copy.fields()
+        && (exclamations == 0 || !ByteSearch.contains(bytes, LOST_ESCAPE.substring(1), 0, end))
+        && ((all & ByteSearch.HIGH_BITS) == 0 || (!marc8 && Utf8Check.isValid(bytes, 0, end)));
+  }
+
+  private MarcRecord decodeTexts(byte[] bytes, Iso2709Layout layout) {
+    MarcRecord record = newRecord(layout);
     int utf8Lead = 0;
     boolean plain = true;
     String brokenTag = null;
     boolean escapes = false;
     boolean lostEscapes = false;
-    for (Span span : layout.spans()) {
-      String text =
-          new String(
-              bytes,
-              span.start(),
-              span.length(),
-              charset == null ? StandardCharsets.UTF_8 : charset);
-      boolean broken = text.indexOf(UNDECODED) >= 0 && !isSpelledOut(text, bytes, span);
+    for (int field : layout.used()) {
+      String tag = layout.tag(bytes, field);
+      String text = text(bytes, layout, field);
+      boolean broken = isBroken(text, bytes, layout, field);
       if (broken && charset != null) {
         throw new BadRecord(
             "field "
-                + span.tag()
+                + tag
                 + " is not valid "
                 + charset
                 + "; leave out --encoding, or name another");
       }
-      if (broken || text.length() != span.length()) {
+      if (broken || text.length() != layout.length(field)) {
         plain = false;
-        brokenTag = broken ? span.tag() : brokenTag;
-        utf8Lead += text.chars().map(c -> broken && c == UNDECODED ? -1 : c > 0x7F ? 1 : 0).sum();
+        brokenTag = broken ? tag : brokenTag;
+        utf8Lead += utf8Lead(text, broken);
       }
       escapes |= text.indexOf(ESCAPE) >= 0;
       lostEscapes |= text.contains(LOST_ESCAPE);
-      if (!isControl(span)) {
+      if (!layout.isControl(field)) {
         int first = text.indexOf(Constants.US);
-        MarcRecords.requireIndicators(
-            span.tag(), first < 0 ? text : text.substring(0, first), first >= 0);
+        MarcRecords.requireIndicators(tag, first < 0 ? text : text.substring(0, first), first >= 0);
       }
-      add(record, span.tag(), text);
+      record.addField(tag, text, layout.key(field));
     }
+    boolean isMarc8 = false;
     if (charset != null || (plain && !escapes && !lostEscapes)) {
-      return record;
+      isMarc8 = charset == null && (marc8 || othersShowMarc8(bytes, layout, record));
+    } else if (utf8Lead <= 0 || marc8) {
+      isMarc8 = true;
+      record = convert(bytes, layout, record, escapes, lostEscapes);
+    } else if (brokenTag != null) {
+      throw new BadRecord(
+          "the record is UTF-8, but field "
+              + brokenTag
+              + " has bytes of another encoding or half a character; --rejects sets it aside");
     }
-    if (utf8Lead > 0 && !marc8) {
-      if (brokenTag != null) {
-        throw new BadRecord(
-            "the record is UTF-8, but field "
-                + brokenTag
-                + " has bytes of another encoding or half a character; --rejects sets it aside");
-      }
-      return record;
-    }
+    record.setOriginal(original(bytes, layout, isMarc8));
+    return record;
+  }
+
+  private MarcRecord convert(
+      byte[] bytes, Iso2709Layout layout, MarcRecord ascii, boolean escapes, boolean lostEscapes) {
     boolean certain = marc8 || escapes || lostEscapes;
-    Verdict verdict = certain ? Verdict.MARC8 : verdict(bytes, layout, MarcFields.language(record));
+    Verdict verdict =
+        certain
+            ? Verdict.MARC8
+            : verdict(
+                bytes,
+                layout,
+                ascii,
+                field ->
+                    layout.key(field) != MarcRecord.UNUSED
+                        && !unjudged.contains(layout.tag(bytes, field)));
     if (verdict != null && !tally.admits(verdict)) {
-      throw notMarc8();
+      throw Marc8Fields.notMarc8();
     }
-    Record converted =
-        escapes || lostEscapes
-            ? convert(bytes, layout, layout.spans(), lostEscapes)
-            : convertSpecial(bytes, layout, record);
-    converted.setLeader(record.getLeader());
+    MarcRecord converted =
+        converter().convertUsed(bytes, layout, escapes || lostEscapes, lostEscapes);
     if (!certain && hasUndefinedBytes(converted)) {
-      throw notMarc8();
+      throw Marc8Fields.notMarc8();
     }
     return converted;
   }
 
-  /** Whether the file itself holds the text's replacement characters. */
-  private boolean isSpelledOut(String text, byte[] bytes, Span span) {
-    byte[] again = text.getBytes(charset == null ? StandardCharsets.UTF_8 : charset);
-    return Arrays.equals(again, 0, again.length, bytes, span.start(), span.start() + span.length());
+  /**
+   * Judges a record whose used fields are ASCII. Where its bytes leave a doubt, its leader decides.
+   */
+  private boolean othersShowMarc8(byte[] bytes, Iso2709Layout layout, MarcRecord ascii) {
+    Verdict verdict =
+        verdict(
+            bytes,
+            layout,
+            ascii,
+            field -> !Utf8Check.isValid(bytes, layout.start(field), layout.end(field)));
+    return verdict == Verdict.MARC8
+        || (ascii.leader(9) != 'a' && (verdict == null || verdict == Verdict.UNCLEAR));
   }
 
-  /** Null if all that is stored reads the same either way. */
-  private @Nullable Verdict verdict(byte[] bytes, Iso2709Layout layout, String language) {
-    Marc8Detector signs = new Marc8Detector(language);
-    boolean judged = false;
-    for (Span span : layout.spans()) {
-      if (unjudged.contains(span.tag())
-          || Utf8Check.isAscii(bytes, span.start(), span.start() + span.length())) {
-        continue;
+  /**
+   * All fields. Systems add fields in UTF-8 to records in MARC-8, so each is looked at by itself.
+   */
+  private MarcRecord original(byte[] bytes, Iso2709Layout layout, boolean isMarc8) {
+    MarcRecord original = newRecord(layout);
+    for (int field = 0; field < layout.fields(); field++) {
+      String text = text(bytes, layout, field);
+      if (isMarc8
+          && (Utf8Check.isAscii(bytes, layout.start(field), layout.end(field))
+              ? text.indexOf(ESCAPE) >= 0 || text.contains(LOST_ESCAPE)
+              : marc8 || utf8Lead(text, isBroken(text, bytes, layout, field)) <= 0)) {
+        text = converter().content(bytes, layout, field);
       }
-      judged = true;
-      // Without its subfield codes, which would look like a word's first letter.
-      signs.add(
-          SUBFIELD_CODE
-              .matcher(new String(bytes, span.start(), span.length(), StandardCharsets.ISO_8859_1))
-              .replaceAll(" "));
+      original.addField(layout.tag(bytes, field), text, MarcRecord.UNUSED);
+    }
+    return original;
+  }
+
+  private Marc8Fields converter() {
+    if (converter == null) {
+      converter = new Marc8Fields();
+    }
+    return converter;
+  }
+
+  private String text(byte[] bytes, Iso2709Layout layout, int field) {
+    return layout.text(bytes, field, charset == null ? UTF_8 : charset);
+  }
+
+  /** By how many the valid special characters outnumber the others. */
+  private static int utf8Lead(String text, boolean broken) {
+    return text.chars().map(c -> broken && c == UNDECODED ? -1 : c > 0x7F ? 1 : 0).sum();
+  }
+
+  /** Whether the text has replacement characters that the file itself does not hold. */
+  private boolean isBroken(String text, byte[] bytes, Iso2709Layout layout, int field) {
+    if (text.indexOf(UNDECODED) < 0) {
+      return false;
+    }
+    byte[] again = text.getBytes(charset == null ? UTF_8 : charset);
+    return !Arrays.equals(again, 0, again.length, bytes, layout.start(field), layout.end(field));
+  }
+
+  /** Null if the chosen fields read the same either way. */
+  private static @Nullable Verdict verdict(
+      byte[] bytes, Iso2709Layout layout, MarcRecord ascii, IntPredicate chosen) {
+    Marc8Detector signs = new Marc8Detector(MarcFields.language(ascii.control(8)));
+    boolean judged = false;
+    for (int field = 0; field < layout.fields(); field++) {
+      if (!Utf8Check.isAscii(bytes, layout.start(field), layout.end(field)) && chosen.test(field)) {
+        judged = true;
+        // Without its subfield codes, which would look like a word's first letter.
+        signs.add(SUBFIELD_CODE.matcher(layout.text(bytes, field, ISO_8859_1)).replaceAll(" "));
+      }
     }
     return judged ? signs.verdict() : null;
   }
 
   /** marc4j spells out the bytes that MARC-8 does not define. */
-  private static boolean hasUndefinedBytes(Record record) {
-    return record.getDataFields().stream()
-        .flatMap(field -> field.getSubfields().stream())
-        .anyMatch(subfield -> subfield.getData().contains("<U+00"));
-  }
-
-  private static BadRecord notMarc8() {
-    return new BadRecord(
-        "the text is neither UTF-8 nor sound MARC-8; name the file's encoding, as in --encoding latin1, --encoding latin2 or --encoding marc8");
-  }
-
-  private void add(Record record, String tag, String text) {
-    if (tag.startsWith("00")) {
-      record.getControlFields().add(factory.newControlField(tag, text));
-      return;
-    }
-    int start = text.indexOf(Constants.US);
-    DataField field =
-        factory.newDataField(
-            tag, start > 0 ? text.charAt(0) : ' ', start > 1 ? text.charAt(1) : ' ');
-    while (start >= 0) {
-      int next = text.indexOf(Constants.US, start + 1);
-      int end = next < 0 ? text.length() : next;
-      if (end > start + 2) {
-        field.addSubfield(
-            factory.newSubfield(text.charAt(start + 1), text.substring(start + 2, end)));
-      }
-      start = next;
-    }
-    record.getDataFields().add(field);
-  }
-
-  /** Spares marc4j the fields that it would leave as they are in {@code ascii}. */
-  private Record convertSpecial(byte[] bytes, Iso2709Layout layout, Record ascii) {
-    List<Span> special = layout.spans().stream().filter(span -> !isInert(bytes, span)).toList();
-    if (special.stream().anyMatch(Iso2709Decoder::isControl)) {
-      return convert(bytes, layout, layout.spans(), false);
-    }
-    Iterator<DataField> converted =
-        convert(bytes, layout, special, false).getDataFields().iterator();
-    int place = 0;
-    for (Span span : layout.spans()) {
-      if (special.contains(span)) {
-        ascii.getDataFields().set(place, converted.next());
-      }
-      place += isControl(span) ? 0 : 1;
-    }
-    return ascii;
-  }
-
-  /**
-   * Whether a field is well-formed printable ASCII, without a character that may start a reference.
-   */
-  private static boolean isInert(byte[] bytes, Span span) {
-    int end = span.start() + span.length();
-    if (!isControl(span) && (span.length() < 3 || bytes[span.start() + 2] != Constants.US)) {
-      return false;
-    }
-    for (int at = span.start(); at < end; at++) {
-      byte c = bytes[at];
-      if (c == Constants.US
-          ? isControl(span) || at < span.start() + 2 || !startsSubfield(bytes, at, end)
-          : c < ' ' || c > '~' || c == '&' || c == '<' || c == '\\') {
-        return false;
-      }
-    }
-    return true;
-  }
-
-  private static boolean startsSubfield(byte[] bytes, int at, int end) {
-    int code = at + 2 < end && bytes[at + 2] != Constants.US ? bytes[at + 1] : 0;
-    return (code >= 'a' && code <= 'z') || (code >= '0' && code <= '9');
-  }
-
-  private static boolean isControl(Span span) {
-    return span.tag().startsWith("00");
-  }
-
-  /** Hands marc4j some of the used fields as a record with true lengths. */
-  private Record convert(
-      byte[] bytes, Iso2709Layout layout, List<Span> spans, boolean lostEscapes) {
-    int size = 0;
-    for (Span span : layout.spans()) {
-      if (span.length() >= 9999 || size + span.length() > 99_900) {
-        throw new BadRecord(
-            "the record's titles, names and numbers are too long for MARC-8; export it as UTF-8");
-      }
-      size += 12 + span.length() + 1;
-    }
-    StringBuilder directory = new StringBuilder();
-    ByteWriter data = new ByteWriter(1024);
-    for (Span span : spans) {
-      directory
-          .append(span.tag())
-          .append(digits(span.length() + 1, 4))
-          .append(digits(data.size(), 5));
-      data.write(bytes, span.start(), span.length() + 1);
-    }
-    directory.append((char) Constants.FT);
-    data.writeByte(Constants.RT);
-    blankStrayEscapes(data);
-    int base = 24 + directory.length();
-    // marc4j restores lost escapes only under a UTF-8 label.
-    String codes = layout.codes().substring(0, 3) + (lostEscapes ? " a" : "  ");
-    ByteWriter record = new ByteWriter(base + data.size());
-    record.write(
-        (leader(base + data.size(), codes, base) + directory)
-            .getBytes(StandardCharsets.ISO_8859_1));
-    record.write(data.array(), 0, data.size());
-    try {
-      return converter.convert(record);
-    } catch (RuntimeException e) {
-      throw notMarc8();
-    }
-  }
-
-  /** In Chinese, Japanese or Korean text, marc4j cannot pass an escape that selects nothing. */
-  private static void blankStrayEscapes(ByteWriter data) {
-    byte[] bytes = data.array();
-    int next = 0;
-    for (int i = data.size() - 1; i >= 0; i--) {
-      if (bytes[i] == ESCAPE && "(,)-$gbps".indexOf(next) < 0) {
-        bytes[i] = ' ';
-      }
-      next = bytes[i] == ' ' ? next : bytes[i];
-    }
-  }
-
-  private static String leader(int length, String codes, int base) {
-    return digits(length, 5) + codes + "22" + digits(base, 5) + "   4500";
-  }
-
-  private static String digits(int number, int count) {
-    return Integer.toString(100_000 + number).substring(6 - count);
+  private static boolean hasUndefinedBytes(MarcRecord record) {
+    return IntStream.range(0, record.firstSubfield(record.fields()))
+        .anyMatch(
+            at -> ByteSearch.contains(record.bytes(), "<U+00", record.start(at), record.end(at)));
   }
 }

@@ -1,10 +1,11 @@
 package org.evenmatch.format.marc;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Set;
+import java.util.Arrays;
+import java.util.stream.IntStream;
+import org.evenmatch.base.ByteReader;
 import org.evenmatch.format.BadRecord;
 import org.jspecify.annotations.Nullable;
 import org.marc4j.Constants;
@@ -13,13 +14,12 @@ import org.marc4j.Constants;
  * Where the fields of one ISO 2709 record lie. Stated lengths are often wrong, so they count only
  * if the terminators bear them out.
  *
- * @param codes the leader from its record status to its multipart level, positions 5 to 19
- * @param spans the fields that are used
+ * @param places four numbers for each field: its key in a {@link MarcRecord}, and the offsets of
+ *     its tag, its content and its terminator
  * @param end the offset after the record's last field
  */
-record Iso2709Layout(String codes, List<Span> spans, int end) {
-  /** A field's bytes, without its terminator. */
-  record Span(String tag, int start, int length) {}
+record Iso2709Layout(String leader, int[] places, int end) {
+  private static final int PLACES = 4;
 
   private static final int LEADER = MarcLeader.LENGTH;
   private static final int ENTRY = 12;
@@ -28,23 +28,66 @@ record Iso2709Layout(String codes, List<Span> spans, int end) {
   /** The bytes by which a record's start is known: its leader and one entry. */
   static final int START_BYTES = LEADER + ENTRY;
 
-  /** The tags by their numbers, with null for all others. */
-  static @Nullable String[] byNumber(Set<String> tags) {
-    @Nullable String[] table = new String[1000];
-    tags.forEach(tag -> table[Integer.parseInt(tag)] = tag);
-    return table;
+  int fields() {
+    return places.length / PLACES;
   }
 
-  boolean has(String tag) {
-    return spans.stream().anyMatch(span -> span.tag.equals(tag));
+  int key(int field) {
+    return places[PLACES * field];
+  }
+
+  int start(int field) {
+    return places[PLACES * field + 2];
+  }
+
+  int end(int field) {
+    return places[PLACES * field + 3];
+  }
+
+  int length(int field) {
+    return end(field) - start(field);
+  }
+
+  String tag(byte[] bytes, int field) {
+    return latin1(bytes, places[PLACES * field + 1], MarcOriginal.TAG_BYTES);
+  }
+
+  String text(byte[] bytes, int field, Charset charset) {
+    return new String(bytes, start(field), length(field), charset);
+  }
+
+  /** Whether a used field is a control field. */
+  boolean isControl(int field) {
+    return key(field) >= MarcRecord.CONTROL;
+  }
+
+  /**
+   * Whether its tag is ASCII, and if it is a used data field, it has two indicators and a subfield.
+   */
+  boolean isUsual(byte[] bytes, int field) {
+    return MarcRecord.isData(key(field))
+        ? length(field) > 2 && bytes[start(field) + 2] == Constants.US
+        : (ByteReader.longAt(bytes, places[PLACES * field + 1]) & 0x808080) == 0;
+  }
+
+  void copy(byte[] bytes, int field, MarcRecord record) {
+    record.addField(bytes, places[PLACES * field + 1], start(field), length(field), key(field));
+  }
+
+  /** The fields that have a key. */
+  int[] used() {
+    return IntStream.range(0, fields()).filter(field -> key(field) != MarcRecord.UNUSED).toArray();
+  }
+
+  boolean has(int key) {
+    return Arrays.stream(used()).anyMatch(field -> key(field) == key);
   }
 
   /**
    * The layout of the record at {@code start} if its directory holds and no other record starts
    * inside it, or else null. It ends at or before {@code limit}.
    */
-  static @Nullable Iso2709Layout sound(
-      byte[] bytes, int start, int limit, @Nullable String[] used) {
+  static @Nullable Iso2709Layout sound(byte[] bytes, int start, int limit, UsedTags used) {
     Iso2709Layout stated = byDirectory(bytes, start, limit, used);
     if (stated == null || hasDigitsForCodes(bytes, start)) {
       return null;
@@ -67,7 +110,7 @@ record Iso2709Layout(String codes, List<Span> spans, int end) {
   }
 
   /** The layout of the only record between the offsets. */
-  static Iso2709Layout repaired(byte[] bytes, int start, int limit, @Nullable String[] used) {
+  static Iso2709Layout repaired(byte[] bytes, int start, int limit, UsedTags used) {
     Iso2709Layout stated = byDirectory(bytes, start, limit, used);
     return stated != null ? stated : byTerminators(bytes, start, limit, used);
   }
@@ -104,17 +147,17 @@ record Iso2709Layout(String codes, List<Span> spans, int end) {
   }
 
   private static @Nullable Iso2709Layout byDirectory(
-      byte[] bytes, int start, int limit, @Nullable String[] used) {
+      byte[] bytes, int start, int limit, UsedTags used) {
     int directoryEnd = terminator(bytes, start, limit);
     if (directoryEnd == limit
         || directoryEnd <= start + LEADER
         || (directoryEnd - start) % ENTRY != 0) {
       return null;
     }
-    List<Span> spans = new ArrayList<>();
+    int[] places = new int[PLACES * ((directoryEnd - start - LEADER) / ENTRY)];
     int end = 0;
     long covered = 0;
-    for (int entry = start + LEADER; entry < directoryEnd; entry += ENTRY) {
+    for (int entry = start + LEADER, field = 0; entry < directoryEnd; entry += ENTRY, field++) {
       int length = number(bytes, entry + 3, 4);
       int offset = number(bytes, entry + 7, 5);
       int from = directoryEnd + 1 + offset;
@@ -125,7 +168,7 @@ record Iso2709Layout(String codes, List<Span> spans, int end) {
           || bytes[from + length - 1] != Constants.FT) {
         return null;
       }
-      keep(bytes, entry, from, length - 1, used, spans);
+      keep(bytes, entry, from, length - 1, used, places, field);
       end = Math.max(end, from + length);
       covered += length;
     }
@@ -135,14 +178,13 @@ record Iso2709Layout(String codes, List<Span> spans, int end) {
             && number(bytes, start + 12, 5) >= directoryEnd + 1 - start + ENTRY;
     return covered > end - directoryEnd || lostEntries
         ? null
-        : new Iso2709Layout(latin1(bytes, start + 5, 15), spans, end);
+        : new Iso2709Layout(latin1(bytes, start, LEADER), places, end);
   }
 
   /**
    * Pairs the directory's tags with the fields in order. What is left before them is the leader.
    */
-  private static Iso2709Layout byTerminators(
-      byte[] bytes, int start, int limit, @Nullable String[] used) {
+  private static Iso2709Layout byTerminators(byte[] bytes, int start, int limit, UsedTags used) {
     int directoryEnd = terminator(bytes, start, limit);
     if (directoryEnd == limit) {
       throw new BadRecord("the record has no directory");
@@ -161,11 +203,11 @@ record Iso2709Layout(String codes, List<Span> spans, int end) {
     if (leader == null) {
       throw MarcLeader.unreadable();
     }
-    List<Span> spans = new ArrayList<>();
+    int[] places = new int[PLACES * entries.length];
     for (int i = 0; i < entries.length; i++) {
-      keep(bytes, entries[i], base + offsets.getInt(i), length(offsets, i) - 1, used, spans);
+      keep(bytes, entries[i], base + offsets.getInt(i), length(offsets, i) - 1, used, places, i);
     }
-    return new Iso2709Layout(leader.substring(5, 20), spans, limit);
+    return new Iso2709Layout(leader, places, limit);
   }
 
   /**
@@ -228,27 +270,25 @@ record Iso2709Layout(String codes, List<Span> spans, int end) {
     return offsets.getInt(field + 1) - offsets.getInt(field);
   }
 
-  /** Adds the field if it is used. */
   private static void keep(
-      byte[] bytes, int entry, int start, int length, @Nullable String[] used, List<Span> spans) {
-    int number = number(bytes, entry, 3);
-    String tag = number < 0 ? null : used[number];
+      byte[] bytes, int entry, int start, int length, UsedTags used, int[] places, int field) {
+    int key = used.key(number(bytes, entry, 3));
     // Of two ids marc4j would keep the last.
-    if (tag != null && !(number == 1 && spans.stream().anyMatch(span -> span.tag.equals(tag)))) {
-      spans.add(new Span(tag, start, length));
+    for (int earlier = 0; key == MarcRecord.CONTROL + 1 && earlier < field; earlier++) {
+      key = places[PLACES * earlier] == key ? MarcRecord.UNUSED : key;
     }
+    places[PLACES * field] = key;
+    places[PLACES * field + 1] = entry;
+    places[PLACES * field + 2] = start;
+    places[PLACES * field + 3] = start + length;
   }
 
   private static int terminator(byte[] bytes, int from, int limit) {
-    int at = from;
-    while (at < limit && bytes[at] != Constants.FT) {
-      at++;
-    }
-    return at;
+    return ByteSearch.indexOf(bytes, Constants.FT, from, limit);
   }
 
   /** The decimal number, or -1 if it has another character. */
-  private static int number(byte[] bytes, int start, int digits) {
+  static int number(byte[] bytes, int start, int digits) {
     int number = 0;
     for (int i = start; i < start + digits; i++) {
       if (bytes[i] < '0' || bytes[i] > '9') {

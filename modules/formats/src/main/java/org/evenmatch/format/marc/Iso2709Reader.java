@@ -14,7 +14,6 @@ import org.evenmatch.format.chunk.ChunkBuilder;
 import org.evenmatch.format.input.ZeroBlocks;
 import org.jspecify.annotations.Nullable;
 import org.marc4j.Constants;
-import org.marc4j.marc.Record;
 
 /**
  * Reads binary MARC. Records are cut at their terminators, and where one lacks that at the next
@@ -25,7 +24,7 @@ public final class Iso2709Reader {
 
   private final ChunkBuilder records;
   private final MarcRecords marc;
-  private final @Nullable String[] usedTags;
+  private final UsedTags usedTags;
   private final Marc8Evidence tally;
   private final Iso2709Decoder decoder;
   private byte[] buffer = new byte[1 << 17];
@@ -41,7 +40,7 @@ public final class Iso2709Reader {
     firstGuess = before == null ? null : before.firstGuess();
     count = piece.state().count();
     bufferOffset = piece.offset();
-    usedTags = Iso2709Layout.byNumber(marc.tags());
+    usedTags = marc.tags();
     decoder = new Iso2709Decoder(piece.options(), tally);
   }
 
@@ -82,12 +81,7 @@ public final class Iso2709Reader {
   }
 
   private int nextTerminator(int from, int limit) {
-    byte[] bytes = buffer;
-    int at = from;
-    while (at < limit && bytes[at] != Constants.RT) {
-      at++;
-    }
-    return at;
+    return ByteSearch.indexOf(buffer, Constants.RT, from, limit);
   }
 
   public ReaderState read(InputStream in) throws IOException {
@@ -189,15 +183,15 @@ public final class Iso2709Reader {
       throw new BadRecord("the record has " + ZeroBlocks.CAUSE);
     }
     Iso2709Layout layout = Iso2709Layout.repaired(buffer, start, limit, usedTags);
-    if (!layout.has(marc.idTag()) && Iso2709Layout.isShifted(buffer, start, limit)) {
+    if (!layout.has(usedTags.key(marc.idTag())) && Iso2709Layout.isShifted(buffer, start, limit)) {
       throw new BadRecord("the record's directory has lost or gained bytes");
     }
     return layout;
   }
 
-  private Record decode(Iso2709Layout layout) {
+  private MarcRecord decode(Iso2709Layout layout) {
     try {
-      return decoder.decode(buffer, layout);
+      return decoder.decode(buffer, layout, marc.blank(MarcRecord.Syntax.BINARY));
     } catch (BadRecord e) {
       // UNIMARC has encodings of its own, so that no --encoding would help.
       MarcRecords.refuseUnimarc(layout::has);

@@ -45,6 +45,23 @@ final class Marc8Converter extends MarcPermissiveStreamReader {
     return next();
   }
 
+  /** Converts a subfield's bytes, given as Latin-1, and mends nothing. */
+  String text(String raw) {
+    if (raw.chars().allMatch(c -> c < 0x80 && c != ESCAPE)) {
+      return raw;
+    }
+    try {
+      ansel.setTranslateNCR(false);
+      return ansel.convert(raw.toCharArray());
+    } catch (RuntimeException _) {
+      return raw.replaceAll("\\P{ASCII}", "\uFFFD");
+    }
+  }
+
+  static boolean hasScriptWithBar(String raw) {
+    return TO_SCRIPT_WITH_BAR.matcher(raw).find();
+  }
+
   /** Nobody reads the list of what was mended. */
   @Override
   public void addError(int severity, String message) {}

@@ -3,9 +3,6 @@ package org.evenmatch.format.marc;
 import java.util.List;
 import java.util.Locale;
 import java.util.regex.Pattern;
-import org.marc4j.marc.ControlField;
-import org.marc4j.marc.DataField;
-import org.marc4j.marc.Record;
 
 /** Works out what a resource is issued on, from the places where cataloguers have recorded it. */
 final class MarcCarrier {
@@ -24,6 +21,7 @@ final class MarcCarrier {
   private static final Pattern PLUS =
       Pattern.compile("\\+(?! *\\[?[0-9]+]? *(?:p|pages|l|leaves)\\b)");
 
+  private final MarcRecord record;
   private final char type;
 
   /** The form of item in 008. */
@@ -49,22 +47,31 @@ final class MarcCarrier {
 
   private boolean hasOtherVersion;
 
-  MarcCarrier(Record record, String fixed) {
-    type = record.getLeader().getTypeOfRecord();
+  MarcCarrier(MarcRecord record, String fixed) {
+    this.record = record;
+    type = record.type();
     int position = "efgkor".indexOf(type) >= 0 ? 29 : 23;
     form = fixed.length() > position ? fixed.charAt(position) : ' ';
-    List<DataField> carrierTypes =
-        record.getDataFields().stream().filter(field -> field.getTag().equals("338")).toList();
-    soleCarrierType =
-        carrierTypes.size() == 1
-            && carrierTypes.getFirst().getSubfields('a').size() <= 1
-            && carrierTypes.getFirst().getSubfields('b').size() <= 1;
-    record.getDataFields().stream()
-        .filter(field -> field.getTag().equals("300"))
-        .findFirst()
-        .ifPresent(this::readAccompanying);
-    record.getControlFields().forEach(this::read);
-    record.getDataFields().forEach(this::read);
+    int carrierTypes = 0;
+    for (int field = 0; field < record.fields(); field++) {
+      if (record.key(field) == 338) {
+        carrierTypes += Math.max(1, Math.max(record.count(field, 'a'), record.count(field, 'b')));
+      }
+    }
+    soleCarrierType = carrierTypes == 1;
+    int extent = record.find(300);
+    if (extent >= 0) {
+      readAccompanying(extent);
+    }
+    for (int field = 0; field < record.fields(); field++) {
+      int tag = record.key(field) - MarcRecord.CONTROL;
+      if (tag == 6 || tag == 7) {
+        readControl(tag, record.content(field));
+      }
+    }
+    for (int field = 0; field < record.fields(); field++) {
+      readData(field);
+    }
   }
 
   /** The carrier, or all that are possible if the record says too little. */
@@ -121,7 +128,7 @@ final class MarcCarrier {
     return stated.startsWith("micro") && !stated.equals(MICROFORM) ? stated : usual;
   }
 
-  private void readAccompanying(DataField extent) {
+  private void readAccompanying(int extent) {
     String[] parts = PLUS.split(text(extent, "a"), 2);
     if (ofWords(parts[0]).isEmpty() && type != 'm') {
       accompanying = ofWords((parts.length > 1 ? parts[1] : "") + " " + text(extent, "e"));
@@ -134,13 +141,12 @@ final class MarcCarrier {
     return bothMicro || carrier.equals(accompanying) ? "" : carrier;
   }
 
-  private void read(ControlField field) {
-    String code = field.getData();
-    if (field.getTag().equals("006")) {
+  private void readControl(int tag, String code) {
+    if (tag == 6) {
       if (code.length() > 6 && code.charAt(0) == 'm' && code.charAt(6) == 'o') {
         coded = ONLINE;
       }
-    } else if (field.getTag().equals("007") && code.length() >= 2) {
+    } else if (code.length() >= 2) {
       String carrier = own(ofCode(code.substring(0, 2)));
       if ("tf".indexOf(code.charAt(0)) >= 0 && !carrier.isEmpty()) {
         name(carrier);
@@ -159,19 +165,19 @@ final class MarcCarrier {
     }
   }
 
-  private void read(DataField field) {
-    switch (field.getTag()) {
-      case "245" -> name(ofWords(text(field, "h")));
-      case "250" -> name(ofLettering(describe(field, "a")));
-      case "254", "347", "538" -> describe(field, "ab");
-      case "300" -> {
+  private void readData(int field) {
+    switch (record.key(field)) {
+      case 245 -> name(ofWords(text(field, "h")));
+      case 250 -> name(ofLettering(describe(field, "a")));
+      case 254, 347, 538 -> describe(field, "ab");
+      case 300 -> {
         name(ofWords(PLUS.split(text(field, "a"), 2)[0]));
         name(ofLettering(text(field, "b")));
         describe(field, "ac");
       }
-      case "338" -> {
+      case 338 -> {
         String code = text(field, "b");
-        boolean alone = soleCarrierType && field.getSubfield('3') == null;
+        boolean alone = soleCarrierType && record.count(field, '3') == 0;
         for (String carrier : List.of(ofWords(describe(field, "a")), ofCode(code))) {
           name(alone ? carrier : own(carrier));
         }
@@ -185,11 +191,12 @@ final class MarcCarrier {
               default -> "";
             };
       }
-      case "340" -> name(ofLettering(text(field, "n")));
-      case "530", "776" -> hasOtherVersion |= !has(text(field, "ai"), "print", "original", "paper");
-      case "533" -> name(ofWords(text(field, "a")));
-      case "753" -> platform = platform.isEmpty() ? MarcFields.joined(field, "a") : platform;
-      case "856" -> hasOtherVersion |= field.getIndicator2() == '1' || field.getIndicator2() == '2';
+      case 340 -> name(ofLettering(text(field, "n")));
+      case 530, 776 -> hasOtherVersion |= !has(text(field, "ai"), "print", "original", "paper");
+      case 533 -> name(ofWords(text(field, "a")));
+      case 753 -> platform = platform.isEmpty() ? record.joined(field, "a") : platform;
+      case 856 ->
+          hasOtherVersion |= record.indicator(field, 2) == '1' || record.indicator(field, 2) == '2';
       default -> {}
     }
   }
@@ -204,7 +211,7 @@ final class MarcCarrier {
     }
   }
 
-  private String describe(DataField field, String codes) {
+  private String describe(int field, String codes) {
     boolean wanted = "cdgijm".indexOf(type) >= 0;
     String text = wanted || codes.equals("a") ? text(field, codes) : "";
     description += wanted ? " " + text : "";
@@ -301,8 +308,8 @@ final class MarcCarrier {
     return has(description, " part", "stimme") ? "parts" : "";
   }
 
-  private static String text(DataField field, String codes) {
-    return MarcFields.joined(field, codes).toLowerCase(Locale.ROOT);
+  private String text(int field, String codes) {
+    return record.joined(field, codes).toLowerCase(Locale.ROOT);
   }
 
   private static boolean has(String text, String... words) {

@@ -1,29 +1,20 @@
 package org.evenmatch.format.marc;
 
-import com.dynatrace.hash4j.hashing.Hasher64;
-import com.dynatrace.hash4j.hashing.Hashing;
-import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
-import java.text.Normalizer;
-import java.util.ArrayList;
-import java.util.Base64;
-import java.util.HashMap;
+import java.util.Arrays;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
-import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.evenmatch.format.chunk.ChunkBuilder;
-import org.evenmatch.format.chunk.ChunkBuilder.Field;
+import org.evenmatch.format.marc.MarcValues.Target;
 import org.evenmatch.record.Text;
-import org.marc4j.marc.ControlField;
-import org.marc4j.marc.DataField;
-import org.marc4j.marc.Record;
-import org.marc4j.marc.Subfield;
 
 /** Turns a MARC 21 bibliographic record, from any of its forms, into named fields. */
 final class MarcFields {
@@ -77,29 +68,31 @@ final class MarcFields {
           new Rule("place_original", "260 264", "*a"),
           new Rule("publisher_original", "260 264", "*b"));
 
-  private static final List<String> COMPUTED =
-      List.of(
-          "oclc",
-          "oclc_former",
-          "barcode",
-          "host_title",
-          "host_part",
-          "performers",
-          "year",
-          "country",
-          "language",
-          "type",
-          "level",
-          "description",
-          "carrier",
-          "format",
-          "computer_medium",
-          "recording_format",
-          "multipart",
-          "doi",
-          "fingerprint");
+  /** The fields that take more than a rule. */
+  private enum Computed {
+    CORPORATE_AUTHOR,
+    OCLC,
+    OCLC_FORMER,
+    BARCODE,
+    HOST_TITLE,
+    HOST_PART,
+    PERFORMERS,
+    YEAR,
+    COUNTRY,
+    LANGUAGE,
+    TYPE,
+    LEVEL,
+    DESCRIPTION,
+    CARRIER,
+    FORMAT,
+    COMPUTER_MEDIUM,
+    RECORDING_FORMAT,
+    MULTIPART,
+    DOI,
+    FINGERPRINT
+  }
 
-  /** The tags that any field comes from. Readers may drop the others unread. */
+  /** The tags that any field comes from. */
   static final Set<String> TAGS =
       Stream.concat(
               Stream.of("001 003 008 019 024 035 511 773 880", MarcCarrier.TAGS, MarcMedium.TAGS),
@@ -109,12 +102,6 @@ final class MarcFields {
 
   private static final Pattern OCLC_ID = Pattern.compile("(ocm|ocn|on)[0-9]{8,}");
   private static final Pattern BARE_OCLC_ID = Pattern.compile("[1-9][0-9]*|[0-9]{8}");
-  private static final Hasher64 HASHER = Hashing.komihash5_0();
-  private static final Base64.Encoder BASE64 = Base64.getUrlEncoder().withoutPadding();
-
-  /** A record with no other field is too bare to be known by its content. */
-  private static final Set<String> BARE =
-      Set.of("title", "title_main", "country", "language", "type", "level", "carrier");
 
   private static final Pattern YEAR = Pattern.compile("(?<![0-9])(1[0-9]|20)[0-9]{2}(?![0-9])");
 
@@ -124,93 +111,99 @@ final class MarcFields {
 
   private static final Pattern DECADE = Pattern.compile("[^0-9]*[0-9]{2,3}-");
 
-  /** YAZ writes a reference of five digits without its semicolon. */
-  private static final Pattern REFERENCE =
-      Pattern.compile(
-          "&#x(0{0,3}(?:10\\p{XDigit}{4}|\\p{XDigit}{1,5})(?=(?:%x)?;)|[12]\\p{XDigit}{4}(?!\\p{XDigit}))(?:(?:%x)?;)?|&(amp|lt|gt|apos|quot);");
+  /** A rule's field, and its codes without the sign for {@link #EACH}. */
+  private record Step(Target target, String codes, boolean each) {}
 
-  private static final Map<String, String> ENTITIES =
-      Map.of("amp", "&", "lt", "<", "gt", ">", "apos", "'", "quot", "\"");
+  private static final Step[] NO_STEPS = {};
 
-  private record Target(Field field, String codes) {}
+  private final MarcValues values;
 
-  private final ChunkBuilder records;
-  private final Map<String, List<Target>> targets;
-  private final Map<String, List<Target>> originalTargets;
+  // By the number of the tag.
+  private final Step[][] steps;
+  private final Step[][] originalSteps;
+  private final Map<Computed, Target> computed = new EnumMap<>(Computed.class);
 
-  // The record in hand.
-  private long fingerprint;
-  private boolean bare;
+  /** Whether the record in hand has an OCLC number in 035. */
   private boolean hasOclc;
 
   MarcFields(ChunkBuilder records) {
-    this.records = records;
-    targets = byTag(RULES);
-    originalTargets = byTag(ORIGINAL_RULES);
-    COMPUTED.forEach(records::field);
+    values = new MarcValues(records);
+    steps = byTag(RULES);
+    originalSteps = byTag(ORIGINAL_RULES);
+    for (Computed field : Computed.values()) {
+      computed.put(field, values.target(field.name().toLowerCase(Locale.ROOT)));
+    }
   }
 
-  private Map<String, List<Target>> byTag(List<Rule> rules) {
-    Map<String, List<Target>> byTag = new HashMap<>();
+  private Step[][] byTag(List<Rule> rules) {
+    Step[][] byTag = new Step[1000][];
+    Arrays.fill(byTag, NO_STEPS);
     for (Rule rule : rules) {
+      Step step =
+          new Step(
+              values.target(rule.name()),
+              rule.codes().replace(EACH, ""),
+              rule.codes().startsWith(EACH));
       for (String tag : rule.tags().split(" ", -1)) {
-        byTag
-            .computeIfAbsent(tag, _ -> new ArrayList<>())
-            .add(new Target(records.field(rule.name()), rule.codes()));
+        int number = Integer.parseInt(tag);
+        byTag[number] = Arrays.copyOf(byTag[number], byTag[number].length + 1);
+        byTag[number][byTag[number].length - 1] = step;
       }
     }
     return byTag;
   }
 
   /** Stages the fields of a record that has a leader. */
-  void add(Record record) {
-    char type = record.getLeader().getTypeOfRecord();
-    String id = Text.strip(control(record, "001"));
-    fingerprint = 0;
-    bare = true;
+  void add(MarcRecord record) {
+    char type = record.type();
+    char level = record.leader(7);
+    String id = Text.strip(record.control(1));
+    values.startRecord();
     hasOclc = false;
-    char level = record.getLeader().getImplDefined1()[0];
-    for (DataField field : record.getDataFields()) {
-      addDataField(field, level);
+    for (int field = 0; field < record.fields(); field++) {
+      if (MarcRecord.isData(record.key(field))) {
+        addDataField(record, field, level);
+      }
     }
-    if (isOclcNumber(id, control(record, "003"))) {
-      put("oclc", id);
+    if (isOclcNumber(id, record.control(3))) {
+      put(Computed.OCLC, id);
     }
     addContributors(record, type, level);
-    String fixed = control(record, "008");
-    put("year", year(record, fixed));
-    put("country", code(fixed, 15, 18));
-    String language = language(record);
-    put("language", language.equals("und") ? "" : language);
-    put("type", code(String.valueOf(type), 0, 1));
-    put("level", code(String.valueOf(level), 0, 1));
-    char[] codes = record.getLeader().getImplDefined2();
-    putUnhashed("description", isFull(codes) ? "full" : "partial");
-    putUnhashed("multipart", multipart(codes));
+    String fixed = record.control(8);
+    put(Computed.YEAR, year(record, fixed));
+    put(Computed.COUNTRY, code(fixed, 15, 18));
+    String language = language(fixed);
+    put(Computed.LANGUAGE, language.equals("und") ? "" : language);
+    put(Computed.TYPE, code(String.valueOf(type), 0, 1));
+    put(Computed.LEVEL, code(String.valueOf(level), 0, 1));
+    putUnhashed(Computed.DESCRIPTION, isFull(record) ? "full" : "partial");
+    putUnhashed(Computed.MULTIPART, multipart(record));
     MarcCarrier carrier = new MarcCarrier(record, fixed);
-    carrier.carriers().forEach(possible -> put("carrier", possible));
-    put("format", carrier.format());
+    for (String possible : carrier.carriers()) {
+      put(Computed.CARRIER, possible);
+    }
+    put(Computed.FORMAT, carrier.format());
     MarcMedium medium = new MarcMedium(record);
-    medium.computerMedia(carrier).forEach(possible -> putUnhashed("computer_medium", possible));
-    putUnhashed("recording_format", medium.recordingFormat());
-    long hash = bare ? fingerprint + HASHER.hashCharsToLong(id) : fingerprint;
-    records.add(
-        records.field("fingerprint"),
-        BASE64.encodeToString(ByteBuffer.allocate(Long.BYTES).putLong(hash).array()));
+    for (String possible : medium.computerMedia(carrier)) {
+      putUnhashed(Computed.COMPUTER_MEDIUM, possible);
+    }
+    putUnhashed(Computed.RECORDING_FORMAT, medium.recordingFormat());
+    values.putFingerprint(target(Computed.FINGERPRINT), id);
   }
 
-  static String language(Record record) {
-    return code(control(record, "008"), 35, 38);
+  /** The language in an 008. */
+  static String language(String fixed) {
+    return code(fixed, 35, 38);
   }
 
   /** By leader/17-18: made at full or core level from the item itself, under ISBD, AACR2 or RDA. */
-  private static boolean isFull(char[] codes) {
-    return " 4IL".indexOf(codes[0]) >= 0 && "aci".indexOf(codes[1]) >= 0;
+  private static boolean isFull(MarcRecord record) {
+    return " 4IL".indexOf(record.leader(17)) >= 0 && "aci".indexOf(record.leader(18)) >= 0;
   }
 
   /** By leader/19: whether the record is for a set or for one of its parts. */
-  private static String multipart(char[] codes) {
-    return switch (codes[2]) {
+  private static String multipart(MarcRecord record) {
+    return switch (record.leader(19)) {
       case 'a' -> "set";
       case 'b', 'c' -> "part";
       default -> "";
@@ -224,111 +217,101 @@ final class MarcFields {
             && (id.startsWith("oc") || (!hasOclc && BARE_OCLC_ID.matcher(id).matches())));
   }
 
-  private void addDataField(DataField field, char level) {
-    for (Subfield subfield : field.getSubfields()) {
-      subfield.setCode(Character.toLowerCase(subfield.getCode()));
-    }
-    switch (field.getTag()) {
-      case "019" -> field.getSubfields('a').forEach(number -> put("oclc_former", number.getData()));
-      case "035" -> field.getSubfields().forEach(this::addSystemNumber);
-      case "024" -> {
-        // The indicators of a UPC, an ISMN and an EAN.
-        if ("123".indexOf(field.getIndicator1()) >= 0) {
-          put("barcode", joined(field, "a"));
-        } else if (joined(field, "2").toLowerCase(Locale.ROOT).startsWith("doi")) {
-          putUnhashed("doi", clean(joined(field, "a")));
+  private void addDataField(MarcRecord record, int field, char level) {
+    switch (record.key(field)) {
+      case 19 -> values.putEach(target(Computed.OCLC_FORMER), record, field, 'a');
+      case 35 -> {
+        for (int at = record.firstSubfield(field); at < record.firstSubfield(field + 1); at++) {
+          addSystemNumber(record.code(at), record.text(at).strip());
         }
       }
-      case "773" -> {
+      case 24 -> {
+        // The indicators of a UPC, an ISMN and an EAN.
+        if ("123".indexOf(record.indicator(field, 1)) >= 0) {
+          put(Computed.BARCODE, record.joined(field, "a"));
+        } else if (record.joined(field, "2").toLowerCase(Locale.ROOT).startsWith("doi")) {
+          putUnhashed(Computed.DOI, MarcValues.clean(record.joined(field, "a")));
+        }
+      }
+      case 773 -> {
         // In a record for a whole book, a 773 names a library's collection or a vendor's package.
         if ("abd".indexOf(level) >= 0) {
-          put("host_title", joined(field, "t"));
-          put("host_part", joined(field, "gq"));
+          put(Computed.HOST_TITLE, record.joined(field, "t"));
+          put(Computed.HOST_PART, record.joined(field, "gq"));
         }
       }
-      case "880" -> {
-        String link = joined(field, "6");
-        addByRules(field, link.substring(0, Math.min(3, link.length())), originalTargets);
+      case 880 -> {
+        String link = record.joined(field, "6");
+        int tag = UsedTags.number(link.substring(0, Math.min(3, link.length())));
+        if (tag >= 0) {
+          addByRules(record, field, tag, originalSteps[tag]);
+        }
       }
-      default -> addByRules(field, field.getTag(), targets);
+      default -> addByRules(record, field, record.key(field), steps[record.key(field)]);
     }
   }
 
-  private void addSystemNumber(Subfield subfield) {
-    String number = subfield.getData().strip();
+  private void addSystemNumber(char code, String number) {
     if (number.regionMatches(true, 0, "(OCoLC)", 0, 7)) {
-      if (subfield.getCode() == 'a') {
+      if (code == 'a') {
         hasOclc = true;
-        put("oclc", number.substring(7));
-      } else if (subfield.getCode() == 'z') {
-        put("oclc_former", number.substring(7));
+        put(Computed.OCLC, number.substring(7));
+      } else if (code == 'z') {
+        put(Computed.OCLC_FORMER, number.substring(7));
       }
     }
   }
 
-  private void addByRules(DataField field, String tag, Map<String, List<Target>> byTag) {
+  private void addByRules(MarcRecord record, int field, int tag, Step[] ofTag) {
     // A 264 may also name a printer, a distributor or a copyright date.
-    if (tag.equals("264") && "234".indexOf(field.getIndicator2()) >= 0) {
+    if (tag == 264 && "234".indexOf(record.indicator(field, 2)) >= 0) {
       return;
     }
-    for (Target target : byTag.getOrDefault(tag, List.of())) {
-      if (target.codes().startsWith(EACH)) {
-        for (Subfield subfield : field.getSubfields()) {
-          if (subfield.getCode() == target.codes().charAt(1)) {
-            put(target.field(), subfield.getData());
-          }
-        }
+    for (Step step : ofTag) {
+      if (step.each()) {
+        values.putEach(step.target(), record, field, step.codes().charAt(0));
       } else {
-        put(target.field(), joined(field, target.codes()));
+        values.putJoined(step.target(), record, field, step.codes());
       }
     }
   }
 
   /** Added entries stand in for a serial's missing main entry and a recording's missing 511. */
-  private void addContributors(Record record, char type, char level) {
+  private void addContributors(MarcRecord record, char type, char level) {
     boolean hasAuthor = false;
     String performers = "";
     String added = "";
-    for (DataField field : record.getDataFields()) {
-      switch (field.getTag()) {
-        case "100", "110", "111" -> hasAuthor = true;
-        case "511" -> performers += " " + joined(field, "a");
-        case "700", "710" -> {
-          if (level == 's' && !hasAuthor && field.getTag().equals("710")) {
-            put("corporate_author", joined(field, "ab"));
+    for (int field = 0; field < record.fields(); field++) {
+      switch (record.key(field)) {
+        case 100, 110, 111 -> hasAuthor = true;
+        case 511 -> performers += " " + record.joined(field, "a");
+        case 700, 710 -> {
+          if (level == 's' && !hasAuthor && record.key(field) == 710) {
+            put(Computed.CORPORATE_AUTHOR, record.joined(field, "ab"));
           }
-          if ((type == 'i' || type == 'j') && field.getSubfield('t') == null) {
-            added += " " + joined(field, "a");
+          if ((type == 'i' || type == 'j') && record.count(field, 't') == 0) {
+            added += " " + record.joined(field, "a");
           }
         }
         default -> {}
       }
     }
-    put("performers", performers.isEmpty() ? added : performers);
+    put(Computed.PERFORMERS, performers.isEmpty() ? added : performers);
   }
 
-  private void put(String name, String value) {
-    put(records.field(name), value);
+  private void put(Computed field, String value) {
+    values.put(target(field), value);
   }
 
-  private void put(Field field, String value) {
-    String text = value.isEmpty() ? value : clean(value);
-    if (!text.isEmpty()) {
-      records.add(field, text);
-      // A sum does not depend on the order of the fields.
-      fingerprint += HASHER.hashCharsToLong(text) * (field.name().hashCode() | 1);
-      bare = bare && BARE.contains(field.name());
-    }
+  private void putUnhashed(Computed field, String value) {
+    values.putUnhashed(target(field), value);
   }
 
-  /** Stays out of the fingerprint, which must equal that of a copy stored without this field. */
-  private void putUnhashed(String name, String value) {
-    if (!value.isEmpty()) {
-      records.add(records.field(name), value);
-    }
+  private Target target(Computed field) {
+    return Objects.requireNonNull(computed.get(field));
   }
 
-  private static String year(Record record, String fixed) {
+  private static String year(MarcRecord record, String fixed) {
     // With the date type q, the coded year is only the start of a range, such as 1800 to 1899.
     String coded = fixed.length() < 11 || fixed.charAt(6) == 'q' ? "" : fixed.substring(7, 11);
     if (YEAR.matcher(coded).matches() && !isGuess(record, coded)) {
@@ -336,9 +319,9 @@ final class MarcFields {
       String second = fixed.length() < 15 || fixed.charAt(6) != 'r' ? "" : fixed.substring(11, 15);
       return second.compareTo(coded) > 0 && YEAR.matcher(second).matches() ? second : coded;
     }
-    for (DataField field : record.getDataFields()) {
-      if (isImprint(field)) {
-        Matcher year = YEAR.matcher(CORRECTED.matcher(joined(field, "c")).replaceFirst(""));
+    for (int field = 0; field < record.fields(); field++) {
+      if (isImprint(record.key(field))) {
+        Matcher year = YEAR.matcher(CORRECTED.matcher(record.joined(field, "c")).replaceFirst(""));
         if (year.find()) {
           return year.group();
         }
@@ -348,14 +331,17 @@ final class MarcFields {
   }
 
   /** Whether a round year only stands for an imprint's decade or century, such as "[189-?]". */
-  private static boolean isGuess(Record record, String year) {
+  private static boolean isGuess(MarcRecord record, String year) {
     return year.endsWith("0")
-        && record.getDataFields().stream()
-            .anyMatch(field -> isImprint(field) && DECADE.matcher(joined(field, "c")).lookingAt());
+        && IntStream.range(0, record.fields())
+            .anyMatch(
+                field ->
+                    isImprint(record.key(field))
+                        && DECADE.matcher(record.joined(field, "c")).lookingAt());
   }
 
-  private static boolean isImprint(DataField field) {
-    return field.getTag().equals("260") || field.getTag().equals("264");
+  private static boolean isImprint(int key) {
+    return key == 260 || key == 264;
   }
 
   /** A code at fixed positions, or nothing if they are blank, filled or cut off. */
@@ -367,57 +353,5 @@ final class MarcFields {
       end++;
     }
     return end == from ? "" : fixed.substring(from, end);
-  }
-
-  private static String control(Record record, String tag) {
-    for (ControlField field : record.getControlFields()) {
-      if (field.getTag().equals(tag)) {
-        return field.getData();
-      }
-    }
-    return "";
-  }
-
-  static String joined(DataField field, String codes) {
-    String joined = "";
-    for (Subfield subfield : field.getSubfields()) {
-      if (codes.indexOf(subfield.getCode()) >= 0 && !subfield.getData().isBlank()) {
-        joined =
-            joined.isEmpty()
-                ? subfield.getData().strip()
-                : joined + " " + subfield.getData().strip();
-      }
-    }
-    return joined;
-  }
-
-  /** Removes the differences that come from a record's form or encoding, and ISBD separators. */
-  private static String clean(String value) {
-    String text =
-        value.indexOf('&') < 0
-            ? value
-            : REFERENCE.matcher(value).replaceAll(MarcFields::referenced);
-    if (text.getBytes(StandardCharsets.UTF_8).length != text.length()) {
-      // Two-letter ligatures and tildes come as one mark or as two halves.
-      text =
-          text.replace('\uFE20', '\u0361')
-              .replace('\uFE22', '\u0360')
-              .replace("\uFE21", "")
-              .replace("\uFE23", "");
-      text = Normalizer.normalize(text, Normalizer.Form.NFC);
-    }
-    int end = text.length();
-    while (end > 0
-        && ("/:;,=".indexOf(text.charAt(end - 1)) >= 0 || Text.isSpace(text.charAt(end - 1)))) {
-      end--;
-    }
-    return text.substring(0, end).strip();
-  }
-
-  private static String referenced(MatchResult reference) {
-    return Matcher.quoteReplacement(
-        reference.group(1) == null
-            ? ENTITIES.getOrDefault(reference.group(2), "")
-            : Character.toString(Integer.parseInt(reference.group(1), 16)));
   }
 }

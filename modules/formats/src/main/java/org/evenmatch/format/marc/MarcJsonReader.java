@@ -2,25 +2,27 @@ package org.evenmatch.format.marc;
 
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 import org.evenmatch.format.BadRecord;
 import org.evenmatch.format.InputLimits;
 import org.evenmatch.format.chunk.ChunkBuilder;
 import org.evenmatch.format.input.LineReader;
 import org.evenmatch.format.json.JsonLines;
-import org.marc4j.marc.DataField;
-import org.marc4j.marc.MarcFactory;
-import org.marc4j.marc.Record;
-import org.marc4j.marc.Subfield;
+import org.evenmatch.format.whole.WholeField;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 
 /** Reads MARC-in-JSON: one record a line, or indented records, alone or in an array. */
 public final class MarcJsonReader {
-  private final MarcFactory factory = MarcFactory.newInstance();
+
   private final ChunkBuilder records;
   private final MarcRecords marc;
   private long recordStart;
+
+  /** Whether the parser is in a field that is not used. What is malformed there is passed over. */
+  private boolean lenient;
 
   public MarcJsonReader(ChunkBuilder records, MarcRecords marc) {
     this.records = records;
@@ -36,16 +38,15 @@ public final class MarcJsonReader {
     }
   }
 
-  private Record record(JsonParser json) {
-    Record record = factory.newRecord();
-    record.setLeader(null);
+  private MarcRecord record(JsonParser json) {
+    MarcRecord record = marc.blank(MarcRecord.Syntax.MARKUP);
+    lenient = false;
     recordStart = json.currentLocation().getCharOffset();
     members(
         json,
         name -> {
           if (name.equals("leader")) {
-            String leader = MarcLeader.repaired(json.getString());
-            record.setLeader(leader == null ? null : factory.newLeader(leader));
+            record.setLeader(MarcLeader.repaired(json.getString()));
           } else if (name.equals("fields")) {
             listedMembers(json, tag -> field(json, tag, record));
           }
@@ -53,74 +54,80 @@ public final class MarcJsonReader {
     return record;
   }
 
-  private void field(JsonParser json, String tag, Record record) {
-    if (!marc.tags().contains(tag)) {
-      return;
-    }
+  private void field(JsonParser json, String tag, MarcRecord record) {
     if (json.currentLocation().getCharOffset() - recordStart > InputLimits.RECORD_BYTES) {
       throw BadRecord.tooLarge();
     }
-    if (tag.startsWith("00")) {
-      record.getControlFields().add(factory.newControlField(tag, text(json)));
-      return;
+    int key = marc.tags().key(tag);
+    lenient = key == MarcRecord.UNUSED;
+    record.startField(tag);
+    if (lenient ? json.currentToken().isScalarValue() : tag.startsWith("00")) {
+      record.addText(text(json));
+    } else {
+      dataField(json, tag, record);
     }
-    DataField field = factory.newDataField(tag, ' ', ' ');
+    record.endField(key);
+    lenient = false;
+  }
+
+  private void dataField(JsonParser json, String tag, MarcRecord record) {
+    char[] indicators = {' ', ' '};
+    List<WholeField.Subfield> subfields = new ArrayList<>();
     boolean[] hasOthers = {false};
     members(
         json,
         name -> {
-          if (name.equals("ind1")) {
-            field.setIndicator1(first(json.getValueAsString("")));
-          } else if (name.equals("ind2")) {
-            field.setIndicator2(first(json.getValueAsString("")));
-          } else if (name.equals("subfields")) {
-            listedMembers(json, code -> field.addSubfield(subfield(json, code)));
-          } else {
-            hasOthers[0] = true;
+          switch (name) {
+            case "ind1" -> indicators[0] = first(json.getValueAsString(""));
+            case "ind2" -> indicators[1] = first(json.getValueAsString(""));
+            case "subfields" -> listedMembers(json, code -> subfields.add(subfield(json, code)));
+            default -> hasOthers[0] = true;
           }
         });
-    if (hasOthers[0] && field.getSubfields().isEmpty()) {
+    if (hasOthers[0] && subfields.isEmpty() && !lenient) {
       throw BadRecord.noSubfield(tag);
     }
-    record.getDataFields().add(field);
+    record.addText(new String(indicators));
+    subfields.forEach(subfield -> record.addSubfield(subfield.code(), subfield.text()));
   }
 
-  private Subfield subfield(JsonParser json, String code) {
-    if (code.codePointCount(0, code.length()) > 1) {
-      throw new BadRecord(
-          "this is not MARC-in-JSON: a subfield's key is its code, as in {\"a\": \"text\"}");
-    }
-    return factory.newSubfield(first(code), text(json));
+  private WholeField.Subfield subfield(JsonParser json, String code) {
+    require(
+        code.codePointCount(0, code.length()) <= 1,
+        "a subfield's key is its code, as in {\"a\": \"text\"}");
+    return new WholeField.Subfield(first(code), text(json));
   }
 
-  private static void listedMembers(JsonParser json, Consumer<String> member) {
-    expect(json, JsonToken.START_ARRAY);
-    while (json.nextToken() != JsonToken.END_ARRAY) {
-      members(json, member);
+  private void listedMembers(JsonParser json, Consumer<String> member) {
+    if (require(json.isExpectedStartArrayToken(), "expected '['")) {
+      while (json.nextToken() != JsonToken.END_ARRAY) {
+        members(json, member);
+        json.skipChildren();
+      }
     }
   }
 
   /** Passes each key of the current object, with the parser at its value. */
-  private static void members(JsonParser json, Consumer<String> member) {
-    expect(json, JsonToken.START_OBJECT);
-    for (String name = json.nextName(); name != null; name = json.nextName()) {
-      json.nextToken();
-      member.accept(name);
-      json.skipChildren();
+  private void members(JsonParser json, Consumer<String> member) {
+    if (require(json.isExpectedStartObjectToken(), "expected '{'")) {
+      for (String name = json.nextName(); name != null; name = json.nextName()) {
+        json.nextToken();
+        member.accept(name);
+        json.skipChildren();
+      }
     }
   }
 
-  private static void expect(JsonParser json, JsonToken token) {
-    if (json.currentToken() != token) {
-      throw new BadRecord("this is not MARC-in-JSON: expected '" + token.asString() + "'");
-    }
-  }
-
-  private static String text(JsonParser json) {
-    if (json.currentToken().isStructStart()) {
-      throw new BadRecord("this is not MARC-in-JSON: expected text, not a list or an object");
-    }
+  private String text(JsonParser json) {
+    require(!json.currentToken().isStructStart(), "expected text, not a list or an object");
     return json.getValueAsString("");
+  }
+
+  private boolean require(boolean holds, String rule) {
+    if (!holds && !lenient) {
+      throw new BadRecord("this is not MARC-in-JSON: " + rule);
+    }
+    return holds;
   }
 
   private static char first(String text) {

@@ -3,9 +3,7 @@ package org.evenmatch.format.marc;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import org.marc4j.marc.ControlField;
-import org.marc4j.marc.DataField;
-import org.marc4j.marc.Record;
+import java.util.stream.IntStream;
 
 /**
  * Tells the kinds of disc and tape apart, which {@link MarcCarrier} does not. A code in 007
@@ -46,12 +44,12 @@ final class MarcMedium {
   /** The formats that a description may name, each before any whose name it contains. */
   private static final String NAMED_VIDEO_FORMATS = "tsvgkbjiac";
 
-  private final Record record;
+  private final MarcRecord record;
   private final char type;
 
-  MarcMedium(Record record) {
+  MarcMedium(MarcRecord record) {
     this.record = record;
-    type = record.getLeader().getTypeOfRecord();
+    type = record.type();
   }
 
   /** What an electronic resource is on, or all that are possible if it says only "disc". */
@@ -64,7 +62,7 @@ final class MarcMedium {
       return List.of();
     }
     List<String> codes = codes("c");
-    String extent = text("300", "a").split("\\+", 2)[0];
+    String extent = text(300, "a").split("\\+", 2)[0];
     boolean described = extent.contains("disc") || extent.contains("disk");
     // A disc's record may also have a 007 for the online version, and the other way round.
     boolean remote =
@@ -139,7 +137,7 @@ final class MarcMedium {
 
   private String namedVideoFormat() {
     String description =
-        String.join(" ", text("538", "a"), text("347", "b"), text("250", "a"), text("300", "a"))
+        String.join(" ", text(538, "a"), text(347, "b"), text(250, "a"), text(300, "a"))
             .replace("4k uhd", "4k ultra hd")
             .replace("ultra hd blu", "4k ultra hd blu");
     return NAMED_VIDEO_FORMATS
@@ -161,13 +159,13 @@ final class MarcMedium {
   /** The 007s of these categories, or else the carrier codes in 338, which start alike. */
   private List<String> codes(String categories) {
     List<String> codes =
-        record.getControlFields().stream()
-            .filter(field -> field.getTag().equals("007"))
-            .map(ControlField::getData)
+        IntStream.range(0, record.fields())
+            .filter(field -> record.key(field) == MarcRecord.CONTROL + 7)
+            .mapToObj(record::content)
             .filter(code -> isOf(code, categories))
             .toList();
     return codes.isEmpty()
-        ? List.of(text("338", "b").split(" ")).stream()
+        ? List.of(text(338, "b").split(" ")).stream()
             .filter(code -> isOf(code, categories))
             .toList()
         : codes;
@@ -177,11 +175,11 @@ final class MarcMedium {
     return code.length() >= 2 && categories.indexOf(code.charAt(0)) >= 0;
   }
 
-  private String text(String tag, String codes) {
+  private String text(int tag, String codes) {
     StringBuilder text = new StringBuilder();
-    for (DataField field : record.getDataFields()) {
-      if (field.getTag().equals(tag)) {
-        text.append(MarcFields.joined(field, codes)).append(' ');
+    for (int field = 0; field < record.fields(); field++) {
+      if (record.key(field) == tag) {
+        text.append(record.joined(field, codes)).append(' ');
       }
     }
     return text.toString().toLowerCase(Locale.ROOT);

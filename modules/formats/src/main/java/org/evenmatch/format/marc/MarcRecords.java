@@ -1,32 +1,33 @@
 package org.evenmatch.format.marc;
 
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Predicate;
+import java.util.function.IntPredicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.format.BadRecord;
+import org.evenmatch.format.InputLimits;
 import org.evenmatch.format.ReadOptions;
 import org.evenmatch.format.RejectedRecord;
 import org.evenmatch.format.chunk.ChunkBuilder;
+import org.evenmatch.format.marc.MarcRecord.Syntax;
+import org.evenmatch.record.Originals;
 import org.evenmatch.record.Text;
 import org.jspecify.annotations.Nullable;
-import org.marc4j.marc.ControlField;
-import org.marc4j.marc.DataField;
-import org.marc4j.marc.Record;
-import org.marc4j.marc.Subfield;
 
 /** Decides what each record of a MARC file is, and finds its id. */
 public final class MarcRecords {
 
   private static final Pattern ID_PLACE =
       Pattern.compile("(00[1-9])|((?!00)[0-9]{3})_?\\$?([a-z0-9])");
-  private static final String TITLE = "245";
-  private static final String UNIMARC_TITLE = "200";
+  private static final int TITLE = 245;
+  private static final int UNIMARC_TITLE = 200;
   private static final String HOLDINGS = "uvxy";
   private static final String OTHER_TYPES = "qwz";
 
@@ -34,10 +35,20 @@ public final class MarcRecords {
 
   private final ChunkBuilder records;
   private final MarcFields fields;
-  private final Set<String> tags = new HashSet<>(MarcFields.TAGS);
+  private final UsedTags tags;
+  private final Originals.Builder originals;
+  private final int idNumber;
   private final String idTag;
   private final @Nullable Character idCode;
-  private @Nullable Record previous;
+  private final List<MarcRecord> blanks =
+      List.of(new MarcRecord(Syntax.BINARY), new MarcRecord(Syntax.BINARY));
+
+  /** The control and id fields of a continued record, which its further parts may repeat. */
+  private final Set<String> repeated = new HashSet<>();
+
+  private boolean isContinued;
+
+  private @Nullable MarcRecord previous;
   private String previousId = "";
   private boolean foundOthers;
   private boolean foundHoldings;
@@ -50,25 +61,33 @@ public final class MarcRecords {
   public MarcRecords(ChunkBuilder records, String idPlace) {
     this.records = records;
     fields = new MarcFields(records);
+    originals = records.keepOriginals();
+    List<String> used = new ArrayList<>(MarcFields.TAGS);
     Matcher place = ID_PLACE.matcher(idPlace.equals("id") ? "001" : idPlace);
     if (place.matches()) {
       idTag = Objects.requireNonNullElse(place.group(1), place.group(2));
       idCode = place.group(3) == null ? null : place.group(3).charAt(0);
-      tags.add(idTag);
+      used.add(idTag);
     } else if (idPlace.equals(ReadOptions.OAI_ID) || idPlace.equals(ReadOptions.OAI_END)) {
       idTag = idPlace;
       idCode = null;
-      tags.add("001");
+      used.add("001");
     } else {
       throw Failure.badInput(
           "for MARC, --id names a control field, a subfield in single quotes such as '999$c', oai or oai-end; not "
               + idPlace);
     }
-    tags.add(UNIMARC_TITLE);
+    used.add(Integer.toString(UNIMARC_TITLE));
+    tags = new UsedTags(used);
+    idNumber = UsedTags.number(idTag);
   }
 
-  /** The tags that matter. Readers may drop the others unread. */
-  Set<String> tags() {
+  /** An empty record, which stays as it is filled until this is called again. */
+  MarcRecord blank(Syntax syntax) {
+    return blanks.get(blanks.getFirst().equals(previous) ? 1 : 0).reset(syntax);
+  }
+
+  UsedTags tags() {
     return tags;
   }
 
@@ -83,18 +102,18 @@ public final class MarcRecords {
     return idTag.startsWith(ReadOptions.OAI_ID);
   }
 
-  void add(Record record) {
+  void add(MarcRecord record) {
     add(record, idOf(record));
   }
 
   /** Adds the record or its deletion, or passes over holdings. */
-  void add(Record record, String id) {
+  void add(MarcRecord record, String id) {
     try {
       judge(record, id);
     } catch (BadRecord e) {
       previous = null;
       previousId = id;
-      throw e.withId(bookId(record, id)).in(id + content(record));
+      throw e.withId(bookId(record, id)).in(id + record);
     }
   }
 
@@ -102,35 +121,30 @@ public final class MarcRecords {
    * The id of the stored record that an unreadable one would renew. Other kinds of record may be
    * numbered apart from the books, so they tell none.
    */
-  private static @Nullable String bookId(Record part, String id) {
-    return isBibliographic(part) && part.getLeader().getRecordStatus() != 'd' ? id : null;
+  private static @Nullable String bookId(MarcRecord part, String id) {
+    return isBibliographic(part) && !part.isDeleted() ? id : null;
   }
 
-  @Nullable String bookId(Record part) {
+  @Nullable String bookId(MarcRecord part) {
     return bookId(part, idOf(part));
-  }
-
-  /** All that was read of a record. */
-  static String content(Record record) {
-    return record.getLeader() + " " + record.getControlFields() + record.getDataFields();
   }
 
   String idTag() {
     return idTag;
   }
 
-  private void judge(Record record, String id) {
-    if (record.getLeader() == null) {
+  private void judge(MarcRecord record, String id) {
+    if (!record.hasLeader()) {
       throw MarcLeader.missing();
     }
-    char type = record.getLeader().getTypeOfRecord();
+    char type = record.type();
     if (isHoldings(record)) {
       foundHoldings = true;
       return;
     }
     boolean first = !foundOthers;
     foundOthers = true;
-    refuseUnimarc(tag -> has(record, tag));
+    refuseUnimarc(record::has);
     if (OTHER_TYPES.indexOf(type) >= 0) {
       throw new BadRecord(
           "the record is not bibliographic: its leader gives the type '" + type + "'");
@@ -142,9 +156,9 @@ public final class MarcRecords {
               : "the record has no id in field %s%s; --id names another place, such as '999$c'"
                   .formatted(idTag, idCode == null ? "" : " $" + idCode));
     }
-    if (record.getLeader().getRecordStatus() == 'd') {
+    if (record.isDeleted()) {
       delete(id);
-    } else if (has(record, TITLE)) {
+    } else if (record.has(TITLE)) {
       keep(record, id);
     } else if (previous != null && id.equals(previousId)) {
       extend(previous, record);
@@ -168,54 +182,56 @@ public final class MarcRecords {
     return followsUnknown && stored != null && records.sink().wouldReplaceItsStart(stored);
   }
 
-  static boolean isHoldings(Record record) {
-    return record.getLeader() != null
-        && HOLDINGS.indexOf(record.getLeader().getTypeOfRecord()) >= 0;
+  static boolean isHoldings(MarcRecord record) {
+    return record.hasLeader() && HOLDINGS.indexOf(record.type()) >= 0;
   }
 
   /** Whether it is of the kind that is stored: MARC 21, and neither holdings nor an authority. */
-  static boolean isBibliographic(Record record) {
-    return record.getLeader() != null
+  static boolean isBibliographic(MarcRecord record) {
+    return record.hasLeader()
         && !isHoldings(record)
-        && OTHER_TYPES.indexOf(record.getLeader().getTypeOfRecord()) < 0
-        && !isUnimarc(tag -> has(record, tag));
+        && OTHER_TYPES.indexOf(record.type()) < 0
+        && !isUnimarc(record::has);
   }
 
-  static boolean hasTitle(Record record) {
-    return has(record, TITLE);
+  static boolean hasTitle(MarcRecord record) {
+    return record.has(TITLE);
   }
 
   void delete(String id) {
     previous = null;
     previousId = id;
-    records.add(records.id(), id);
+    stageId(id);
     records.endDeletion();
   }
 
   /** UNIMARC has the same container, but other meanings for nearly all tags. */
-  static void refuseUnimarc(Predicate<String> hasTag) {
+  static void refuseUnimarc(IntPredicate hasTag) {
     if (isUnimarc(hasTag)) {
       throw new BadRecord(
           "the record is UNIMARC, with its title in field 200; export or convert it as MARC 21");
     }
   }
 
-  private static boolean isUnimarc(Predicate<String> hasTag) {
+  private static boolean isUnimarc(IntPredicate hasTag) {
     return hasTag.test(UNIMARC_TITLE) && !hasTag.test(TITLE);
   }
 
   /** The record's id, or "" if it has none. */
-  String idOf(Record record) {
-    for (ControlField field : record.getControlFields()) {
-      if (field.getTag().equals(idTag)) {
-        return Text.strip(field.getData());
-      }
+  String idOf(MarcRecord record) {
+    if (usesOaiIds()) {
+      return "";
     }
-    for (DataField field : idCode == null ? List.<DataField>of() : record.getDataFields()) {
-      Subfield id =
-          idCode != null && field.getTag().equals(idTag) ? field.getSubfield(idCode) : null;
-      if (id != null) {
-        return Text.strip(id.getData());
+    if (idCode == null || record.has(MarcRecord.CONTROL + idNumber)) {
+      return Text.strip(record.control(idNumber));
+    }
+    for (int field = 0; field < record.fields(); field++) {
+      int end = record.key(field) == idNumber ? record.firstSubfield(field + 1) : 0;
+      for (int at = record.firstSubfield(field); at < end; at++) {
+        // The code as it is written, since local fields use $A and $a for different things.
+        if (record.bytes()[record.start(at) - 1] == idCode) {
+          return Text.strip(record.text(at));
+        }
       }
     }
     return "";
@@ -240,35 +256,81 @@ public final class MarcRecords {
   }
 
   /** Exports continue a record of over 99,999 bytes in further ones, mostly of item fields. */
-  private void extend(Record first, Record rest) {
-    List<DataField> more =
-        rest.getDataFields().stream()
-            .filter(field -> !field.getTag().equals(idTag) && tags.contains(field.getTag()))
-            .toList();
-    if (!more.isEmpty()) {
-      if (first.getDataFields().size() + more.size() > MOST_CONTINUED_FIELDS) {
-        throw new BadRecord(
-            "a continued record is over the limit of " + MOST_CONTINUED_FIELDS + " fields");
-      }
-      first.getDataFields().addAll(more);
-      keep(first, previousId);
+  private void extend(MarcRecord first, MarcRecord rest) {
+    MarcRecord whole = isContinued ? first.original() : startContinued(first);
+    int before = whole.size();
+    MarcRecord part = rest.original();
+    if (before + part.size() > InputLimits.CONTINUED_RECORD_BYTES) {
+      throw new BadRecord(
+          "a continued record is over the limit of "
+              + (InputLimits.CONTINUED_RECORD_BYTES >> 20)
+              + " MiB");
     }
+    for (int field = 0; field < part.fields(); field++) {
+      if (!repeated.contains(part.spelling(field))) {
+        whole.addField(part, field, MarcRecord.UNUSED);
+      }
+    }
+    int[] more = dataFields(rest).filter(field -> rest.key(field) != idNumber).toArray();
+    if (more.length == 0) {
+      originals.amendLatest(before, whole.bytes(), whole.size());
+      return;
+    }
+    if (dataFields(first).count() + more.length > MOST_CONTINUED_FIELDS) {
+      throw new BadRecord(
+          "a continued record is over the limit of " + MOST_CONTINUED_FIELDS + " fields");
+    }
+    for (int field : more) {
+      first.addField(rest, field, rest.key(field));
+    }
+    addRow(first, previousId);
+    if (records.rows() > 1) {
+      // The new row displaces the one before it, of whose original only the leader stays.
+      originals.amendLatest(MarcLeader.LENGTH, whole.bytes(), MarcLeader.LENGTH);
+    }
+    originals.add(records.rows() - 1, whole.bytes(), whole.size());
   }
 
-  private void keep(Record record, String id) {
-    records.add(records.id(), id);
-    fields.add(record);
-    records.endRecord();
+  /** Gives the record an original of its own, which grows apart from its used fields. */
+  private MarcRecord startContinued(MarcRecord first) {
+    MarcRecord read = first.original();
+    MarcRecord whole = new MarcRecord(Syntax.MARKUP);
+    whole.setLeader(read.leader());
+    repeated.clear();
+    for (int field = 0; field < read.fields(); field++) {
+      whole.addField(read, field, MarcRecord.UNUSED);
+      String spelling = read.spelling(field);
+      if (spelling.startsWith("00") || spelling.startsWith(idTag)) {
+        repeated.add(spelling);
+      }
+    }
+    first.setOriginal(whole);
+    isContinued = true;
+    return whole;
+  }
+
+  private static IntStream dataFields(MarcRecord record) {
+    return IntStream.range(0, record.fields())
+        .filter(field -> MarcRecord.isData(record.key(field)));
+  }
+
+  private void keep(MarcRecord record, String id) {
+    addRow(record, id);
+    originals.add(records.rows() - 1, record.original().bytes(), record.original().size());
     previous = record;
     previousId = id;
+    isContinued = false;
   }
 
-  private static boolean has(Record record, String tag) {
-    for (DataField field : record.getDataFields()) {
-      if (field.getTag().equals(tag)) {
-        return true;
-      }
-    }
-    return false;
+  private void addRow(MarcRecord record, String id) {
+    stageId(id);
+    fields.add(record);
+    records.endRecord();
+  }
+
+  /** Starts a row. The one before it can no longer be continued. */
+  private void stageId(String id) {
+    records.emitIfFull();
+    records.add(records.id(), id);
   }
 }

@@ -15,9 +15,6 @@ import org.evenmatch.record.Text;
 import org.jspecify.annotations.Nullable;
 import org.marc4j.Mrk8TranslationTable;
 import org.marc4j.converter.impl.AnselToUnicode;
-import org.marc4j.marc.DataField;
-import org.marc4j.marc.MarcFactory;
-import org.marc4j.marc.Record;
 
 /**
  * Reads MarcEdit's mnemonic text, whose lines look like {@code =245 10$aTitle}. A record ends only
@@ -54,11 +51,10 @@ public final class MarcTextReader {
     Mrk8TranslationTable.fromMrk8("{acute}");
   }
 
-  private final MarcFactory factory = MarcFactory.newInstance();
   private final AnselToUnicode marc8 = new AnselToUnicode();
   private final ChunkBuilder records;
   private final MarcRecords marc;
-  private @Nullable Record record;
+  private @Nullable MarcRecord record;
   private @Nullable BadRecord fault;
   private String position = "";
   private long count;
@@ -105,7 +101,7 @@ public final class MarcTextReader {
   }
 
   /** Ends a record that no blank line follows. If its last line is open, that may be cut short. */
-  private void endLastRecord(Record last, boolean open) {
+  private void endLastRecord(MarcRecord last, boolean open) {
     if (open && fault == null && !MarcRecords.hasTitle(last)) {
       fault = new BadRecord("the file ends inside this record");
     }
@@ -150,7 +146,7 @@ public final class MarcTextReader {
       endRecord();
     }
     boolean first = record == null;
-    Record open = open(lines);
+    MarcRecord open = open(lines);
     if (content.length() + line.length() > InputLimits.RECORD_BYTES) {
       throw BadRecord.tooLarge();
     }
@@ -162,10 +158,9 @@ public final class MarcTextReader {
     lacking =
         isLeader(tag) ? statedLength(data) - RECORD_FRAME : lacking - FIELD_FRAME - bytes(data);
     if (isLeader(tag)) {
-      String repaired = MarcLeader.repaired(data.replace('\\', ' '));
-      open.setLeader(repaired == null ? null : factory.newLeader(repaired));
+      open.setLeader(MarcLeader.repaired(data.replace('\\', ' ')));
     }
-    if (first && open.getLeader() == null) {
+    if (first && !open.hasLeader()) {
       throw MarcLeader.missing();
     }
     if (afterBlank && !first) {
@@ -175,12 +170,8 @@ public final class MarcTextReader {
     if (tag.equals("245") && lateId) {
       throw new BadRecord("a second record with no leader runs into it before " + lines.position());
     }
-    lateId |= tag.equals("001") && MarcRecords.hasTitle(open) && open.getControlNumber() != null;
-    if (marc.tags().contains(tag) && tag.startsWith("00")) {
-      open.getControlFields().add(factory.newControlField(tag, text(data.replace('\\', ' '))));
-    } else if (marc.tags().contains(tag)) {
-      open.getDataFields().add(dataField(tag, data));
-    }
+    lateId |= tag.equals("001") && MarcRecords.hasTitle(open) && open.has(MarcRecord.CONTROL + 1);
+    if (!isLeader(tag)) { addField(open, tag, data); }
   }
 
   private static boolean isLeader(String tag) {
@@ -199,21 +190,42 @@ public final class MarcTextReader {
         .length;
   }
 
-  private DataField dataField(String tag, String data) {
+  private void addField(MarcRecord open, String tag, String data) {
+    int key = marc.tags().key(tag);
+    boolean used = key != MarcRecord.UNUSED;
+    if (tag.startsWith("00")) {
+      open.addField(tag, text(data.replace('\\', ' '), used), key);
+      return;
+    }
     String[] parts = data.split("\\$", -1);
-    String indicators = parts[0].replace('\\', ' ') + "  ";
-    MarcRecords.requireIndicators(tag, indicators, parts.length > 1);
-    DataField field = factory.newDataField(tag, indicators.charAt(0), indicators.charAt(1));
+    String indicators = parts[0].replace('\\', ' ');
+    if (used) {
+      MarcRecords.requireIndicators(tag, indicators, parts.length > 1);
+    }
+    open.startField(tag);
+    open.addText(
+        (used ? indicators : text(indicators, false))
+            + " ".repeat(Math.max(0, 2 - indicators.length())));
     for (int i = 1; i < parts.length; i++) {
-      if (parts[i].length() > 1) {
-        field.addSubfield(factory.newSubfield(parts[i].charAt(0), text(parts[i].substring(1))));
+      if (!parts[i].isEmpty()) {
+        open.addSubfield(parts[i].charAt(0), text(parts[i].substring(1), used));
       }
     }
-    return field;
+    open.endField(key);
   }
 
-  private String text(String spelled) {
-    return spelled.indexOf('{') < 0 ? spelled : MNEMONICS.matcher(spelled).replaceAll(this::named);
+  /** In a field that is not used, text in another script stays as it is spelled. */
+  private String text(String spelled, boolean used) {
+    try {
+      return spelled.indexOf('{') < 0
+          ? spelled
+          : MNEMONICS.matcher(spelled).replaceAll(this::named);
+    } catch (BadRecord e) {
+      if (used) {
+        throw e;
+      }
+      return spelled;
+    }
   }
 
   private String named(MatchResult mnemonics) {
@@ -228,10 +240,9 @@ public final class MarcTextReader {
     return Matcher.quoteReplacement(marc8.convert(bytes));
   }
 
-  private Record open(LineReader lines) {
+  private MarcRecord open(LineReader lines) {
     if (record == null) {
-      record = factory.newRecord();
-      record.setLeader(null);
+      record = marc.blank(MarcRecord.Syntax.LINES);
       position = "record " + ++count + " at " + lines.position();
       content.setLength(0);
       lateId = false;

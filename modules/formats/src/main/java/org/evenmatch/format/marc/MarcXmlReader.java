@@ -12,7 +12,6 @@ import org.evenmatch.format.BadRecord;
 import org.evenmatch.format.InputLimits;
 import org.evenmatch.format.chunk.ChunkBuilder;
 import org.jspecify.annotations.Nullable;
-import org.marc4j.marc.Record;
 import org.xml.sax.Attributes;
 import org.xml.sax.SAXParseException;
 import org.xml.sax.helpers.DefaultHandler;
@@ -199,7 +198,7 @@ public final class MarcXmlReader extends DefaultHandler {
         throw new BadRecord("the record has no MARC leader or fields");
       }
     } catch (BadRecord e) {
-      String fields = frame.marc == null ? "" : MarcRecords.content(frame.marc.record());
+      String fields = frame.marc == null ? "" : frame.marc.record().toString();
       records.reject(position(frame.line), e.in(envelope(frame).identifier + fields));
     }
   }
@@ -212,14 +211,14 @@ public final class MarcXmlReader extends DefaultHandler {
   }
 
   private void add(MarcXmlRecord read, Frame envelope) {
-    Record record = read.record();
+    MarcRecord record = read.record();
     String named = envelope.identifier;
     String id =
         marcRecords.usesOaiIds() && !MarcRecords.isHoldings(record)
             ? headers.idIn(named)
             : marcRecords.idOf(record);
-    if (envelope.deleted && record.getLeader() != null) {
-      record.getLeader().setRecordStatus('d');
+    if (envelope.deleted && record.hasLeader()) {
+      record.markDeleted();
     }
     BadRecord fault = read.fault();
     if (fault != null) {

@@ -5,9 +5,7 @@ import java.util.regex.Pattern;
 import org.evenmatch.format.BadRecord;
 import org.evenmatch.record.Text;
 import org.jspecify.annotations.Nullable;
-import org.marc4j.marc.DataField;
 import org.marc4j.marc.MarcFactory;
-import org.marc4j.marc.Record;
 import org.xml.sax.Attributes;
 
 /** Builds one MARC record from the elements of its leader and fields. */
@@ -17,16 +15,17 @@ final class MarcXmlRecord {
       Set.of("leader", "controlfield", "datafield", "subfield");
   private static final Pattern WORD = Pattern.compile("(?<![&#\\p{L}\\p{N}])[\\p{L}\\p{N}]{2}");
 
-  private final Set<String> usedTags;
-  private final Record record = FACTORY.newRecord();
+  private final UsedTags usedTags;
+  private final MarcRecord record = new MarcRecord(MarcRecord.Syntax.MARKUP);
   private final StringBuilder text = new StringBuilder();
   private @Nullable BadRecord fault;
+  private String firstLeader = "";
 
   // The leader or field in hand.
   private String element = "";
   private String tag = "";
-  private boolean used;
-  private @Nullable DataField field;
+  private int key = MarcRecord.UNUSED;
+  private boolean hasSubfields;
   private char code;
 
   /** The open elements, from that of the field on. */
@@ -35,9 +34,8 @@ final class MarcXmlRecord {
   /** The depth of the element whose text is a value, or 0. */
   private int valueDepth;
 
-  MarcXmlRecord(Set<String> usedTags) {
+  MarcXmlRecord(UsedTags usedTags) {
     this.usedTags = usedTags;
-    record.setLeader(null);
   }
 
   static boolean isPart(String name) {
@@ -45,7 +43,7 @@ final class MarcXmlRecord {
   }
 
   boolean hasLeader() {
-    return record.getLeader() != null;
+    return record.hasLeader();
   }
 
   boolean isInField() {
@@ -58,11 +56,11 @@ final class MarcXmlRecord {
     if (depth == 1 && !name.equals("subfield")) {
       startField(name, attributes);
     } else if (depth > 1 && valueDepth == 0 && name.equals("subfield")) {
-      refuseStrayWords();
+      takeStrayText(false);
       text.setLength(0);
       valueDepth = depth;
       code = first(attributes.getValue("code"));
-      if (used && attributes.getValue("code") == null) {
+      if (key != MarcRecord.UNUSED && attributes.getValue("code") == null) {
         spoil("a subfield of field " + tag + " has no code");
       }
     } else if (isPart(name) || name.equals("record")) {
@@ -79,67 +77,83 @@ final class MarcXmlRecord {
     element = name;
     String stated = attributes.getValue("tag");
     tag = stated == null ? "" : stated.strip();
-    used = name.equals("leader") || usedTags.contains(tag);
-    valueDepth = name.equals("datafield") ? 0 : 1;
-    if (!used) {
-      if (stated == null) {
-        spoil("a field has no tag");
-      }
-    } else if (name.equals("datafield")) {
-      field =
-          FACTORY.newDataField(
-              tag, first(attributes.getValue("ind1")), first(attributes.getValue("ind2")));
-      record.getDataFields().add(field);
+    boolean data = name.equals("datafield");
+    valueDepth = data ? 0 : 1;
+    hasSubfields = false;
+    if (name.equals("leader")) {
+      return;
+    }
+    if (stated == null) {
+      spoil("a field has no tag");
+    }
+    key = usedTags.key(tag, !data);
+    record.startField(tag);
+    if (data) {
+      record.addText("" + first(attributes.getValue("ind1")) + first(attributes.getValue("ind2")));
     }
   }
 
   void characters(char[] chars, int start, int length) {
-    if (used) {
-      text.append(chars, start, length);
-    }
+    text.append(chars, start, length);
   }
 
   void end() {
     if (depth == valueDepth) {
       valueDepth = 0;
-      if (used) {
+      if (!element.isEmpty()) {
         keep(XmlSource.marked(text.toString()));
       }
       text.setLength(0);
     }
     if (--depth == 0) {
-      if (field != null && field.getSubfields().isEmpty() && !Text.isBlank(text)) {
-        spoil(BadRecord.noSubfield(tag).reason());
+      takeStrayText(!hasSubfields);
+      if (element.endsWith("field")) {
+        record.endField(key);
       }
-      refuseStrayWords();
       text.setLength(0);
-      used = false;
-      field = null;
+      key = MarcRecord.UNUSED;
+      element = "";
     }
   }
 
-  /** Text beside the subfields would be lost. A stray sign or an escaped line end is none. */
-  private void refuseStrayWords() {
-    if (field != null && !Text.isBlank(text) && WORD.matcher(text).find()) {
+  /**
+   * Text beside the subfields would be missing from derived values. In an unused field it stays
+   * where it stands. A stray sign or an escaped line end is no text, unless the field has nothing
+   * else.
+   */
+  private void takeStrayText(boolean alone) {
+    if (!element.equals("datafield")
+        || Text.isBlank(text)
+        || !(alone || WORD.matcher(text).find())) {
+      return;
+    }
+    if (key == MarcRecord.UNUSED) {
+      record.addText((hasSubfields ? " " : "") + XmlSource.marked(Text.strip(text.toString())));
+    } else {
       spoil(BadRecord.noSubfield(tag).reason());
     }
   }
 
   private void keep(String value) {
-    if (field != null) {
-      field.addSubfield(FACTORY.newSubfield(code, value));
+    if (element.equals("datafield")) {
+      record.addSubfield(code, value);
+      hasSubfields = true;
     } else if (element.equals("leader")) {
       String leader = MarcLeader.repaired(value);
       if (leader == null) {
         fault = MarcLeader.unreadable();
       } else if (hasLeader()
-          && !record.getLeader().marshal().equals(FACTORY.newLeader(leader).marshal())) {
+          && !FACTORY
+              .newLeader(firstLeader)
+              .marshal()
+              .equals(FACTORY.newLeader(leader).marshal())) {
         spoil("the record has two leaders");
       } else {
-        record.setLeader(FACTORY.newLeader(leader));
+        firstLeader = leader;
+        record.setLeader(leader);
       }
     } else {
-      record.getControlFields().add(FACTORY.newControlField(tag, value));
+      record.addText(value);
     }
   }
 
@@ -147,7 +161,7 @@ final class MarcXmlRecord {
     fault = fault == null ? new BadRecord(cause) : fault;
   }
 
-  Record record() {
+  MarcRecord record() {
     return record;
   }
 

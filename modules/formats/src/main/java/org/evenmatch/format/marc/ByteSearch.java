@@ -1,0 +1,43 @@
+package org.evenmatch.format.marc;
+
+import org.evenmatch.base.ByteReader;
+
+/** Looks at eight bytes at a time. */
+final class ByteSearch {
+  static final long HIGH_BITS = 0x8080808080808080L;
+  private static final long ONES = 0x0101010101010101L;
+
+  private ByteSearch() {}
+
+  /** The high bit of each byte of the word that equals an ASCII character. */
+  static long matches(long word, int character) {
+    long difference = word ^ (ONES * character);
+    return ~(((difference & ~HIGH_BITS) + ~HIGH_BITS) | difference) & HIGH_BITS;
+  }
+
+  /** The first place of an ASCII character other than NUL, or {@code to}. */
+  static int indexOf(byte[] bytes, int character, int from, int to) {
+    for (int at = from; at < to; at += Long.BYTES) {
+      long found = matches(ByteReader.paddedLongAt(bytes, at), character);
+      if (found != 0) {
+        return Math.min(to, at + (Long.numberOfTrailingZeros(found) >>> 3));
+      }
+    }
+    return to;
+  }
+
+  /** Whether the bytes hold an ASCII text. */
+  static boolean contains(byte[] bytes, String text, int from, int to) {
+    int last = to - text.length() + 1;
+    for (int at = from; (at = indexOf(bytes, text.charAt(0), at, last)) < last; at++) {
+      int same = 1;
+      while (same < text.length() && bytes[at + same] == text.charAt(same)) {
+        same++;
+      }
+      if (same == text.length()) {
+        return true;
+      }
+    }
+    return false;
+  }
+}

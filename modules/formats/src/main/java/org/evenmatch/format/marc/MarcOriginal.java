@@ -1,0 +1,137 @@
+package org.evenmatch.format.marc;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.evenmatch.base.ByteReader;
+import org.evenmatch.base.ByteWriter;
+import org.evenmatch.format.whole.WholeField;
+import org.evenmatch.format.whole.WholeRecord;
+import org.marc4j.Constants;
+
+/**
+ * The stored form of a whole MARC record: its leader, and then each field's tag, content and
+ * terminator. The content is that of ISO 2709, in UTF-8. There is no directory, so nothing limits a
+ * length, and the form compresses by a quarter better.
+ *
+ * <p>Bytes that UTF-8 lacks stand for what the form could not hold otherwise.
+ */
+public final class MarcOriginal {
+  static final int TAG_BYTES = 3;
+
+  /** Starts a tag that is not three ASCII characters. A delimiter ends such a tag. */
+  private static final byte ODD_TAG = (byte) 0xFC;
+
+  /** Stands for bytes that the file's encoding does not define, or for half a character. */
+  private static final byte UNDECODED = (byte) 0xFD;
+
+  /** Stands for a terminator that is part of a text. */
+  private static final byte TERMINATOR_IN_TEXT = (byte) 0xFE;
+
+  private static final byte DELIMITER_IN_TEXT = (byte) 0xFF;
+
+  /** How all readers mark undecodable bytes in a text. */
+  private static final char LONE_SURROGATE = '\uDFFF';
+
+  private static final List<String> TAGS =
+      IntStream.range(1000, 2000)
+          .mapToObj(number -> Integer.toString(number).substring(1))
+          .toList();
+
+  private MarcOriginal() {}
+
+  /** The record in a stored original, whose array it shares. */
+  public static WholeRecord read(byte[] original) {
+    List<WholeField> fields = new ArrayList<>(64);
+    for (int at = MarcLeader.LENGTH; at < original.length; ) {
+      int end = ByteSearch.indexOf(original, Constants.FT, at, original.length);
+      int start = at + TAG_BYTES;
+      String tag;
+      if (original[at] == ODD_TAG) {
+        start = ByteSearch.indexOf(original, Constants.US, at, end) + 1;
+        tag = text(original, at + 1, start - 1, "\uFFFD", "\u001F");
+      } else {
+        int number = Iso2709Layout.number(original, at, TAG_BYTES);
+        tag = number < 0 ? new String(original, at, TAG_BYTES, ISO_8859_1) : TAGS.get(number);
+      }
+      fields.add(
+          nextStandIn(original, start, end) == end
+              ? new WholeField(tag, original, start, end)
+              : WholeField.of(
+                  tag, text(original, start, end, "\uFFFD", WholeField.quote("\u001F"))));
+      at = end + 1;
+    }
+    return new WholeRecord(new String(original, 0, MarcLeader.LENGTH, ISO_8859_1), fields);
+  }
+
+  static void writeTag(String tag, ByteWriter out) {
+    boolean usual = tag.length() == TAG_BYTES;
+    for (int i = 0; usual && i < TAG_BYTES; i++) {
+      usual = tag.charAt(i) >= ' ' && tag.charAt(i) <= '~';
+    }
+    if (usual) {
+      writeText(tag, out);
+    } else {
+      out.writeByte(ODD_TAG);
+      writeText(tag, out);
+      out.writeByte(Constants.US);
+    }
+  }
+
+  /** Writes any text so that it holds no terminator or delimiter. */
+  static void writeText(String text, ByteWriter out) {
+    int from = 0;
+    for (int at = 0; at < text.length(); at++) {
+      char c = text.charAt(at);
+      if (Character.isSurrogate(c) && Character.isSupplementaryCodePoint(text.codePointAt(at))) {
+        at++;
+      } else if (c == Constants.FT || c == Constants.US || Character.isSurrogate(c)) {
+        out.write(text.substring(from, at).getBytes(UTF_8));
+        out.writeByte(
+            c == Constants.FT
+                ? TERMINATOR_IN_TEXT
+                : c == Constants.US ? DELIMITER_IN_TEXT : UNDECODED);
+        from = at + 1;
+      }
+    }
+    out.write(text.substring(from).getBytes(UTF_8));
+  }
+
+  /** The text that {@link #writeText} was given. */
+  static String text(byte[] bytes, int from, int to) {
+    return text(bytes, from, to, "" + LONE_SURROGATE, "\u001F");
+  }
+
+  private static String text(byte[] bytes, int from, int to, String undecoded, String delimiter) {
+    int at = nextStandIn(bytes, from, to);
+    String first = new String(bytes, from, at - from, UTF_8);
+    if (at == to) {
+      return first;
+    }
+    StringBuilder text = new StringBuilder(first);
+    while (at < to) {
+      text.append(
+          bytes[at] == UNDECODED
+              ? undecoded
+              : bytes[at] == DELIMITER_IN_TEXT ? delimiter : "\u001E");
+      int start = at + 1;
+      at = nextStandIn(bytes, start, to);
+      text.append(new String(bytes, start, at - start, UTF_8));
+    }
+    return text.toString();
+  }
+
+  private static int nextStandIn(byte[] bytes, int from, int to) {
+    int at = from;
+    while (at < to && (ByteReader.wordAt(bytes, at, to) & ByteSearch.HIGH_BITS) == 0) {
+      at += Long.BYTES;
+    }
+    while (at < to && (bytes[at] >= 0 || bytes[at] < UNDECODED)) {
+      at++;
+    }
+    return Math.min(at, to);
+  }
+}

@@ -1,0 +1,131 @@
+package org.evenmatch.format.marc;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.evenmatch.format.MarcSamples.book;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.evenmatch.format.Loaded;
+import org.evenmatch.format.MarcSamples;
+import org.evenmatch.format.whole.WholeField;
+import org.evenmatch.format.whole.WholeRecord;
+import org.evenmatch.record.RecordChunk;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.marc4j.marc.Record;
+
+class MarcOriginalTest {
+  private static final String TITLE = "245 10$aThe salt road /$cby Ida Lunt.";
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a.mrc", "a.xml", "a.marc.json", "a.mrk"})
+  void everyFieldComesBackInItsOrder(String name) throws IOException {
+    String[] fields = {
+      "005 20240101000000.0",
+      "949 1 $aZ 12$x$9local",
+      TITLE,
+      "500   $aSee Łódź, 東京 & 𠮷 <b>.",
+      "856 40$uhttp://example.org/?a=1&amp;b=2",
+      "CAT   $ab"
+    };
+    assertThat(originals(name, MarcSamples.file(name, book("7", fields))))
+        .containsExactly("001 7\n" + String.join("\n", fields));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a.mrc", "a.xml", "a.marc.json", "a.mrk"})
+  void lengthsBeyondThoseOfIso2709AreKept(String name) throws IOException {
+    List<String> fields = new ArrayList<>(List.of(TITLE));
+    IntStream.range(0, 2000).forEach(i -> fields.add("852   $a" + i + "-".repeat(60)));
+    fields.add("905 0 $a" + "é".repeat(7000));
+    assertThat(originals(name, MarcSamples.file(name, book("7", fields.toArray(String[]::new)))))
+        .containsExactly("001 7\n" + String.join("\n", fields));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {TITLE, "245 10$aBu\u0308cher"})
+  void marc8ComesBackAsUtf8(String title) throws IOException {
+    String[] fields = {
+      title, "500   $aMu\u0308ller$Bs", "650  0$aМосква$xH₂O", "856 40$uhttp://example.org/?a&amp;b"
+    };
+    assertThat(originals("a.mrc", MarcSamples.marc8(book("7", fields))))
+        .containsExactly("001 7\n" + String.join("\n", fields));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a.mrc", "a.xml", "a.marc.json", "a.mrk"})
+  void anUndecodableByteInANoteIsMarked(String name) throws IOException {
+    String file =
+        new String(MarcSamples.file(name, book("7", TITLE, "500   $aM~ller")), ISO_8859_1);
+    assertThat(originals(name, file.replace('~', 'ü').getBytes(ISO_8859_1)))
+        .containsExactly("001 7\n" + TITLE + "\n500   $aM\uFFFDller");
+  }
+
+  @Test
+  void textCannotBreakOutOfItsField() throws IOException {
+    String json =
+        """
+        {"fields": [{"FMT": "BK"}, {"001": "7"}, {"245": {"subfields": [{"a": "A\\u001fbB\\u001e500C"}], "ind1": "1"}},\
+         {"9999": {"subfields": [{"a": "x"}]}}], "leader": "00000nam a2200000 a 4500"}
+        """;
+    assertThat(originals("a.marc.json", json.getBytes(UTF_8)))
+        .containsExactly("FMT BK\n001 7\n245 1 $aA&#x001F;bB\u001E500C\n9999   $ax");
+  }
+
+  @Test
+  void theFurtherPartsOfARecordJoinItsOriginalEvenAtAChunksEnd() throws IOException {
+    String title = "245 10$a" + "t".repeat(9000);
+    List<Record> records = new ArrayList<>();
+    for (int id = 0; id < 400; id++) {
+      records.add(book("r" + id, title, "852   $a1"));
+      records.add(book("r" + id, "852   $a2"));
+    }
+    records.add(book("r399", "020   $a123", "852   $a3"));
+    records.add(book("r399", "852   $a4"));
+    byte[] file = MarcSamples.utf8(records.toArray(Record[]::new));
+
+    assertThat(Loaded.withRejects("a.mrc", file, "source", "s").chunks).hasSize(2);
+    assertThat(originals("a.mrc", file))
+        .hasSize(400)
+        .allMatch(original -> original.contains(title + "\n852   $a1\n852   $a2"))
+        .last()
+        .isEqualTo(
+            "001 r399\n" + title + "\n852   $a1\n852   $a2\n020   $a123\n852   $a3\n852   $a4");
+  }
+
+  @Test
+  void originalsDoNotShortenAChunk() throws IOException {
+    Record[] records =
+        IntStream.range(0, 2000)
+            .mapToObj(id -> book("r" + id, TITLE, "505   $a" + "part ".repeat(1900)))
+            .toArray(Record[]::new);
+    assertThat(Loaded.withRejects("a.mrc", MarcSamples.utf8(records), "source", "s").chunks)
+        .hasSize(1);
+  }
+
+  /** The fields of each id's last original, one a line. */
+  private static List<String> originals(String name, byte[] file) throws IOException {
+    Loaded loaded = Loaded.withRejects(name, file, "source", "s");
+    assertThat(loaded.rejects).isEmpty();
+    Map<String, String> originals = new LinkedHashMap<>();
+    for (RecordChunk chunk : loaded.chunks) {
+      for (int row = 0; row < chunk.rows(); row++) {
+        WholeRecord record = MarcOriginal.read(Objects.requireNonNull(chunk.originals().get(row)));
+        assertThat(record.leader()).matches(".{5}nam .22.{5} a 4500");
+        originals.put(
+            chunk.ids().text(row),
+            record.fields().stream().map(WholeField::toString).collect(Collectors.joining("\n")));
+      }
+    }
+    return List.copyOf(originals.values());
+  }
+}
