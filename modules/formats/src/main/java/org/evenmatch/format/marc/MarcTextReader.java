@@ -171,7 +171,9 @@ public final class MarcTextReader {
       throw new BadRecord("a second record with no leader runs into it before " + lines.position());
     }
     lateId |= tag.equals("001") && MarcRecords.hasTitle(open) && open.has(MarcRecord.CONTROL + 1);
-    if (!isLeader(tag)) { addField(open, tag, data); }
+    if (!isLeader(tag)) {
+      addField(open, tag, data);
+    }
   }
 
   private static boolean isLeader(String tag) {
