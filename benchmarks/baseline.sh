@@ -44,7 +44,7 @@ pairs_in() {
 # Runs the job, checks its pair count and prints its wall-clock seconds.
 timed_job() {
   local start=$EPOCHREALTIME job end report found
-  job=$("$evenmatch" run "$dir/night/job.yaml") || return
+  job=$("$evenmatch" run --full "$dir/night/job.yaml") || return
   end=$EPOCHREALTIME
   report=$("$evenmatch" report "$job" --json) || return
   tr -d ' \n' <<<"$report" | grep -oE '"seconds":\{[^}]*\}' >&2

@@ -7,6 +7,7 @@ set -euo pipefail
 export LC_ALL=C
 port=${1:-7400} rounds=${2:-5} steps=${3:-idle small exports watched}
 evenmatch=${EVENMATCH:-$(cd "$(dirname "${BASH_SOURCE[0]}")/.." && pwd)/bin/evenmatch}
+full=$("$evenmatch" run --help | grep -e --full || true) # Before 0.6.0, every job is full.
 dir=$(mktemp -d)
 cd "$dir"
 export EVENMATCH_CLUSTER=$dir/cluster/cluster.yaml
@@ -47,7 +48,7 @@ load() {
 # and scrapes every node every 6 seconds, each time on new connections.
 job() {
   local id waiter tick=0
-  id=$("$evenmatch" run big/job.yaml --detach)
+  id=$("$evenmatch" run ${full:+--full} big/job.yaml --detach)
   "$evenmatch" wait "$id" 2>/dev/null &
   waiter=$!
   while [[ $1 == watched ]] && kill -0 $waiter 2>/dev/null; do
@@ -69,14 +70,14 @@ step_small() {
   sed 's/^dataset: .*/dataset: small/' night/job.yaml >small.yaml
   for _ in $(seq "$rounds"); do
     head -n 1000 night/records/lib0000-* | "$evenmatch" load small - --format jsonl 2>/dev/null
-    timed "run on 1,000 records" "$evenmatch" run small.yaml
+    timed "run on 1,000 records" "$evenmatch" run ${full:+--full} small.yaml
     sed 's/^/  /' error.txt
   done
 }
 
 step_exports() {
   load exported 0.0001
-  id=$("$evenmatch" run exported/job.yaml)
+  id=$("$evenmatch" run ${full:+--full} exported/job.yaml)
   "$evenmatch" report "$id" | grep Pairs
   for out in parts/ parts/ pairs.parquet pairs.csv; do
     before=$(node_seconds)

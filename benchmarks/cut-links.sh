@@ -22,6 +22,7 @@ if [[ $$ != 1 ]]; then
   exec unshare --net --mount --pid --fork --kill-child --mount-proc "$0" "$@"
 fi
 evenmatch=${EVENMATCH:-$(cd "$(dirname "${BASH_SOURCE[0]}")/.." && pwd)/bin/evenmatch}
+full=$("$evenmatch" run --help | grep -e --full || true) # Before 0.6.0, every job is full.
 dir=$(mktemp -d)
 trap '[[ -n ${KEEP:-} ]] || rm -rf "$dir"' EXIT
 export EVENMATCH_CLUSTER=$dir/keys/cluster.yaml
@@ -79,7 +80,7 @@ delay() {
 
 run_job() {
   local start=$EPOCHREALTIME
-  timeout 90 "$evenmatch" run "$dir/night/job.yaml" --patience 90 >/dev/null 2>&1 || echo -n ' no commit in'
+  timeout 90 "$evenmatch" run ${full:+--full} "$dir/night/job.yaml" --patience 90 >/dev/null 2>&1 || echo -n ' no commit in'
   awk -v a="$start" -v b="$EPOCHREALTIME" 'BEGIN { printf " %.1f s", b - a }'
 }
 

@@ -32,7 +32,7 @@ load() {
 measure() {
   local job start=$EPOCHREALTIME middle
   job=$(
-    "$evenmatch" run - 2>/dev/null <<END
+    "$evenmatch" run --full - 2>/dev/null <<END
 dataset: $1
 blocking: [[k1], [k2]]
 threshold: 3

@@ -8,6 +8,7 @@ read -ra cores <<<"${1:-0 1 2 3 4}"
 scale=${2:-0.005} port=${3:-7400}
 here=$(cd "$(dirname "${BASH_SOURCE[0]}")" && pwd)
 evenmatch=${EVENMATCH:-$here/../bin/evenmatch}
+full=$("$evenmatch" run --help | grep -e --full || true) # Before 0.6.0, every job is full.
 dir=$(mktemp -d)
 cd "$dir"
 trap 'kill $(jobs -p); wait; rm -rf "$dir"' EXIT
@@ -27,6 +28,6 @@ find night/records -name '*.jsonl' -print0 | xargs -0 -n 1 -P 5 bash -c \
   'name=${1##*/}; "$0" load night "$1" --source "${name%%-*}" 2>/dev/null' "$evenmatch"
 
 for _ in 1 2; do
-  "$evenmatch" report "$("$evenmatch" run night/job.yaml 2>/dev/null)" --json >report.json
+  "$evenmatch" report "$("$evenmatch" run ${full:+--full} night/job.yaml 2>/dev/null)" --json >report.json
   python3 "$here/summary.py" report.json expected.json | sed -n 1,2p
 done

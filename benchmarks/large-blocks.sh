@@ -28,7 +28,7 @@ END
 }
 
 preview() { "$evenmatch" preview "$dir/job.yaml" --json; }
-job() { "$evenmatch" report "$("$evenmatch" run "$dir/job.yaml")" --json; }
+job() { "$evenmatch" report "$("$evenmatch" run --full "$dir/job.yaml")" --json; }
 
 for shape; do
   case $shape in

@@ -47,7 +47,7 @@ done
 "$evenmatch" datasets
 
 step_job() {
-  timed job run "$job_file"
+  timed job run --full "$job_file"
   job=$(<"$dir/out")
 }
 

@@ -60,7 +60,7 @@ step_change() {
 }
 
 step_job() {
-  job=$("$evenmatch" run "$dir/job.yaml" 2>/dev/null)
+  job=$("$evenmatch" run --full "$dir/job.yaml" 2>/dev/null)
   "$evenmatch" report "$job" --json >"$dir/report.json"
   python3 "$here/summary.py" "$dir/report.json" "$dir/expected.json"
 }

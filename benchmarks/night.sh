@@ -113,7 +113,7 @@ step_change() {
 
 step_job() {
   local job
-  job=$("$evenmatch" run "$data/night/job.yaml")
+  job=$("$evenmatch" run --full "$data/night/job.yaml")
   "$evenmatch" report "$job" --json >"$out/$1.json"
   python3 "$here/summary.py" "$out/$1.json" "$data/expected.json"
 }

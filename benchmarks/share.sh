@@ -24,7 +24,7 @@ round() {
 }
 
 round
-for ((i = 0; i < ${2:-19}; i++)); do huge+=("$("$evenmatch" run "$1" --detach)"); done
+for ((i = 0; i < ${2:-19}; i++)); do huge+=("$("$evenmatch" run --full "$1" --detach)"); done
 for _ in 1 2 3; do
   sleep 5
   round

@@ -15,6 +15,7 @@ dir=$1 job=$2
 shift 2
 here=$(cd "$(dirname "${BASH_SOURCE[0]}")" && pwd)
 evenmatch=${EVENMATCH:-$here/../bin/evenmatch}
+full=$("$evenmatch" run --help | grep -e --full || true) # Before 0.6.0, every job is full.
 export EVENMATCH_CLUSTER=$dir/cluster.yaml
 
 # Waits until the cluster has healed, and prints the nodes' process ids, the leader's first.
@@ -58,7 +59,7 @@ for mode; do
     throttle "${pids[-1]}" &
     helper=$!
   fi
-  id=$("$evenmatch" run "$job" --detach 2>/dev/null)
+  id=$("$evenmatch" run ${full:+--full} "$job" --detach 2>/dev/null)
   if [[ $mode =~ kill|hang ]]; then
     if [[ -n ${AT:-} ]]; then sleep "$AT"; else while before_halfway "$id"; do sleep 0.5; done; fi
     kill -"$([[ $mode == kill ]] && echo KILL || echo STOP)" "${pids[0]}" "${pids[-1]}"

@@ -49,7 +49,7 @@ def time_evenmatch(options, data):
         start = time.monotonic()
         evenmatch("load", "books", data)
         load = time.monotonic() - start
-        jobs = [evenmatch("run", job).strip() for _ in range(options.jobs)]
+        jobs = [evenmatch("run", "--full", job).strip() for _ in range(options.jobs)]
         reports = [json.loads(evenmatch("report", id, "--json")) for id in jobs]
         evenmatch("pairs", jobs[-1], "--min-score", MATCH_SCORE, "--format", "parquet", "--out", options.dir / "matches.parquet")
         return load, [report["seconds"]["total"] for report in reports], reports[-1]

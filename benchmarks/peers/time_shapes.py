@@ -31,7 +31,7 @@ def time_shape(options, shape, folder):
         file.writelines(json.dumps(record) + "\n" for record in records)
     (folder / "job.yaml").write_text(json.dumps(shapes.job(shape)))
     evenmatch("load", shape, folder / "records.jsonl")
-    jobs = [evenmatch("run", folder / "job.yaml").strip() for _ in range(options.jobs)]
+    jobs = [evenmatch("run", "--full", folder / "job.yaml").strip() for _ in range(options.jobs)]
     reports = [json.loads(evenmatch("report", job, "--json")) for job in jobs]
     if options.check:
         check(shape, jobs[0], reports[0], records)

@@ -309,8 +309,8 @@ class ChangeRoundTest {
     List<String> read(Manifest layer) {
       Outcomes outcomes = new Outcomes(job.model());
       List<String> pairs = new ArrayList<>();
-      for (Manifest.Part part : layer.parts()) {
-        PairScan scan = new PairScan(part.file(), Double.NEGATIVE_INFINITY, List.of(), 0, 0);
+      for (var part : layer.sources()) {
+        PairScan scan = new PairScan(part, Double.NEGATIVE_INFINITY, List.of(), 0, 0);
         while (scan != null) {
           PairScan.Answer answer = scan.run(files, () -> outcomes);
           answer.sections().forEach(found -> RandomCatalog.describe(found.decode(outcomes), pairs));

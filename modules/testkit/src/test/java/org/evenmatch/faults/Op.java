@@ -91,6 +91,11 @@ final class Op {
   /** Whether the report shows the stages for records with many keys. */
   public boolean manyKeys;
 
+/** Of a job that built on another. */
+public long changedRecords;
+
+public String fullBecause = "";
+
   static Op of(Kind kind, String job) {
     var op = new Op();
     op.kind = kind;

@@ -119,7 +119,7 @@ final class Workload {
       return false;
     }
     try {
-      return writes.run(dataset.name(), _ -> {}).ok();
+      return writes.run(dataset.name(), true, _ -> {}).ok();
     } finally {
       lock.unlock();
     }
@@ -307,6 +307,7 @@ final class Workload {
     join(cancel);
     if (wait.ok()) {
       newestCommitted.accumulateAndGet(started, Math::max);
+reads.report(job);
       if (reads.rows(Op.of(Op.Kind.PAIRS, job), random).ok() && random.nextInt(3) == 0) {
         drop(job, random);
       }

@@ -24,7 +24,7 @@ final class BalanceIT {
       cluster.run("load", "night", "night/records").ok();
 
       List<JsonNode> reports =
-          Stream.generate(() -> cluster.run("run", "night/job.yaml").ok().strip())
+          Stream.generate(() -> cluster.run("run", "night/job.yaml", "--full").ok().strip())
               .map(job -> cluster.run("report", job, "--json").json())
               .filter(BalanceIT::metNoFailure)
               .limit(JOBS)

@@ -1,5 +1,6 @@
 package org.evenmatch.execution.coordinator;
 
+import org.evenmatch.task.Flow;
 import java.util.List;
 import java.util.function.Supplier;
 import org.evenmatch.base.Failure;
