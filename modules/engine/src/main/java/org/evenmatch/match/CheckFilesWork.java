@@ -13,13 +13,13 @@ import org.evenmatch.task.Work;
  * Reads inherited files through, and so fails unless each has an intact copy. Otherwise damage to
  * one result would pass to all later ones.
  */
-record CheckFilesWork(List<FileRef> files) implements Work<Boolean> {
+public record CheckFilesWork(List<FileRef> files) implements Work<Boolean> {
   private static final int READ_BYTES = 256 << 10;
   private static final long FILE_NANOS = 50_000;
   private static final FileShares.Limits TASK_NANOS =
       new FileShares.Limits(100_000_000, 1_000_000_000);
 
-  static Stage<Boolean> submit(FlowContext flow, List<FileRef> files) {
+  public static Stage<Boolean> submit(FlowContext flow, List<FileRef> files) {
     List<Task<Boolean>> tasks =
         FileShares.plan(flow, "inherited", files, file -> file, CheckFilesWork::nanos, TASK_NANOS)
             .stream()

@@ -101,7 +101,7 @@ public final class Verifier {
             total.addEncoded(answer.histogram());
             samples.addAll(answer.samples());
             for (int i = 0; i < audit.files().size(); i++) {
-              int part = Objects.requireNonNull(numbers.get(audit.files().get(i).name()));
+              int part = Objects.requireNonNull(numbers.get(audit.files().get(i).file().name()));
               faults.addAll(compare(manifest, part, answer.pairs()[i], answer.maxScores()[i]));
             }
           }

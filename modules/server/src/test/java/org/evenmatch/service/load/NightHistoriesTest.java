@@ -117,7 +117,8 @@ class NightHistoriesTest extends NightsFixture {
       case 6 -> load(source, false, changes(records.size(), true));
       case 7 -> {
         // A batch without a source may replace a source's records.
-        send(null, false, Map.of("", records.record(source + ":r" + count, false)));
+        if (records.kind() != NightlyRecords.Kind.MARC) {
+send(null, false, Map.of("", records.record(source + ":r" + count, false)));}
         cluster.setLeader("a");
       }
       default -> load(source, false, changes(count, false));

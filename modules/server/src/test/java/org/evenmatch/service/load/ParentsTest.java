@@ -94,13 +94,17 @@ class ParentsTest extends NightsFixture {
 
   @Test
   void aYearWithSevenKeptJobsStaysFlat() throws IOException {
-    long fullBytes = jobFiles().stream().mapToLong(FileRef::size).sum();
+    // Enough pairs to outweigh the manifests.
+change(IntStream.range(RECORDS, 3 * RECORDS));
+drop(first);
+first = run(JOB);
+long fullBytes = jobFiles().stream().mapToLong(FileRef::size).sum();
     Deque<String> kept = new ArrayDeque<>(List.of(first));
     int[] mostFiles = new int[2];
     int[] mostState = new int[2];
     int full = 0;
     for (int night = 0; night < 365; night++) {
-      full += afterChanging(2).parent() == null ? 1 : 0;
+      full += afterChanging(6).parent() == null ? 1 : 0;
       kept.add(cluster.read(state -> state.runs().all().getLast().id()));
       if (kept.size() > 7) {
         drop(kept.remove());
