@@ -55,12 +55,12 @@ final class ReportCommand implements Runnable {
             .collect(Collectors.joining(", ")));
     if (report.path("state").asString().equals("committed")) {
       if (report.hasNonNull("parent")) {
-Display.fact("Built on", report.path("parent").asString());
-Display.fact("Changed", Display.count(report.path("changed_records")));
-} else {
-Display.fact("Full because", report.path("full_because").asString());
-}
-Display.fact("Records", Display.count(report.path("records")));
+        Display.fact("Built on", report.path("parent").asString());
+        Display.fact("Changed", Display.count(report.path("changed_records")));
+      } else {
+        Display.fact("Full because", report.path("full_because").asString());
+      }
+      Display.fact("Records", Display.count(report.path("records")));
       Display.fact("Pairs", Display.count(report.path("pairs")));
       Display.fact(
           "Result",

@@ -29,8 +29,11 @@ final class RunCommand implements Callable<Integer> {
   @Option(names = "--detach", description = "Return once the job is accepted.")
   private boolean detach;
 
-@Option(names = "--full", description = "Score every pair, instead of building on an earlier job. The answers are the same.")
-private boolean full;
+  @Option(
+      names = "--full",
+      description =
+          "Score every pair, instead of building on an earlier job. The answers are the same.")
+  private boolean full;
 
   @Option(
       names = "--idempotency-key",
@@ -45,7 +48,7 @@ private boolean full;
     byte[] yaml = read(file);
     try (Client client = connection.client()) {
       ApiCall call = post("jobs", yaml).with("full", full ? true : null);
-String job = client.json(call.withKey(key)).path("job").asString();
+      String job = client.json(call.withKey(key)).path("job").asString();
       Display.line(job);
       if (!detach) {
         JobWatcher.await(connection.patient(client), job);

@@ -1,13 +1,13 @@
 package org.evenmatch.metadata;
 
-import java.util.function.Predicate;
-import java.util.TreeMap;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
@@ -29,15 +29,17 @@ public record CommitRun(
     Map<String, Integer> stageSizes,
     List<FileRef> files,
     List<String> keep,
-    List<String> keepStages, Map<String, List<String>> keepInputs, byte[] result,
+    List<String> keepStages,
+    Map<String, List<String>> keepInputs,
+    byte[] result,
     RunFigures news,
     long time)
     implements Command<RunInfo> {
   public CommitRun {
     // Formats 1 to 4 have none.
     keepStages = Objects.requireNonNullElse(keepStages, List.of());
-// Nor has format 5 these.
-keepInputs = Objects.requireNonNullElse(keepInputs, Map.of());
+    // Nor has format 5 these.
+    keepInputs = Objects.requireNonNullElse(keepInputs, Map.of());
   }
 
   public CommitRun(
@@ -53,10 +55,11 @@ keepInputs = Objects.requireNonNullElse(keepInputs, Map.of());
   }
 
   /**
-   * The same commit, naming whole stages and inputs where it can, so that its size does not grow with them.
+   * The same commit, naming whole stages and inputs where it can, so that its size does not grow
+   * with them.
    */
   public CommitRun abridged(ClusterState state) {
-Run run = state.runs().get(id);
+    Run run = state.runs().get(id);
     Set<String> rest = new LinkedHashSet<>(keep);
     List<String> whole = new ArrayList<>(keepStages);
     for (String stage : stageSizes.keySet()) {
@@ -67,15 +70,16 @@ Run run = state.runs().get(id);
       }
     }
     Map<String, List<String>> inputs = new TreeMap<>(keepInputs);
-for (String input : run.info.inputRuns()) {
-  List<String> offered = state.files().keptBy(input);
-  List<String> unwanted = offered.stream().filter(name -> !rest.contains(name)).toList();
-  if (2 * unwanted.size() < offered.size()) {
-    inputs.put(input, unwanted);
-    offered.forEach(rest::remove);
-  }
-}
-return new CommitRun( id, epoch, stageSizes, files, List.copyOf(rest), whole, inputs, result, news, time);
+    for (String input : run.info.inputRuns()) {
+      List<String> offered = state.files().keptBy(input);
+      List<String> unwanted = offered.stream().filter(name -> !rest.contains(name)).toList();
+      if (2 * unwanted.size() < offered.size()) {
+        inputs.put(input, unwanted);
+        offered.forEach(rest::remove);
+      }
+    }
+    return new CommitRun(
+        id, epoch, stageSizes, files, List.copyOf(rest), whole, inputs, result, news, time);
   }
 
   @Override
@@ -86,8 +90,12 @@ return new CommitRun( id, epoch, stageSizes, files, List.copyOf(rest), whole, in
     Run run = state.runs().current(id, epoch);
     stageSizes.forEach((stage, size) -> checkCovered(run, stage, size));
     List<String> kept = new ArrayList<>(keep);
-keepStages.forEach(stage -> filesOf(run, stage).forEach(kept::add));
-keepInputs.forEach((input, unwanted) -> state.files().keptBy(input).stream().filter(Predicate.not(Set.copyOf(unwanted)::contains)).forEach(kept::add));
+    keepStages.forEach(stage -> filesOf(run, stage).forEach(kept::add));
+    keepInputs.forEach(
+        (input, unwanted) ->
+            state.files().keptBy(input).stream()
+                .filter(Predicate.not(Set.copyOf(unwanted)::contains))
+                .forEach(kept::add));
     checkKept(state.files(), kept, run.info.inputRuns());
     state.files().adopt(id, files);
     state.files().close(id, kept);

@@ -99,7 +99,10 @@ final class FileReferences {
     new TreeMap<>(keepers)
         .forEach(
             (name, own) ->
-                groups.computeIfAbsent(own, _ -> new Group(own, new ArrayList<>())).names.add(name));
+                groups
+                    .computeIfAbsent(own, _ -> new Group(own, new ArrayList<>()))
+                    .names
+                    .add(name));
     return List.copyOf(groups.values());
   }
 

@@ -1,6 +1,5 @@
 package org.evenmatch.metadata;
 
-import java.util.stream.Stream;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
@@ -14,6 +13,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.files.FileNames;
 import org.evenmatch.files.FileRef;
@@ -145,7 +145,8 @@ public final class FileTable {
       }
     }
     end(owner, keep);
-    references.replace(Map.of(owner, keep.stream().filter(name -> !FileNames.owner(name).equals(owner)).toList()));
+    references.replace(
+        Map.of(owner, keep.stream().filter(name -> !FileNames.owner(name).equals(owner)).toList()));
   }
 
   /** Whether a known file is an owner's own, or kept by it. */

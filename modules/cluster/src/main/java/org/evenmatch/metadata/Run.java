@@ -1,7 +1,7 @@
 package org.evenmatch.metadata;
 
-import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
 import java.util.Optional;
@@ -20,9 +20,13 @@ public final class Run {
   @JsonProperty final TreeMap<String, TreeMap<Integer, AcceptedAttempt>> stages = new TreeMap<>();
   @JsonProperty final RunJournal journal = new RunJournal();
 
-  @JsonProperty @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Kinship kinship;
+  @JsonProperty
+  @JsonInclude(JsonInclude.Include.NON_NULL)
+  @Nullable Kinship kinship;
 
-  @JsonProperty @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String fellBackBecause;
+  @JsonProperty
+  @JsonInclude(JsonInclude.Include.NON_NULL)
+  @Nullable String fellBackBecause;
 
   @JsonCreator
   Run(@JsonProperty("requestKey") String requestKey, @JsonProperty("info") RunInfo info) {

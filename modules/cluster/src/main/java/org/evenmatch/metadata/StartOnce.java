@@ -1,26 +1,28 @@
 package org.evenmatch.metadata;
 
 import org.jspecify.annotations.Nullable;
+
 /**
  * Starts a run whose key outlasts its drop, so that a late repeat starts no second one.
  *
  * @param kinship if given, this entry chooses the run's input run, so no drop can come between
  */
-public record StartOnce(StartRun start, @Nullable Kinship kinship) implements KeyedCommand<FindRun.Answer> {
+public record StartOnce(StartRun start, @Nullable Kinship kinship)
+    implements KeyedCommand<FindRun.Answer> {
   public StartOnce(StartRun start) {
     this(start, null);
   }
-
 
   @Override
   public FindRun.Answer apply(ClusterState state) {
     FindRun find = new FindRun(start.requestKey());
     if (find.read(state).id() == null) {
       RefuseStart.check(start, state.requests());
-      StartRun chosen = kinship == null ? start : kinship.choose(state).map(start::reading).orElse(start);
-RunInfo started = chosen.apply(state);
-state.runs().get(started.id()).kinship = kinship;
-FindRun.Answer run = FindRun.Answer.of(started);
+      StartRun chosen =
+          kinship == null ? start : kinship.choose(state).map(start::reading).orElse(start);
+      RunInfo started = chosen.apply(state);
+      state.runs().get(started.id()).kinship = kinship;
+      FindRun.Answer run = FindRun.Answer.of(started);
       state.requests().remember(RequestKind.JOB, start.requestKey(), run);
     }
     return find.read(state);

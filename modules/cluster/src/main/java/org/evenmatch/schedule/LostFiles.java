@@ -35,7 +35,7 @@ public final class LostFiles {
   private final Map<String, Integer> stepsBeforeAwait = new HashMap<>();
   private final Map<String, Long> suspectSince = new HashMap<>();
   private final Map<String, Long> foreignSince = new TreeMap<>();
-private final Set<String> damaged = new HashSet<>();
+  private final Set<String> damaged = new HashSet<>();
 
   public LostFiles(RunKey key) {
     this.key = key;
@@ -59,23 +59,35 @@ private final Set<String> damaged = new HashSet<>();
     if (FileNames.owner(file).equals(key.id())) {
       suspectSince.putIfAbsent(file, now);
       if (beyondRepair) {
-        damaged.add(file); } } else { foreignSince.putIfAbsent(file, now); } }
-
-public synchronized boolean hasForeignSuspects() {
-  return !foreignSince.isEmpty();
-}
-
-/**
- * A suspect that has had no live holder for a while, and that the run needs only for the sake of an input run.
- * A damaged one fails the flow by itself.
- */
-public synchronized Optional<String> findOfInputRun(ClusterState state, Set<String> up, long now) {
-  foreignSince.keySet().removeIf(file -> !Collections.disjoint(up, state.files().holders(file)));
-  if (!foreignSince.isEmpty()) {
-    state.datasets().pinnedFiles(key.id(), state.files()).forEach(file -> foreignSince.remove(file.name()));
+        damaged.add(file);
+      }
+    } else {
+      foreignSince.putIfAbsent(file, now);
+    }
   }
-  return foreignSince.entrySet().stream().filter(suspect -> now - suspect.getValue() > GRACE_NANOS).map(Map.Entry::getKey).findFirst();
-}
+
+  public synchronized boolean hasForeignSuspects() {
+    return !foreignSince.isEmpty();
+  }
+
+  /**
+   * A suspect that has had no live holder for a while, and that the run needs only for the sake of
+   * an input run. A damaged one fails the flow by itself.
+   */
+  public synchronized Optional<String> findOfInputRun(
+      ClusterState state, Set<String> up, long now) {
+    foreignSince.keySet().removeIf(file -> !Collections.disjoint(up, state.files().holders(file)));
+    if (!foreignSince.isEmpty()) {
+      state
+          .datasets()
+          .pinnedFiles(key.id(), state.files())
+          .forEach(file -> foreignSince.remove(file.name()));
+    }
+    return foreignSince.entrySet().stream()
+        .filter(suspect -> now - suspect.getValue() > GRACE_NANOS)
+        .map(Map.Entry::getKey)
+        .findFirst();
+  }
 
   public synchronized boolean hasSuspects() {
     return !suspectSince.isEmpty();

@@ -1,7 +1,7 @@
 package org.evenmatch.task;
 
-import java.util.Optional;
 import java.util.List;
+import java.util.Optional;
 import org.evenmatch.files.FileRef;
 
 /**

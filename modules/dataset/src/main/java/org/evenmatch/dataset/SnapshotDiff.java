@@ -37,7 +37,8 @@ public final class SnapshotDiff {
   private @Nullable List<SnapshotPart.Piece> unchanged;
   private long changedRecords;
 
-  private SnapshotDiff(FlowContext flow, Snapshot after, Set<String> weighed, ChangedBatches batches) {
+  private SnapshotDiff(
+      FlowContext flow, Snapshot after, Set<String> weighed, ChangedBatches batches) {
     this.flow = flow;
     this.after = after;
     this.weighed = weighed;
@@ -112,16 +113,16 @@ public final class SnapshotDiff {
   }
 
   /** Whether both snapshots have the same batches, but for empty ones. */
-public boolean hasSameBatches() {
-  return batches.before().batches().isEmpty() && batches.after().batches().isEmpty();
-}
+  public boolean hasSameBatches() {
+    return batches.before().batches().isEmpty() && batches.after().batches().isEmpty();
+  }
 
-/** The later snapshot's live records. The first call may run stages. */
-public long records() {
-  return rows(unchangedPieces()) + cameRecords();
-}
+  /** The later snapshot's live records. The first call may run stages. */
+  public long records() {
+    return rows(unchangedPieces()) + cameRecords();
+  }
 
-/** Copies of the versions that went. */
+  /** Copies of the versions that went. */
   public List<SnapshotParts.Placed> went() {
     return SnapshotParts.place(flow, "went", went, after, weighed);
   }

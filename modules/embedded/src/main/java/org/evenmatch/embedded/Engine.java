@@ -1,17 +1,12 @@
 package org.evenmatch.embedded;
 
-import org.evenmatch.task.Flow;
-import org.evenmatch.job.JobFamily;
-import org.evenmatch.match.IncrementalFlow;
-import org.evenmatch.match.MatchResult;
-import org.evenmatch.match.Origin;
-import java.util.HashMap;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -38,10 +33,15 @@ import org.evenmatch.format.read.RecordFiles;
 import org.evenmatch.io.LoadSink;
 import org.evenmatch.io.RejectList;
 import org.evenmatch.io.StoredTitles;
+import org.evenmatch.job.JobFamily;
 import org.evenmatch.job.JobFile;
+import org.evenmatch.match.IncrementalFlow;
 import org.evenmatch.match.MatchFlow;
+import org.evenmatch.match.MatchResult;
+import org.evenmatch.match.Origin;
 import org.evenmatch.runtime.LocalFiles;
 import org.evenmatch.runtime.LocalRunner;
+import org.evenmatch.task.Flow;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -90,7 +90,7 @@ public final class Engine implements AutoCloseable {
   private final SequencedSet<Decision> overrides = new LinkedHashSet<>();
   private final DecisionGraph decided = new DecisionGraph();
   private final Map<JobFamily, IncrementalFlow.Parent> latest = new HashMap<>();
-private int jobs;
+  private int jobs;
 
   private Engine(EngineResources workspace) {
     this.workspace = workspace;
@@ -163,36 +163,44 @@ private int jobs;
     return List.copyOf(overrides);
   }
 
-  /** Runs the text of a job file on the records so far. Its {@code dataset} only names them. The job builds on an earlier one where that is cheaper. */
+  /**
+   * Runs the text of a job file on the records so far. Its {@code dataset} only names them. The job
+   * builds on an earlier one where that is cheaper.
+   */
   public JobResult run(String jobFile) {
     return run(jobFile, (_, _) -> {});
   }
 
   /** The same. Other threads tell {@code progress} the phase, and the share done of its stage. */
   public JobResult run(String jobFile, ObjDoubleConsumer<String> progress) {
-  return start(jobFile, false, progress);
-}
+    return start(jobFile, false, progress);
+  }
 
-/** Like {@link #run(String)}, but scores every pair. The answers are the same. */
-public JobResult runFull(String jobFile) {
-  return runFull(jobFile, (_, _) -> {});
-}
+  /** Like {@link #run(String)}, but scores every pair. The answers are the same. */
+  public JobResult runFull(String jobFile) {
+    return runFull(jobFile, (_, _) -> {});
+  }
 
-public JobResult runFull(String jobFile, ObjDoubleConsumer<String> progress) {
-  return start(jobFile, true, progress);
-}
+  public JobResult runFull(String jobFile, ObjDoubleConsumer<String> progress) {
+    return start(jobFile, true, progress);
+  }
 
-private synchronized JobResult start(String jobFile, boolean full, ObjDoubleConsumer<String> progress) {
+  private synchronized JobResult start(
+      String jobFile, boolean full, ObjDoubleConsumer<String> progress) {
     long start = System.currentTimeMillis();
     Snapshot snapshot = new Snapshot(List.copyOf(batches));
     MatchFlow flow = new MatchFlow(jobFile, JobFile.parse(jobFile, snapshot.fields()), snapshot);
     JobFamily family = JobFamily.of(flow.job());
-IncrementalFlow.Parent parent = latest.get(family);
-Flow chosen = parent == null ? flow : new IncrementalFlow(flow, parent);
-LocalRunner.Finished finished = workspace.run(full ? flow.because(Origin.ASKED) : chosen, snapshot, progress);
-String id = "job-" + ++jobs;
-latest.put(family, new IncrementalFlow.Parent(id, jobFile, (MatchResult) finished.commit().result(), snapshot));
-return new JobResult(workspace, id, flow, overrides(), finished, start);
+    IncrementalFlow.Parent parent = latest.get(family);
+    Flow chosen = parent == null ? flow : new IncrementalFlow(flow, parent);
+    LocalRunner.Finished finished =
+        workspace.run(full ? flow.because(Origin.ASKED) : chosen, snapshot, progress);
+    String id = "job-" + ++jobs;
+    latest.put(
+        family,
+        new IncrementalFlow.Parent(
+            id, jobFile, (MatchResult) finished.commit().result(), snapshot));
+    return new JobResult(workspace, id, flow, overrides(), finished, start);
   }
 
   /** Deletes the records and all results. A load or a job that is still running fails. */

@@ -10,7 +10,6 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.evenmatch.dataset.SnapshotParts;
-import org.evenmatch.files.FileRef;
 import org.evenmatch.job.EntityRules;
 import org.evenmatch.job.JobSpec;
 import org.evenmatch.result.Manifest;

@@ -54,11 +54,28 @@ public record AnalysisReport(
   }
 
   /** For a job that takes the result over, and so plans and moves nothing. */
-AnalysisReport withoutWork(@Nullable OlderMarc lacking) {
-  return new AnalysisReport(records, blocks, pairs, pairsAtMost, splitBlocks, 0, workers, 0, bytesToStore, 1, 0, 0, fields, rules, keyless, lacking, largestBlocks);
-}
+  AnalysisReport withoutWork(@Nullable OlderMarc lacking) {
+    return new AnalysisReport(
+        records,
+        blocks,
+        pairs,
+        pairsAtMost,
+        splitBlocks,
+        0,
+        workers,
+        0,
+        bytesToStore,
+        1,
+        0,
+        0,
+        fields,
+        rules,
+        keyless,
+        lacking,
+        largestBlocks);
+  }
 
-/** What it says of the records. */
+  /** What it says of the records. */
   RecordStatistics statistics() {
     return new RecordStatistics(
         records,

@@ -1,7 +1,5 @@
 package org.evenmatch.match;
 
-import org.evenmatch.match.layer.Reweighing;
-import org.evenmatch.match.layer.NextLayer;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -12,6 +10,8 @@ import org.evenmatch.files.FileRef;
 import org.evenmatch.job.JobFamily;
 import org.evenmatch.job.JobFile;
 import org.evenmatch.job.JobSpec;
+import org.evenmatch.match.layer.NextLayer;
+import org.evenmatch.match.layer.Reweighing;
 import org.evenmatch.result.Histogram;
 import org.evenmatch.result.Manifest;
 import org.evenmatch.score.Outcomes;

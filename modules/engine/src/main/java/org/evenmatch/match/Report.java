@@ -25,7 +25,13 @@ public record Report(
     double progress,
     @Nullable String waitingFor,
     long submittedAt,
-    double threshold, @Nullable String parent, @Nullable Long changedRecords, @Nullable String fullBecause, long records, long pairs, long comparisons,
+    double threshold,
+    @Nullable String parent,
+    @Nullable Long changedRecords,
+    @Nullable String fullBecause,
+    long records,
+    long pairs,
+    long comparisons,
     long resultBytes,
     long storedBytes,
     Seconds seconds,
@@ -74,7 +80,8 @@ public record Report(
     AnalysisReport found = committed == null ? AnalysisReport.NONE : committed.result().findings();
     long bytes = committed == null ? 0 : committed.result().bytes();
     Origin origin = committed == null ? new Origin(null, null, null) : committed.result().origin();
-List<Score> scores = committed == null
+    List<Score> scores =
+        committed == null
             ? List.of()
             : committed.scores().entrySet().stream()
                 .map(e -> new Score(e.getKey(), e.getValue()))
@@ -89,7 +96,14 @@ List<Score> scores = committed == null
         run.waitingFor(),
         run.submittedAt(),
         committed == null ? 0 : committed.spec().threshold(),
-        origin.parent(), origin.changedRecords(), origin.fullBecause(), found.records(), found.pairs(), run.workers().stream().mapToLong(WorkerFigures::comparisons).sum(), bytes, committed == null ? 0 : committed.result().keptBytes() * copies,
+        origin.parent(),
+        origin.changedRecords(),
+        origin.fullBecause(),
+        found.records(),
+        found.pairs(),
+        run.workers().stream().mapToLong(WorkerFigures::comparisons).sum(),
+        bytes,
+        committed == null ? 0 : committed.result().keptBytes() * copies,
         run.seconds(),
         scores,
         committed == null ? 0 : committed.binWidth(),

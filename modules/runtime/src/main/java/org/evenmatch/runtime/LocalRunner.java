@@ -1,9 +1,9 @@
 package org.evenmatch.runtime;
 
-import org.evenmatch.base.Failure;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
+import org.evenmatch.base.Failure;
 import org.evenmatch.base.MemoryBudget;
 import org.evenmatch.base.MemoryBudget.Quota;
 import org.evenmatch.base.MemoryUse;
@@ -82,18 +82,18 @@ public record LocalRunner(
   }
 
   /** Runs a flow to its end, or its fallback after a failed check or a damaged file. */
-public Finished run(Flow flow, Listener listener) {
-  try {
-    return play(flow, listener);
-  } catch (Failure failure) {
-    if (failure.kind() != Failure.Kind.INTERNAL && failure.kind() != Failure.Kind.DAMAGED) {
-      throw failure;
+  public Finished run(Flow flow, Listener listener) {
+    try {
+      return play(flow, listener);
+    } catch (Failure failure) {
+      if (failure.kind() != Failure.Kind.INTERNAL && failure.kind() != Failure.Kind.DAMAGED) {
+        throw failure;
+      }
+      return play(flow.fallback(failure.getMessage()).orElseThrow(() -> failure), listener);
     }
-    return play(flow.fallback(failure.getMessage()).orElseThrow(() -> failure), listener);
   }
-}
 
-private Finished play(Flow flow, Listener listener) {
+  private Finished play(Flow flow, Listener listener) {
     try (LocalFlowContext context =
         new LocalFlowContext(this, "local-" + RUNS.incrementAndGet(), listener)) {
       Flow.Commit commit = flow.run(context);

@@ -48,9 +48,7 @@ final class JobRoutes {
   List<Route> routes() {
     return List.of(
         Route.post("/v1/previews", this::preview).taking("matrix"),
-        Route.post(
-            "/v1/jobs",
-            this::submit).taking("full"),
+        Route.post("/v1/jobs", this::submit).taking("full"),
         Route.get("/v1/jobs", this::list).taking("all"),
         Route.get("/v1/jobs/{job}", this::status).taking("wait").asLight(),
         Route.delete("/v1/jobs/{job}", this::drop),
@@ -62,10 +60,11 @@ final class JobRoutes {
   }
 
   private Object submit(ApiRequest request) throws IOException {
-  return Map.of("job", jobs.submit(request.idempotencyKey(), request.text(), request.flag("full")));
-}
+    return Map.of(
+        "job", jobs.submit(request.idempotencyKey(), request.text(), request.flag("full")));
+  }
 
-private Object report(ApiRequest request) {
+  private Object report(ApiRequest request) {
     request.takeShare(MemoryUse.LOOK_UP);
     return jobs.report(job(request));
   }

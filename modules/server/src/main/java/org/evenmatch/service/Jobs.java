@@ -1,35 +1,35 @@
 package org.evenmatch.service;
 
-import org.evenmatch.job.JobFamily;
-import org.evenmatch.match.IncrementalFlow;
-import org.evenmatch.match.MatchResult;
-import org.evenmatch.match.Origin;
-import org.evenmatch.metadata.Kinship;
-import org.evenmatch.metadata.Run;
-import org.evenmatch.execution.coordinator.FlowFactory;
-import java.util.function.Function;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Function;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.Wire;
 import org.evenmatch.dataset.Snapshot;
+import org.evenmatch.execution.coordinator.FlowFactory;
 import org.evenmatch.execution.coordinator.RunClient;
 import org.evenmatch.execution.coordinator.RunStatus;
 import org.evenmatch.files.FileSource;
 import org.evenmatch.files.FileWork;
+import org.evenmatch.job.JobFamily;
 import org.evenmatch.job.JobFile;
 import org.evenmatch.job.JobSpec;
+import org.evenmatch.match.IncrementalFlow;
 import org.evenmatch.match.MatchFlow;
+import org.evenmatch.match.MatchResult;
+import org.evenmatch.match.Origin;
 import org.evenmatch.match.PreviewFlow;
 import org.evenmatch.match.Report;
 import org.evenmatch.membership.Cluster;
 import org.evenmatch.metadata.DatasetFields;
 import org.evenmatch.metadata.FindRun;
+import org.evenmatch.metadata.Kinship;
 import org.evenmatch.metadata.PinnedSnapshot;
 import org.evenmatch.metadata.Refusals;
 import org.evenmatch.metadata.RefuseStart;
+import org.evenmatch.metadata.Run;
 import org.evenmatch.metadata.RunInfo;
 import org.evenmatch.task.Flow;
 
@@ -54,15 +54,17 @@ public final class Jobs {
   }
 
   public static Flow matchFlow(RunInfo run, FlowFactory.Pinned pinned) {
-Snapshot snapshot = pinned.get();
-MatchFlow full = new MatchFlow(yaml(run), spec(run, snapshot), snapshot);
-if (run.inputRuns().isEmpty()) {
-  boolean asked = pinned.read(run.id(), Run::kinship).filter(kin -> !kin.builds()).isPresent();
-  return asked ? full.because(Origin.ASKED) : full;
-}
-RunInfo parent = pinned.read(run.inputRuns().getFirst(), Run::info);
-MatchResult result = Wire.decode(CommittedJobs.result(parent), MatchResult.class);
-return new IncrementalFlow(full, new IncrementalFlow.Parent(parent.id(), yaml(parent), result, pinned.snapshotOf(parent)));
+    Snapshot snapshot = pinned.get();
+    MatchFlow full = new MatchFlow(yaml(run), spec(run, snapshot), snapshot);
+    if (run.inputRuns().isEmpty()) {
+      boolean asked = pinned.read(run.id(), Run::kinship).filter(kin -> !kin.builds()).isPresent();
+      return asked ? full.because(Origin.ASKED) : full;
+    }
+    RunInfo parent = pinned.read(run.inputRuns().getFirst(), Run::info);
+    MatchResult result = Wire.decode(CommittedJobs.result(parent), MatchResult.class);
+    return new IncrementalFlow(
+        full,
+        new IncrementalFlow.Parent(parent.id(), yaml(parent), result, pinned.snapshotOf(parent)));
   }
 
   public static Flow previewFlow(RunInfo run, Snapshot snapshot) {
@@ -79,12 +81,12 @@ return new IncrementalFlow(full, new IncrementalFlow.Parent(parent.id(), yaml(pa
   }
 
   /**
- * Checks a job file and fixes the snapshot. The same key gives the same job.
- *
- * @param full whether it must build on no earlier job
- */
-public String submit(String key, String yaml, boolean full) {
-return start(key, yaml, input -> startOrRefuse(key, yaml, input, full));
+   * Checks a job file and fixes the snapshot. The same key gives the same job.
+   *
+   * @param full whether it must build on no earlier job
+   */
+  public String submit(String key, String yaml, boolean full) {
+    return start(key, yaml, input -> startOrRefuse(key, yaml, input, full));
   }
 
   /**
@@ -97,8 +99,12 @@ return start(key, yaml, input -> startOrRefuse(key, yaml, input, full));
     for (int tried = 1; ; tried++) {
       // Its own space of keys, or it would take a job of the same key for itself, and drop it.
       String own = PREVIEW + " " + key;
-// A preview is dropped with its answer, so a repeat must run it again.
-String id = start(own, yaml, input -> FindRun.Answer.of(runs.start(own, PREVIEW, check(yaml).dataset(), input)));
+      // A preview is dropped with its answer, so a repeat must run it again.
+      String id =
+          start(
+              own,
+              yaml,
+              input -> FindRun.Answer.of(runs.start(own, PREVIEW, check(yaml).dataset(), input)));
       try {
         return collect(id, yaml, withMatrix, wait, beforeReading);
       } catch (Failure failure) {
@@ -194,10 +200,11 @@ String id = start(own, yaml, input -> FindRun.Answer.of(runs.start(own, PREVIEW,
   }
 
   /** The log decides between attempts under one key, of which some may find the job file fit. */
-  private FindRun.Answer startOrRefuse(String key, String yaml, byte[] input, boolean full) { try {
-JobSpec job = check(yaml);
-Kinship kinship = new Kinship(JobFamily.of(job).name(), JobFamily.variant(job), !full);
-return runs.startOnce(key, MATCH, job.dataset(), input, kinship);
+  private FindRun.Answer startOrRefuse(String key, String yaml, byte[] input, boolean full) {
+    try {
+      JobSpec job = check(yaml);
+      Kinship kinship = new Kinship(JobFamily.of(job).name(), JobFamily.variant(job), !full);
+      return runs.startOnce(key, MATCH, job.dataset(), input, kinship);
     } catch (Failure failure) {
       if (!Refusals.isRefusal(failure)) {
         throw failure;
@@ -213,7 +220,7 @@ return runs.startOnce(key, MATCH, job.dataset(), input, kinship);
   }
 
   /** Checks a job file against its data set. */
-private JobSpec check(String yaml) {
+  private JobSpec check(String yaml) {
     return JobCheck.parse(yaml, name -> cluster.metadata().query(new DatasetFields(name)));
   }
 }

@@ -287,7 +287,8 @@ class LookupTest {
     add(null, false, new Row("a", colliding(3, 0)), new Row("b", colliding(3, 1)));
     String job = "{dataset: d, blocking: [[v]]}";
 
-    MatchResult result = new MatchResult(OlderManifests.saveEmpty(4, files), 0, 0, null, null, null);
+    MatchResult result =
+        new MatchResult(OlderManifests.saveEmpty(4, files), 0, 0, null, null, null);
     CommittedJob old = new CommittedJob("job", StoredResult.open(files, job, result), records);
     RecordWindow keyed = new RecordWindow(old, runner, List.of("a", "b"));
 

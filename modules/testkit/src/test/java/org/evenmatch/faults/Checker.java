@@ -50,9 +50,12 @@ final class Checker {
         .distinct()
         .forEach(dataset -> found.addAll(new LibraryChecker(history, dataset).checkUndos()));
     checkKeys();
-// Running again in full gives the right answer, and must not hide a fault in the program.
-ops.stream().filter(op -> op.fullBecause.contains(" failed: ") && !op.fullBecause.contains("copy of file")).forEach(op -> report(Rule.JOB_FAILED, op.job + ": " + op.fullBecause));
-ops.stream()
+    // Running again in full gives the right answer, and must not hide a fault in the program.
+    ops.stream()
+        .filter(
+            op -> op.fullBecause.contains(" failed: ") && !op.fullBecause.contains("copy of file"))
+        .forEach(op -> report(Rule.JOB_FAILED, op.job + ": " + op.fullBecause));
+    ops.stream()
         .filter(op -> op.kind == Op.Kind.LIST && op.ok())
         .forEach(op -> checkList(op, jobs));
     jobs.stream()

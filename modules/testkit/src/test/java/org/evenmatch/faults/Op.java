@@ -91,10 +91,10 @@ final class Op {
   /** Whether the report shows the stages for records with many keys. */
   public boolean manyKeys;
 
-/** Of a job that built on another. */
-public long changedRecords;
+  /** Of a job that built on another. */
+  public long changedRecords;
 
-public String fullBecause = "";
+  public String fullBecause = "";
 
   static Op of(Kind kind, String job) {
     var op = new Op();

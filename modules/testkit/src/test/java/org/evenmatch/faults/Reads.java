@@ -192,8 +192,10 @@ final class Reads {
     op.message = report.path("error").isString() ? report.path("error").asString() : "";
     op.manyKeys = report.path("stages").findValuesAsString("name").contains("late-entries");
     op.changedRecords = report.path("changed_records").asLong(0);
-op.fullBecause = report.path("full_because").isString() ? report.path("full_because").asString() : "";
-op.scores = report
+    op.fullBecause =
+        report.path("full_because").isString() ? report.path("full_because").asString() : "";
+    op.scores =
+        report
             .path("scores")
             .valueStream()
             .collect(

@@ -14,9 +14,9 @@ record Summary(
     long jobsUnderFaults,
     long jobsStruck,
     long jobsWithManyKeys,
-long jobsOnChanges,
-long jobsOnChangesUnderFaults,
-List<String> fallbacks,
+    long jobsOnChanges,
+    long jobsOnChangesUnderFaults,
+    List<String> fallbacks,
     long confirmedBatches,
     long unknownBatches,
     long undos,
@@ -40,8 +40,11 @@ List<String> fallbacks,
         jobs.stream().filter(job -> job.committed() && job.fullRead().isPresent()).toList();
     List<Fault> landed = history.faults.stream().filter(Fault::landed).toList();
     List<Op> reads = ops.stream().filter(op -> op.ok() && op.digest != null).toList();
-    List<JobHistory> onChanges = committed.stream().filter(job -> job.ops().stream().anyMatch(op -> op.changedRecords > 0)).toList();
-return new Summary(
+    List<JobHistory> onChanges =
+        committed.stream()
+            .filter(job -> job.ops().stream().anyMatch(op -> op.changedRecords > 0))
+            .toList();
+    return new Summary(
         jobs.size(),
         committed.size(),
         count(
@@ -54,9 +57,15 @@ return new Summary(
                     .anyMatch(
                         f -> job.run().end <= f.start() && f.start() <= job.lastSeenRunning())),
         count(committed, job -> job.ops().stream().anyMatch(op -> op.manyKeys)),
-onChanges.size(),
-count(onChanges, job -> landed.stream().anyMatch(f -> f.overlaps(job.run().end, job.lastSeenRunning()))),
-ops.stream().map(op -> op.fullBecause).filter(why -> why.contains(" failed: ")).distinct().toList(),
+        onChanges.size(),
+        count(
+            onChanges,
+            job -> landed.stream().anyMatch(f -> f.overlaps(job.run().end, job.lastSeenRunning()))),
+        ops.stream()
+            .map(op -> op.fullBecause)
+            .filter(why -> why.contains(" failed: "))
+            .distinct()
+            .toList(),
         count(ops, op -> op.kind == Op.Kind.BATCH && op.ok()),
         count(ops, op -> op.kind == Op.Kind.BATCH && !op.ok()),
         count(ops, op -> op.kind == Op.Kind.UNDO && op.ok()),

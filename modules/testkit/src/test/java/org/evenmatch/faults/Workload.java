@@ -307,7 +307,7 @@ final class Workload {
     join(cancel);
     if (wait.ok()) {
       newestCommitted.accumulateAndGet(started, Math::max);
-reads.report(job);
+      reads.report(job);
       if (reads.rows(Op.of(Op.Kind.PAIRS, job), random).ok() && random.nextInt(3) == 0) {
         drop(job, random);
       }

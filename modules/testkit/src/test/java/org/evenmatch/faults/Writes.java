@@ -98,15 +98,21 @@ final class Writes {
     return op;
   }
 
-  /** Runs a job until it ends or the client gives up, and tells its id as soon as it is printed. Every other job may build on an earlier one. */
+  /**
+   * Runs a job until it ends or the client gives up, and tells its id as soon as it is printed.
+   * Every other job may build on an earlier one.
+   */
   Op run(String dataset, Consumer<String> started, SplittableRandom random)
       throws IOException, InterruptedException {
     boolean full = random.nextBoolean();
-return random.nextInt(4) == 0 ? submit(dataset, full, started, random) : run(dataset, full, started);
+    return random.nextInt(4) == 0
+        ? submit(dataset, full, started, random)
+        : run(dataset, full, started);
   }
 
   /** The same, always by the command line. */
-  Op run(String dataset, boolean full, Consumer<String> started) throws IOException, InterruptedException {
+  Op run(String dataset, boolean full, Consumer<String> started)
+      throws IOException, InterruptedException {
     Path file =
         Files.writeString(
             Files.createTempFile(scratch, "job", ".yaml"), HarnessOracle.jobFile(dataset));
@@ -137,7 +143,9 @@ return random.nextInt(4) == 0 ? submit(dataset, full, started, random) : run(dat
   private Op submit(String dataset, boolean full, Consumer<String> started, SplittableRandom random)
       throws IOException, InterruptedException {
     var keyed =
-        new Keyed("/v1/jobs?full=" + full, HarnessOracle.jobFile(dataset).getBytes(StandardCharsets.UTF_8));
+        new Keyed(
+            "/v1/jobs?full=" + full,
+            HarnessOracle.jobFile(dataset).getBytes(StandardCharsets.UTF_8));
     Op run = Op.of(Op.Kind.RUN, "");
     run.dataset = dataset;
     sendTwice(run, keyed, random);

@@ -53,7 +53,9 @@ class MixedWorkIT {
           clients.add(round -> load(cluster, client + round + file, file, 10_000));
         }
         clients.add(
-            _ -> assertThat(pairs(cluster, cluster.run("run", "job.yaml", "--full").ok())).isEqualTo(PAIRS));
+            _ ->
+                assertThat(pairs(cluster, cluster.run("run", "job.yaml", "--full").ok()))
+                    .isEqualTo(PAIRS));
       }
       clients.add(round -> cluster.run("pairs", job, "--out=" + round + ".parquet").ok());
       clients.add(_ -> cluster.run("verify", job).ok());

@@ -16,7 +16,6 @@ import org.evenmatch.execution.worker.LeaderCalls;
 import org.evenmatch.files.RunFiles;
 import org.evenmatch.membership.Cluster;
 import org.evenmatch.membership.Leadership;
-import org.evenmatch.metadata.PinnedSnapshot;
 import org.evenmatch.metadata.Run;
 import org.evenmatch.metadata.RunInfo;
 import org.evenmatch.metadata.WorkerCounters;
@@ -103,7 +102,6 @@ public final class Coordinator {
     return workerSet;
   }
 
-  
   Flow flow(RunInfo run) {
     FlowFactory factory = flows.get(run.kind());
     if (factory == null) {

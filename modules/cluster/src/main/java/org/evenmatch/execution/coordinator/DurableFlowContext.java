@@ -1,6 +1,5 @@
 package org.evenmatch.execution.coordinator;
 
-import org.evenmatch.metadata.FallBack;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -27,6 +26,7 @@ import org.evenmatch.files.FileSource;
 import org.evenmatch.membership.Hello;
 import org.evenmatch.metadata.AcceptedAttempt;
 import org.evenmatch.metadata.CommitRun;
+import org.evenmatch.metadata.FallBack;
 import org.evenmatch.metadata.LogDecision;
 import org.evenmatch.metadata.RewindRun;
 import org.evenmatch.metadata.Run;
@@ -65,7 +65,7 @@ final class DurableFlowContext implements FlowContext {
   private final Map<String, Submitted<?>> stages = new LinkedHashMap<>();
   private final Set<FileRef> unadopted = ConcurrentHashMap.newKeySet();
   private final LostFiles lost;
-private boolean mayFallBack;
+  private boolean mayFallBack;
 
   DurableFlowContext(Coordinator leader, RunDriver driver, RunSchedule schedule) {
     this.leader = leader;
@@ -192,22 +192,22 @@ private boolean mayFallBack;
   }
 
   /** Plays a flow up to its commit. */
-void play(Flow flow) {
-  mayFallBack = flow.fallback("").isPresent();
-  commit(flow.run(this));
-}
-
-/** Takes back all work if the flow that has failed has a fallback, and returns whether so. */
-boolean fallBack(String why) {
-  if (mayFallBack) {
-    driver.log(new FallBack(key.id(), key.epoch(), why));
-    driver.stats.note(RunEvent.Type.RETRY, "it starts again in full: " + why);
+  void play(Flow flow) {
+    mayFallBack = flow.fallback("").isPresent();
+    commit(flow.run(this));
   }
-  return mayFallBack;
-}
 
-/** Makes sure of every stage and every kept file, and then publishes the result. */
-private void commit(Flow.Commit commit) {
+  /** Takes back all work if the flow that has failed has a fallback, and returns whether so. */
+  boolean fallBack(String why) {
+    if (mayFallBack) {
+      driver.log(new FallBack(key.id(), key.epoch(), why));
+      driver.stats.note(RunEvent.Type.RETRY, "it starts again in full: " + why);
+    }
+    return mayFallBack;
+  }
+
+  /** Makes sure of every stage and every kept file, and then publishes the result. */
+  private void commit(Flow.Commit commit) {
     Map<String, Integer> sizes = new TreeMap<>();
     for (Submitted<?> stage : stages.values()) {
       stage.awaitComplete();
@@ -286,14 +286,15 @@ private void commit(Flow.Commit commit) {
     }
     if (findLoss().isPresent()) {
       throw Failure.damaged("files of " + key.id() + " are lost");
-}
-if (mayFallBack && lost.hasForeignSuspects()) {
-  Set<String> up = liveNodes();
-  Optional<String> file = leader.leadership.read(state -> lost.findOfInputRun(state, up, System.nanoTime()));
-  if (file.isPresent()) {
-    throw Failure.damaged("no intact copy of file " + file.get() + " is within reach");
-  }
-}
+    }
+    if (mayFallBack && lost.hasForeignSuspects()) {
+      Set<String> up = liveNodes();
+      Optional<String> file =
+          leader.leadership.read(state -> lost.findOfInputRun(state, up, System.nanoTime()));
+      if (file.isPresent()) {
+        throw Failure.damaged("no intact copy of file " + file.get() + " is within reach");
+      }
+    }
   }
 
   private <T> T needing(List<FileRef> files, Supplier<T> action) {

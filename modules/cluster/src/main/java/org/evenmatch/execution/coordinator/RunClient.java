@@ -1,6 +1,5 @@
 package org.evenmatch.execution.coordinator;
 
-import org.evenmatch.metadata.Kinship;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
@@ -11,6 +10,7 @@ import org.evenmatch.metadata.DropRun;
 import org.evenmatch.metadata.FindRun;
 import org.evenmatch.metadata.GetRun;
 import org.evenmatch.metadata.GetRunFigures;
+import org.evenmatch.metadata.Kinship;
 import org.evenmatch.metadata.ListRuns;
 import org.evenmatch.metadata.RunFigures;
 import org.evenmatch.metadata.RunInfo;
@@ -65,8 +65,9 @@ public final class RunClient {
   }
 
   /** The same, but the log chooses the input, and the key outlasts a drop of its run. */
-  public FindRun.Answer startOnce(String requestKey, String kind, String dataset, byte[] input, Kinship kinship) {
- StartRun start = new StartRun(requestKey, kind, dataset, false, input, now());
+  public FindRun.Answer startOnce(
+      String requestKey, String kind, String dataset, byte[] input, Kinship kinship) {
+    StartRun start = new StartRun(requestKey, kind, dataset, false, input, now());
     return cluster.metadata().submit(new UnlessKeyUsed<>(new StartOnce(start, kinship)));
   }
 

@@ -1,6 +1,5 @@
 package org.evenmatch.execution.coordinator;
 
-import org.evenmatch.task.Flow;
 import java.util.List;
 import java.util.function.Supplier;
 import org.evenmatch.base.Failure;
@@ -12,6 +11,7 @@ import org.evenmatch.metadata.RunInfo;
 import org.evenmatch.schedule.Assignments;
 import org.evenmatch.schedule.RunKey;
 import org.evenmatch.schedule.RunSchedule;
+import org.evenmatch.task.Flow;
 import org.evenmatch.task.Input;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -147,7 +147,12 @@ final class RunDriver {
         return false;
       }
       Flow flow = leader.flow(info);
-current.play(leader.leadership.read(state -> state.runs().get(id).fellBackBecause()).flatMap(flow::fallback).orElse(flow));
+      current.play(
+          leader
+              .leadership
+              .read(state -> state.runs().get(id).fellBackBecause())
+              .flatMap(flow::fallback)
+              .orElse(flow));
       return true;
     } catch (RuntimeException e) {
       if (stopped || !(current.rewindIfFilesAreLost() || fallBack(current, e))) {
@@ -160,19 +165,19 @@ current.play(leader.leadership.read(state -> state.runs().get(id).fellBackBecaus
   }
 
   private boolean fallBack(DurableFlowContext failed, RuntimeException cause) {
-  boolean passes = cause instanceof Failure failure && failure.kind() == Failure.Kind.NOT_NOW;
-  if (passes || !failed.fallBack(describe(cause))) {
-    return false;
+    boolean passes = cause instanceof Failure failure && failure.kind() == Failure.Kind.NOT_NOW;
+    if (passes || !failed.fallBack(describe(cause))) {
+      return false;
+    }
+    LOG.warn("{} starts again in full", id, cause);
+    return true;
   }
-  LOG.warn("{} starts again in full", id, cause);
-  return true;
-}
 
-private static String describe(Throwable cause) {
-  return cause instanceof Failure failure ? failure.getMessage() : cause.toString();
-}
+  private static String describe(Throwable cause) {
+    return cause instanceof Failure failure ? failure.getMessage() : cause.toString();
+  }
 
-private void abort(Throwable cause) {
+  private void abort(Throwable cause) {
     if (!(cause instanceof Failure)) {
       LOG.error("{} failed", id, cause);
     }

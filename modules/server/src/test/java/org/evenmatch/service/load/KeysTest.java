@@ -59,7 +59,8 @@ class KeysTest extends DatasetsFixture {
     runs.drop(runs.cancel(job).id());
     cluster.setLeader("c");
 
-    assertThatThrownBy(() -> jobs.submit("k", "garbage", false)).hasMessageContaining("another job file");
+    assertThatThrownBy(() -> jobs.submit("k", "garbage", false))
+        .hasMessageContaining("another job file");
     assertThat(jobs.submit("k", JOB, false)).isEqualTo(job);
   }
 

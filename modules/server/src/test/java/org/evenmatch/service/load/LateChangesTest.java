@@ -1,6 +1,5 @@
 package org.evenmatch.service.load;
 
-import org.evenmatch.metadata.Kinship;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
@@ -13,6 +12,7 @@ import org.evenmatch.execution.coordinator.RunClient;
 import org.evenmatch.format.ReadOptions;
 import org.evenmatch.membership.Cluster;
 import org.evenmatch.metadata.BatchReceipt;
+import org.evenmatch.metadata.Kinship;
 import org.evenmatch.metadata.RefuseStart;
 import org.evenmatch.metadata.legacy.DropDataset;
 import org.evenmatch.service.CommittedJobs;
@@ -133,7 +133,8 @@ class LateChangesTest extends DatasetsFixture {
     load(null, false, "1,a\n");
     cluster.setLeader("c");
 
-    assertThatThrownBy(() -> jobs.submit("tonight", yaml, false)).hasMessageContaining("take a new key");
+    assertThatThrownBy(() -> jobs.submit("tonight", yaml, false))
+        .hasMessageContaining("take a new key");
     assertThat(runs.list()).isEmpty();
     assertThat(jobs.submit("tomorrow", yaml, false)).isEqualTo(runs.list().getFirst().id());
   }
@@ -151,7 +152,8 @@ class LateChangesTest extends DatasetsFixture {
     }
     cluster.setLeader("c");
 
-    assertThatThrownBy(() -> jobs.submit("tonight", yaml, false)).hasMessageContaining("take a new key");
+    assertThatThrownBy(() -> jobs.submit("tonight", yaml, false))
+        .hasMessageContaining("take a new key");
     assertThat(runs.list()).isEmpty();
   }
 
@@ -170,7 +172,9 @@ class LateChangesTest extends DatasetsFixture {
 
     assertThat(jobs.submit("tonight", yaml, false)).isEqualTo(job);
     // This repeat had looked for the key, in vain, before the first attempt arrived.
-    assertThat(runs.startOnce("tonight", Jobs.MATCH, "d", new byte[0], new Kinship("", "", true)).id()).isEqualTo(job);
+    assertThat(
+            runs.startOnce("tonight", Jobs.MATCH, "d", new byte[0], new Kinship("", "", true)).id())
+        .isEqualTo(job);
     assertThat(runs.list()).isEmpty();
   }
 }

@@ -44,7 +44,8 @@ class NightHistoriesTest extends NightsFixture {
   void everyJobEqualsAFullOneAndStaysSo(int seed) throws IOException {
     random = new Random(new SplittableRandom(seed).nextLong());
     records =
-        new NightlyRecords(NightlyRecords.Kind.values()[seed % 3], random, pick(List.of(8, 40, 120)));
+        new NightlyRecords(
+            NightlyRecords.Kind.values()[seed % 3], random, pick(List.of(8, 40, 120)));
     limits = new IncrementalFlow.Limits(1000, 1000, Double.MAX_VALUE);
     workers = pick(List.of(1, 2, 5, 9));
     for (String source : SOURCES) {
@@ -118,7 +119,8 @@ class NightHistoriesTest extends NightsFixture {
       case 7 -> {
         // A batch without a source may replace a source's records.
         if (records.kind() != NightlyRecords.Kind.MARC) {
-send(null, false, Map.of("", records.record(source + ":r" + count, false)));}
+          send(null, false, Map.of("", records.record(source + ":r" + count, false)));
+        }
         cluster.setLeader("a");
       }
       default -> load(source, false, changes(count, false));

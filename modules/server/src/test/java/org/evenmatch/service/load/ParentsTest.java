@@ -95,10 +95,10 @@ class ParentsTest extends NightsFixture {
   @Test
   void aYearWithSevenKeptJobsStaysFlat() throws IOException {
     // Enough pairs to outweigh the manifests.
-change(IntStream.range(RECORDS, 3 * RECORDS));
-drop(first);
-first = run(JOB);
-long fullBytes = jobFiles().stream().mapToLong(FileRef::size).sum();
+    change(IntStream.range(RECORDS, 3 * RECORDS));
+    drop(first);
+    first = run(JOB);
+    long fullBytes = jobFiles().stream().mapToLong(FileRef::size).sum();
     Deque<String> kept = new ArrayDeque<>(List.of(first));
     int[] mostFiles = new int[2];
     int[] mostState = new int[2];
