@@ -35,6 +35,7 @@ import org.evenmatch.record.Column;
 import org.evenmatch.record.RecordChunk;
 import org.evenmatch.result.Histogram;
 import org.evenmatch.result.Manifest;
+import org.evenmatch.result.MaskedFile;
 import org.evenmatch.result.PairScan;
 import org.evenmatch.runtime.LocalFlows;
 import org.evenmatch.score.Outcomes;
@@ -309,7 +310,7 @@ class ChangeRoundTest {
     List<String> read(Manifest layer) {
       Outcomes outcomes = new Outcomes(job.model());
       List<String> pairs = new ArrayList<>();
-      for (var part : layer.sources()) {
+      for (MaskedFile part : layer.sources()) {
         PairScan scan = new PairScan(part, Double.NEGATIVE_INFINITY, List.of(), 0, 0);
         while (scan != null) {
           PairScan.Answer answer = scan.run(files, () -> outcomes);
