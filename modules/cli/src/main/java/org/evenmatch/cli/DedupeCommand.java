@@ -30,6 +30,7 @@ import org.evenmatch.format.ReadOptions;
 import org.evenmatch.format.Reject;
 import org.evenmatch.format.input.InputFolders;
 import org.evenmatch.format.output.TableFormat;
+import org.evenmatch.io.OverrideTables;
 import org.evenmatch.job.JobFile;
 import org.evenmatch.job.Presets;
 import org.evenmatch.match.Report;
@@ -71,6 +72,12 @@ final class DedupeCommand implements Callable<Integer> {
   private @Nullable Path jobFile;
 
   @Option(
+      names = "--overrides",
+      paramLabel = "FILE",
+      description = "Decisions on records, as the CSV file that the command overrides writes.")
+  private @Nullable Path overrides;
+
+  @Option(
       names = "--skip-unreadable",
       description = "List unreadable records in rejects.csv and go on without them.")
   private boolean skipUnreadable;
@@ -101,7 +108,11 @@ final class DedupeCommand implements Callable<Integer> {
         Engine engine = Engine.open()) {
       // Its tasks would go on writing files until the process ends.
       Runtime.getRuntime().addShutdownHook(new Thread(() -> Uncheck.run(engine::close)));
+      if (overrides != null) {
+        OverrideTables.read(overrides, engine::addOverride);
+      }
       checkAndLoad(yaml, engine, folder.path().resolve("rejects.csv"));
+      warnOfAbsent(engine.absentFromOverrides());
       Files.writeString(folder.path().resolve("job.yaml"), yaml);
       JobResult result = run(engine, yaml);
       save(result, folder.path());
@@ -126,6 +137,14 @@ final class DedupeCommand implements Callable<Integer> {
           e);
     }
     return 0;
+  }
+
+  private static void warnOfAbsent(List<String> ids) {
+    if (!ids.isEmpty()) {
+      Display.warn(
+          "the overrides name %s that the files lack, such as '%s'"
+              .formatted(Display.count(ids.size(), "record"), ids.getFirst()));
+    }
   }
 
   private String jobText(List<Format> formats) throws IOException {

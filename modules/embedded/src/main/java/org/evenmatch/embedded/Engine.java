@@ -152,6 +152,18 @@ public final class Engine implements AutoCloseable {
     decide(Decision.split(parted, members, note(Decision.Kind.SPLIT, by, reason)));
   }
 
+  /** Adds a decision that was made elsewhere. Its records need not be live. */
+  public synchronized void addOverride(Decision decision) {
+    decided.replacedBy(decision).forEach(this::remove);
+    decided.add(decision);
+    overrides.add(decision);
+  }
+
+  /** The ids in overrides that no live record has. Their decisions rest. */
+  public synchronized List<String> absentFromOverrides() {
+    return absent(overrides.stream().flatMap(Decision::ids).distinct().toList());
+  }
+
   /** Takes back every decision that joins or parts two records. It fails if there is none. */
   public synchronized void forget(String one, String other) {
     decided.toForget(one, other).forEach(this::remove);
@@ -212,17 +224,17 @@ public final class Engine implements AutoCloseable {
   }
 
   private synchronized void decide(Decision decision) {
-    List<String> ids = decision.ids().toList();
+    List<String> absent = absent(decision.ids().toList());
+    if (!absent.isEmpty()) {
+      throw Failure.badInput("there is no live record " + absent.getFirst());
+    }
+    addOverride(decision);
+  }
+
+  private List<String> absent(List<String> ids) {
     Set<String> live =
         RecordLookup.liveIds(FileWork.Runner.here(workspace.files()), new Snapshot(batches), ids);
-    for (String id : ids) {
-      if (!live.contains(id)) {
-        throw Failure.badInput("there is no live record " + id);
-      }
-    }
-    decided.replacedBy(decision).forEach(this::remove);
-    decided.add(decision);
-    overrides.add(decision);
+    return ids.stream().filter(id -> !live.contains(id)).toList();
   }
 
   private void remove(Decision decision) {

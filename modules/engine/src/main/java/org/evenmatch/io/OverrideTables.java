@@ -1,13 +1,26 @@
 package org.evenmatch.io;
 
+import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.evenmatch.base.Failure;
 import org.evenmatch.base.Json;
 import org.evenmatch.dataset.override.Decision;
+import org.evenmatch.format.input.SmallTables;
 import org.evenmatch.format.output.RowWriter;
 import org.evenmatch.format.output.TableFormat;
+import org.evenmatch.record.FieldNames;
+import org.evenmatch.record.Text;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 
 /** The table of a data set's overrides. */
 public final class OverrideTables {
@@ -30,6 +43,70 @@ public final class OverrideTables {
       rows.endRow();
     }
     rows.finish();
+  }
+
+  /** Gives the decisions in a CSV file, without their times and texts. */
+  public static void read(Path file, Consumer<Decision> decisions) throws IOException {
+    List<String> header = new ArrayList<>();
+    SmallTables.read(
+        file,
+        (row, line) -> {
+          try {
+            if (header.isEmpty()) {
+              row.forEach(name -> header.add(FieldNames.canonical(name)));
+              requireHeader(header);
+            } else if (row.size() != header.size()) {
+              throw Failure.badInput(
+                  "the row has " + row.size() + " values but the header has " + header.size());
+            } else {
+              decisions.accept(parse(name -> row.get(header.indexOf(name))));
+            }
+          } catch (Failure failure) {
+            throw new Failure(
+                failure.kind(), file + ", line " + line + ": " + failure.getMessage(), failure);
+          }
+        });
+  }
+
+  private static void requireHeader(List<String> header) {
+    if (!header.containsAll(COLUMNS.subList(0, 3))) {
+      throw Failure.badInput(
+          "the first row must be a header with the columns decision, id_l and id_r");
+    }
+  }
+
+  private static Decision parse(UnaryOperator<String> cell) {
+    String label = cell.apply("decision").strip();
+    Decision.Kind kind =
+        Stream.of(Decision.Kind.values())
+            .filter(each -> each.label().equalsIgnoreCase(label))
+            .findAny()
+            .orElseThrow(
+                () ->
+                    Failure.badInput(
+                        "a decision is together, apart or split, not '" + label + "'"));
+    if (Text.isBlank(cell.apply("id_l")) || Text.isBlank(cell.apply("id_r"))) {
+      throw Failure.badInput("a decision needs both id_l and id_r");
+    }
+    Decision.Note note = Decision.Note.of(kind, 0, null, null);
+    if (kind != Decision.Kind.SPLIT) {
+      return Decision.of(cell.apply("id_l"), cell.apply("id_r"), note);
+    }
+    List<String> parted = ids(cell.apply("id_l"));
+    return Decision.split(
+        parted, Stream.concat(parted.stream(), ids(cell.apply("id_r")).stream()).toList(), note);
+  }
+
+  private static List<String> ids(String side) {
+    if (!side.startsWith("[\"")) {
+      return List.of(side);
+    }
+    try {
+      return JsonMapper.shared().readTree(side).valueStream().map(JsonNode::asString).toList();
+    } catch (JacksonException e) {
+      throw Failure.badInput(
+          "several ids must be a JSON array of texts: " + e.getOriginalMessage());
+    }
   }
 
   private static String side(List<String> ids) {

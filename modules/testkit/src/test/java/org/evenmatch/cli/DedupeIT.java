@@ -21,10 +21,14 @@ class DedupeIT {
         evenmatch generate --scale 0.000002 --out night >/dev/null
         echo 'entities: {apart_below: 0, one_per_source: true}' >>night/job.yaml
         echo '{"title": "no id"}' >>night/records/lib0001-part0.jsonl
-        evenmatch dedupe night/records/* --job night/job.yaml --skip-unreadable --out alone
         evenmatch cluster start --dir cluster --nodes 1 --tolerate 0
         export EVENMATCH_CLUSTER=cluster/cluster.yaml
         evenmatch load night night/records/* --source-per-file --rejects rejects.csv
+        evenmatch pairs "$(evenmatch run night/job.yaml)" --min-score 8 --out first.csv
+        evenmatch override night --apart $(sed -n 2p first.csv | cut -d, -f1,2 | tr , ' ')
+        evenmatch override night --together $(sed -n '2p;$p' first.csv | cut -d, -f1)
+        evenmatch overrides night --out overrides.csv
+        evenmatch dedupe night/records/* --job night/job.yaml --skip-unreadable --overrides overrides.csv --out alone
         job=$(evenmatch run night/job.yaml)
         evenmatch pairs "$job" --min-score 8 --out matches.csv
         evenmatch entities "$job" --out entities.csv

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.evenmatch.local.TestCluster;
+import org.evenmatch.metadata.ListRuns;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
@@ -97,6 +98,16 @@ class EntitiesIT {
         .contains(
             "Kept apart by the override --apart on a and c, made by Ann",
             "Joined by the override --together on c and d");
+    cluster.run("load", "o", file("p.csv", "id,left,right,title\ne,2,,u\n")).ok();
+    cluster.run("run", yaml).ok();
+    String later = cluster.run("run", yaml).ok().strip();
+    cluster.run("entities", later).ok();
+    assertThat(cluster.metadataAt(cluster.awaitLeader()).query(new ListRuns()))
+        .as("the later entities built on the first")
+        .anyMatch(run -> later.equals(run.parent()) && !run.inputRuns().isEmpty());
+    cluster.run("drop", "job", job).ok();
+    assertThat(entities(cluster.run("entities", later).ok()))
+        .isEqualTo(Map.of("a", "a", "b", "a", "c", "c", "d", "d", "e", "d"));
     assertThat(cluster.run("overrides", "o").ok())
         .matches("decision,id_l,id_r,time,by,reason\napart,a,c,20.*Z,Ann,\"=other, edition\"\n");
   }
