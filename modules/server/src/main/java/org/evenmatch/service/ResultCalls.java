@@ -82,6 +82,21 @@ public final class ResultCalls implements FileWork.Runner {
     return run(work, LONG_TIMEOUT);
   }
 
+  /** Runs all work as {@link #runLong} does. */
+  FileWork.Runner forWholeFiles() {
+    return new FileWork.Runner() {
+      @Override
+      public <A extends Packed> A run(FileWork<A> work) {
+        return runLong(work);
+      }
+
+      @Override
+      public int atOnce() {
+        return ResultCalls.this.atOnce();
+      }
+    };
+  }
+
   private <A extends Packed> A run(FileWork<A> work, Duration timeout) {
     String self = cluster.self().member().id();
     return holders

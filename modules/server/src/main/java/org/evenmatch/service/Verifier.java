@@ -85,7 +85,15 @@ public final class Verifier {
     Manifest manifest = Manifest.read(files, job.result().manifest(), job.spec());
     List<FileRef> all = new ArrayList<>(manifest.files());
     all.add(job.result().manifest());
-    List<String> copyFaults = checkCopies.apply(all);
+    return verify(job, manifest, checkCopies.apply(all), calls, calls.forWholeFiles());
+  }
+
+  static Verdict verify(
+      CommittedJob job,
+      Manifest manifest,
+      List<String> copyFaults,
+      FileWork.Runner lookUps,
+      FileWork.Runner calls) {
 
     List<String> faults = new ArrayList<>();
     Histogram total = new Histogram(job.outcomes());
@@ -96,7 +104,7 @@ public final class Verifier {
         audits(job.yaml(), manifest.sources(), new SplittableRandom().nextLong()),
         calls.atOnce(),
         audit -> {
-          FileAudit.Answer answer = calls.runLong(audit);
+          FileAudit.Answer answer = calls.run(audit);
           synchronized (total) {
             total.addEncoded(answer.histogram());
             samples.addAll(answer.samples());
@@ -107,9 +115,8 @@ public final class Verifier {
           }
           return new Done();
         });
-    Parallel.map(
-        manifest.sideFiles(), calls.atOnce(), file -> calls.runLong(new ReadThrough(file)));
-    faults.addAll(compareMatchFiles(job.yaml(), manifest, calls.atOnce(), calls::runLong));
+    Parallel.map(manifest.sideFiles(), calls.atOnce(), file -> calls.run(new ReadThrough(file)));
+    faults.addAll(compareMatchFiles(job.yaml(), manifest, calls.atOnce(), calls::run));
     if (total.pairs() != job.result().findings().pairs()) {
       faults.add(
           "the files hold "
@@ -128,9 +135,15 @@ public final class Verifier {
     if (!job.reproducible()) {
       samples.clear();
     }
-    faults.addAll(rescore(job, samples));
+    faults.addAll(rescore(job, lookUps, samples));
     return new Verdict(
-        id, faults.isEmpty(), all.size(), total.pairs(), samples.size(), faults, copyFaults);
+        job.id(),
+        faults.isEmpty(),
+        manifest.files().size() + 1,
+        total.pairs(),
+        samples.size(),
+        faults,
+        copyFaults);
   }
 
   /** How a part differs from what the manifest lists for it. */
@@ -212,7 +225,8 @@ public final class Verifier {
     return groups;
   }
 
-  private List<String> rescore(CommittedJob job, List<FileAudit.Sample> samples) {
+  private static List<String> rescore(
+      CommittedJob job, FileWork.Runner calls, List<FileAudit.Sample> samples) {
     RecordWindow records =
         new RecordWindow(
             job,

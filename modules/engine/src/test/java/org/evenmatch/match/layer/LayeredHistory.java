@@ -59,6 +59,7 @@ public final class LayeredHistory {
   private final Path scratch;
   private final Random random;
   private final int size;
+  private final int mostWorkers;
   private final SortedMap<String, Map<String, List<String>>> live = new TreeMap<>();
   private String job;
   private Snapshot snapshot;
@@ -66,6 +67,12 @@ public final class LayeredHistory {
   private Manifest layered;
 
   public LayeredHistory(MemoryFiles files, Path scratch, int seed, int size, Model model) {
+    this(files, scratch, seed, size, model, 7);
+  }
+
+  LayeredHistory(
+      MemoryFiles files, Path scratch, int seed, int size, Model model, int mostWorkers) {
+    this.mostWorkers = mostWorkers;
     this.files = files;
     this.scratch = scratch;
     this.size = size;
@@ -79,11 +86,12 @@ public final class LayeredHistory {
 
   /** The next night has new weights, a new prior and a new threshold. */
   public void reweigh(Model model) {
-    useJob(job(model));
+    job = job(model);
+    full = runInFull();
   }
 
-  public void useJob(String yaml) {
-    job = yaml;
+  void useThreshold(double threshold) {
+    job = job.replaceFirst("threshold: [^,]+", "threshold: " + threshold);
     full = runInFull();
   }
 
@@ -108,7 +116,7 @@ public final class LayeredHistory {
     live.putAll(came);
     snapshot = store(live);
     full = runInFull();
-    Manifest layer = cutOut(full(), came.keySet());
+    Manifest layer = came.isEmpty() ? null : cutOut(full(), came.keySet());
     Snapshot old = store(went);
     layered =
         inFlow(
@@ -121,7 +129,7 @@ public final class LayeredHistory {
     night(size, 1);
   }
 
-  Manifest inFlow(Function<FlowContext, Manifest> stages) {
+  private Manifest inFlow(Function<FlowContext, Manifest> stages) {
     Flow flow = context -> new Flow.Commit(stages.apply(context).save(context.sink()), List.of());
     return read((FileRef) new LocalFlows(3, files).run(flow).commit().result());
   }
@@ -209,7 +217,7 @@ public final class LayeredHistory {
 
   /** The number of workers varies, and with it the shards and the blocks that are split. */
   private MatchResult runInFull() {
-    LocalFlows flows = new LocalFlows(1 + random.nextInt(7), files);
+    LocalFlows flows = new LocalFlows(1 + random.nextInt(mostWorkers), files);
     return (MatchResult) flows.run(new MatchFlow(job, snapshot)).commit().result();
   }
 

@@ -46,7 +46,7 @@ class NextLayerTest {
       history.night(night == 2 ? 0 : 40);
       assertSame(history);
     }
-    assertThat(history.layered().layers().size()).isGreaterThan(4);
+    assertThat(history.layered().layers()).hasSize(5);
   }
 
   @Test
@@ -58,6 +58,32 @@ class NextLayerTest {
     history.deleteHalf();
     assertSame(history);
     assertThat(history.layered().histogram(history.outcomes()).binWidth()).isZero();
+  }
+
+  @Test
+  void matchFilesAreMaskedAndMadeAgainForNewWeights() {
+    LayeredHistory history = new LayeredHistory(files, scratch, 2, 3000, Model.WHOLE_WEIGHTS, 1);
+    for (int night = 0; night < 2; night++) {
+      history.night(200);
+      double threshold = history.full().scores().kept().threshold();
+      assertThat(history.layered().scores().kept().files()).isNotEmpty();
+      assertThat(pairs(history.layered(), history.outcomes(), threshold))
+          .isNotEmpty()
+          .isEqualTo(pairs(history.full(), history.outcomes(), threshold));
+      history.reweigh(Model.WHOLE_WEIGHTS);
+    }
+  }
+
+  @Test
+  void aNewThresholdKeepsEveryPart() {
+    LayeredHistory history = new LayeredHistory(files, scratch, 3, 250, Model.WHOLE_WEIGHTS);
+    List<Manifest.Part> before = history.layered().parts();
+    history.useThreshold(5);
+    history.night(0);
+
+    assertThat(history.layered().parts()).isEqualTo(before);
+    assertThat(history.layered().scores().kept().threshold()).isEqualTo(5);
+    assertSame(history);
   }
 
   private void assertSame(LayeredHistory history) {
