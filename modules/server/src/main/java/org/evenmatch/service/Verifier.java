@@ -171,8 +171,8 @@ public final class Verifier {
             ResultCalls.scattered(List.copyOf(kept.files().keySet())),
             atOnce,
             number -> {
-              MaskedFile part = manifest.source(number);
-              MaskedFile matches = manifest.source(number, kept.threshold());
+              MaskedFile part = whole(manifest.source(number));
+              MaskedFile matches = whole(manifest.source(number, kept.threshold()));
               MatchDigest.Answer expected =
                   digests.apply(new MatchDigest(yaml, part, kept.threshold()));
               MatchDigest.Answer found =
@@ -186,6 +186,11 @@ public final class Verifier {
         .stream()
         .flatMap(List::stream)
         .toList();
+  }
+
+  /** A match file holds, and its count includes, the masked matches too. */
+  private static MaskedFile whole(MaskedFile source) {
+    return MaskedFile.whole(source.file(), source.pairs());
   }
 
   /** Every file is in one audit, and has an even share of the sample. */

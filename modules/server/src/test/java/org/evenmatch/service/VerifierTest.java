@@ -68,6 +68,32 @@ class VerifierTest {
   }
 
   @Test
+  void aMatchFileIsCheckedWithItsMaskedPairsToo() {
+    Manifest.Part matches = new Manifest.Part(new FileRef("m", 1, List.of()), 2);
+    Mask.Piece bucket = new Mask.Piece(new FileRef("k", 1, List.of()), 0, new int[] {0, 1});
+    Manifest manifest =
+        new Manifest(
+            null,
+            List.of(new Manifest.Part(new FileRef("f", 1, List.of()), 3)),
+            Collections.singletonList(null),
+            new Mask(1, 1, List.of(bucket), new int[][] {{0, 1}}),
+            null,
+            new ScoreSummary(
+                0,
+                new double[] {2.5},
+                null,
+                new ScoreSummary.Kept(1, new TreeMap<>(Map.of(0, matches)))));
+
+    assertThat(
+            Verifier.compareMatchFiles(
+                "",
+                manifest,
+                1,
+                digest -> new MatchDigest.Answer(digest.part().mask().isEmpty() ? 2 : 1, 7)))
+        .isEmpty();
+  }
+
+  @Test
   void everyFileIsAuditedOnceWithOthersOfItsHolders() {
     List<MaskedFile> parts =
         IntStream.range(0, 3000)
