@@ -110,7 +110,7 @@ class ParentsTest extends NightsFixture {
         drop(kept.remove());
       }
       compact();
-      int half = night / 183;
+int half = night / 183;
       mostFiles[half] = Math.max(mostFiles[half], jobFiles().size());
       mostState[half] = Math.max(mostState[half], cluster.read(s -> Wire.encode(s.runs()).length));
       assertThat(jobFiles().stream().mapToLong(FileRef::size).sum()).isLessThan(3 * fullBytes);
