@@ -3,6 +3,7 @@ package org.evenmatch.service.load;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.math.BigInteger;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -11,6 +12,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.evenmatch.base.Wire;
 import org.evenmatch.files.FileRef;
+import org.evenmatch.format.ReadOptions;
 import org.evenmatch.match.IncrementalFlow;
 import org.evenmatch.match.Origin;
 import org.junit.jupiter.api.BeforeEach;
@@ -110,7 +112,7 @@ class ParentsTest extends NightsFixture {
         drop(kept.remove());
       }
       compact();
-int half = night / 183;
+      int half = night / 183;
       mostFiles[half] = Math.max(mostFiles[half], jobFiles().size());
       mostState[half] = Math.max(mostState[half], cluster.read(s -> Wire.encode(s.runs()).length));
       assertThat(jobFiles().stream().mapToLong(FileRef::size).sum()).isLessThan(3 * fullBytes);
@@ -135,11 +137,16 @@ int half = night / 183;
     return result(run(JOB)).origin();
   }
 
+  /** The unused field makes the first segments too large for packs, as real ones are. */
   private void change(IntStream ids) throws IOException {
-    load(
-        "a",
-        false,
-        ids.mapToObj(id -> id + ",w" + random.nextInt(RECORDS / 8) + "\n")
-            .collect(Collectors.joining()));
+    String rows =
+        ids.mapToObj(id -> id + ",w" + random.nextInt(RECORDS / 8) + "," + noise() + "\n")
+            .collect(Collectors.joining("", "id,v,unused\n", ""));
+    ReadOptions options = ReadOptions.DEFAULT.withSource("a");
+    datasets.load("d", caller("k" + keys++), options, null, csv(rows), null);
+  }
+
+  private String noise() {
+    return new BigInteger(320, random).toString(36);
   }
 }
