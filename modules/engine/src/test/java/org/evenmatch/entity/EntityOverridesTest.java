@@ -82,7 +82,7 @@ class EntityOverridesTest {
     int kinds = 1 + random.nextInt(3);
     for (int left = 1 + random.nextInt(ids.size()); left > 0; left--) {
       Collections.shuffle(ids, random);
-      Kind kind = Kind.values()[random.nextInt(kinds)];
+      Kind kind = List.of(Kind.TOGETHER, Kind.APART, Kind.SPLIT).get(random.nextInt(kinds));
       Decision next =
           kind == Kind.SPLIT
               ? Decision.split(ids.subList(0, 1 + random.nextInt(2)), ids.subList(0, 4), note(kind))
