@@ -45,7 +45,7 @@ class NightHistoriesTest extends NightsFixture {
     random = new Random(new SplittableRandom(seed).nextLong());
     records =
         new NightlyRecords(
-            NightlyRecords.Kind.values()[seed % 3], random, pick(List.of(8, 40, 120)));
+            List.of(NightlyRecords.Kind.values()).get(seed % 3), random, pick(List.of(8, 40, 120)));
     limits = new IncrementalFlow.Limits(1000, 1000, Double.MAX_VALUE);
     workers = pick(List.of(1, 2, 5, 9));
     for (String source : SOURCES) {
