@@ -1,6 +1,7 @@
 package org.evenmatch.embedded;
 
 import java.io.OutputStream;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -167,13 +168,15 @@ public final class JobResult {
     EntityFlow full =
         new EntityFlow(
             snapshot, stored.manifest(), stored.yaml(), stored.lowestScore(minScore), overrides);
+    List<MatchResult> since = new ArrayList<>(List.of(stored.result()));
     for (JobResult job = parent; job != null; job = job.parent) {
       FileRef earlier = job.storedEntities(minScore);
       if (earlier != null && IncrementalEntityFlow.agree(stored.spec(), job.stored.spec())) {
-        boolean same = stored.result().origin().hasRecordsOf(job.id);
+
         return new IncrementalEntityFlow(
-            full, new IncrementalEntityFlow.Earlier(job.asParent(), job.overrides, earlier, same));
+            full, new IncrementalEntityFlow.Earlier(job.asParent(), job.overrides, earlier, since));
       }
+      since.add(job.stored.result());
     }
     return full;
   }

@@ -64,7 +64,7 @@ final class ActiveOverrides {
         IntList members = IntArrayList.toList(IntStream.range(0, group.size()));
         stars.write(members, (member, view) -> view.set(IdView.of(group.get(member))), 0);
       }
-      return stars.sent();
+      return stars.sent(Map.of());
     }
   }
 

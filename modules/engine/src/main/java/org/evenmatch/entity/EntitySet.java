@@ -35,6 +35,7 @@ import org.jspecify.annotations.Nullable;
  * @param splitRecords the records in components that the rules split; null before format 4
  * @param parts the files of the last full run
  * @param patches what has changed since that run; null if nothing has
+ * @param tiles what that run has listed for later ones, if anything
  */
 public record EntitySet(
     int version,
@@ -43,7 +44,8 @@ public record EntitySet(
     int pages,
     List<FileRef> parts,
     @Nullable Long splitRecords,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Patches patches) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Patches patches,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable TileMatches tiles) {
   static final int VERSION = 1;
 
   /** A lookup stops counting an entity's records once it has passed this many. */
@@ -72,9 +74,10 @@ public record EntitySet(
    */
   public record Patches(Map<Integer, FileRef> files, long rows, boolean overSplit) {}
 
-  static EntitySet of(SaveEntities.Counts counts, int pages, List<FileRef> parts) {
+  static EntitySet of(
+      SaveEntities.Counts counts, int pages, List<FileRef> parts, @Nullable TileMatches tiles) {
     return new EntitySet(
-        VERSION, counts.records(), counts.entities(), pages, parts, counts.split(), null);
+        VERSION, counts.records(), counts.entities(), pages, parts, counts.split(), null, tiles);
   }
 
   /** The set in which some parts have new patches. */
@@ -88,7 +91,8 @@ public record EntitySet(
         pages,
         parts,
         counts.split(),
-        new Patches(all, counts.patched(), partsListSplit()));
+        new Patches(all, counts.patched(), partsListSplit()),
+        tiles);
   }
 
   SaveEntities.Counts counts() {
@@ -107,9 +111,10 @@ public record EntitySet(
         patchFiles().get(number));
   }
 
-  /** The parts and their patches. */
+  /** All files that the set keeps. */
   public List<FileRef> files() {
-    return Stream.concat(parts.stream(), patchFiles().values().stream()).toList();
+    Stream<FileRef> rows = Stream.concat(parts.stream(), patchFiles().values().stream());
+    return (tiles == null ? rows : Stream.concat(rows, tiles.files())).toList();
   }
 
   private Map<Integer, FileRef> patchFiles() {

@@ -10,6 +10,7 @@ import java.util.function.Function;
 import org.evenmatch.dataset.Batch;
 import org.evenmatch.dataset.Segment;
 import org.evenmatch.dataset.SnapshotParts;
+import org.evenmatch.files.FileRange;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.job.EntityRules;
 import org.evenmatch.job.JobSpec;
@@ -52,10 +53,15 @@ final class EntityStages {
   Flow.Commit runAll() {
     Homes homes = sizes.homes(records);
     int pages = (int) (records / homes.count() / PAGE_ROWS) + 1;
+    Stage<LevelOutput> scan = scan(homes, null, Map.of());
     List<Stage.Accepted<SaveEntities.Counts>> saved =
-        run(homes, records, null, pages, List.of(), rows -> rows);
+        run(homes, records, scan, pages, List.of(), rows -> rows);
     List<FileRef> files = saved.stream().map(task -> task.files().getFirst()).toList();
-    return EntitySet.of(new SaveEntities.Counts(0, 0, 0, 0).plus(saved, records), pages, files)
+    return EntitySet.of(
+            new SaveEntities.Counts(0, 0, 0, 0).plus(saved, records),
+            pages,
+            files,
+            TileMatches.save(flow, scan, homes.level().partitions()))
         .commit(flow.sink());
   }
 
@@ -68,11 +74,13 @@ final class EntityStages {
               found.partitions(kept.size(), FindDirtyRecords.IDS, FindDirtyRecords.ROWS + 1),
               task.worker()));
     }
+    Homes homes = sizes.homes(count, earlier.parts().size());
+    TileMatches tiles = earlier.tiles();
     List<Stage.Accepted<SaveEntities.Counts>> saved =
         run(
-            sizes.homes(count, earlier.parts().size()),
+            homes,
             count,
-            dirty,
+            scan(homes, dirty, tiles == null ? Map.of() : tiles.read(flow.files())),
             earlier.pages(),
             List.of(kept),
             rows -> new PatchEntities(rows, earlier.part(rows.resolve().home()).patch()));
@@ -91,11 +99,11 @@ final class EntityStages {
   private List<Stage.Accepted<SaveEntities.Counts>> run(
       Homes homes,
       long count,
-      @Nullable IdFilter only,
+      Stage<LevelOutput> scan,
       int pages,
       List<List<FlowContext.Route>> more,
       Function<SaveEntities, Work<SaveEntities.Counts>> save) {
-    Components components = new Components(flow, sizes, homes, count, scan(homes, only));
+    Components components = new Components(flow, sizes, homes, count, scan);
     List<List<FlowContext.Route>> inputs = new ArrayList<>();
     if (ruled) {
       EntityJob.share(flow, of.shared(job));
@@ -112,7 +120,8 @@ final class EntityStages {
   }
 
   /** One stage sends both the stars and the records to the homes, so they share one exchange. */
-  private Stage<LevelOutput> scan(Homes homes, @Nullable IdFilter only) {
+  private Stage<LevelOutput> scan(
+      Homes homes, @Nullable IdFilter only, Map<String, FileRange> lists) {
     Map<Segment, Integer> sources = ruled ? sources() : Map.of();
     ScanPlan plan = new ScanPlan();
     for (int part = 0; part < parts.size(); part++) {
@@ -124,8 +133,9 @@ final class EntityStages {
       plan.add(new SpreadIds(placed.part(), part, ruled ? ofPieces : null), placed.worker());
     }
     ResultShare.plan(flow, "entity-scans", of.manifest(), of.minScore()).forEach(plan::add);
-    ContractionLevel level = new ContractionLevel(0, homes.shards());
-    List<Task<LevelOutput>> tasks = new ArrayList<>(plan.tasks(of.shared(job), level, sizes, only));
+    ContractionLevel level = homes.level();
+    List<Task<LevelOutput>> tasks =
+        new ArrayList<>(plan.tasks(of.shared(job), level, sizes, only, lists));
     tasks.addAll(overrides.links(flow, level));
     return flow.submit("scan", LevelOutput.class, tasks);
   }

@@ -2,8 +2,12 @@ package org.evenmatch.entity;
 
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
+import org.evenmatch.base.ByteReader;
+import org.evenmatch.base.Compression;
+import org.evenmatch.files.FileRange;
 import org.evenmatch.record.Column;
 import org.evenmatch.result.MaskedFile;
 import org.evenmatch.result.PageShape;
@@ -15,55 +19,111 @@ final class FindStars {
   /** Room for many sub-blocks of a split block, in a table that stays near the processor. */
   private static final long MAX_GATHERED_BYTES = 8 << 20;
 
+  private final TaskContext context;
   private final LongPredicate matches;
   private final boolean counted;
-  private final Predicate<IdView> wanted;
+  private final long memory;
   private final StarWriter out;
   private final StarBuilder gathered = new StarBuilder();
 
-  /** It may leave out any star that has a record which is not wanted. */
-  FindStars(EntityJob job, Predicate<IdView> wanted, StarWriter out) {
-    this.wanted = wanted;
-    this.matches = job::isMatch;
+  FindStars(TaskContext context, EntityJob job, long memory, StarWriter out) {
+    this.context = context;
+    this.matches = new RememberedTest(job::isMatch);
     this.counted = job.rules().limitsScores();
+    this.memory = memory;
     this.out = out;
   }
 
-  void run(TaskContext context, List<MaskedFile> files, long memory) {
-    SectionReader.forEach(
-        context,
-        files,
-        matches,
-        section -> {
-          add(section);
-          if (gathered.heapBytes() > Math.min(memory, MAX_GATHERED_BYTES)) {
-            gathered.drain(out);
-          }
-        });
+  /** Finds all stars, and lists the matches of tiles. */
+  void findAll(List<MaskedFile> files, TileMatches.Writer lists) {
+    for (MaskedFile file : files) {
+      SectionReader.forEach(
+          context,
+          List.of(file),
+          _ -> true,
+          section -> {
+            if (hasMatch(section)) {
+              Column ids = section.ids();
+              add(
+                  ids,
+                  new SectionComponents(
+                      section, ids.rows(), matches, new byte[0], lists.open(section, matches)));
+            }
+            lists.endSection();
+          });
+      lists.endFile(file.file());
+    }
     gathered.drain(out);
+  }
+
+  /** Finds the stars of the matches between wanted records, given what {@link #findAll} listed. */
+  void findAmong(Predicate<IdView> wanted, List<MaskedFile> files, Map<String, FileRange> lists) {
+    for (MaskedFile file : files) {
+      FileRange range = lists.get(file.file().name());
+      ByteReader in =
+          new ByteReader(
+              range == null ? new byte[0] : Compression.decompress(range.read(context.files())));
+      SectionReader.forEach(
+          context,
+          List.of(file),
+          _ -> true,
+          section -> {
+            byte[] listed = range == null ? new byte[0] : in.readSized();
+            if (!hasMatch(section)) {
+              return;
+            }
+            Column ids = section.narrow(all -> rows(all, wanted));
+            List<ResultFile.Page> pages =
+                section.pages().stream()
+                    .filter(page -> mayHold(page, section.masked(), ids.rows()))
+                    .toList();
+            if (!pages.isEmpty()) {
+              add(
+                  ids,
+                  new SectionComponents(
+                      new ResultFile.Section(section.members(), pages),
+                      ids.rows(),
+                      matches,
+                      listed,
+                      null));
+            }
+          });
+    }
+    gathered.drain(out);
+  }
+
+  private boolean hasMatch(ResultFile.Section section) {
+    return section.pages().stream().anyMatch(page -> page.select(matches) != null);
+  }
+
+  private static BitSet rows(Column ids, Predicate<IdView> wanted) {
+    IdView id = new IdView();
+    BitSet rows = new BitSet(ids.rows());
+    for (int row = 0; row < ids.rows(); row++) {
+      if (wanted.test(id.set(ids, row))) {
+        rows.set(row);
+      }
+    }
+    return rows;
+  }
+
+  /** Whether a page may have a pair that is not masked. */
+  private static boolean mayHold(ResultFile.Page page, BitSet masked, int members) {
+    return page.shape() instanceof PageShape.Rectangle(int row, int column, int columns)
+        ? masked.nextClearBit(row) < row + page.places() / columns
+            && masked.nextClearBit(column) < column + columns
+        : masked.nextClearBit(0) < members;
   }
 
   /**
    * The tiles of a block meet the same records again, so their stars are gathered. A small block is
    * whole in its page, and its stars leave at once.
    */
-  private void add(ResultFile.Section section) {
-    Column column = section.ids();
+  private void add(Column column, SectionComponents components) {
     StarWriter.Ids ids = (row, view) -> view.set(column, row);
     IdView id = new IdView();
-    BitSet rows = new BitSet(column.rows());
-    for (int row = 0; row < column.rows(); row++) {
-      if (wanted.test(id.set(column, row))) {
-        rows.set(row);
-      }
-    }
-    SectionComponents components =
-        new SectionComponents(among(section, rows), column.rows(), matches);
     components.forEach(
         members -> {
-          if (!rows.get(members.getInt(0))) {
-            return;
-          }
           long count = counted ? components.matches(members) : 0;
           if (!components.isInTile(members.getInt(0))) {
             out.write(members, ids, count);
@@ -75,19 +135,8 @@ final class FindStars {
             gathered.unite(first, gathered.add(ids.get(members.getInt(i), id)));
           }
         });
-  }
-
-  /** A section without the pages that cannot hold a pair of these members. */
-  private static ResultFile.Section among(ResultFile.Section section, BitSet members) {
-    return new ResultFile.Section(
-        section.members(),
-        section.pages().stream().filter(page -> mayHold(page, members)).toList());
-  }
-
-  private static boolean mayHold(ResultFile.Page page, BitSet members) {
-    return page.shape() instanceof PageShape.Rectangle(int row, int column, int columns)
-        ? !members.get(row, row + page.places() / columns).isEmpty()
-            && !members.get(column, column + columns).isEmpty()
-        : !members.isEmpty();
+    if (gathered.heapBytes() > Math.min(memory, MAX_GATHERED_BYTES)) {
+      gathered.drain(out);
+    }
   }
 }

@@ -14,6 +14,10 @@ record Homes(int count, int shardsEach) {
     return count * shardsEach;
   }
 
+  ContractionLevel level() {
+    return new ContractionLevel(0, shards());
+  }
+
   int firstShard(int home) {
     return home * shardsEach;
   }

@@ -7,16 +7,18 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.evenmatch.dataset.FileShares;
 import org.evenmatch.dataset.Placement;
 import org.evenmatch.dataset.Snapshot;
-import org.evenmatch.dataset.SnapshotDiff;
-import org.evenmatch.dataset.SnapshotParts;
+import org.evenmatch.dataset.SnapshotPart;
 import org.evenmatch.dataset.override.Decision;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.job.JobFile;
 import org.evenmatch.job.JobSpec;
+import org.evenmatch.match.ChangedVersions;
 import org.evenmatch.match.CheckFilesWork;
 import org.evenmatch.match.IncrementalFlow;
+import org.evenmatch.match.MatchResult;
 import org.evenmatch.result.Manifest;
 import org.evenmatch.result.MaskedFile;
 import org.evenmatch.task.Flow;
@@ -41,6 +43,9 @@ import org.evenmatch.task.Task;
  */
 public record IncrementalEntityFlow(EntityFlow full, Earlier earlier, Limits limits)
     implements Flow {
+  private static final FileShares.Limits VERSIONS_PER_TASK =
+      new FileShares.Limits(200_000, 1_000_000);
+
   /** About what a full run exchanges for each record. */
   private static final int EXCHANGED_BYTES = 40;
 
@@ -59,10 +64,13 @@ public record IncrementalEntityFlow(EntityFlow full, Earlier earlier, Limits lim
    *
    * @param entities their directory. One limit must select their matches and those of the later
    *     run.
-   * @param sameRecords whether it is known that no record has changed since
+   * @param since the results of all jobs after it, up to the later run's own
    */
   public record Earlier(
-      IncrementalFlow.Parent job, List<Decision> overrides, FileRef entities, boolean sameRecords) {
+      IncrementalFlow.Parent job,
+      List<Decision> overrides,
+      FileRef entities,
+      List<MatchResult> since) {
     Snapshot snapshot() {
       return job.snapshot();
     }
@@ -92,19 +100,21 @@ public record IncrementalEntityFlow(EntityFlow full, Earlier earlier, Limits lim
         || set.counts().patched() > limits.patched() * set.records()) {
       return full.run(flow);
     }
-    Snapshot before = earlier.sameRecords() ? full.snapshot() : earlier.snapshot();
-    SnapshotDiff diff = SnapshotDiff.of(flow, "diff", before, full.snapshot(), job.loadedFields());
+    List<SnapshotPart.Piece> changed =
+        earlier.since().stream()
+            .flatMap(later -> ChangedVersions.read(flow.files(), later).pieces().stream())
+            .toList();
     ActiveOverrides active = new ActiveOverrides(flow, full.snapshot(), full.overrides());
     List<String> decided =
         active.differFrom(
             new ActiveOverrides(
                 new PrefixedFlowContext(flow, "earlier"), earlier.snapshot(), earlier.overrides()));
-    if (diff.isEmpty() && decided.isEmpty()) {
+    if (changed.isEmpty() && decided.isEmpty()) {
       CheckFilesWork.submit(flow, set.files()).await();
       return set.commit(flow.sink());
     }
     Stage<Long> dirty =
-        findDirty(flow, set, sendTouched(flow, job, diff, decided, set.parts().size()));
+        findDirty(flow, set, sendTouched(flow, job, changed, decided, set.parts().size()));
     long count = sum(dirty);
     EntityStages stages = new EntityStages(flow, full, job, active);
     if (!flow.decide(
@@ -134,14 +144,25 @@ public record IncrementalEntityFlow(EntityFlow full, Earlier earlier, Limits lim
   }
 
   private Stage<Long> sendTouched(
-      FlowContext flow, JobSpec job, SnapshotDiff diff, List<String> decided, int homes) {
+      FlowContext flow,
+      JobSpec job,
+      List<SnapshotPart.Piece> changed,
+      List<String> decided,
+      int homes) {
     EntityJob.Shared shared = full.shared(job);
     List<Task<Long>> tasks = new ArrayList<>();
-    for (SnapshotParts.Placed placed :
-        Stream.concat(diff.went().stream(), diff.came().stream()).toList()) {
+    for (FileShares.Share<SnapshotPart.Piece> placed :
+        FileShares.plan(
+            flow,
+            "changed-versions",
+            changed,
+            piece -> piece.segment().file(),
+            SnapshotPart.Piece::rows,
+            VERSIONS_PER_TASK)) {
       tasks.add(
           Components.task(
-              new SendTouched(List.of(placed.part()), List.of(), List.of(), shared, homes),
+              new SendTouched(
+                  List.of(new SnapshotPart(placed.items())), List.of(), List.of(), shared, homes),
               List.of(),
               placed.worker()));
     }

@@ -1,6 +1,7 @@
 package org.evenmatch.entity;
 
 import java.util.List;
+import java.util.Map;
 import org.evenmatch.task.Stage;
 
 /**
@@ -8,8 +9,14 @@ import org.evenmatch.task.Stage;
  *
  * @param unshared the links of which the homes got no copy
  * @param answers the questions that it answered
+ * @param listed where a scan task's pack has the {@link TileMatches} of each result file
  */
-record LevelOutput(long links, long unshared, long questions, long answers) {
+record LevelOutput(
+    long links, long unshared, long questions, long answers, Map<String, int[]> listed) {
+  LevelOutput(long links, long unshared, long questions, long answers) {
+    this(links, unshared, questions, answers, Map.of());
+  }
+
   static LevelOutput total(List<Stage.Accepted<LevelOutput>> tasks) {
     return tasks.stream()
         .map(Stage.Accepted::summary)

@@ -5,7 +5,9 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.evenmatch.files.FileRange;
 import org.evenmatch.result.MaskedFile;
 import org.evenmatch.task.Task;
 import org.jspecify.annotations.Nullable;
@@ -41,13 +43,19 @@ final class ScanPlan {
       EntityJob.Shared job,
       ContractionLevel level,
       ContractionLimits sizes,
-      @Nullable IdFilter only) {
+      @Nullable IdFilter only,
+      Map<String, FileRange> lists) {
     List<Task<LevelOutput>> tasks = new ArrayList<>();
     byWorker.forEach(
         (worker, items) -> {
           for (Pack pack : pack(items, sizes.threads())) {
+            Map<String, FileRange> own =
+                pack.files.stream()
+                    .map(file -> file.file().name())
+                    .filter(lists::containsKey)
+                    .collect(Collectors.toMap(name -> name, lists::get));
             ScanInputs work =
-                new ScanInputs(pack.parts, pack.files, job, level, sizes.memory(), only);
+                new ScanInputs(pack.parts, pack.files, job, level, sizes.memory(), only, own);
             long bytes = pack.files.stream().mapToLong(part -> part.file().size()).sum();
             tasks.add(new Task<>(work, List.of(), worker, 0, pack.cost).withLocalBytes(bytes));
           }

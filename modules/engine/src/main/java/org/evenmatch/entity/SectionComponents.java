@@ -5,9 +5,11 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
+import org.evenmatch.base.ByteReader;
 import org.evenmatch.result.PageShape;
 import org.evenmatch.result.ResultFile;
 import org.evenmatch.score.RowBits;
+import org.jspecify.annotations.Nullable;
 
 /** The components among the members of one section of a result file. */
 final class SectionComponents {
@@ -19,6 +21,21 @@ final class SectionComponents {
   private final int[] counts;
 
   SectionComponents(ResultFile.Section section, int members, LongPredicate matches) {
+    this(section, members, matches, new byte[0], null);
+  }
+
+  /**
+   * The same, with a section's {@link TileMatches}.
+   *
+   * @param listed the matches in its tiles; if there are none, the tiles are decoded
+   * @param decoded takes each match that is decoded from a tile
+   */
+  SectionComponents(
+      ResultFile.Section section,
+      int members,
+      LongPredicate matches,
+      byte[] listed,
+      PageShape.@Nullable PairVisitor decoded) {
     sets.growTo(members);
     counts = new int[members];
     PageStack.scanOthers(
@@ -34,10 +51,35 @@ final class SectionComponents {
     for (PageStack stack : PageStack.of(section)) {
       inTile.set(stack.firstRow(), stack.firstRow() + stack.rows());
       inTile.set(stack.firstColumn(), stack.firstColumn() + stack.columns());
-      long[] joined = new long[stack.words()];
-      stack.scan(
-          matches, (row, bits) -> join(stack.firstRow() + row, stack.firstColumn(), bits, joined));
+      if (listed.length == 0) {
+        decode(stack, matches, decoded);
+      }
     }
+    BitSet masked = section.masked();
+    for (ByteReader in = new ByteReader(listed); in.hasMore(); ) {
+      int left = in.readVarInt();
+      int right = in.readVarInt();
+      if (!masked.get(left) && !masked.get(right)) {
+        sets.unite(left, right);
+        counts[left]++;
+      }
+    }
+  }
+
+  private void decode(
+      PageStack stack, LongPredicate matches, PageShape.@Nullable PairVisitor decoded) {
+    long[] joined = new long[stack.words()];
+    stack.scan(
+        matches,
+        (row, bits) -> {
+          join(stack.firstRow() + row, stack.firstColumn(), bits, joined);
+          for (int word = 0; decoded != null && word < joined.length; word++) {
+            for (long left = bits[word]; left != 0; left &= left - 1) {
+              decoded.accept(
+                  stack.firstRow() + row, stack.firstColumn() + RowBits.column(word, left), 0);
+            }
+          }
+        });
   }
 
   /** Visits the members of each component that has two or more, in rising order. */

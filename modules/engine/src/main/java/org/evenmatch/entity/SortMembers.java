@@ -83,14 +83,16 @@ record SortMembers(int owner, Layout layout) implements Work<SortMembers.Found> 
           && Marks.anyOpposed(IntStream.of(members).flatMap(row -> IntStream.of(marksOf(row))));
     }
 
-    /** The rows by component, and then by id. */
+    /** The rows by component. */
     int[] order() {
-      Column column = ids.build();
-      int[] order = IntStream.range(0, column.rows()).toArray();
-      IntArrays.radixSortIndirect(order, components.toIntArray(), false);
-      for (int first = 0, end; first < order.length; first = end) {
-        end = endOfComponent(order, first);
-        IntArrays.unstableSort(order, first, end, (a, b) -> column.compare(a, column, b));
+      int[] next = new int[matches.size() + 1];
+      components.forEach(component -> next[component + 1]++);
+      for (int component = 1; component < next.length; component++) {
+        next[component] += next[component - 1];
+      }
+      int[] order = new int[components.size()];
+      for (int row = 0; row < order.length; row++) {
+        order[next[components.getInt(row)]++] = row;
       }
       return order;
     }
@@ -165,6 +167,7 @@ record SortMembers(int owner, Layout layout) implements Work<SortMembers.Found> 
     EntityRules rules = job.rules();
     boolean large = ComponentMembers.isLarge(members.length);
     Column ids = rows.ids.build();
+    IntArrays.unstableSort(members, (a, b) -> ids.compare(a, ids, b));
     IdView id = new IdView();
     for (int i = 0; i < members.length; i++) {
       int row = members[i];

@@ -2,6 +2,7 @@ package org.evenmatch.entity;
 
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.BitSet;
+import java.util.Map;
 import org.evenmatch.base.ByteReader;
 import org.evenmatch.base.ByteWriter;
 import org.evenmatch.task.TaskContext;
@@ -82,8 +83,8 @@ final class StarWriter {
     stars++;
   }
 
-  LevelOutput sent() {
-    return new LevelOutput(out.count(), out.count(), stars, 0);
+  LevelOutput sent(Map<String, int[]> tileMatches) {
+    return new LevelOutput(out.count(), out.count(), stars, 0, tileMatches);
   }
 
   private int list(IdView id) {

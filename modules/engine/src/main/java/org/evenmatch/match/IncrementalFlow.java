@@ -90,7 +90,11 @@ public record IncrementalFlow(MatchFlow full, Parent parent, Limits limits) impl
     intact.await();
     FileRef analysisFile = same ? saved.file() : whole.analysis().save(flow.sink());
     return MatchResult.commit(
-        flow, whole, analysisFile, new Origin(parent.id(), diff.changedRecords(), null));
+        flow,
+        whole,
+        analysisFile,
+        new Origin(parent.id(), diff.changedRecords(), null),
+        ChangedVersions.of(diff));
   }
 
   /** Why the parent's layers are due to be folded into one, if they are. */

@@ -38,6 +38,7 @@ public record MatchFlow(
   @Override
   public Commit run(FlowContext flow) {
     MatchPass pass = MatchPass.full(flow, yaml, job, snapshot, sampled);
-    return MatchResult.commit(flow, pass, pass.analysis().save(flow.sink()), Origin.full(reason));
+    return MatchResult.commit(
+        flow, pass, pass.analysis().save(flow.sink()), Origin.full(reason), ChangedVersions.NONE);
   }
 }

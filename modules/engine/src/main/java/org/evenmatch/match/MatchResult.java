@@ -1,5 +1,6 @@
 package org.evenmatch.match;
 
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,9 +28,10 @@ public record MatchResult(
   /**
    * The job's {@link StoredAnalysis}.
    *
-   * @param bytes the size of one copy of the files that only it needs
+   * @param changes its {@link ChangedVersions}, if it has any
+   * @param bytes the size of one copy of the files that only these two need
    */
-  public record Analysis(FileRef file, long bytes) {}
+  public record Analysis(FileRef file, @Nullable FileRef changes, long bytes) {}
 
   public MatchResult {
     origin = Objects.requireNonNullElse(origin, Origin.full("a release before 0.6.0 ran it"));
@@ -41,18 +43,21 @@ public record MatchResult(
   }
 
   /** Saves the manifest of a whole result, whose analysis is saved already. */
-  static Flow.Commit commit(FlowContext flow, MatchPass whole, FileRef analysis, Origin origin) {
+  static Flow.Commit commit(
+      FlowContext flow, MatchPass whole, FileRef analysis, Origin origin, ChangedVersions changed) {
     FileRef manifest = whole.manifest().save(flow.sink());
     Map<String, FileRef> keep = new LinkedHashMap<>();
     long bytes = add(keep, whole.manifest().files()) + add(keep, List.of(manifest));
-    long more = add(keep, whole.analysis().files()) + add(keep, List.of(analysis));
+    List<FileRef> others = new ArrayList<>(List.of(analysis));
+    FileRef changes = changed.save(flow.sink(), others);
+    long more = add(keep, whole.analysis().files()) + add(keep, others);
     return new Flow.Commit(
         new MatchResult(
             manifest,
             bytes,
             whole.heavyCopies(),
             whole.findings().storing(bytes),
-            new Analysis(analysis, more),
+            new Analysis(analysis, changes, more),
             origin),
         List.copyOf(keep.values()));
   }

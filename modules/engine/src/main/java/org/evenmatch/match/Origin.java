@@ -1,6 +1,5 @@
 package org.evenmatch.match;
 
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,10 +17,5 @@ public record Origin(
 
   static Origin full(String because) {
     return new Origin(null, null, because);
-  }
-
-  /** Whether the job built on this one, and found no record changed. */
-  public boolean hasRecordsOf(String job) {
-    return job.equals(parent) && Objects.equals(changedRecords, 0L);
   }
 }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import org.evenmatch.base.ByteReader;
@@ -46,6 +47,29 @@ public record ResultFile(List<Section> sections) {
       Column ids = PackedIds.unpack(members.packedIds);
       members.findMasked(() -> ids);
       return ids;
+    }
+
+    /** Like {@link #ids}, but from now on all members count as masked except some chosen ones. */
+    public Column narrow(Function<Column, BitSet> choice) {
+      Column ids = PackedIds.unpack(members.packedIds);
+      int[] chosen = choice.apply(ids).stream().toArray();
+      BitSet gone =
+          members.pending == null || chosen.length == 0
+              ? new BitSet()
+              : members.pending.rowsIn(ids.select(chosen, 0, chosen.length));
+      BitSet masked = new BitSet();
+      masked.set(0, ids.rows());
+      for (int i = 0; i < chosen.length; i++) {
+        masked.set(chosen[i], gone.get(i) || members.masked.get(chosen[i]));
+      }
+      members.masked = masked;
+      members.pending = null;
+      return ids;
+    }
+
+    /** The rows of the members that scans leave out. The caller must not change them. */
+    public BitSet masked() {
+      return members.masked();
     }
   }
 

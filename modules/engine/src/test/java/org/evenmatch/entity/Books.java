@@ -255,7 +255,10 @@ record Books(List<Book> books, EntityRules rules, double minScore, List<Decision
     if (ComponentMembers.isLarge(books.size())) {
       EntitySet searched = run(files, searching(flow), workers, memory);
       assertThat(rows(files, searched).equals(expected)).as("so are those of a search").isTrue();
-      assertThat(searched).usingRecursiveComparison().ignoringFields("parts").isEqualTo(set);
+      assertThat(searched)
+          .usingRecursiveComparison()
+          .ignoringFields("parts", "tiles")
+          .isEqualTo(set);
     }
     return set;
   }

@@ -35,9 +35,13 @@ class IncrementalEntityFlowTest {
   private static final IncrementalEntityFlow.Limits ANY =
       new IncrementalEntityFlow.Limits(1000, 1000);
 
-  /** A job with its entities, the same computed in full, and the stages that its own took. */
+  /**
+   * A job with the results up to its own, its entities, the same computed in full, and the stages
+   * that its own took.
+   */
   private record Night(
       IncrementalFlow.Parent job,
+      List<MatchResult> history,
       Books books,
       FileRef directory,
       EntitySet full,
@@ -139,7 +143,8 @@ class IncrementalEntityFlowTest {
     files.lose(set(first).parts().getFirst().name());
 
     Flow again =
-        new IncrementalEntityFlow(fullFlow(second.job(), second.books()), earlier(first), limits);
+        new IncrementalEntityFlow(
+            fullFlow(second.job(), second.books()), earlier(first, second.history()), limits);
     assertThat(Books.rows(files, Books.run(files, again, workers, memory)))
         .isEqualTo(second.books().expected());
   }
@@ -181,8 +186,13 @@ class IncrementalEntityFlowTest {
             .result();
     IncrementalFlow.Parent job =
         new IncrementalFlow.Parent("job", books.job(), (MatchResult) result, snapshot);
+    List<MatchResult> history = new ArrayList<>(parent == null ? List.of() : parent.history());
+    history.add(job.result());
     EntityFlow full = fullFlow(job, books);
-    Flow own = ancestor == null ? full : new IncrementalEntityFlow(full, earlier(ancestor), limits);
+    Flow own =
+        ancestor == null
+            ? full
+            : new IncrementalEntityFlow(full, earlier(ancestor, history), limits);
     List<String> stages = new ArrayList<>();
     // The lambda has no fallback, which would hide a failure.
     Object directory =
@@ -191,7 +201,12 @@ class IncrementalEntityFlowTest {
             .commit()
             .result();
     return new Night(
-        job, books, (FileRef) directory, Books.run(files, full, workers, 64 << 20), stages);
+        job,
+        history,
+        books,
+        (FileRef) directory,
+        Books.run(files, full, workers, 64 << 20),
+        stages);
   }
 
   private EntityFlow fullFlow(IncrementalFlow.Parent job, Books books) {
@@ -200,9 +215,12 @@ class IncrementalEntityFlowTest {
         job.snapshot(), manifest, job.yaml(), books.minScore(), books.overrides());
   }
 
-  private static IncrementalEntityFlow.Earlier earlier(Night night) {
+  private static IncrementalEntityFlow.Earlier earlier(Night night, List<MatchResult> history) {
     return new IncrementalEntityFlow.Earlier(
-        night.job(), night.books().overrides(), night.directory(), false);
+        night.job(),
+        night.books().overrides(),
+        night.directory(),
+        history.subList(night.history().size(), history.size()));
   }
 
   private EntitySet set(Night night) {

@@ -2,11 +2,13 @@ package org.evenmatch.service;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.Wire;
 import org.evenmatch.dataset.RecordLookup;
@@ -85,13 +87,17 @@ public final class Entities {
     }
     RunInfo entities = pinned.read(run.inputRuns().getFirst(), Run::info);
     RunInfo earlier = pinned.read(entities.pin(), Run::info);
+    List<MatchResult> since =
+        Stream.concat(run.inputRuns().stream().skip(1), Stream.of(job.id()))
+            .map(id -> resultOf(pinned.read(id, Run::info)))
+            .toList();
     return new IncrementalEntityFlow(
         full,
         new IncrementalEntityFlow.Earlier(
             Jobs.asParent(earlier, pinned),
             pinned.overridesOf(earlier),
             Wire.decode(CommittedJobs.result(entities), FileRef.class),
-            job.result().origin().hasRecordsOf(earlier.id())));
+            since));
   }
 
   /**
@@ -184,27 +190,29 @@ public final class Entities {
     return new Opened(run, EntitySet.read(files, directory));
   }
 
-  /** Starts the run on the entities of the job's nearest ancestor that has fitting ones, if any. */
+  /**
+   * Starts the run on the entities of the job's nearest ancestor that has fitting ones, if any. The
+   * run's inputs are those entities, and then the jobs in between.
+   */
   private void startFromEarlier(CommittedJob job, Request request) {
     List<RunInfo> stored =
         runs.list().stream()
             .filter(run -> run.kind().equals(KIND) && run.state() == RunInfo.State.COMMITTED)
             .toList();
+    List<String> inputs = new ArrayList<>();
     try {
       for (String id = job.result().origin().parent(); id != null; ) {
         RunInfo ancestor = runs.info(id);
         for (RunInfo earlier : stored) {
           if (earlier.pin().equals(id) && fits(job, request, ancestor, runs.info(earlier.id()))) {
+            inputs.addFirst(earlier.id());
             runs.startChild(
-                key(job, request.minScore()),
-                KIND,
-                job.id(),
-                List.of(earlier.id()),
-                Wire.encode(request));
+                key(job, request.minScore()), KIND, job.id(), inputs, Wire.encode(request));
             return;
           }
         }
-        id = Wire.decode(CommittedJobs.result(ancestor), MatchResult.class).origin().parent();
+        inputs.add(id);
+        id = resultOf(ancestor).origin().parent();
       }
     } catch (Failure failure) {
       // An ancestor has been dropped, so the caller starts a full run.
@@ -212,6 +220,10 @@ public final class Entities {
         throw failure;
       }
     }
+  }
+
+  private static MatchResult resultOf(RunInfo job) {
+    return Wire.decode(CommittedJobs.result(job), MatchResult.class);
   }
 
   private boolean fits(CommittedJob job, Request request, RunInfo ancestor, RunInfo entities) {
