@@ -11,6 +11,7 @@ import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.evenmatch.base.Wire;
+import org.evenmatch.files.FileNames;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.format.ReadOptions;
 import org.evenmatch.match.IncrementalFlow;
@@ -21,6 +22,7 @@ import org.junit.jupiter.api.Test;
 /** Which job a job builds on, and when it runs in full. */
 class ParentsTest extends NightsFixture {
   private static final int RECORDS = 2000;
+  private static final int NIGHTS = Integer.getInteger("nights.count", 90);
   private static final String JOB =
       "{dataset: d, fields: {k: {from: v, normalize: [fold]}}, blocking: [[k]], threshold: 1,"
           + " compare: [{field: id, levels: [{jaro_winkler: 0.8, weight: 2}]}]}";
@@ -95,34 +97,39 @@ class ParentsTest extends NightsFixture {
   }
 
   @Test
-  void aYearWithSevenKeptJobsStaysFlat() throws IOException {
+  void manyNightsWithSevenKeptJobsStayFlat() throws IOException {
     // Enough pairs to outweigh the manifests.
-    change(IntStream.range(RECORDS, 3 * RECORDS));
+    change(IntStream.range(RECORDS, 6 * RECORDS));
     drop(first);
     first = run(JOB);
     long fullBytes = jobFiles().stream().mapToLong(FileRef::size).sum();
     Deque<String> kept = new ArrayDeque<>(List.of(first));
-    int[] mostFiles = new int[2];
+
     int[] mostState = new int[2];
     int full = 0;
-    for (int night = 0; night < 365; night++) {
-      full += afterChanging(6).parent() == null ? 1 : 0;
+    for (int night = 0; night < NIGHTS; night++) {
+      full += afterChanging(12).parent() == null ? 1 : 0;
       kept.add(cluster.read(state -> state.runs().all().getLast().id()));
       if (kept.size() > 7) {
         drop(kept.remove());
       }
       compact();
-      int half = night / 183;
-      mostFiles[half] = Math.max(mostFiles[half], jobFiles().size());
+      int oldest = number(kept.getFirst()) - limits.layers();
+      assertThat(jobFiles()).allMatch(file -> number(FileNames.owner(file.name())) > oldest);
+      int half = 2 * night / NIGHTS;
       mostState[half] = Math.max(mostState[half], cluster.read(s -> Wire.encode(s.runs()).length));
       assertThat(jobFiles().stream().mapToLong(FileRef::size).sum()).isLessThan(3 * fullBytes);
     }
-    assertThat(full).isBetween(10, 13);
-    assertThat(mostFiles[1]).isLessThanOrEqualTo(mostFiles[0] * 11 / 10);
+    assertThat(full).isEqualTo(NIGHTS / limits.layers());
+
     assertThat(mostState[1]).isLessThanOrEqualTo(mostState[0] * 11 / 10);
     assertThat(answers(kept.getLast())).isEqualTo(expected(kept.getLast()));
     kept.forEach(this::drop);
     assertThat(jobFiles()).isEmpty();
+  }
+
+  private static int number(String job) {
+    return Integer.parseInt(job.substring("job-".length()));
   }
 
   private List<FileRef> jobFiles() {
