@@ -73,6 +73,11 @@ public record EntryCode(
     return samples.stream().mapToLong(figure).sum();
   }
 
+  /** The length of the mean sampled record's text. */
+  public double textBytes() {
+    return bodyBytes / ratio;
+  }
+
   boolean isForLargeRecords() {
     return references != null;
   }

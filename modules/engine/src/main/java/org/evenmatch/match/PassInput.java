@@ -88,7 +88,8 @@ record PassInput(
     return new PassInput(
         Scan.of(parts, ChangeKind.CAME),
         resources,
-        sampled.apply(BigKeySelector.select(samples, snapshot.rows(), resources.threads())),
+        sampled.apply(
+            BigKeySelector.select(samples, snapshot.rows(), code.textBytes(), resources.threads())),
         code.share(flow),
         entryBytes(job, snapshot),
         withFields ? 0 : Math.clamp(snapshot.rows() / PREVIEW_SAMPLE, 1, Integer.MAX_VALUE),

@@ -6,6 +6,7 @@ import java.util.Map;
 import org.evenmatch.analysis.BlockTotals;
 import org.evenmatch.analysis.Key;
 import org.evenmatch.analysis.SampleWork;
+import org.evenmatch.analysis.SizeClass;
 import org.evenmatch.dataset.Segment;
 
 /** Chooses the keys whose blocks are split, from the samples of the input's parts. */
@@ -15,6 +16,12 @@ public final class BigKeySelector {
   /** Each adds a cell for every part to the matrix. */
   private static final int MOST_KEYS = 1024;
 
+  /**
+   * A block of so many bytes of mean records is split too. Its own records may be many times as
+   * large, and a block that outgrows a task's memory costs the job a second round.
+   */
+  private static final int SPLIT_BYTES = 512 << 10;
+
   private BigKeySelector() {}
 
   /** One in how many records is drawn. */
@@ -23,7 +30,8 @@ public final class BigKeySelector {
   }
 
   /** The keys that seem to have blocks worth splitting, largest first. */
-  public static List<Key> select(List<SampleWork.Repeats> samples, long records, int threads) {
+  public static List<Key> select(
+      List<SampleWork.Repeats> samples, long records, double recordBytes, int threads) {
     Map<Key, long[]> seen = new LinkedHashMap<>();
     for (SampleWork.Repeats sample : samples) {
       sample.forEach(
@@ -39,7 +47,11 @@ public final class BigKeySelector {
             sizes.put(
                 key, (long) ((sums[0] + singleHits(sums[1], samples.size())) * rate(records))));
     double pairs = records + sizes.values().stream().mapToDouble(BlockTotals::pairsOf).sum();
-    int least = Granularity.splitSize((long) pairs, threads);
+    int least =
+        Math.clamp(
+            (long) (SPLIT_BYTES / recordBytes),
+            SizeClass.SMALL + 1,
+            Granularity.splitSize((long) pairs, threads));
     return sizes.entrySet().stream()
         .filter(size -> size.getValue() >= least)
         .sorted(Map.Entry.<Key, Long>comparingByValue().reversed())
