@@ -68,7 +68,7 @@ final class ChangeScorer {
     if (pairs == 0) {
       return 0;
     }
-    if (!costs.repayTile(pairs, changed.members.size())) {
+    if (2 * pairs < (long) changed.members.size() * costs.tileSize()) {
       return new Listing(List.of(changed), changed.members, true).score();
     }
     TileScorer.Side side = side(changed.members);
@@ -94,7 +94,8 @@ final class ChangeScorer {
     if (!costs.repayTile(pairs, members)) {
       return new Listing(paired, others.members, false).score();
     }
-    TileScorer.Side columns = side(others.members);
+    // Ranking the many columns would cost more than it saves the few rows.
+    TileScorer.Side columns = TileScorer.Side.of(others.members, scorer);
     return paired.stream().mapToLong(group -> tile(group.kind, side(group.members), columns)).sum();
   }
 

@@ -22,14 +22,14 @@ record LightCosts(int fields) {
     return Math.min(MOST_TILE_SIZE, 24 + fields);
   }
 
-  /** Whether so many pairs among so many members repay the set-up of a tile. */
+  /** Whether a rectangle with so many pairs and members repays the set-up of a tile. */
   boolean repayTile(long pairs, long members) {
-    return 2 * pairs >= members * tileSize();
+    return pairs >= members * (3 + fields / 6.0);
   }
 
   /** The nanoseconds to read and prepare a stored member, which only a thin tile notices. */
   double thinMemberNanos() {
-    return 500 + 150.0 * fields;
+    return 300.0 * (1 + fields);
   }
 
   /** The nanoseconds for some blocks. Their {@code listed} pairs are those outside tiles. */

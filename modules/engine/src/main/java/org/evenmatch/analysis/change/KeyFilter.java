@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import org.evenmatch.base.ByteReader;
 import org.evenmatch.base.ByteWriter;
@@ -92,7 +93,7 @@ public final class KeyFilter {
 
   /** Whether one key passes, of the record that has the keys {@code from} up to {@code to}. */
   public boolean passes(int hash, int[] hashes, int from, int to) {
-    if ((bits(hash) & ~words[range(hash, words.length)]) != 0 || numbered.isStored(hash)) {
+    if (lacking(hash) != 0 || numbered.isStored(hash)) {
       return false;
     }
     int cover = covers.get(hash);
@@ -104,6 +105,26 @@ public final class KeyFilter {
       }
     }
     return true;
+  }
+
+  /** Those of some hashes that the words have. Without a branch, their cache misses overlap. */
+  BitSet hits(int[] hashes) {
+    long[] hits = new long[Math.ceilDiv(hashes.length, Long.SIZE)];
+    for (int word = 0; word < hits.length; word++) {
+      long found = 0;
+      for (int key = word * Long.SIZE;
+          key < Math.min(hashes.length, (word + 1) * Long.SIZE);
+          key++) {
+        found |= (long) (Long.numberOfTrailingZeros(lacking(hashes[key])) >>> 6) << key;
+      }
+      hits[word] = found;
+    }
+    return BitSet.valueOf(hits);
+  }
+
+  /** The bits of a hash that its word lacks. */
+  private long lacking(int hash) {
+    return bits(hash) & ~words[range(hash, words.length)];
   }
 
   boolean passesAny(int[] hashes, int from, int to) {

@@ -92,10 +92,14 @@ public final class KeyHashes {
   /** Those of some known rows that may have a key which passes a filter. */
   public BitSet passing(KeyFilter filter, BitSet rows) {
     BitSet passing = new BitSet();
+    BitSet hits = filter.hits(hashes);
+    hits.set(hashes.length);
+    int nextHit = hits.nextSetBit(0);
     for (int row = 0, from = 0; row < counts.length; row++) {
       int to = from + Math.max(0, counts[row]);
-      if (counts[row] == TOO_MANY || filter.passesAny(hashes, from, to)) {
-        passing.set(row);
+      if (nextHit < to || counts[row] == TOO_MANY) {
+        passing.set(row, counts[row] == TOO_MANY || filter.passesAny(hashes, from, to));
+        nextHit = hits.nextSetBit(to);
       }
       from = to;
     }
