@@ -1,5 +1,6 @@
 package org.evenmatch.dataset;
 
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -30,6 +31,29 @@ public record SnapshotPart(List<Piece> pieces) {
   /** Gives the live records with the asked fields, in a fixed order. The chunks may be kept. */
   public void read(TaskContext context, Set<String> fields, Consumer<RecordChunk> chunks) {
     read(context, new SharedFiles(context.files(), files()), fields::contains, chunks);
+  }
+
+  /** Gives only the records at some positions among the live ones, in order. */
+  public void read(
+      TaskContext context, Set<String> fields, BitSet positions, Consumer<RecordChunk> chunks) {
+    FileSource files = new SharedFiles(context.files(), files());
+    int first = 0;
+    for (Piece piece : pieces) {
+      context.progress(0);
+      int[] wanted = positions.get(first, first + piece.rows()).stream().toArray();
+      first += piece.rows();
+      if (wanted.length > 0) {
+        DeadRows dead = piece.dead();
+        int[] skipped = dead == null ? new int[0] : dead.read(files).stream().toArray();
+        for (int i = 0, before = 0; i < wanted.length; i++) {
+          while (before < skipped.length && skipped[before] <= wanted[i] + before) {
+            before++;
+          }
+          wanted[i] += before;
+        }
+        chunks.accept(piece.segment().read(files, fields::contains, wanted));
+      }
+    }
   }
 
   /** Gives what {@link Chunks#draw} picks of the records, among which may be dead ones. */

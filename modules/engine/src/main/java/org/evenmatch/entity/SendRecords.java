@@ -1,13 +1,10 @@
 package org.evenmatch.entity;
 
-import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.List;
+import java.util.PrimitiveIterator;
 import java.util.function.Consumer;
 import org.evenmatch.base.ByteReader;
 import org.evenmatch.base.ByteWriter;
-import org.evenmatch.dataset.Chunks;
 import org.evenmatch.dataset.SnapshotPart;
 import org.evenmatch.job.JobSpec;
 import org.evenmatch.job.PreparedChunk;
@@ -20,9 +17,6 @@ import org.evenmatch.task.Work;
 /** Prepares the requested records of one part of the snapshot, and sends them to their owners. */
 record SendRecords(SnapshotPart part, int number, int owners) implements Work<Long> {
   static final int PARTITIONS_EACH = 2;
-
-  /** The position of a piece's first record, and its wanted rows. */
-  private record Span(int first, int[] rows) {}
 
   static int partition(int owner, boolean large) {
     return PARTITIONS_EACH * owner + (large ? 1 : 0);
@@ -69,24 +63,13 @@ record SendRecords(SnapshotPart part, int number, int owners) implements Work<Lo
     Preparer preparer = new Preparer(job);
     RecordWriter out = new RecordWriter(context.output(PARTITIONS_EACH * owners));
     ByteWriter record = new ByteWriter();
-    List<SnapshotPart.Piece> pieces = new ArrayList<>();
-    ArrayDeque<Span> spans = new ArrayDeque<>();
-    int end = 0;
-    for (SnapshotPart.Piece piece : part.pieces()) {
-      Span span = new Span(end, wanted.get(end, end + piece.rows()).stream().toArray());
-      end += piece.rows();
-      if (span.rows().length > 0) {
-        pieces.add(piece);
-        spans.add(span);
-      }
-    }
+    PrimitiveIterator.OfInt positions = wanted.stream().iterator();
     Consumer<RecordChunk> send =
         chunk -> {
-          Span span = spans.remove();
-          PreparedChunk prepared = preparer.prepare(Chunks.select(chunk, span.rows()));
+          PreparedChunk prepared = preparer.prepare(chunk);
           Column[] fields = prepared.compared();
-          for (int i = 0; i < span.rows().length; i++) {
-            int position = span.first() + span.rows()[i];
+          for (int i = 0; i < chunk.rows(); i++) {
+            int position = positions.nextInt();
             record.truncate(0);
             ComparedRecords.write(fields, withKeys ? prepared : null, salt, i, record);
             out.bytes.writeVar(members[position]);
@@ -94,7 +77,7 @@ record SendRecords(SnapshotPart part, int number, int owners) implements Work<Lo
             out.send(partitions[position]);
           }
         };
-    new SnapshotPart(pieces).read(context, job.loadedFields(), send);
+    part.read(context, job.loadedFields(), wanted, send);
     return out.count();
   }
 }

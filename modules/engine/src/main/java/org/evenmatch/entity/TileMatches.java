@@ -11,13 +11,14 @@ import org.evenmatch.base.Compression;
 import org.evenmatch.base.Wire;
 import org.evenmatch.files.FileRange;
 import org.evenmatch.files.FileRef;
-import org.evenmatch.files.FileSink;
 import org.evenmatch.files.FileSource;
 import org.evenmatch.result.PageShape;
 import org.evenmatch.result.ResultFile;
 import org.evenmatch.task.FlowContext;
 import org.evenmatch.task.Stage;
 import org.evenmatch.task.Task;
+import org.evenmatch.task.TaskContext;
+import org.evenmatch.task.Work;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -93,14 +94,25 @@ public record TileMatches(FileRef index, List<FileRef> packs) {
       any = false;
     }
 
-    /**
-     * Saves the pack unless it is empty, and returns the offset and length of each file's lists.
-     */
-    Map<String, int[]> save(FileSink sink) {
+    /** Keeps the pack in a partition, and returns the offset and length of each file's lists. */
+    Map<String, int[]> keep(TaskContext.PartitionWriter out, int partition) {
       if (pack.size() > 0) {
-        sink.save(pack);
+        out.write(partition, pack.array(), 0, pack.size());
       }
       return spans;
+    }
+  }
+
+  /** Stores a pack, since a task that writes partitions may save no file. */
+  record SavePack(int partition) implements Work<Boolean> {
+    @Override
+    public Boolean run(TaskContext context) {
+      ByteWriter pack = new ByteWriter();
+      context
+          .input(0)
+          .read(partition, in -> pack.write(in.array(), in.position(), in.end() - in.position()));
+      context.sink().save(pack);
+      return true;
     }
   }
 

@@ -12,9 +12,12 @@ import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import org.evenmatch.dataset.override.Decision;
+import org.evenmatch.entity.IncrementalEntityFlow;
 import org.evenmatch.format.ReadOptions;
 import org.evenmatch.match.IncrementalFlow;
 import org.evenmatch.match.Origin;
+import org.evenmatch.metadata.ChangeOverrides;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -32,6 +35,7 @@ class NightHistoriesTest extends NightsFixture {
   private final Map<String, Map<String, byte[]>> beforeLatest = new HashMap<>();
   private final Map<String, Answers> kept = new LinkedHashMap<>();
   private Random random;
+  private Random decisions;
   private NightlyRecords records;
 
   static IntStream seeds() {
@@ -43,10 +47,12 @@ class NightHistoriesTest extends NightsFixture {
   @MethodSource("seeds")
   void everyJobEqualsAFullOneAndStaysSo(int seed) throws IOException {
     random = new Random(new SplittableRandom(seed).nextLong());
+    decisions = new Random(seed);
     records =
         new NightlyRecords(
             List.of(NightlyRecords.Kind.values()).get(seed % 3), random, pick(List.of(8, 40, 120)));
     limits = new IncrementalFlow.Limits(1000, 1000, Double.MAX_VALUE);
+    entityLimits = new IncrementalEntityFlow.Limits(1000, 1000);
     workers = pick(List.of(1, 2, 5, 9));
     for (String source : SOURCES) {
       load(source, false, changes(records.size(), false));
@@ -58,6 +64,7 @@ class NightHistoriesTest extends NightsFixture {
       for (int steps = random.nextInt(5); steps > 0; steps--) {
         change(pick(SOURCES));
       }
+      IntStream.range(0, decisions.nextInt(6)).forEach(_ -> override());
       yaml = random.nextInt(4) == 0 ? records.job() : yaml;
       workers = random.nextInt(4) == 0 ? pick(List.of(1, 2, 5, 9)) : workers;
       String job = start(yaml, true);
@@ -91,6 +98,17 @@ class NightHistoriesTest extends NightsFixture {
     assertThat(found.pairs().equals(expected.pairs())).as("pairs").isTrue();
     assertThat(found.matches().equals(expected.matches())).as("matches").isTrue();
     assertThat(found.entities()).isEqualTo(expected.entities());
+  }
+
+  /** The log refuses a contradiction, and a pair that has no decision to forget. */
+  private void override() {
+    String one = "a:r" + decisions.nextInt(4);
+    String other = "b:r" + decisions.nextInt(4);
+    Decision.Note note =
+        new Decision.Note(
+            decisions.nextBoolean() ? Decision.Kind.TOGETHER : Decision.Kind.APART, 0, "", "");
+    Decision decision = decisions.nextInt(3) == 0 ? null : Decision.of(one, other, note);
+    cluster.submit(new ChangeOverrides("d", "k" + keys++, 0, decision, List.of(one, other), null));
   }
 
   private void change(String source) throws IOException {

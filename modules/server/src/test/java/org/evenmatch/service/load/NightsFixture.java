@@ -3,17 +3,21 @@ package org.evenmatch.service.load;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.evenmatch.base.Wire;
 import org.evenmatch.dataset.Compaction;
 import org.evenmatch.dataset.CompactionFlow;
 import org.evenmatch.dataset.CompactionPlanner;
 import org.evenmatch.dataset.Snapshot;
+import org.evenmatch.dataset.override.Decision;
 import org.evenmatch.entity.EntityFlow;
 import org.evenmatch.entity.EntitySet;
+import org.evenmatch.entity.IncrementalEntityFlow;
 import org.evenmatch.files.FileNames;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.job.JobFamily;
@@ -31,6 +35,7 @@ import org.evenmatch.metadata.Compactions;
 import org.evenmatch.metadata.DropRun;
 import org.evenmatch.metadata.FinishCompaction;
 import org.evenmatch.metadata.Kinship;
+import org.evenmatch.metadata.ListOverrides;
 import org.evenmatch.metadata.PinnedSnapshot;
 import org.evenmatch.metadata.ReleaseBatches;
 import org.evenmatch.metadata.RunFigures;
@@ -54,7 +59,9 @@ abstract class NightsFixture extends DatasetsFixture {
       Map<String, String> entities) {}
 
   IncrementalFlow.Limits limits = IncrementalFlow.Limits.DEFAULT;
+  IncrementalEntityFlow.Limits entityLimits = IncrementalEntityFlow.Limits.DEFAULT;
   int workers = 2;
+  private final Map<String, String> entityRuns = new HashMap<>();
 
   String start(String yaml, boolean builds) {
     JobSpec job = JobFile.parse(yaml);
@@ -74,15 +81,62 @@ abstract class NightsFixture extends DatasetsFixture {
   String finish(String job) {
     Flow flow = full(job);
     for (String id : info(job).inputRuns()) {
-      var parent = new IncrementalFlow.Parent(id, yaml(id), result(id), snapshot(id));
-      flow = new IncrementalFlow(full(job), parent, limits);
+      flow = new IncrementalFlow(full(job), asParent(id), limits);
     }
     commit(job, flow);
     tidy();
+    findEntities(job);
     return job;
   }
 
+  /**
+   * Builds on the parent's entities if they are kept, without the fallback that would hide a fault.
+   */
+  private void findEntities(String job) {
+    String parent = result(job).origin().parent();
+    List<String> inputs =
+        Stream.ofNullable(entityRuns.get(parent))
+            .filter(_ -> yaml(parent).equals(yaml(job)))
+            .toList();
+    String id =
+        cluster.submit(new StartRun("e" + job, "entities", job, true, inputs, new byte[0], 0)).id();
+    EntityFlow full = fullEntities(job, result(job));
+    Flow flow = full;
+    if (!inputs.isEmpty()) {
+      var earlier =
+          new IncrementalEntityFlow.Earlier(
+              asParent(parent), overrides(parent), entities(parent), List.of(result(job)));
+      flow = new IncrementalEntityFlow(full, earlier, entityLimits)::run;
+    }
+    commit(id, flow);
+    entityRuns.put(job, id);
+    tidy();
+  }
+
+  private EntityFlow fullEntities(String job, MatchResult result) {
+    StoredResult stored = StoredResult.open(files, yaml(job), result);
+    return new EntityFlow(
+        snapshot(job),
+        stored.manifest(),
+        yaml(job),
+        stored.lowestScore(stored.spec().threshold()),
+        overrides(job));
+  }
+
+  private FileRef entities(String job) {
+    return Wire.decode(info(entityRuns.get(job)).result(), FileRef.class);
+  }
+
+  private List<Decision> overrides(String job) {
+    return List.of(cluster.query(new ListOverrides("d", job, null)));
+  }
+
+  private IncrementalFlow.Parent asParent(String job) {
+    return new IncrementalFlow.Parent(job, yaml(job), result(job), snapshot(job));
+  }
+
   void drop(String job) {
+    entityRuns.remove(job);
     cluster.submit(new DropRun(job));
     tidy();
   }
@@ -104,19 +158,20 @@ abstract class NightsFixture extends DatasetsFixture {
   }
 
   Answers answers(String job) {
-    return answers(job, result(job));
+    return answers(job, result(job), entities(job));
   }
 
   /** Those of a full job on the same snapshot. */
   Answers expected(String job) {
-    return answers(job, (MatchResult) play("test", full(job)).result());
+    MatchResult result = (MatchResult) play("test", full(job)).result();
+    return answers(job, result, (FileRef) play("test", fullEntities(job, result)).result());
   }
 
-  private Answers answers(String job, MatchResult result) {
+  private Answers answers(String job, MatchResult result, FileRef directory) {
     StoredResult stored = StoredResult.open(files, yaml(job), result);
     double threshold = stored.spec().threshold();
-    Flow flow = new EntityFlow(snapshot(job), stored.manifest(), yaml(job), threshold);
-    EntitySet set = EntitySet.read(files, (FileRef) play("test", flow).result());
+
+    EntitySet set = EntitySet.read(files, directory);
     Map<String, String> entities = new TreeMap<>();
     for (int part = 0; part < set.parts().size(); part++) {
       set.readPart(
