@@ -96,10 +96,16 @@ final class Libraries {
     }
     int count = choice < 2 ? IDS : 1 + random.nextInt(random.nextBoolean() ? 5 : 80);
     List<Row> rows = new ArrayList<>(List.of(new Row("mark", Map.of("mark", List.of("m")))));
+    if (choice == 2) {
+      // The source sends all that it has, with a few changes.
+      after(number).rows().stream()
+          .filter(row -> row.id().startsWith(source + ":"))
+          .forEach(row -> rows.add(new Row(row.id().substring(source.length() + 1), row.fields())));
+    }
     for (int i = 0; i < count; i++) {
       rows.add(catalog.row(random.nextInt(IDS), random));
     }
     return new Change(
-        source, choice < 2 ? Kind.REPLACE : Kind.LOAD, new Catalog.Batch(rows, List.of()));
+        source, choice <= 2 ? Kind.REPLACE : Kind.LOAD, new Catalog.Batch(rows, List.of()));
   }
 }
