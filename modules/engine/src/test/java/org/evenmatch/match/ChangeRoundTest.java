@@ -35,6 +35,7 @@ import org.evenmatch.record.Column;
 import org.evenmatch.record.RecordChunk;
 import org.evenmatch.result.Histogram;
 import org.evenmatch.result.Manifest;
+import org.evenmatch.result.MaskedFile;
 import org.evenmatch.result.PairScan;
 import org.evenmatch.runtime.LocalFlows;
 import org.evenmatch.score.Outcomes;
@@ -309,8 +310,8 @@ class ChangeRoundTest {
     List<String> read(Manifest layer) {
       Outcomes outcomes = new Outcomes(job.model());
       List<String> pairs = new ArrayList<>();
-      for (Manifest.Part part : layer.parts()) {
-        PairScan scan = new PairScan(part.file(), Double.NEGATIVE_INFINITY, List.of(), 0, 0);
+      for (MaskedFile part : layer.sources()) {
+        PairScan scan = new PairScan(part, Double.NEGATIVE_INFINITY, List.of(), 0, 0);
         while (scan != null) {
           PairScan.Answer answer = scan.run(files, () -> outcomes);
           answer.sections().forEach(found -> RandomCatalog.describe(found.decode(outcomes), pairs));
