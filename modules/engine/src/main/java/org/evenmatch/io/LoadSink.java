@@ -20,6 +20,7 @@ import org.evenmatch.format.RecordSink;
 import org.evenmatch.format.Reject;
 import org.evenmatch.format.RejectedRecord;
 import org.evenmatch.format.marc.MarcRevisions;
+import org.evenmatch.record.KnownRecords;
 import org.evenmatch.record.RecordChunk;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +46,7 @@ public final class LoadSink implements RecordSink {
   private final Set<String> lastMarcIds = new HashSet<>();
   private final List<String> untitled = new ArrayList<>();
   private final PageOrder pageOrder = new PageOrder();
+  private @Nullable KnownRecords known;
   private long rejected;
   private boolean hasMarc;
 
@@ -70,6 +72,17 @@ public final class LoadSink implements RecordSink {
     this.rejects = rejects;
     this.gaps = gaps;
     this.hasStoredTitle = hasStoredTitle;
+  }
+
+  /** Has records get digests, and lets these go unparsed. */
+  public LoadSink knowing(KnownRecords stored) {
+    known = stored;
+    return this;
+  }
+
+  @Override
+  public @Nullable KnownRecords known() {
+    return known;
   }
 
   /** Notes the name of the next file. */

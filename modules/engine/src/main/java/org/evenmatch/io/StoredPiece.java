@@ -84,6 +84,11 @@ public record StoredPiece(
     }
 
     @Override
+    public @Nullable KnownRecords known() {
+      return known;
+    }
+
+    @Override
     public void accept(RecordChunk chunk) {
       if (chunk.rows() > 0) {
         chunks.add(

@@ -8,6 +8,7 @@ import java.util.Set;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.MemoryBudget;
 import org.evenmatch.base.MemoryUse;
+import org.evenmatch.record.KnownRecords;
 import org.evenmatch.record.RecordChunk;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +34,11 @@ public interface RecordSink {
    */
   default boolean wouldReplaceItsStart(String id) {
     return false;
+  }
+
+  /** The records that need not be parsed. If it is null, no record gets a digest either. */
+  default @Nullable KnownRecords known() {
+    return null;
   }
 
   /** Hears the id of a MARC file's last record. */

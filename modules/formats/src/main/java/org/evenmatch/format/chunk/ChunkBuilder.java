@@ -58,9 +58,7 @@ public final class ChunkBuilder {
 
   private static final int SMALL_RECORD_BYTES = 4096;
 
-  /**
-   * A first chunk that reaches so many rows will probably fill, and its columns get room for that.
-   */
+  /** A first chunk with so many rows will probably fill, and its columns get room for that. */
   private static final int SAMPLE_ROWS = 4096;
 
   private final String fileName;
@@ -90,6 +88,7 @@ public final class ChunkBuilder {
   private ColumnBuilder ids = new ColumnBuilder();
   private BitSet deletions = new BitSet();
   private Originals.@Nullable Builder originals;
+  private final DigestColumn digests = new DigestColumn();
   private long chunkBytes;
   private boolean emitted;
   private boolean sized;
@@ -152,6 +151,10 @@ public final class ChunkBuilder {
   /** The rows of the open chunk. */
   public int rows() {
     return ids.rows();
+  }
+
+  public DigestColumn digests() {
+    return digests;
   }
 
   public Field id() {
@@ -478,6 +481,7 @@ public final class ChunkBuilder {
       columns.put(field.name, column);
       field.column = last ? field.column : new ColumnBuilder(column);
     }
+    digests.moveTo(columns, ids.rows());
     RecordChunk chunk = new RecordChunk(ids.build(), columns, deletions);
     ids = last ? ids : new ColumnBuilder(chunk.ids());
     deletions = new BitSet();

@@ -12,6 +12,7 @@ import org.evenmatch.format.Piece;
 import org.evenmatch.format.ReaderState;
 import org.evenmatch.format.chunk.ChunkBuilder;
 import org.evenmatch.format.input.ZeroBlocks;
+import org.evenmatch.record.KnownRecords;
 import org.jspecify.annotations.Nullable;
 import org.marc4j.Constants;
 
@@ -27,6 +28,7 @@ public final class Iso2709Reader {
   private final UsedTags usedTags;
   private final Marc8Evidence tally;
   private final Iso2709Decoder decoder;
+  private final @Nullable UnchangedRecords unchanged;
   private byte[] buffer = new byte[1 << 17];
   private long bufferOffset;
   private long count;
@@ -42,6 +44,11 @@ public final class Iso2709Reader {
     bufferOffset = piece.offset();
     usedTags = marc.tags();
     decoder = new Iso2709Decoder(piece.options(), tally);
+    KnownRecords known = records.sink().known();
+    unchanged =
+        known == null
+            ? null
+            : new UnchangedRecords(known, piece.options(), records, marc, tally, new Frames());
   }
 
   /**
@@ -92,11 +99,16 @@ public final class Iso2709Reader {
       int from = filled;
       filled += read;
       for (int end; (end = nextTerminator(from, filled)) < filled; from = start) {
-        frame(skipping ? Iso2709Layout.nextStart(buffer, start, end) : start, end);
+        if (unchanged == null || skipping) {
+          frame(skipping ? Iso2709Layout.nextStart(buffer, start, end) : start, end);
+        } else {
+          unchanged.take(buffer, skipPadding(start, end), end, bufferOffset);
+        }
         skipping = false;
         start = end + 1;
       }
       if (filled - start > InputLimits.RECORD_BYTES) {
+        flush();
         int next = skipping ? Iso2709Layout.nextStart(buffer, start, filled) : start;
         skipping = next == filled;
         start = skipping ? start : frameAllButLast(next, filled);
@@ -117,6 +129,7 @@ public final class Iso2709Reader {
         buffer = Arrays.copyOf(buffer, Math.min(2 * filled, InputLimits.RECORD_BYTES + 1));
       }
     }
+    flush();
     int last = frameAllButLast(skipping ? Iso2709Layout.nextStart(buffer, 0, filled) : 0, filled);
     boolean cut = skipPadding(last, filled) < filled;
     if (cut) {
@@ -126,6 +139,12 @@ public final class Iso2709Reader {
       records.faults().endsUnterminated();
     }
     return records.state(count, null, new ReaderState.Marc(tally.counts(), firstGuess));
+  }
+
+  private void flush() {
+    if (unchanged != null) {
+      unchanged.flush();
+    }
   }
 
   /** Judges the file, which has ended. */
@@ -229,5 +248,26 @@ public final class Iso2709Reader {
 
   private String position(int start) {
     return "record " + count + " at byte " + (bufferOffset + start);
+  }
+
+  /** Reads frames that may have left the buffer. */
+  private final class Frames implements UnchangedRecords.Parser {
+    @Override
+    public long parse(byte[] bytes, int from, int limit, long offset) {
+      byte[] own = buffer;
+      long ownOffset = bufferOffset;
+      long before = count;
+      buffer = bytes;
+      bufferOffset = offset;
+      frame(from, limit);
+      buffer = own;
+      bufferOffset = ownOffset;
+      return count - before;
+    }
+
+    @Override
+    public void pass() {
+      count++;
+    }
   }
 }

@@ -50,6 +50,7 @@ public final class MarcRecords {
 
   private @Nullable MarcRecord previous;
   private String previousId = "";
+  private long titled;
   private boolean foundOthers;
   private boolean foundHoldings;
 
@@ -160,6 +161,7 @@ public final class MarcRecords {
       delete(id);
     } else if (record.has(TITLE)) {
       keep(record, id);
+      titled++;
     } else if (previous != null && id.equals(previousId)) {
       extend(previous, record);
     } else if (lacksItsStart(id, first)) {
@@ -196,6 +198,19 @@ public final class MarcRecords {
 
   static boolean hasTitle(MarcRecord record) {
     return record.has(TITLE);
+  }
+
+  /** How many records with a title were kept. No earlier record bears on how those are read. */
+  long titled() {
+    return titled;
+  }
+
+  /**
+   * Adds a row with only an id. A record with a title must follow, as nothing can continue this.
+   */
+  void addUnparsed(String id) {
+    stageId(id);
+    records.endRecord();
   }
 
   void delete(String id) {
@@ -257,6 +272,8 @@ public final class MarcRecords {
 
   /** Exports continue a record of over 99,999 bytes in further ones, mostly of item fields. */
   private void extend(MarcRecord first, MarcRecord rest) {
+    // The latest row will no longer be what its own bytes give.
+    records.digests().remove(records.rows() - 1);
     MarcRecord whole = isContinued ? first.original() : startContinued(first);
     int before = whole.size();
     MarcRecord part = rest.original();

@@ -83,7 +83,8 @@ record BatchRequest(
     DumpGaps gaps = new DumpGaps();
     LoadSink sink =
         new LoadSink(
-            writer, readers, rejects, maxShrink == null ? null : gaps, hasStoredTitle, budget);
+                writer, readers, rejects, maxShrink == null ? null : gaps, hasStoredTitle, budget)
+            .knowing(writer.known());
     input.read(sink, fingerprint);
     gaps.finish();
     Batch batch =
