@@ -30,6 +30,12 @@ final class RunCommand implements Callable<Integer> {
   private boolean detach;
 
   @Option(
+      names = "--full",
+      description =
+          "Score every pair, instead of building on an earlier job. The answers are the same.")
+  private boolean full;
+
+  @Option(
       names = "--idempotency-key",
       paramLabel = "KEY",
       description = "Repeating the command with this key gives the same job, not a second one.")
@@ -41,7 +47,8 @@ final class RunCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     byte[] yaml = read(file);
     try (Client client = connection.client()) {
-      String job = client.json(post("jobs", yaml).withKey(key)).path("job").asString();
+      ApiCall call = post("jobs", yaml).with("full", full ? true : null);
+      String job = client.json(call.withKey(key)).path("job").asString();
       Display.line(job);
       if (!detach) {
         JobWatcher.await(connection.patient(client), job);

@@ -274,7 +274,7 @@ class RunTableTest {
     Map<String, Integer> sizes = Map.of("stage", 2000, "other", 1);
     CommitRun commit = new CommitRun(id, 0, sizes, List.of(), keep, NOTHING, RunFigures.NONE, 5);
 
-    byte[] logged = Wire.encode(commit.abridged(state.runs().get(id)));
+    byte[] logged = Wire.encode(commit.abridged(state));
     assertThat(logged).hasSizeLessThan(500);
     Wire.decode(logged, CommitRun.class).apply(state);
     assertThat(keep).noneMatch(state.files()::isGarbage);

@@ -4,24 +4,32 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Function;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.Wire;
 import org.evenmatch.dataset.Snapshot;
+import org.evenmatch.execution.coordinator.FlowFactory;
 import org.evenmatch.execution.coordinator.RunClient;
 import org.evenmatch.execution.coordinator.RunStatus;
 import org.evenmatch.files.FileSource;
 import org.evenmatch.files.FileWork;
+import org.evenmatch.job.JobFamily;
 import org.evenmatch.job.JobFile;
 import org.evenmatch.job.JobSpec;
+import org.evenmatch.match.IncrementalFlow;
 import org.evenmatch.match.MatchFlow;
+import org.evenmatch.match.MatchResult;
+import org.evenmatch.match.Origin;
 import org.evenmatch.match.PreviewFlow;
 import org.evenmatch.match.Report;
 import org.evenmatch.membership.Cluster;
 import org.evenmatch.metadata.DatasetFields;
 import org.evenmatch.metadata.FindRun;
+import org.evenmatch.metadata.Kinship;
 import org.evenmatch.metadata.PinnedSnapshot;
 import org.evenmatch.metadata.Refusals;
 import org.evenmatch.metadata.RefuseStart;
+import org.evenmatch.metadata.Run;
 import org.evenmatch.metadata.RunInfo;
 import org.evenmatch.task.Flow;
 
@@ -45,8 +53,18 @@ public final class Jobs {
     cluster.whileLeading("preview-expiry", term -> new PreviewExpiry(term).run());
   }
 
-  public static Flow matchFlow(RunInfo run, Snapshot snapshot) {
-    return new MatchFlow(yaml(run), spec(run, snapshot), snapshot);
+  public static Flow matchFlow(RunInfo run, FlowFactory.Pinned pinned) {
+    Snapshot snapshot = pinned.get();
+    MatchFlow full = new MatchFlow(yaml(run), spec(run, snapshot), snapshot);
+    if (run.inputRuns().isEmpty()) {
+      boolean asked = pinned.read(run.id(), Run::kinship).filter(kin -> !kin.builds()).isPresent();
+      return asked ? full.because(Origin.ASKED) : full;
+    }
+    RunInfo parent = pinned.read(run.inputRuns().getFirst(), Run::info);
+    MatchResult result = Wire.decode(CommittedJobs.result(parent), MatchResult.class);
+    return new IncrementalFlow(
+        full,
+        new IncrementalFlow.Parent(parent.id(), yaml(parent), result, pinned.snapshotOf(parent)));
   }
 
   public static Flow previewFlow(RunInfo run, Snapshot snapshot) {
@@ -62,9 +80,13 @@ public final class Jobs {
     return JobCheck.parse(yaml(run), _ -> DatasetFields.Answer.of(snapshot));
   }
 
-  /** Checks a job file and fixes the snapshot. The same key gives the same job. */
-  public String submit(String key, String yaml) {
-    return start(key, MATCH, yaml);
+  /**
+   * Checks a job file and fixes the snapshot. The same key gives the same job.
+   *
+   * @param full whether it must build on no earlier job
+   */
+  public String submit(String key, String yaml, boolean full) {
+    return start(key, yaml, input -> startOrRefuse(key, yaml, input, full));
   }
 
   /**
@@ -76,7 +98,13 @@ public final class Jobs {
       String key, String yaml, boolean withMatrix, Duration wait, Runnable beforeReading) {
     for (int tried = 1; ; tried++) {
       // Its own space of keys, or it would take a job of the same key for itself, and drop it.
-      String id = start(PREVIEW + " " + key, PREVIEW, yaml);
+      String own = PREVIEW + " " + key;
+      // A preview is dropped with its answer, so a repeat must run it again.
+      String id =
+          start(
+              own,
+              yaml,
+              input -> FindRun.Answer.of(runs.start(own, PREVIEW, check(yaml).dataset(), input)));
       try {
         return collect(id, yaml, withMatrix, wait, beforeReading);
       } catch (Failure failure) {
@@ -155,16 +183,12 @@ public final class Jobs {
         opened.snapshot().get());
   }
 
-  private String start(String key, String kind, String yaml) {
+  private String start(String key, String yaml, Function<byte[], FindRun.Answer> starter) {
     byte[] input = yaml.getBytes(StandardCharsets.UTF_8);
     // A repeat gets its run even if the data set has changed since, and no longer fits the file.
     FindRun.Answer run = cluster.metadata().query(new FindRun(key));
     if (run.id() == null) {
-      // A preview is dropped with its answer, so a repeat must run it again.
-      run =
-          kind.equals(PREVIEW)
-              ? FindRun.Answer.of(runs.start(key, kind, check(yaml), input))
-              : startOrRefuse(key, yaml, input);
+      run = starter.apply(input);
     }
     if (!run.isOf(input)) {
       throw Failure.badInput(
@@ -176,9 +200,11 @@ public final class Jobs {
   }
 
   /** The log decides between attempts under one key, of which some may find the job file fit. */
-  private FindRun.Answer startOrRefuse(String key, String yaml, byte[] input) {
+  private FindRun.Answer startOrRefuse(String key, String yaml, byte[] input, boolean full) {
     try {
-      return runs.startOnce(key, MATCH, check(yaml), input);
+      JobSpec job = check(yaml);
+      Kinship kinship = new Kinship(JobFamily.of(job).name(), JobFamily.variant(job), !full);
+      return runs.startOnce(key, MATCH, job.dataset(), input, kinship);
     } catch (Failure failure) {
       if (!Refusals.isRefusal(failure)) {
         throw failure;
@@ -193,9 +219,8 @@ public final class Jobs {
     }
   }
 
-  /** Checks a job file against its data set, and returns the data set's name. */
-  private String check(String yaml) {
-    return JobCheck.parse(yaml, name -> cluster.metadata().query(new DatasetFields(name)))
-        .dataset();
+  /** Checks a job file against its data set. */
+  private JobSpec check(String yaml) {
+    return JobCheck.parse(yaml, name -> cluster.metadata().query(new DatasetFields(name)));
   }
 }

@@ -10,6 +10,7 @@ import org.evenmatch.metadata.DropRun;
 import org.evenmatch.metadata.FindRun;
 import org.evenmatch.metadata.GetRun;
 import org.evenmatch.metadata.GetRunFigures;
+import org.evenmatch.metadata.Kinship;
 import org.evenmatch.metadata.ListRuns;
 import org.evenmatch.metadata.RunFigures;
 import org.evenmatch.metadata.RunInfo;
@@ -63,10 +64,11 @@ public final class RunClient {
         .submit(new StartRun(requestKey, kind, dataset, false, inputRuns, input, now()));
   }
 
-  /** The same, but the key starts nothing even after its run has been dropped. */
-  public FindRun.Answer startOnce(String requestKey, String kind, String dataset, byte[] input) {
+  /** The same, but the log chooses the input, and the key outlasts a drop of its run. */
+  public FindRun.Answer startOnce(
+      String requestKey, String kind, String dataset, byte[] input, Kinship kinship) {
     StartRun start = new StartRun(requestKey, kind, dataset, false, input, now());
-    return cluster.metadata().submit(new UnlessKeyUsed<>(new StartOnce(start)));
+    return cluster.metadata().submit(new UnlessKeyUsed<>(new StartOnce(start, kinship)));
   }
 
   /** Queues a run that reads a committed run's snapshot and is dropped with it. */
