@@ -10,17 +10,17 @@ import picocli.CommandLine.Parameters;
 
 @Command(
     description = {
-      "Remove an ended job with its result, or a data set, for good.",
-      "A data set's jobs stay readable until they are dropped too."
+      "Remove an ended job with its result, a data set, or its publications, for good.",
+      "A data set's jobs and publications stay readable until they are dropped too."
     },
     footer = "%nExamples:%n  evenmatch drop job job-1%n  evenmatch drop dataset catalog")
 final class DropCommand implements Runnable {
   private enum Kind {
     JOB,
-    DATASET
+    DATASET, PUBLICATIONS
   }
 
-  @Parameters(index = "0", paramLabel = "job|dataset")
+  @Parameters(index = "0", paramLabel = "job|dataset|publications")
   private Kind kind;
 
   @Parameters(index = "1", paramLabel = "NAME")
@@ -33,7 +33,7 @@ final class DropCommand implements Runnable {
     try (Client client = connection.client()) {
       if (kind == Kind.JOB) {
         client.dropJob(name);
-      } else {
+      } else if (kind == Kind.PUBLICATIONS) { new ChangeSender(client).apply(ApiCall.delete("datasets", name, "publications")); } else {
         new ChangeSender(client).apply(ApiCall.delete("datasets", name));
       }
       Display.note("Dropped " + name + ".");

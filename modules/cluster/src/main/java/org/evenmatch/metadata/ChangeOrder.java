@@ -37,7 +37,9 @@ final class ChangeOrder {
         source == null ? get(dataset) : get(dataset + "/").max(get(dataset + "/" + source)));
   }
 
-  private Mark get(String key) {
+  /** When a data set last changed. It is only an upper bound if its own mark was dropped. */ long lastApplied(String dataset) { return marks.getOrDefault(dataset, forgotten).applied(); }
+
+private Mark get(String key) {
     return marks.getOrDefault(key, Mark.NONE);
   }
 

@@ -43,7 +43,7 @@ public final class DatasetTable extends OldKeyHistories.OfDatasets {
   /** A load or delete in progress. Its id owns its files. */
   public record Upload(String id, String dataset, String key, String node) {}
 
-  record Pin(String dataset, long sequence) {}
+  /** {@code lastChange} is the number of the data set's last change by then; null before format 6. */ record Pin(String dataset, long sequence, @Nullable Long lastChange) {}
 
   @JsonProperty private long sequence;
 
@@ -79,7 +79,7 @@ public final class DatasetTable extends OldKeyHistories.OfDatasets {
   public void pin(String dataset, String runId) {
     if (!pins.containsKey(runId)) {
       requireKnown(dataset);
-      pins.put(runId, new Pin(dataset, sequence));
+      pins.put(runId, new Pin(dataset, sequence, order.lastApplied(dataset)));
     }
   }
 

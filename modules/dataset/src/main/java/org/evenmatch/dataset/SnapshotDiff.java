@@ -1,5 +1,8 @@
 package org.evenmatch.dataset;
 
+import org.evenmatch.base.ByteWriter;
+import java.util.function.ObjIntConsumer;
+import org.evenmatch.record.RecordChunk;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -94,7 +97,9 @@ public final class SnapshotDiff {
     return Optional.of(diff);
   }
 
-  public long wentRecords() {
+  /** Writes the digest by which a row of a chunk is compared when every column counts. */ public static ObjIntConsumer<ByteWriter> digests(RecordChunk chunk) { DiffFields.Digests digests = new DiffFields.Digests(DiffFields.of(null), chunk); return (out, row) -> digests.write(row, out); }
+
+public long wentRecords() {
     return rows(went);
   }
 

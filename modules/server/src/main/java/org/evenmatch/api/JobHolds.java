@@ -50,7 +50,9 @@ final class JobHolds {
   }
 
   private RunInfo hold(ApiRequest request, @Nullable String reader, boolean continues) {
-    RunInfo run = leases.hold(JobRoutes.job(request), reader, continues);
+    return requireEnded(leases.hold(JobRoutes.job(request), reader, continues)); }
+
+ static RunInfo requireEnded(RunInfo run) {
     if (!run.state().ended()) {
       throw HttpFailure.conflict(
           run.id() + " is " + run.state().label() + " and not committed yet");

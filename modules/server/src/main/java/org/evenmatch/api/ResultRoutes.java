@@ -32,17 +32,7 @@ import org.jspecify.annotations.Nullable;
 final class ResultRoutes {
   private static final int ENTITY_MEMBERS = 100;
 
-  /** One part of a table, with the addresses of the nodes that serve it best. */
-  private record Part(List<String> nodes) {}
-
-  /** {@code threads} is the number of parts that one reader should fetch at once. */
-  private record Layout(int threads, List<Part> parts) {}
-
   private record Explained(@JsonUnwrapped Explanation pair, @Nullable EntityExplanation entities) {}
-
-  private interface PartReader {
-    void read(int part, RowWriter rows);
-  }
 
   private final Api.Services services;
   private final JobHolds holds;
@@ -89,7 +79,7 @@ final class ResultRoutes {
     Results.Filter filter = filter(request);
     Results results = services.results();
     CommittedJob job = results.open(run);
-    return table(
+    return PartedTables.download(
         request,
         (format, out) ->
             ResultTables.openPairs(format, job.stored().idsRecur(filter.minScore()), out),
@@ -98,16 +88,16 @@ final class ResultRoutes {
             results.pairs(job, filter, part, batch -> ResultTables.writePairs(batch, rows)));
   }
 
-  private Layout pairParts(ApiRequest request, RunInfo run) {
+  private PartedTables.Layout pairParts(ApiRequest request, RunInfo run) {
     Results.Filter filter = filter(request);
-    return layout(services.results().parts(services.results().open(run), filter));
+    return PartedTables.layout(services.cluster(), services.results().parts(services.results().open(run), filter));
   }
 
   private Download entities(ApiRequest request, RunInfo run) {
     String job = run.id();
     Double minScore = request.number("min_score");
     Entities entities = entitiesFor(request, job);
-    return table(
+    return PartedTables.download(
         request,
         ResultTables::openEntities,
         entities.prepare(job, minScore),
@@ -116,9 +106,9 @@ final class ResultRoutes {
                 job, minScore, part, (ids, of) -> ResultTables.writeEntities(ids, of, rows)));
   }
 
-  private Layout entityParts(ApiRequest request, RunInfo run) {
+  private PartedTables.Layout entityParts(ApiRequest request, RunInfo run) {
     String job = run.id();
-    return layout(entitiesFor(request, job).prepare(job, request.number("min_score")));
+    return PartedTables.layout(services.cluster(), entitiesFor(request, job).prepare(job, request.number("min_score")));
   }
 
   /** The service, once it is clear that the caller may have these entities computed. */
@@ -165,55 +155,6 @@ final class ResultRoutes {
             .explainer(job, request.number("min_score"), results.lookUp(job));
     request.takeShare(MemoryUse.LOOK_UP);
     return new Explained(pair, entities.explain(one, other));
-  }
-
-  /** The part that the request names, or else all of them as one table. */
-  private Download table(
-      ApiRequest request,
-      BiFunction<TableFormat, OutputStream, RowWriter> table,
-      int parts,
-      PartReader reader) {
-    TableFormat format =
-        TableFormat.named(Objects.requireNonNullElse(request.optional("format"), "csv"));
-    boolean whole = request.optional("part") == null;
-    int first = request.integer("part", 0, 0, Math.max(0, parts - 1));
-    int end = whole ? parts : Math.min(parts, first + 1);
-    Download.Writer writer =
-        out -> {
-          request.takeShare(request.all("record").isEmpty() ? MemoryUse.EXPORT : MemoryUse.LOOK_UP);
-          RowWriter rows = table.apply(format, out);
-          for (int part = first; part < end; part++) {
-            reader.read(part, rows);
-          }
-          rows.finish();
-        };
-    return new Download(
-        format.contentType(), ResumedStream.from(request.optional("resume"), writer));
-  }
-
-  /** Writing rows costs far more than fetching their codes, so parts go round the nodes evenly. */
-  private Layout layout(int parts) {
-    List<Member> live =
-        services.cluster().peers().stream()
-            .filter(Cluster.Peer::up)
-            .map(Cluster.Peer::member)
-            .collect(Collectors.toCollection(ArrayList::new));
-    Collections.shuffle(live);
-    return new Layout(
-        live.stream().mapToInt(ResultRoutes::partsAtOnce).sum(),
-        IntStream.range(0, Math.max(1, parts))
-            .mapToObj(
-                part ->
-                    new Part(
-                        live.isEmpty()
-                            ? List.of()
-                            : List.of(live.get(part % live.size()).address())))
-            .toList());
-  }
-
-  /** One command leaves half of a node's exports to others. */
-  private static int partsAtOnce(Member node) {
-    return Math.min(node.threads(), MemoryPlan.exportsAtOnce(node.memory()) / 2);
   }
 
   private static Results.Filter filter(ApiRequest request) {

@@ -1,0 +1,70 @@
+package org.evenmatch.catalogue;
+
+import java.util.Arrays;
+import org.evenmatch.base.ByteWriter;
+import org.evenmatch.files.FileRef;
+import org.evenmatch.files.FileSink;
+import org.evenmatch.files.FileSource;
+import org.evenmatch.catalogue.table.LayeredTable;
+import java.util.List;
+import java.util.Map;
+import org.evenmatch.catalogue.table.SortedTable;
+import org.evenmatch.dataset.StoredFiles;
+import java.util.stream.Stream;
+import org.evenmatch.base.Wire;
+/** A small file that lists the files of some tables. A {@link Catalogue} refers only to these. */
+public sealed interface CatalogueFile {
+  int VERSION = 1;
+
+  /** The files of its tables. */
+  List<FileRef> files();
+
+  default FileRef save(FileSink sink) {
+    ByteWriter out = new ByteWriter();
+    out.writeByte(VERSION);
+    out.write(Wire.compress(this));
+    return sink.save(out);
+  }
+
+  static <T extends CatalogueFile> T read(FileSource files, FileRef file, Class<T> type) {
+    byte[] bytes = files.read(file);
+    StoredFiles.checkVersion(file, bytes[0], VERSION);
+    return Wire.decode(Arrays.copyOfRange(bytes, 1, bytes.length), type);
+  }
+
+  /**
+   * One job's entities under lasting ids.
+   *
+   * @param records a {@link RecordEntry} under each record's id
+   * @param entities {@link EntityEntries} under each lasting id
+   * @param largest the largest entities, largest first
+   */
+  record Edition(String jobFile, LayeredTable records, LayeredTable entities, List<EntitySize> largest)
+      implements CatalogueFile {
+    @Override
+    public List<FileRef> files() {
+      return Stream.concat(records.files().stream(), entities.files().stream()).toList();
+    }
+  }
+
+  /**
+   * What an edition changed in the one before it.
+   *
+   * @param rows a {@link RecordChange} for each record that differs; none for a first edition
+   * @param sources the counts of each source that has any, with the empty name for no source
+   */
+  record Changes(SortedTable rows, Map<String, ChangeCounts> sources) implements CatalogueFile {
+    @Override
+    public List<FileRef> files() {
+      return rows.files();
+    }
+  }
+
+  /** The ids that an edition issued, with the successors that they have if it is reverted. */
+  record Withdrawals(SortedTable rows) implements CatalogueFile {
+    @Override
+    public List<FileRef> files() {
+      return rows.files();
+    }
+  }
+}

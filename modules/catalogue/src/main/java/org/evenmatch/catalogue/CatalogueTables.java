@@ -1,0 +1,56 @@
+package org.evenmatch.catalogue;
+
+import org.evenmatch.catalogue.table.ByteSlice;
+import java.util.function.Consumer;
+import org.evenmatch.base.Failure;
+import org.evenmatch.catalogue.table.HashSpan;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import java.io.OutputStream;
+import java.util.function.Predicate;
+import org.evenmatch.format.output.RowWriter;
+import org.evenmatch.format.output.TableFormat;
+/** The tables of published records and of their changes. */
+public final class CatalogueTables {
+  private CatalogueTables() {}
+
+  /** Tells the ids of a source's records, or for null those of all. A source owns its prefix. */
+  public static Predicate<ByteSlice> ofSource(@Nullable String source) {
+    if (source == null) {
+      return _ -> true;
+    }
+    if (source.isEmpty() || source.contains(":")) {
+      throw Failure.badInput("a source's name is not empty and has no colon");
+    }
+    ByteSlice name = ByteSlice.of(source);
+    return id -> id.before(':').equals(name);
+  }
+
+  public static RowWriter openChanges(TableFormat format, OutputStream out) {
+    return format.open(List.of("id", "old_entity_id", "new_entity_id"), null, out);
+  }
+
+  /** Writes rows of {@link ResultTables#openEntities}. */
+  public static void writeRecords(PublishedEntities published, HashSpan span, Predicate<ByteSlice> wanted, RowWriter rows) {
+    published.forEachRecord(span, (id, entity) -> {
+      if (wanted.test(id)) {
+        id.write(rows);
+        rows.text(entity.toString());
+        rows.endRow();
+      }
+    });
+  }
+
+  /** Writes the changes that it is given, if they concern the entity id of a wanted record. */
+  public static Consumer<RecordChange> changeWriter(Predicate<ByteSlice> wanted, RowWriter rows) {
+    return change -> {
+      if (change.entityDiffers() && wanted.test(change.id())) {
+        change.id().write(rows);
+        rows.text(Objects.toString(change.before(), ""));
+        rows.text(Objects.toString(change.after(), ""));
+        rows.endRow();
+      }
+    };
+  }
+}

@@ -1,0 +1,73 @@
+package org.evenmatch.catalogue;
+
+import java.util.function.Consumer;
+import java.util.List;
+import org.evenmatch.catalogue.table.MergedRows;
+import org.evenmatch.catalogue.table.RowCursor;
+import org.evenmatch.base.ByteReader;
+import org.evenmatch.catalogue.table.ByteSlice;
+import org.evenmatch.base.ByteWriter;
+import org.evenmatch.catalogue.table.KeyedRow;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+/**
+ * How a record differs between two publications.
+ *
+ * @param before its entity in the earlier one, or null if it is new
+ * @param after its entity in the later one, or null if it was removed
+ * @param content null if its content was never touched in between
+ */
+public record RecordChange(
+    ByteSlice id, @Nullable LastingId before, @Nullable LastingId after, @Nullable Content content) {
+
+  /** The digests of all fields and the original. That of an absent record is empty. */
+  public record Content(ByteSlice before, ByteSlice after) {}
+
+  public static RecordChange of(KeyedRow row) {
+    ByteReader in = row.value().reader();
+    return new RecordChange(
+        row.key(),
+        LastingId.read(in),
+        LastingId.read(in),
+        in.hasMore() ? new Content(ByteSlice.read(in), ByteSlice.read(in)) : null);
+  }
+
+  /** Gives what is left of each record's changes in some tables, which are in the order of time. */
+public static void combine(List<RowCursor> tables, Consumer<RecordChange> changes) {
+RowCursor rows = new MergedRows(tables, KeyedRow::compareKeys);
+for (KeyedRow row; (row = rows.take()) != null; ) {
+RecordChange change = of(row);
+for (KeyedRow later; (later = rows.takeAt(row)) != null; ) { change = change.then(of(later)); }
+if (change.differs()) { changes.accept(change); } } }
+
+public KeyedRow row() {
+    ByteWriter value = new ByteWriter(48);
+    LastingId.write(before, value);
+    LastingId.write(after, value);
+    if (content != null) {
+      content.before.write(value);
+      content.after.write(value);
+    }
+    return new KeyedRow(id, ByteSlice.of(value));
+  }
+
+  /** Whether the record is new, was removed or has another entity id. */
+  public boolean entityDiffers() {
+    return !Objects.equals(before, after);
+  }
+
+  /** Whether anything is left of the change, which later ones may have taken back. */
+  private boolean differs() {
+    return entityDiffers() || (content != null && !content.before.equals(content.after));
+  }
+
+  /** This change followed by a later one. */
+  private RecordChange then(RecordChange later) {
+    Content both = content == null ? later.content : later.content == null ? content : new Content(content.before, later.content.after);
+    return new RecordChange(id, before, later.after, both);
+  }
+
+  RecordChange reversed() {
+    return new RecordChange(id, after, before, content == null ? null : new Content(content.after, content.before));
+  }
+}

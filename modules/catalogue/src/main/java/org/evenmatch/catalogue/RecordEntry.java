@@ -1,0 +1,30 @@
+package org.evenmatch.catalogue;
+
+import org.evenmatch.base.ByteReader;
+import org.evenmatch.catalogue.table.ByteSlice;
+import org.evenmatch.base.ByteWriter;
+import org.evenmatch.catalogue.table.KeyedRow;
+import java.util.Objects;
+/**
+ * What the table of records holds under a record's id.
+ *
+ * @param first the entity's first record id, after which the job named the entity
+ * @param founder the first record id when the lasting id was issued, which orders the ids of one
+ *     issue by age
+ */
+public record RecordEntry(LastingId entity, ByteSlice first, ByteSlice founder) {
+  public static RecordEntry of(KeyedRow row) {
+    ByteReader in = row.value().reader();
+    LastingId entity = Objects.requireNonNull(LastingId.read(in));
+    ByteSlice first = ByteSlice.readOr(row.key(), in);
+    return new RecordEntry(entity, first, ByteSlice.readOr(first, in));
+  }
+
+  public KeyedRow row(ByteSlice id) {
+    ByteWriter value = new ByteWriter(64);
+    LastingId.write(entity, value);
+    first.writeUnless(id, value);
+    founder.writeUnless(first, value);
+    return new KeyedRow(id, ByteSlice.of(value));
+  }
+}

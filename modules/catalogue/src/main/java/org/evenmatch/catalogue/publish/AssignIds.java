@@ -1,0 +1,154 @@
+package org.evenmatch.catalogue.publish;
+
+import org.evenmatch.base.ByteReader;
+import org.evenmatch.catalogue.table.ByteSlice;
+import org.evenmatch.base.ByteWriter;
+import org.evenmatch.catalogue.EntityEntries;
+import org.evenmatch.catalogue.table.KeyedRow;
+import org.evenmatch.catalogue.LastingId;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import org.evenmatch.catalogue.RecordChange;
+import org.evenmatch.catalogue.RecordEntry;
+import org.evenmatch.catalogue.table.RowCursor;
+import org.evenmatch.catalogue.table.RowSender;
+import org.evenmatch.catalogue.table.RowSorter;
+import org.evenmatch.catalogue.table.ShardRange;
+import org.evenmatch.task.TaskContext;
+import org.evenmatch.task.Work;
+/**
+ * Gives one shard's new entities their ids, and sends the rows of all tables that differ by that.
+ * Its first input holds the members, and the others hold the overlaps of {@link GreedyPairing}.
+ *
+ * @param pairings the number of those other inputs; zero for a first publication
+ */
+record AssignIds(long issue, int shard, ShardRange members, int pairings, Targets targets) implements Work<Long> {
+
+  /** Where the rows of each table go. */
+  record Targets(ShardRange records, ShardRange entities, ShardRange changes, ShardRange withdrawals) {}
+
+  @Override
+  public Long run(TaskContext context) {
+    RowSender out = new RowSender(context, targets.withdrawals().end());
+    SourceTally tally = new SourceTally(context);
+    try (RowSorter memberRows = new RowSorter(context); RowSorter overlapRows = new RowSorter(context)) {
+      for (int input = 1; input <= pairings; input++) {
+        RowSender.receive(context, input, shard, row -> {
+          EntityOverlap overlap = EntityOverlap.of(row);
+          if (overlap.is(EntityOverlap.PAIRED | EntityOverlap.BEST_OF_OLD)) {
+            overlapRows.add(row.with(Claim.of(overlap).value()));
+          }
+        });
+      }
+      new Assigner(this, memberRows.addInput(0, members.first() + shard).sorted(), overlapRows.sorted(), out, tally).run();
+    }
+    tally.send(out);
+    return out.sent();
+  }
+
+  /** An old id that a new entity takes, which sorts first, or whose successor it may be. */
+  private record Claim(boolean paired, LastingId old, ByteSlice founder) {
+    static Claim of(EntityOverlap overlap) {
+      return new Claim(overlap.is(EntityOverlap.PAIRED), overlap.old(), overlap.founder());
+    }
+
+    static Claim of(KeyedRow row) {
+      ByteReader in = row.value().reader();
+      return new Claim(in.readByte() == 0, Objects.requireNonNull(LastingId.read(in)), ByteSlice.read(in));
+    }
+
+    ByteSlice value() {
+      ByteWriter value = new ByteWriter(24);
+      value.writeByte(paired ? 0 : 1);
+      LastingId.write(old, value); founder.write(value);
+      return ByteSlice.of(value);
+    }
+  }
+
+  private static final class Assigner {
+    private final AssignIds task;
+    private final Targets targets;
+    private final RowCursor members;
+    private final RowCursor claims;
+    private final RowSender out;
+    private final SourceTally tally;
+    private final SharedRecords shared = new SharedRecords(this::noteShare);
+    private long issued;
+
+    /** The old entity that had most of the current entity's members. */
+    private @Nullable RecordEntry origin;
+
+    private long originShare;
+
+    Assigner(AssignIds task, RowCursor members, RowCursor claims, RowSender out, SourceTally tally) {
+      this.task = task;
+      this.targets = task.targets;
+      this.members = members;
+      this.claims = claims;
+      this.out = out;
+      this.tally = tally;
+    }
+
+    void run() {
+      for (KeyedRow entity; (entity = members.peek()) != null; ) {
+        assign(entity, TouchedMember.of(entity).removed() ? null : entryOf(entity));
+      }
+    }
+
+    private RecordEntry entryOf(KeyedRow entity) {
+Claim claim = claims.isAt(entity) ? Claim.of(Objects.requireNonNull(claims.peek())) : null;
+if (claim != null && claim.paired()) { return new RecordEntry(claim.old(), entity.key(), claim.founder()); }
+LastingId id = new LastingId(task.issue, issued++ * task.members.count() + task.shard + 1);
+return new RecordEntry(id, entity.key(), entity.key()); }
+
+    /** Sends the rows of one entity, or for null of one removed record. */
+    private void assign(KeyedRow entity, @Nullable RecordEntry entry) { LastingId id = entry == null ? null : entry.entity();
+      for (KeyedRow row; (row = claims.takeAt(entity)) != null; ) {
+        LastingId old = Claim.of(row).old();
+        if (!old.equals(id)) {
+          // If another entity has taken the old id, that entity's members override this row.
+          out.send(targets.entities(), EntityEntries.retired(old, id));
+        }
+      }
+      KeyedRow listed = id == null ? null : new KeyedRow(id.key(), ByteSlice.EMPTY);
+      origin = null;
+      for (KeyedRow row; (row = members.takeAt(entity)) != null; ) {
+        TouchedMember member = TouchedMember.of(row);
+        shared.add(member);
+        sendRecord(member, entry);
+        sendChange(member, id);
+        if (listed != null) {
+          out.send(targets.entities(), listed.with(member.id()));
+        }
+      }
+      shared.finish();
+      if (id != null && id.issue() == task.issue && origin != null) {
+        out.send(targets.withdrawals(), EntityEntries.retired(id, origin.entity()));
+      }
+    }
+
+    private void noteShare(RecordEntry old, long count) {
+      if (origin == null || count > originShare || (count == originShare && old.first().compareTo(origin.first()) < 0)) {
+        origin = old;
+        originShare = count;
+      }
+    }
+
+    private void sendRecord(TouchedMember member, @Nullable RecordEntry entry) {
+      if (!Objects.equals(entry, member.published())) {
+        out.send(targets.records(), entry == null ? new KeyedRow(member.id(), ByteSlice.EMPTY) : entry.row(member.id()));
+      }
+    }
+
+    private void sendChange(TouchedMember member, @Nullable LastingId id) {
+      RecordEntry published = member.published();
+      LastingId old = published == null ? null : published.entity();
+      if (!Objects.equals(old, id)) {
+        tally.count(member.id(), old == null ? SourceTally.ADDED : id == null ? SourceTally.REMOVED : SourceTally.MOVED);
+        if (task.pairings > 0) {
+          out.send(targets.changes(), new RecordChange(member.id(), old, id, null).row());
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,57 @@
+package org.evenmatch.catalogue.publish;
+
+import org.evenmatch.dataset.Batch;
+import org.evenmatch.catalogue.Catalogue;
+import org.evenmatch.entity.EntitySet;
+import org.evenmatch.files.FileRef;
+import org.evenmatch.task.Flow;
+import org.evenmatch.task.FlowContext;
+import java.util.stream.IntStream;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import org.evenmatch.dataset.Snapshot;
+import org.evenmatch.task.Stage;
+import java.util.stream.Stream;
+/**
+ * Gives a job's entities their lasting ids, and commits a {@link PreparedEdition}.
+ *
+ * <p>The job's entities and the published records are cut by the same hash, so they are compared
+ * where they lie. Only the members of entities that differ travel. They are paired, and their rows
+ * go into the overlays of the published tables.
+ *
+ * @param issue for the new ids; higher than that of all ids that were ever published
+ * @param entities the result of the job's {@code EntityFlow}
+ * @param previous the latest publication, if there is one
+ */
+public record PublishFlow(long issue, String jobFile, Snapshot snapshot, FileRef entities, @Nullable Previous previous) implements Flow {
+
+  /** A publication's edition, with the snapshot of its job. */
+  public record Previous(Catalogue.Kept edition, Snapshot snapshot) {}
+
+  @Override
+  public Commit run(FlowContext flow) {
+    PublishStages stages = new PublishStages(flow);
+    flow.decide(SourceTally.SOURCES, String[].class, this::sources);
+    EntitySet set = EntitySet.read(flow.files(), entities);
+    int count = set.parts().size();
+    List<EntityPart> parts = IntStream.range(0, count).mapToObj(part -> new EntityPart(entities, part, count)).toList();
+    flow.phase("compare");
+    TouchedEntities touched = previous == null
+        ? TouchedEntities.all(stages, parts, set.records())
+        : TouchedEntities.since(flow, stages, parts, set.records(), previous, snapshot);
+    flow.phase("pair");
+    List<Stage<?>> pairings = previous == null ? List.of() : GreedyPairing.run(stages, touched.stage(), touched.members());
+    flow.phase("save");
+    return new EditionStages(flow, stages, touched, set).run(issue, pairings, jobFile);
+  }
+
+  private String[] sources() {
+    return Stream.concat(Stream.of(snapshot), Stream.ofNullable(previous).map(Previous::snapshot))
+        .flatMap(each -> each.batches().stream())
+        .map(Batch::source)
+        .filter(Objects::nonNull)
+        .distinct()
+        .toArray(String[]::new);
+  }
+}

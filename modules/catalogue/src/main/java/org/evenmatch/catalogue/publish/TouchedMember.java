@@ -1,0 +1,42 @@
+package org.evenmatch.catalogue.publish;
+
+import org.evenmatch.base.ByteReader;
+import org.evenmatch.catalogue.table.ByteSlice;
+import org.evenmatch.base.ByteWriter;
+import org.evenmatch.catalogue.table.KeyedRow;
+import org.evenmatch.catalogue.LastingId;
+import org.jspecify.annotations.Nullable;
+import org.evenmatch.catalogue.RecordEntry;
+/**
+ * A record of a touched entity, on its way to its new entity. Members of one old entity sort
+ * together.
+ *
+ * @param removed whether it has no new entity. It then travels alone, under its own id.
+ * @param published null for a new record
+ */
+record TouchedMember(ByteSlice id, boolean removed, @Nullable RecordEntry published) {
+
+  static TouchedMember of(KeyedRow row) {
+    ByteReader in = row.value().reader();
+    LastingId entity = LastingId.read(in);
+    ByteSlice id = ByteSlice.readOr(row.key(), in);
+    if (entity == null) {
+      return new TouchedMember(id, false, null);
+    }
+    ByteSlice first = ByteSlice.readOr(row.key(), in);
+    RecordEntry published = new RecordEntry(entity, first, ByteSlice.readOr(first, in));
+    return new TouchedMember(id, in.readByte() != 0, published);
+  }
+
+  KeyedRow row(ByteSlice newFirst) {
+    ByteWriter value = new ByteWriter(64);
+    LastingId.write(published == null ? null : published.entity(), value);
+    id.writeUnless(newFirst, value);
+    if (published != null) {
+      published.first().writeUnless(newFirst, value);
+      published.founder().writeUnless(published.first(), value);
+      value.writeByte(removed ? 1 : 0);
+    }
+    return new KeyedRow(newFirst, ByteSlice.of(value));
+  }
+}

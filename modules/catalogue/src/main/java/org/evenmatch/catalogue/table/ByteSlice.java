@@ -1,0 +1,133 @@
+package org.evenmatch.catalogue.table;
+
+import java.util.Arrays;
+import org.evenmatch.base.ByteReader;
+import org.evenmatch.base.ByteWriter;
+import org.evenmatch.record.Column;
+import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
+import org.jspecify.annotations.Nullable;
+import org.evenmatch.format.output.RowWriter;
+import java.nio.charset.StandardCharsets;
+/** Some bytes of an array that nobody changes. Slices compare by their unsigned bytes. */
+public final class ByteSlice implements Comparable<ByteSlice> {
+  public static final ByteSlice EMPTY = new ByteSlice(new byte[0], 0, 0);
+
+  private static final Hasher64 HASHER = Hashing.xxh3_64();
+
+  private final byte[] array;
+  private final int start;
+  private final int end;
+
+  private ByteSlice(byte[] array, int start, int end) {
+    this.array = array;
+    this.start = start;
+    this.end = end;
+  }
+
+  public static ByteSlice of(String text) {
+    byte[] utf8 = text.getBytes(StandardCharsets.UTF_8);
+    return new ByteSlice(utf8, 0, utf8.length);
+  }
+
+  /** All that a writer holds. The writer must not be used again. */
+  public static ByteSlice of(ByteWriter written) {
+    return new ByteSlice(written.array(), 0, written.size());
+  }
+
+  public static ByteSlice of(Column column, int value) {
+    return new ByteSlice(column.bytes(), column.start(value), column.start(value + 1));
+  }
+
+  /** Reads what {@link #write} wrote, without a copy. */
+  public static ByteSlice read(ByteReader in) {
+    int length = in.readVarInt();
+    in.skip(length);
+    return new ByteSlice(in.array(), in.position() - length, in.position());
+  }
+
+  /** Reads what {@link #writeUnless} wrote. */
+  public static ByteSlice readOr(ByteSlice usual, ByteReader in) {
+    ByteSlice slice = read(in);
+    return slice.isEmpty() ? usual : slice;
+  }
+
+  /** Reads what {@link #writeSortable} wrote. */
+  public static ByteSlice readSortable(ByteReader in) {
+    ByteWriter text = new ByteWriter(32);
+    for (int next = in.readByte(); next != 0; next = in.readByte()) {
+      text.writeByte(next - 1);
+    }
+    return of(text);
+  }
+
+  public void write(ByteWriter out) {
+    out.writeSized(array, start, length());
+  }
+
+  public void write(RowWriter out) {
+    out.text(array, start, length());
+  }
+
+  /** Writes a slice that is not empty, in one byte if it is the usual one. */
+  public void writeUnless(ByteSlice usual, ByteWriter out) {
+    (equals(usual) ? EMPTY : this).write(out);
+  }
+
+  /** Writes UTF-8, which has no byte 255, so that it keeps its order whatever follows. */
+  public void writeSortable(ByteWriter out) {
+    for (int at = start; at < end; at++) {
+      out.writeByte(array[at] + 1);
+    }
+    out.writeByte(0);
+  }
+
+  public ByteReader reader() {
+    return new ByteReader(array, start, length());
+  }
+
+  public int length() {
+    return end - start;
+  }
+
+  public boolean isEmpty() {
+    return start == end;
+  }
+
+  /** What comes before the first such ASCII character; empty if there is none. */
+  public ByteSlice before(char separator) {
+    for (int at = start; at < end; at++) {
+      if (array[at] == separator) {
+        return new ByteSlice(array, start, at);
+      }
+    }
+    return EMPTY;
+  }
+
+  /** XXH3, shifted so that signed order is the hash's unsigned order. Stored tables rely on it. */
+  public long hash() {
+    return HASHER.hashBytesToLong(array, start, length()) ^ Long.MIN_VALUE;
+  }
+
+  @Override
+  public int compareTo(ByteSlice other) {
+    return Arrays.compareUnsigned(array, start, end, other.array, other.start, other.end);
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof ByteSlice that
+        && Arrays.equals(array, start, end, that.array, that.start, that.end);
+  }
+
+  @Override
+  public int hashCode() {
+    return (int) hash();
+  }
+
+  /** The bytes as UTF-8 text. */
+  @Override
+  public String toString() {
+    return new String(array, start, length(), StandardCharsets.UTF_8);
+  }
+}

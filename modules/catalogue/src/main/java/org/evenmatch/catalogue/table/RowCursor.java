@@ -1,0 +1,66 @@
+package org.evenmatch.catalogue.table;
+
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+/** Gives rows in the order of their keys. The rows may be kept. */
+public abstract class RowCursor {
+  private @Nullable KeyedRow next;
+  private boolean fetched;
+
+  /** The next row, or null at the end. */
+  protected abstract @Nullable KeyedRow fetch();
+
+  /** Of two cursors' next rows, the one with the first key; null if both have ended. */
+public static @Nullable KeyedRow first(RowCursor one, RowCursor other) {
+KeyedRow left = one.peek(); KeyedRow right = other.peek();
+return left == null || (right != null && right.compareKeys(left) < 0) ? right : left; }
+
+  public final @Nullable KeyedRow peek() {
+    if (!fetched) {
+      next = fetch();
+      fetched = true;
+    }
+    return next;
+  }
+
+  public final @Nullable KeyedRow take() {
+    KeyedRow row = peek();
+    fetched = row == null;
+    return row;
+  }
+
+  /** Whether the next row has the key of another. */
+public final boolean isAt(KeyedRow key) { KeyedRow row = peek();
+return row != null && row.hash() == key.hash() && row.key().equals(key.key()); }
+
+/** Takes the next row only if it has the key of another. */
+public final @Nullable KeyedRow takeAt(KeyedRow key) { return isAt(key) ? take() : null;
+  }
+
+  public final void forEach(Consumer<KeyedRow> rows) {
+    for (KeyedRow row = take(); row != null; row = take()) {
+      rows.accept(row);
+    }
+  }
+
+  /** Takes all next rows that have the key of another. */
+  public final void forEachAt(KeyedRow key, Consumer<KeyedRow> rows) {
+    for (KeyedRow row = takeAt(key); row != null; row = takeAt(key)) {
+      rows.accept(row);
+    }
+  }
+
+  public final RowCursor withoutTombstones() {
+    RowCursor all = this;
+    return new RowCursor() {
+      @Override
+      protected @Nullable KeyedRow fetch() {
+        KeyedRow row = all.take();
+        while (row != null && row.isTombstone()) {
+          row = all.take();
+        }
+        return row;
+      }
+    };
+  }
+}

@@ -1,0 +1,31 @@
+package org.evenmatch.cli;
+
+import org.evenmatch.client.ApiCall;
+import org.evenmatch.client.Client;
+import org.evenmatch.client.Export;
+import java.io.IOException;
+import tools.jackson.databind.JsonNode;
+import org.jspecify.annotations.Nullable;
+import org.apache.ratis.conf.Parameters;
+import org.evenmatch.format.output.TableFormat;
+/** What the commands share that write a table of the latest publication. */
+final class PublishedTable {
+  @Parameters(index = "0", paramLabel = "DATASET")
+  private String dataset;
+
+  @Option(names = "--source", paramLabel = "NAME", description = "Only the records of this source.")
+  private @Nullable String source;
+
+  @Mixin private TableOutput output;
+  @Mixin private ConnectionOptions connection;
+
+  /** All parts are of one publication, even if another follows meanwhile. */
+  void write(String table, @Nullable Long since) throws IOException {
+    TableFormat format = output.format();
+    try (Client client = connection.client()) {
+      JsonNode layout = client.json(ApiCall.get("datasets", dataset, table, "parts").with("since", since));
+      ApiCall call = ApiCall.get("datasets", dataset, table).with("publication", layout.path("publication").asLong()).with("since", since).with("source", source);
+      output.write(new Export(client, call, format, layout));
+    }
+  }
+}

@@ -1,0 +1,17 @@
+package org.evenmatch.metadata;
+
+/** A small value that stays equal for as long as all {@link Reference references} do. */
+public record ReferencesVersion() implements Query<ReferencesVersion.Answer> {
+  /** A later generation may have lost swaps, and count as many again. */
+  public record Answer(long generation, long swaps) {}
+
+  @Override
+  public Answer read(ClusterState state) {
+    return new Answer(state.members().ancestry().last().generation(), state.files().named().position());
+  }
+
+  @Override
+  public Class<Answer> answerType() {
+    return Answer.class;
+  }
+}

@@ -1,0 +1,27 @@
+package org.evenmatch.service.catalogue;
+
+import org.evenmatch.files.DamagedFile;
+import org.evenmatch.base.Failure;
+import org.evenmatch.files.FileRef;
+import org.evenmatch.files.FileSource;
+import org.evenmatch.store.FileStore;
+import org.evenmatch.metadata.FindFiles;
+import java.util.List;
+import org.evenmatch.metadata.Metadata;
+/**
+ * The store as the readers of publications use it. They hold nothing, so later changes of a
+ * catalogue may free a file under them. That is no damage, and a new read succeeds.
+ */
+record CatalogueReads(FileStore store, Metadata metadata) implements FileSource {
+  @Override
+  public byte[] read(FileRef file, int offset, int length) {
+    try {
+      return store.read(file, offset, length);
+    } catch (DamagedFile failure) {
+      if (metadata.query(new FindFiles(List.of(file.name()))).known().isEmpty()) {
+        throw Failure.notNow("the publication was replaced or trimmed during this read; read again");
+      }
+      throw failure;
+    }
+  }
+}
