@@ -29,7 +29,7 @@ public final class SnapshotDiff {
   private final FlowContext flow;
   private final Snapshot after;
   private final Set<String> weighed;
-  private final Snapshot shared;
+  private final ChangedBatches batches;
   private final List<SnapshotPart.Piece> went = new ArrayList<>();
   private final List<SnapshotPart.Piece> came = new ArrayList<>();
 
@@ -40,11 +40,12 @@ public final class SnapshotDiff {
   private @Nullable List<SnapshotPart.Piece> unchanged;
   private long changedRecords;
 
-  private SnapshotDiff(FlowContext flow, Snapshot after, Set<String> weighed, Snapshot shared) {
+  private SnapshotDiff(
+      FlowContext flow, Snapshot after, Set<String> weighed, ChangedBatches batches) {
     this.flow = flow;
     this.after = after;
     this.weighed = weighed;
-    this.shared = shared;
+    this.batches = batches;
   }
 
   /**
@@ -81,7 +82,7 @@ public final class SnapshotDiff {
       return Optional.empty();
     }
     SnapshotDiff diff =
-        new SnapshotDiff(own, after, fields == null ? after.fields() : fields, batches.shared());
+        new SnapshotDiff(own, after, fields == null ? after.fields() : fields, batches);
     List<DiffPiece> pieces = new ArrayList<>();
     for (DiffPiece piece : DiffPiece.pair(earlier, later)) {
       if (piece.isWholeInBoth()) {
@@ -116,6 +117,16 @@ public long wentRecords() {
     return changedRecords == 0;
   }
 
+  /** Whether both snapshots have the same batches, but for empty ones. */
+  public boolean hasSameBatches() {
+    return batches.before().batches().isEmpty() && batches.after().batches().isEmpty();
+  }
+
+  /** The later snapshot's live records. The first call may run stages. */
+  public long records() {
+    return rows(unchangedPieces()) + cameRecords();
+  }
+
   /** Copies of the versions that went. */
   public List<SnapshotParts.Placed> went() {
     return SnapshotParts.place(flow, "went", went, after, weighed);
@@ -135,7 +146,7 @@ public long wentRecords() {
   public List<SnapshotPart.Piece> unchangedPieces() {
     if (unchanged == null) {
       List<SnapshotPart.Piece> settled =
-          DeadRowResolver.settle(new PrefixedFlowContext(flow, "shared"), shared);
+          DeadRowResolver.settle(new PrefixedFlowContext(flow, "shared"), batches.shared());
       unchanged = Stream.concat(settled.stream(), stayed.stream()).toList();
     }
     return unchanged;

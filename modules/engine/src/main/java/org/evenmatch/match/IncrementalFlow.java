@@ -1,0 +1,146 @@
+package org.evenmatch.match;
+
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.evenmatch.dataset.Snapshot;
+import org.evenmatch.dataset.SnapshotDiff;
+import org.evenmatch.files.FileRef;
+import org.evenmatch.job.JobFamily;
+import org.evenmatch.job.JobFile;
+import org.evenmatch.job.JobSpec;
+import org.evenmatch.match.layer.NextLayer;
+import org.evenmatch.match.layer.Reweighing;
+import org.evenmatch.result.Histogram;
+import org.evenmatch.result.Manifest;
+import org.evenmatch.score.Outcomes;
+import org.evenmatch.task.Flow;
+import org.evenmatch.task.FlowContext;
+import org.evenmatch.task.Stage;
+
+/**
+ * A job that builds on an earlier one, and commits the answers of a full job:
+ *
+ * <pre>
+ * result = parent - pairs with a version that went + pairs with a version that came</pre>
+ *
+ * @param full the same job in full, which runs wherever that is cheaper or safer
+ */
+public record IncrementalFlow(MatchFlow full, Parent parent, Limits limits) implements Flow {
+  /** A committed job. */
+  public record Parent(String id, String yaml, MatchResult result, Snapshot snapshot) {}
+
+  /**
+   * Past these, a full job is cheaper, at once or over the next nights. See journal/next-night.md.
+   *
+   * @param changed the changed records, as a share of the parent's
+   * @param masked the masked versions or pairs, as a share of the live ones
+   */
+  public record Limits(double changed, int layers, double masked) {
+    public static final Limits DEFAULT = new Limits(0.05, 30, 0.1);
+  }
+
+  public IncrementalFlow(MatchFlow full, Parent parent) {
+    this(full, parent, Limits.DEFAULT);
+  }
+
+  @Override
+  public Optional<Flow> fallback(String why) {
+    return Optional.of(full.because("building on " + parent.id() + " failed: " + why));
+  }
+
+  @Override
+  public Commit run(FlowContext flow) {
+    flow.phase("analysis");
+    JobSpec older = JobFile.parse(parent.yaml());
+    MatchResult.Analysis saved = parent.result().analysis();
+    if (saved == null || !JobFamily.of(older).equals(JobFamily.of(full.job()))) {
+      return full.because(Origin.NO_PARENT).run(flow);
+    }
+    Manifest manifest = Manifest.read(flow.files(), parent.result().manifest(), older);
+    StoredAnalysis analysis = StoredAnalysis.read(flow.files(), saved.file()).orElse(null);
+    if (analysis == null || !manifest.reproducible(full.job())) {
+      return full.because("another release ran " + parent.id()).run(flow);
+    }
+
+    long most = (long) Math.ceil(limits.changed() * found().records());
+    SnapshotDiff diff =
+        SnapshotDiff.upTo(
+                flow, "diff", parent.snapshot(), full.snapshot(), full.job().loadedFields(), most)
+            .orElse(null);
+    if (diff == null) {
+      return full.because(
+              "more than %s of the records have changed since %s"
+                  .formatted(percent(limits.changed()), parent.id()))
+          .run(flow);
+    }
+    Optional<String> worn = diff.isEmpty() ? Optional.empty() : worn(manifest);
+    if (worn.isPresent()) {
+      return full.because(worn.get()).run(flow);
+    }
+
+    Stage<Boolean> intact =
+        CheckFilesWork.submit(
+            flow, Stream.concat(manifest.files().stream(), analysis.files().stream()).toList());
+    // A warning that names keyless batches depends on how the records lie in batches.
+    boolean same = diff.isEmpty() && (diff.hasSameBatches() || found().keyless().count() == 0);
+    MatchPass whole =
+        same ? reuse(flow, manifest, analysis) : applyChanges(flow, manifest, analysis, diff);
+    intact.await();
+    FileRef analysisFile = same ? saved.file() : whole.analysis().save(flow.sink());
+    return MatchResult.commit(
+        flow, whole, analysisFile, new Origin(parent.id(), diff.changedRecords(), null));
+  }
+
+  /** Why the parent's layers are due to be folded into one, if they are. */
+  private Optional<String> worn(Manifest manifest) {
+    if (manifest.layers().size() >= limits.layers()) {
+      return Optional.of("%s has %s layers".formatted(parent.id(), manifest.layers().size()));
+    }
+    long stored = manifest.parts().stream().mapToLong(Manifest.Part::pairs).sum();
+    if (manifest.maskedRecords() > limits.masked() * found().records()
+        || stored - found().pairs() > limits.masked() * found().pairs()) {
+      return Optional.of(
+          "more than %s of what %s stores is outdated"
+              .formatted(percent(limits.masked()), parent.id()));
+    }
+    return Optional.empty();
+  }
+
+  private MatchPass reuse(FlowContext flow, Manifest manifest, StoredAnalysis analysis) {
+    return new MatchPass(
+        Reweighing.run(flow, full.yaml(), manifest),
+        new Histogram(outcomes()),
+        0,
+        found().withoutWork(OlderMarc.lacking(full.job(), full.snapshot().marcSources())),
+        analysis);
+  }
+
+  private MatchPass applyChanges(
+      FlowContext flow, Manifest below, StoredAnalysis analysis, SnapshotDiff diff) {
+    NextLayer next = NextLayer.start(flow, full.yaml(), below, diff.went(), found().records());
+    MatchPass round =
+        ChangeRound.of(full.yaml(), full.job(), analysis, found(), full.snapshot(), diff).run(flow);
+    List<Manifest.Part> added = round.manifest().parts();
+    Manifest manifest = next.finish(added.isEmpty() ? null : round.manifest(), round.gone());
+    CoverageCheck.requireEqual(
+        "records of the snapshot", diff.records(), round.findings().records());
+    CoverageCheck.requireEqual(
+        "pairs of all layers", round.findings().pairs(), manifest.histogram(outcomes()).pairs());
+    return new MatchPass(
+        manifest, round.gone(), round.heavyCopies(), round.findings(), round.analysis());
+  }
+
+  private AnalysisReport found() {
+    return parent.result().findings();
+  }
+
+  private Outcomes outcomes() {
+    return new Outcomes(full.job().model());
+  }
+
+  private static String percent(double share) {
+    return String.format(Locale.ROOT, "%.0f%%", 100 * share);
+  }
+}
