@@ -1,5 +1,6 @@
 package org.evenmatch.catalogue;
 
+import org.evenmatch.catalogue.table.SortedTable;
 import java.util.function.BiConsumer;
 import org.evenmatch.catalogue.table.ByteSlice;
 import org.evenmatch.files.FileSource;

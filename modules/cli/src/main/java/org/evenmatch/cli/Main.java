@@ -84,7 +84,16 @@ public final class Main {
     COMMANDS.put("evaluate", EvaluateCommand.class);
     COMMANDS.put("verify", VerifyCommand.class);
 
-    // Tools.
+    // The catalogue.
+COMMANDS.put("publish", PublishCommand.class);
+COMMANDS.put("revert", RevertCommand.class);
+COMMANDS.put("publications", PublicationsCommand.class);
+COMMANDS.put("published", PublishedCommand.class);
+COMMANDS.put("changes", ChangesCommand.class);
+COMMANDS.put("entity", EntityCommand.class);
+COMMANDS.put("trim", TrimCommand.class);
+
+// Tools.
     COMMANDS.put("dedupe", DedupeCommand.class);
     COMMANDS.put("demo", DemoCommand.class);
     COMMANDS.put("generate", GenerateCommand.class);

@@ -1,5 +1,7 @@
 package org.evenmatch.api;
 
+import org.evenmatch.service.catalogue.Publications;
+import org.evenmatch.service.catalogue.Publisher;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -31,7 +33,7 @@ public final class Api implements AutoCloseable {
       ReadLeases leases,
       Results results,
       Entities entities,
-      Verifier verifier) {}
+      Verifier verifier, Publisher publisher, Publications publications) {}
 
   private static final int NODES_NAMED = 5;
 
@@ -70,7 +72,7 @@ public final class Api implements AutoCloseable {
             new OverrideRoutes(services.overrides(), datasets).routes(),
             new JobRoutes(services.runs(), services.jobs()).routes(),
             new ResultRoutes(services).routes(),
-            Assets.routes())
+            new CatalogueRoutes(services, datasets).routes(), Assets.routes())
         .flatMap(List::stream)
         .map(route -> route.changes() ? needingDisk(route, services) : route)
         .toList();

@@ -61,7 +61,7 @@ final class PartedTables {
             .collect(Collectors.toCollection(ArrayList::new));
     Collections.shuffle(live);
     return new Layout(
-        live.stream().mapToInt(ResultRoutes::partsAtOnce).sum(),
+        live.stream().mapToInt(PartedTables::partsAtOnce).sum(),
         IntStream.range(0, Math.max(1, parts))
             .mapToObj(
                 part ->

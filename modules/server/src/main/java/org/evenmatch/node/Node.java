@@ -1,5 +1,7 @@
 package org.evenmatch.node;
 
+import org.evenmatch.service.catalogue.Publications;
+import org.evenmatch.service.catalogue.Publisher;
 import java.util.ArrayDeque;
 import java.util.Map;
 import org.evenmatch.api.Api;
@@ -45,12 +47,13 @@ public final class Node implements AutoCloseable {
             Jobs.MATCH, Jobs::matchFlow,
             Jobs.PREVIEW, (run, snapshot) -> Jobs.previewFlow(run, snapshot.get()),
             Entities.KIND, (run, snapshot) -> Entities.flow(committed, run, snapshot.get()),
-            Compaction.KIND, (run, _) -> Compactor.flow(run));
+            Publisher.KIND, (run, snapshot) -> Publisher.flow(cluster.metadata(), committed, run, snapshot.get()), Compaction.KIND, (run, _) -> Compactor.flow(run));
     MemoryBudget budget = Worker.budget(cluster.self().member());
     ExecutionService stages =
         own(new ExecutionService(cluster, rpc, store, folder.part("scratch"), budget, flows));
     Datasets datasets = new Datasets(cluster, rpc, store, folder.part("uploads"), budget);
     Compactor.start(cluster);
+Entities entities = new Entities(runs, store, committed);
     ResultCalls calls = new ResultCalls(cluster, rpc, store);
     own(
         new Api(
@@ -66,9 +69,9 @@ public final class Node implements AutoCloseable {
                 new Jobs(cluster, runs, store, committed),
                 new ReadLeases(cluster),
                 new Results(committed, calls),
-                new Entities(runs, store, committed),
+                entities,
                 new Verifier(
-                    store, files -> store.check(files).describeFaults(), committed, calls))));
+                    store, files -> store.check(files).describeFaults(), committed, calls), new Publisher(cluster, store, runs, committed, entities), new Publications(cluster, store))));
     own(IdleGc.start(stages::isIdle));
     ExchangeWarmUp warmUp =
         new ExchangeWarmUp(rpc, stages.partitions(), () -> cluster.peers().size());

@@ -534,12 +534,163 @@ paths:
           description: OK
           content: {application/json: {schema: {$ref: "#/components/schemas/Reader"}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/jobs/{job}/publish:
+    post:
+      operationId: publish
+      summary: Make the job's entities the next publication of its data set
+      description: It is refused if more than max_churn percent of the published records, and more than 1,000, would leave or change their entity id.
+      x-changes: true
+      parameters:
+        - $ref: "#/components/parameters/job"
+        - {name: max_churn, in: query, schema: {type: number, minimum: 0, maximum: 100, default: 5}}
+        - $ref: "#/components/parameters/key"
+        - $ref: "#/components/parameters/position"
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Publication"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/datasets/{dataset}/revert:
+    post:
+      operationId: revert
+      summary: Publish again what came before the latest publication
+      x-changes: true
+      parameters:
+        - $ref: "#/components/parameters/dataset"
+        - $ref: "#/components/parameters/key"
+        - $ref: "#/components/parameters/position"
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Publication"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/datasets/{dataset}/trim:
+    post:
+      operationId: trim
+      summary: Forget the publications before one
+      x-changes: true
+      parameters:
+        - $ref: "#/components/parameters/dataset"
+        - {name: before, in: query, required: true, schema: {type: integer, format: int64}}
+        - $ref: "#/components/parameters/key"
+        - $ref: "#/components/parameters/position"
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Trimmed"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/datasets/{dataset}/publications:
+    get:
+      operationId: listPublications
+      summary: The publications that are kept, oldest first
+      parameters:
+        - $ref: "#/components/parameters/dataset"
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Publications"}}}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: dropPublications
+      summary: Forget all publications and lasting ids
+      x-changes: true
+      parameters:
+        - $ref: "#/components/parameters/dataset"
+        - $ref: "#/components/parameters/key"
+        - $ref: "#/components/parameters/position"
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Dropped"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/datasets/{dataset}/publications/{publication}:
+    get:
+      operationId: describePublication
+      summary: One publication, with what it changed for each source
+      parameters:
+        - $ref: "#/components/parameters/dataset"
+        - {name: publication, in: path, required: true, schema: {type: integer, format: int64}}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Publication"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/datasets/{dataset}/published:
+    get:
+      operationId: published
+      summary: Every published record, as id and entity_id
+      parameters:
+        - $ref: "#/components/parameters/dataset"
+        - $ref: "#/components/parameters/publication"
+        - $ref: "#/components/parameters/of_source"
+        - $ref: "#/components/parameters/format"
+        - $ref: "#/components/parameters/part"
+        - $ref: "#/components/parameters/resume"
+      responses:
+        "200": {$ref: "#/components/responses/Table"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/datasets/{dataset}/published/parts:
+    get:
+      operationId: publishedParts
+      summary: The parts in which the published records can be read in parallel
+      parameters:
+        - $ref: "#/components/parameters/dataset"
+        - $ref: "#/components/parameters/publication"
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/PublishedLayout"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/datasets/{dataset}/changes:
+    get:
+      operationId: changes
+      summary: The records whose entity id differs, as id, old_entity_id and new_entity_id
+      parameters:
+        - $ref: "#/components/parameters/dataset"
+        - $ref: "#/components/parameters/since"
+        - $ref: "#/components/parameters/publication"
+        - $ref: "#/components/parameters/of_source"
+        - $ref: "#/components/parameters/format"
+        - $ref: "#/components/parameters/part"
+        - $ref: "#/components/parameters/resume"
+      responses:
+        "200": {$ref: "#/components/responses/Table"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/datasets/{dataset}/changes/parts:
+    get:
+      operationId: changeParts
+      summary: The parts in which the changes can be read in parallel
+      parameters:
+        - $ref: "#/components/parameters/dataset"
+        - $ref: "#/components/parameters/since"
+        - $ref: "#/components/parameters/publication"
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/PublishedLayout"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/datasets/{dataset}/entity:
+    get:
+      operationId: publishedEntity
+      summary: An entity of the latest publication, with all its members
+      parameters:
+        - $ref: "#/components/parameters/dataset"
+        - {name: id, in: query, description: A lasting id. A retired one gives its successor., schema: {type: string}}
+        - {name: record, in: query, description: A member's id. Give either this or id., schema: {type: string}}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/PublishedEntity"}}}
+        default: {$ref: "#/components/responses/Error"}
 
 components:
   securitySchemes:
     certificate: {type: mutualTLS}
 
   parameters:
+    publication: {name: publication, in: query, description: The latest publication (the default) or the one before. Required with part., schema: {type: integer, format: int64}}
+    since: {name: since, in: query, required: true, description: The publication to compare with. With 0 every record is new., schema: {type: integer, format: int64}}
+    of_source: {name: source, in: query, description: Only the records of this source., schema: {type: string}}
     file:
       name: file
       in: path
@@ -996,6 +1147,47 @@ components:
         rule: {type: integer}
         fields: {type: array, items: {type: string}}
         values: {type: array, items: {type: string}}
+    Publications:
+      type: object
+      properties:
+        publications: {type: array, items: {$ref: "#/components/schemas/Publication"}}
+    Publication:
+      type: object
+      properties:
+        publication: {type: integer, format: int64}
+        time: {type: string, format: date-time}
+        job: {type: string}
+        reverts: {type: [integer, "null"], format: int64}
+        records: {type: integer, format: int64}
+        entities: {type: integer, format: int64}
+        added: {type: integer, format: int64}
+        removed: {type: integer, format: int64}
+        edited: {type: integer, format: int64, description: Records whose content differs.}
+        moved: {type: integer, format: int64, description: Records whose entity id differs.}
+        sources: {type: array, items: {$ref: "#/components/schemas/SourceChanges"}}
+    SourceChanges:
+      type: object
+      properties:
+        source: {type: [string, "null"]}
+        added: {type: integer, format: int64}
+        removed: {type: integer, format: int64}
+        edited: {type: integer, format: int64, description: Records whose content differs.}
+        moved: {type: integer, format: int64, description: Records whose entity id differs.}
+    Trimmed:
+      type: object
+      properties:
+        oldest: {type: integer, format: int64}
+    PublishedLayout:
+      type: object
+      properties:
+        publication: {type: integer, format: int64}
+        threads: {type: integer}
+        parts: {type: array, items: {$ref: "#/components/schemas/Part"}}
+    PublishedEntity:
+      type: object
+      properties:
+        entity_id: {type: string}
+        members: {type: array, items: {type: string}}
     Layout:
       type: object
       properties:

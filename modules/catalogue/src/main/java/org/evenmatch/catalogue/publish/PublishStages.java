@@ -17,7 +17,8 @@ import org.evenmatch.task.Work;
 final class PublishStages {
   private static final long LEAST_ROWS = 50_000;
   private static final long MOST_ROWS = 500_000;
-  private static final double NANOS_PER_ROW = 500;
+  private static final long MEMORY_PER_ROW = 128;
+private static final double NANOS_PER_ROW = 500;
 
   /** The cluster as the flow first saw it. {@code memory} is the least of any task. */
   record Resources(int threads, long memory) {}
@@ -55,7 +56,7 @@ final class PublishStages {
   /** The number of tasks for so many rows. */
   int shards(long rows) {
     int threads = resources.threads();
-    long rounds = Math.ceilDiv(rows, MOST_ROWS * threads);
+    long most = Math.clamp(resources.memory() / MEMORY_PER_ROW, 1, MOST_ROWS); long rounds = Math.ceilDiv(rows, most * threads);
     return rounds > 1 ? Math.toIntExact(rounds * threads) : Math.clamp(rows / LEAST_ROWS, 1, threads);
   }
 

@@ -1,5 +1,6 @@
 package org.evenmatch.service.catalogue;
 
+import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import org.evenmatch.catalogue.Catalogue;
 import org.evenmatch.membership.Cluster;

@@ -1,0 +1,105 @@
+package org.evenmatch.catalogue;
+
+import java.util.ArrayList;
+import org.evenmatch.dataset.Batch;
+import java.util.Collection;
+import java.util.stream.Collectors;
+import org.evenmatch.entity.EntityFlow;
+import org.evenmatch.files.FileRef;
+import java.util.HashMap;
+import org.evenmatch.catalogue.table.HashSpan;
+import java.util.stream.IntStream;
+import org.evenmatch.job.JobFile;
+import java.util.List;
+import org.evenmatch.runtime.LocalFlows;
+import org.evenmatch.result.Manifest;
+import java.util.Map;
+import org.evenmatch.match.MatchFlow;
+import org.evenmatch.match.MatchResult;
+import org.evenmatch.files.MemoryFiles;
+import java.nio.file.Path;
+import org.evenmatch.catalogue.publish.PublishFlow;
+import java.util.Set;
+import org.evenmatch.dataset.Snapshot;
+import java.util.SortedMap;
+import org.evenmatch.match.StoredResult;
+import org.evenmatch.dataset.TestSnapshots;
+import java.util.TreeMap;
+/** A catalogue in memory. Records whose values start with the same six characters are an entity. */
+final class TestCatalogue {
+  private static final String JOB =
+      """
+      dataset: d
+      fields: {group: {from: v, normalize: [{prefix: 6}]}}
+      blocking: [[group]]
+      threshold: 1
+      compare: [{field: group, levels: [{exact: true, weight: 5}]}]
+      """;
+
+  final MemoryFiles files = new MemoryFiles();
+  final SortedMap<String, String> live = new TreeMap<>();
+  Catalogue catalogue = Catalogue.empty("d");
+
+  private final Path scratch;
+  private final long taskMemory;
+  private final List<Batch> batches = new ArrayList<>();
+  private final Map<String, Snapshot> snapshots = new HashMap<>();
+  private final Map<FileRef, List<FileRef>> listed = new HashMap<>();
+
+  TestCatalogue(Path scratch, long taskMemory) {
+    this.scratch = scratch;
+    this.taskMemory = taskMemory;
+  }
+
+  static TestSnapshots.Row row(String id, int group, int content) {
+    return new TestSnapshots.Row(id, (100_000 + group) + "-" + content);
+  }
+
+  /** The ids start with the source. A row without a value is a deletion. */
+  void load(String source, List<TestSnapshots.Row> rows) {
+    batches.add(TestSnapshots.batch(files, scratch, source, false, rows, 10_000));
+    rows.forEach(row -> live.compute(row.id(), (_, _) -> row.value()));
+  }
+
+  Collection<List<String>> entities() {
+    return live.keySet().stream().collect(Collectors.groupingBy(id -> live.get(id).substring(0, 6))).values();
+  }
+
+  void publish(double maxChurn) {
+    Snapshot snapshot = new Snapshot(List.copyOf(batches));
+    LocalFlows roomy = new LocalFlows(2, files);
+    MatchResult result = (MatchResult) roomy.run(new MatchFlow(JOB, JobFile.parse(JOB), snapshot)).commit().result();
+    Manifest manifest = StoredResult.open(files, JOB, result).manifest();
+    FileRef entities = (FileRef) roomy.run(new EntityFlow(snapshot, manifest, JOB, 1, List.of())).commit().result();
+    PublishFlow.Previous previous = catalogue.editions().stream().findFirst().map(kept -> new PublishFlow.Previous(kept, snapshots.get(kept.job().id()))).orElse(null);
+    // The issues pass the lengths of one and two bytes.
+    int issue = 60 * (snapshots.size() + 1);
+    PublishedJob job = new PublishedJob("job-" + issue, batches.size(), batches.size());
+    snapshots.put(job.id(), snapshot);
+    PreparedEdition next = (PreparedEdition) new LocalFlows(3, taskMemory, files).run(new PublishFlow(issue, JOB, snapshot, entities, previous)).commit().result();
+    listed.putAll(next.files(files));
+    become(catalogue.publish(job, next, maxChurn, 0, files));
+  }
+
+  /** Loses all files that the next catalogue does not keep. */
+  void become(Catalogue next) {
+    catalogue = next;
+    Set<FileRef> kept = kept();
+    listed.values().stream().flatMap(List::stream).filter(file -> !kept.contains(file)).forEach(file -> files.lose(file.name()));
+  }
+
+  Set<FileRef> kept() {
+    return catalogue.files().stream().map(listed::get).flatMap(List::stream).collect(Collectors.toSet());
+  }
+
+  PublishedEntities latest() {
+    return PublishedEntities.open(files, catalogue.editions().getFirst());
+  }
+
+  List<RecordChange> changes(long since) {
+    List<RecordChange> found = new ArrayList<>();
+    PublishedChanges changes = PublishedChanges.between(files, catalogue, since, catalogue.latest().number());
+    IntStream.range(0, 3).forEach(part -> changes.forEach(files, HashSpan.part(part, 3), found::add));
+    return found;
+  }
+}
