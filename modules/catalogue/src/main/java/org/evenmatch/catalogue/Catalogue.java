@@ -1,15 +1,16 @@
 package org.evenmatch.catalogue;
 
 import java.math.BigDecimal;
-import java.util.stream.Collectors;
 import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSource;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.Locale;
-import java.util.stream.Stream;
+
 /**
  * A data set's publications at one moment. It is a small value, and each change gives a new one.
  * Whoever stores it must replace it atomically, and keep its {@link #files}.
@@ -18,7 +19,8 @@ import java.util.stream.Stream;
  * @param publications those that are not trimmed, oldest first
  * @param editions that of the latest publication, and then that of the one before, if it is kept
  */
-public record Catalogue(String dataset, long lastNumber, List<PublicationInfo> publications, List<Kept> editions) {
+public record Catalogue(
+    String dataset, long lastNumber, List<PublicationInfo> publications, List<Kept> editions) {
   /** The percentage of the published records that may leave or move, unless the user says more. */
   public static final double MAX_CHURN = 5;
 
@@ -60,9 +62,11 @@ public record Catalogue(String dataset, long lastNumber, List<PublicationInfo> p
     return IntStream.range(0, publications.size())
         .filter(at -> publications.get(at).number() == number)
         .findAny()
-        .orElseThrow(() -> Failure.notFound(
-            "%s has no publication %d: the oldest that is kept is %d, and the latest is %d"
-                .formatted(dataset, number, publications.getFirst().number(), last)));
+        .orElseThrow(
+            () ->
+                Failure.notFound(
+                    "%s has no publication %d: the oldest that is kept is %d, and the latest is %d"
+                        .formatted(dataset, number, publications.getFirst().number(), last)));
   }
 
   /** The edition of the latest publication, or of the one before. */
@@ -70,15 +74,20 @@ public record Catalogue(String dataset, long lastNumber, List<PublicationInfo> p
     int age = publications.size() - 1 - indexOf(number);
     if (age >= editions.size()) {
       throw Failure.notFound(
-          "only the latest two publications of %s can be read, and %d is older; read the latest".formatted(dataset, number));
+          "only the latest two publications of %s can be read, and %d is older; read the latest"
+              .formatted(dataset, number));
     }
     return editions.get(age);
   }
 
   /** Its {@link CatalogueFile}s, each once. */
   public List<FileRef> files() {
-    Stream<FileRef> ofEditions = editions.stream().flatMap(kept -> Stream.concat(Stream.of(kept.file()), kept.withdrawals().stream()));
-    return Stream.concat(ofEditions, publications.stream().map(PublicationInfo::changes)).distinct().toList();
+    Stream<FileRef> ofEditions =
+        editions.stream()
+            .flatMap(kept -> Stream.concat(Stream.of(kept.file()), kept.withdrawals().stream()));
+    return Stream.concat(ofEditions, publications.stream().map(PublicationInfo::changes))
+        .distinct()
+        .toList();
   }
 
   /** The same publications, of which the next gets a number above this one. */
@@ -102,16 +111,27 @@ public record Catalogue(String dataset, long lastNumber, List<PublicationInfo> p
   }
 
   /** Adds an edition that was prepared after the latest publication, unless it churns too much. */
-  public Catalogue publish(PublishedJob job, PreparedEdition next, double maxChurn, long time, FileSource files) {
+  public Catalogue publish(
+      PublishedJob job, PreparedEdition next, double maxChurn, long time, FileSource files) {
     PublicationInfo publication =
-        new PublicationInfo(lastNumber + 1, time, job.id(), null, next.records(), next.entities(), next.counts(), next.changes(), false);
+        new PublicationInfo(
+            lastNumber + 1,
+            time,
+            job.id(),
+            null,
+            next.records(),
+            next.entities(),
+            next.counts(),
+            next.changes(),
+            false);
     Kept edition = new Kept(job, next.edition(), List.of());
     if (!hasPublications()) {
       return with(publication, List.of(edition));
     }
     checkChurn(publication, maxChurn, files);
     Kept before = editions.getFirst();
-    List<FileRef> withdrawals = Stream.concat(before.withdrawals().stream(), Stream.of(next.withdrawals())).toList();
+    List<FileRef> withdrawals =
+        Stream.concat(before.withdrawals().stream(), Stream.of(next.withdrawals())).toList();
     return with(publication, List.of(edition, new Kept(before.job(), before.file(), withdrawals)));
   }
 
@@ -120,11 +140,21 @@ public record Catalogue(String dataset, long lastNumber, List<PublicationInfo> p
     PublicationInfo latest = latest();
     if (editions.size() < 2) {
       throw Failure.badInput(
-          "publication %d is the only one that %s has, so there is none to go back to".formatted(latest.number(), dataset));
+          "publication %d is the only one that %s has, so there is none to go back to"
+              .formatted(latest.number(), dataset));
     }
     PublicationInfo before = publications.get(publications.size() - 2);
     return with(
-        new PublicationInfo(lastNumber + 1, time, before.job(), latest.number(), before.records(), before.entities(), latest.counts().reversed(), latest.changes(), !latest.reversed()),
+        new PublicationInfo(
+            lastNumber + 1,
+            time,
+            before.job(),
+            latest.number(),
+            before.records(),
+            before.entities(),
+            latest.counts().reversed(),
+            latest.changes(),
+            !latest.reversed()),
         editions.reversed());
   }
 
@@ -139,15 +169,19 @@ public record Catalogue(String dataset, long lastNumber, List<PublicationInfo> p
     return new Catalogue(dataset, Math.max(lastNumber, latest().number()), List.of(), List.of());
   }
 
-  /** Throws BAD_INPUT unless a number can be the limit of churn. */ public static void checkMaxChurn(double percent) {
+  /** Throws BAD_INPUT unless a number can be the limit of churn. */
+  public static void checkMaxChurn(double percent) {
     if (!(percent >= 0 && percent <= 100)) {
       throw Failure.badInput("--max-churn is a percentage from 0 to 100");
     }
-    
   }
 
   private Catalogue with(PublicationInfo next, List<Kept> kept) {
-    return new Catalogue(dataset, next.number(), Stream.concat(publications.stream(), Stream.of(next)).toList(), kept);
+    return new Catalogue(
+        dataset,
+        next.number(),
+        Stream.concat(publications.stream(), Stream.of(next)).toList(),
+        kept);
   }
 
   private void checkChurn(PublicationInfo next, double maxChurn, FileSource files) {
@@ -163,13 +197,23 @@ public record Catalogue(String dataset, long lastNumber, List<PublicationInfo> p
             .filter(source -> source.getValue().churn() > 0)
             .sorted(Comparator.comparingLong(source -> -source.getValue().churn()))
             .limit(SOURCES_NAMED)
-            .map(source -> String.format(Locale.ROOT, "%s (%,d)", source.getKey().isEmpty() ? "no source" : source.getKey(), source.getValue().churn()))
+            .map(
+                source ->
+                    String.format(
+                        Locale.ROOT,
+                        "%s (%,d)",
+                        source.getKey().isEmpty() ? "no source" : source.getKey(),
+                        source.getValue().churn()))
             .collect(Collectors.joining(", "));
     throw Failure.badInput(
         String.format(
             Locale.ROOT,
             "%,d of the %,d published records would leave or change their entity id, which is more than %s%%."
                 + " Most are from %s. Nothing was published; if this is right, give --max-churn %d",
-            churn, published, limit.stripTrailingZeros().toPlainString(), most, Math.ceilDiv(100 * churn, published)));
+            churn,
+            published,
+            limit.stripTrailingZeros().toPlainString(),
+            most,
+            Math.ceilDiv(100 * churn, published)));
   }
 }

@@ -1,17 +1,18 @@
 package org.evenmatch.catalogue;
 
 import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
 import org.evenmatch.base.ByteWriter;
+import org.evenmatch.base.Wire;
+import org.evenmatch.catalogue.table.LayeredTable;
+import org.evenmatch.catalogue.table.SortedTable;
+import org.evenmatch.dataset.StoredFiles;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSink;
 import org.evenmatch.files.FileSource;
-import org.evenmatch.catalogue.table.LayeredTable;
-import java.util.List;
-import java.util.Map;
-import org.evenmatch.catalogue.table.SortedTable;
-import org.evenmatch.dataset.StoredFiles;
-import java.util.stream.Stream;
-import org.evenmatch.base.Wire;
+
 /** A small file that lists the files of some tables. A {@link Catalogue} refers only to these. */
 public sealed interface CatalogueFile {
   int VERSION = 1;
@@ -39,7 +40,8 @@ public sealed interface CatalogueFile {
    * @param entities {@link EntityEntries} under each lasting id
    * @param largest the largest entities, largest first
    */
-  record Edition(String jobFile, LayeredTable records, LayeredTable entities, List<EntitySize> largest)
+  record Edition(
+      String jobFile, LayeredTable records, LayeredTable entities, List<EntitySize> largest)
       implements CatalogueFile {
     @Override
     public List<FileRef> files() {

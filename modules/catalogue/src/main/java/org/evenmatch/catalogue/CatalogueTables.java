@@ -1,16 +1,17 @@
 package org.evenmatch.catalogue;
 
-import org.evenmatch.catalogue.table.ByteSlice;
-import java.util.function.Consumer;
-import org.evenmatch.base.Failure;
-import org.evenmatch.catalogue.table.HashSpan;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import java.io.OutputStream;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.evenmatch.base.Failure;
+import org.evenmatch.catalogue.table.ByteSlice;
+import org.evenmatch.catalogue.table.HashSpan;
 import org.evenmatch.format.output.RowWriter;
 import org.evenmatch.format.output.TableFormat;
+import org.jspecify.annotations.Nullable;
+
 /** The tables of published records and of their changes. */
 public final class CatalogueTables {
   private CatalogueTables() {}
@@ -32,14 +33,17 @@ public final class CatalogueTables {
   }
 
   /** Writes rows of {@link ResultTables#openEntities}. */
-  public static void writeRecords(PublishedEntities published, HashSpan span, Predicate<ByteSlice> wanted, RowWriter rows) {
-    published.forEachRecord(span, (id, entity) -> {
-      if (wanted.test(id)) {
-        id.write(rows);
-        rows.text(entity.toString());
-        rows.endRow();
-      }
-    });
+  public static void writeRecords(
+      PublishedEntities published, HashSpan span, Predicate<ByteSlice> wanted, RowWriter rows) {
+    published.forEachRecord(
+        span,
+        (id, entity) -> {
+          if (wanted.test(id)) {
+            id.write(rows);
+            rows.text(entity.toString());
+            rows.endRow();
+          }
+        });
   }
 
   /** Writes the changes that it is given, if they concern the entity id of a wanted record. */

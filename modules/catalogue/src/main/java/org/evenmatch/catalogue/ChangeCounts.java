@@ -10,7 +10,8 @@ public record ChangeCounts(long added, long removed, long edited, long moved) {
   public static final ChangeCounts NONE = new ChangeCounts(0, 0, 0, 0);
 
   public ChangeCounts plus(ChangeCounts other) {
-    return new ChangeCounts(added + other.added, removed + other.removed, edited + other.edited, moved + other.moved);
+    return new ChangeCounts(
+        added + other.added, removed + other.removed, edited + other.edited, moved + other.moved);
   }
 
   /** The published records that left, or changed their entity id. */

@@ -1,11 +1,12 @@
 package org.evenmatch.catalogue;
 
+import java.util.Objects;
 import org.evenmatch.base.ByteReader;
-import org.evenmatch.catalogue.table.ByteSlice;
 import org.evenmatch.base.ByteWriter;
+import org.evenmatch.catalogue.table.ByteSlice;
 import org.evenmatch.catalogue.table.KeyedRow;
 import org.jspecify.annotations.Nullable;
-import java.util.Objects;
+
 /**
  * What the table of entities holds under a lasting id: a row for each member, whose value is the
  * member's id, or else one row that names a retired id's successor.

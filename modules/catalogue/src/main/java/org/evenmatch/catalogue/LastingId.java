@@ -1,13 +1,14 @@
 package org.evenmatch.catalogue;
 
-import org.evenmatch.base.ByteReader;
-import org.evenmatch.catalogue.table.ByteSlice;
-import org.evenmatch.base.ByteWriter;
-import java.util.regex.Matcher;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.evenmatch.base.ByteReader;
+import org.evenmatch.base.ByteWriter;
+import org.evenmatch.catalogue.table.ByteSlice;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The id of a published entity, written as {@code e12-3456}.
  *

@@ -1,10 +1,11 @@
 package org.evenmatch.catalogue;
 
+import java.util.SortedMap;
+import java.util.TreeMap;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSource;
 import org.jspecify.annotations.Nullable;
-import java.util.SortedMap;
-import java.util.TreeMap;
+
 /**
  * One publication in a catalogue's history.
  *

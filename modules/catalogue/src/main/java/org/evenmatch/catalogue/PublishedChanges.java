@@ -1,17 +1,17 @@
 package org.evenmatch.catalogue;
 
+import java.util.List;
 import java.util.function.Consumer;
 import org.evenmatch.base.Failure;
-import org.evenmatch.files.FileSource;
+import org.evenmatch.base.Parallel;
 import org.evenmatch.catalogue.table.HashSpan;
 import org.evenmatch.catalogue.table.KeyedRow;
 import org.evenmatch.catalogue.table.LayeredTable;
-import java.util.List;
-import org.evenmatch.catalogue.table.MergedRows;
-import org.jspecify.annotations.Nullable;
-import org.evenmatch.base.Parallel;
 import org.evenmatch.catalogue.table.RowCursor;
 import org.evenmatch.catalogue.table.SortedTable;
+import org.evenmatch.files.FileSource;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The records that differ between two publications, in their entity id or their content. A change
  * that was taken back is none. So an entity's members, or their content, differ exactly if some
@@ -29,13 +29,15 @@ public record PublishedChanges(List<Step> steps, LayeredTable all) {
   public record Step(SortedTable rows, boolean reversed) {
     RowCursor read(FileSource files, HashSpan span, int readBytes) {
       RowCursor stored = rows.read(files, span, readBytes);
-      return !reversed ? stored : new RowCursor() {
-        @Override
-        protected @Nullable KeyedRow fetch() {
-          KeyedRow row = stored.take();
-          return row == null ? null : RecordChange.of(row).reversed().row();
-        }
-      };
+      return !reversed
+          ? stored
+          : new RowCursor() {
+            @Override
+            protected @Nullable KeyedRow fetch() {
+              KeyedRow row = stored.take();
+              return row == null ? null : RecordChange.of(row).reversed().row();
+            }
+          };
     }
   }
 
@@ -44,28 +46,41 @@ public record PublishedChanges(List<Step> steps, LayeredTable all) {
    *
    * @param since zero for the time before the first publication
    */
-  public static PublishedChanges between(FileSource files, Catalogue catalogue, long since, long until) {
+  public static PublishedChanges between(
+      FileSource files, Catalogue catalogue, long since, long until) {
     int end = catalogue.indexOf(until) + 1;
     if (since == 0) {
-      return new PublishedChanges(List.of(), PublishedEntities.open(files, catalogue.edition(until)).records());
+      return new PublishedChanges(
+          List.of(), PublishedEntities.open(files, catalogue.edition(until)).records());
     }
     int first = catalogue.indexOf(since) + 1;
     if (first > end) {
       throw Failure.badInput("publication " + since + " comes after publication " + until);
     }
     return new PublishedChanges(
-        Parallel.map(catalogue.publications().subList(first, end), READS_AT_ONCE, each -> new Step(each.readChanges(files).rows(), each.reversed())),
+        Parallel.map(
+            catalogue.publications().subList(first, end),
+            READS_AT_ONCE,
+            each -> new Step(each.readChanges(files).rows(), each.reversed())),
         LayeredTable.EMPTY);
   }
 
   /** The rows that reading all changes takes. */
   public long storedRows() {
-    return all.base().rows() + all.overlayRows() + steps.stream().mapToLong(step -> step.rows().rows()).sum();
+    return all.base().rows()
+        + all.overlayRows()
+        + steps.stream().mapToLong(step -> step.rows().rows()).sum();
   }
 
   /** Gives the changes of a span's records, always in the same order. */
   public void forEach(FileSource files, HashSpan span, Consumer<RecordChange> changes) {
-    all.read(files, span).forEach(row -> changes.accept(new RecordChange(row.key(), null, RecordEntry.of(row).entity(), null)));
-    RecordChange.combine(steps.stream().map(step -> step.read(files, span, READ_BYTES / steps.size())).toList(), changes);
+    all.read(files, span)
+        .forEach(
+            row ->
+                changes.accept(
+                    new RecordChange(row.key(), null, RecordEntry.of(row).entity(), null)));
+    RecordChange.combine(
+        steps.stream().map(step -> step.read(files, span, READ_BYTES / steps.size())).toList(),
+        changes);
   }
 }

@@ -1,17 +1,18 @@
 package org.evenmatch.catalogue;
 
-import org.evenmatch.catalogue.table.SortedTable;
-import java.util.function.BiConsumer;
-import org.evenmatch.catalogue.table.ByteSlice;
-import org.evenmatch.files.FileSource;
-import org.evenmatch.catalogue.table.HashSpan;
 import java.util.Iterator;
-import org.evenmatch.catalogue.table.KeyedRow;
-import org.evenmatch.catalogue.table.LayeredTable;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.stream.Stream;
+import org.evenmatch.catalogue.table.ByteSlice;
+import org.evenmatch.catalogue.table.HashSpan;
+import org.evenmatch.catalogue.table.KeyedRow;
+import org.evenmatch.catalogue.table.LayeredTable;
+import org.evenmatch.catalogue.table.SortedTable;
+import org.evenmatch.files.FileSource;
+
 /** The records and entities of one publication, opened for reading. Any thread may use it. */
 public final class PublishedEntities {
   /** Reads and exports come in parts of about so many rows. */
@@ -24,15 +25,27 @@ public final class PublishedEntities {
   private final CatalogueFile.Edition edition;
   private final LayeredTable entities;
 
-  private PublishedEntities(FileSource files, CatalogueFile.Edition edition, LayeredTable entities) { this.files = files; this.edition = edition; this.entities = entities; }
+  private PublishedEntities(
+      FileSource files, CatalogueFile.Edition edition, LayeredTable entities) {
+    this.files = files;
+    this.edition = edition;
+    this.entities = entities;
+  }
 
-public static PublishedEntities open(FileSource files, Catalogue.Kept kept) {
-CatalogueFile.Edition edition = CatalogueFile.read(files, kept.file(), CatalogueFile.Edition.class);
-List<SortedTable> withdrawals = kept.withdrawals().stream().map(file -> CatalogueFile.read(files, file, CatalogueFile.Withdrawals.class).rows()).toList();
-return new PublishedEntities(files, edition, edition.entities().under(withdrawals)); }
+  public static PublishedEntities open(FileSource files, Catalogue.Kept kept) {
+    CatalogueFile.Edition edition =
+        CatalogueFile.read(files, kept.file(), CatalogueFile.Edition.class);
+    List<SortedTable> withdrawals =
+        kept.withdrawals().stream()
+            .map(file -> CatalogueFile.read(files, file, CatalogueFile.Withdrawals.class).rows())
+            .toList();
+    return new PublishedEntities(files, edition, edition.entities().under(withdrawals));
+  }
 
-/** The same publication, whose pages come from another source. */
-public PublishedEntities through(FileSource other) { return new PublishedEntities(other, edition, entities); }
+  /** The same publication, whose pages come from another source. */
+  public PublishedEntities through(FileSource other) {
+    return new PublishedEntities(other, edition, entities);
+  }
 
   /** Into how many {@link HashSpan#part parts} a table of so many rows is best cut. */
   public static int parts(long rows) {
@@ -60,12 +73,17 @@ public PublishedEntities through(FileSource other) { return new PublishedEntitie
 
   /** Gives the ids of a span's records with their entities, always in the same order. */
   public void forEachRecord(HashSpan span, BiConsumer<ByteSlice, LastingId> records) {
-    records().read(files, span).forEach(row -> records.accept(row.key(), RecordEntry.of(row).entity()));
+    records()
+        .read(files, span)
+        .forEach(row -> records.accept(row.key(), RecordEntry.of(row).entity()));
   }
 
   public Optional<LastingId> entityOf(String recordId) {
     ByteSlice id = ByteSlice.of(recordId);
-    return records().find(files, id).findFirst().map(value -> RecordEntry.of(new KeyedRow(id, value)).entity());
+    return records()
+        .find(files, id)
+        .findFirst()
+        .map(value -> RecordEntry.of(new KeyedRow(id, value)).entity());
   }
 
   /** The entity of an id, or for a retired id its successor, followed through later merges. */
@@ -77,7 +95,11 @@ public PublishedEntities through(FileSource other) { return new PublishedEntitie
       }
       ByteSlice first = values.next();
       if (EntityEntries.isMember(first)) {
-        return Optional.of(new Entity(current, Stream.iterate(first, Objects::nonNull, _ -> values.hasNext() ? values.next() : null)));
+        return Optional.of(
+            new Entity(
+                current,
+                Stream.iterate(
+                    first, Objects::nonNull, _ -> values.hasNext() ? values.next() : null)));
       }
       current = EntityEntries.successor(first);
     }

@@ -1,15 +1,16 @@
 package org.evenmatch.catalogue;
 
-import java.util.function.Consumer;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.evenmatch.base.ByteReader;
+import org.evenmatch.base.ByteWriter;
+import org.evenmatch.catalogue.table.ByteSlice;
+import org.evenmatch.catalogue.table.KeyedRow;
 import org.evenmatch.catalogue.table.MergedRows;
 import org.evenmatch.catalogue.table.RowCursor;
-import org.evenmatch.base.ByteReader;
-import org.evenmatch.catalogue.table.ByteSlice;
-import org.evenmatch.base.ByteWriter;
-import org.evenmatch.catalogue.table.KeyedRow;
 import org.jspecify.annotations.Nullable;
-import java.util.Objects;
+
 /**
  * How a record differs between two publications.
  *
@@ -18,7 +19,10 @@ import java.util.Objects;
  * @param content null if its content was never touched in between
  */
 public record RecordChange(
-    ByteSlice id, @Nullable LastingId before, @Nullable LastingId after, @Nullable Content content) {
+    ByteSlice id,
+    @Nullable LastingId before,
+    @Nullable LastingId after,
+    @Nullable Content content) {
 
   /** The digests of all fields and the original. That of an absent record is empty. */
   public record Content(ByteSlice before, ByteSlice after) {}
@@ -33,14 +37,20 @@ public record RecordChange(
   }
 
   /** Gives what is left of each record's changes in some tables, which are in the order of time. */
-public static void combine(List<RowCursor> tables, Consumer<RecordChange> changes) {
-RowCursor rows = new MergedRows(tables, KeyedRow::compareKeys);
-for (KeyedRow row; (row = rows.take()) != null; ) {
-RecordChange change = of(row);
-for (KeyedRow later; (later = rows.takeAt(row)) != null; ) { change = change.then(of(later)); }
-if (change.differs()) { changes.accept(change); } } }
+  public static void combine(List<RowCursor> tables, Consumer<RecordChange> changes) {
+    RowCursor rows = new MergedRows(tables, KeyedRow::compareKeys);
+    for (KeyedRow row; (row = rows.take()) != null; ) {
+      RecordChange change = of(row);
+      for (KeyedRow later; (later = rows.takeAt(row)) != null; ) {
+        change = change.then(of(later));
+      }
+      if (change.differs()) {
+        changes.accept(change);
+      }
+    }
+  }
 
-public KeyedRow row() {
+  public KeyedRow row() {
     ByteWriter value = new ByteWriter(48);
     LastingId.write(before, value);
     LastingId.write(after, value);
@@ -63,11 +73,15 @@ public KeyedRow row() {
 
   /** This change followed by a later one. */
   private RecordChange then(RecordChange later) {
-    Content both = content == null ? later.content : later.content == null ? content : new Content(content.before, later.content.after);
+    Content both =
+        content == null
+            ? later.content
+            : later.content == null ? content : new Content(content.before, later.content.after);
     return new RecordChange(id, before, later.after, both);
   }
 
   RecordChange reversed() {
-    return new RecordChange(id, after, before, content == null ? null : new Content(content.after, content.before));
+    return new RecordChange(
+        id, after, before, content == null ? null : new Content(content.after, content.before));
   }
 }

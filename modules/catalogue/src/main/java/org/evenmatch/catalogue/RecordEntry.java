@@ -1,10 +1,11 @@
 package org.evenmatch.catalogue;
 
-import org.evenmatch.base.ByteReader;
-import org.evenmatch.catalogue.table.ByteSlice;
-import org.evenmatch.base.ByteWriter;
-import org.evenmatch.catalogue.table.KeyedRow;
 import java.util.Objects;
+import org.evenmatch.base.ByteReader;
+import org.evenmatch.base.ByteWriter;
+import org.evenmatch.catalogue.table.ByteSlice;
+import org.evenmatch.catalogue.table.KeyedRow;
+
 /**
  * What the table of records holds under a record's id.
  *

@@ -1,28 +1,30 @@
 package org.evenmatch.catalogue;
 
-import java.util.ArrayList;
-import java.util.Comparator;
-import org.evenmatch.files.FileRef;
-import java.util.HashMap;
-import org.evenmatch.catalogue.table.HashSpan;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.Map;
-import org.junit.jupiter.params.provider.MethodSource;
-import java.util.Objects;
-import java.util.Optional;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.nio.file.Path;
-import java.util.Random;
-import java.util.Set;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import org.evenmatch.dataset.TestSnapshots;
-import java.util.TreeMap;
-import java.util.TreeSet;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.evenmatch.catalogue.table.HashSpan;
+import org.evenmatch.dataset.TestSnapshots;
+import org.evenmatch.files.FileRef;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
 /** {@code -Dcatalogue.seeds=N} plays more histories. */
 class LastingIdsTest {
   @TempDir private Path scratch;
@@ -47,7 +49,8 @@ class LastingIdsTest {
       } else {
         int changes = night == 0 || random.nextInt(4) == 0 ? size : 1 + random.nextInt(3);
         for (String source : List.of("a", "b")) {
-          real.load(source, Stream.generate(() -> change(source, size, random)).limit(changes).toList());
+          real.load(
+              source, Stream.generate(() -> change(source, size, random)).limit(changes).toList());
         }
         real.publish(100);
         plain.publish(real.entities(), real.live);
@@ -60,29 +63,42 @@ class LastingIdsTest {
   private static TestSnapshots.Row change(String source, int size, Random random) {
     int number = random.nextInt(size);
     String id = source + ":" + number;
-    return random.nextInt(6) == 0 ? new TestSnapshots.Row(id, null) : TestCatalogue.row(id, number / 3 + random.nextInt(3), random.nextInt(2));
+    return random.nextInt(6) == 0
+        ? new TestSnapshots.Row(id, null)
+        : TestCatalogue.row(id, number / 3 + random.nextInt(3), random.nextInt(2));
   }
 
-  private static void checkEntities(TestCatalogue real, PlainCatalogue.State state, Map<Integer, LastingId> ids) {
+  private static void checkEntities(
+      TestCatalogue real, PlainCatalogue.State state, Map<Integer, LastingId> ids) {
     PublishedEntities published = real.latest();
     List<String> records = new ArrayList<>();
-    published.forEachRecord(HashSpan.ALL, (record, id) -> {
-      records.add(record.toString());
-      assertThat(ids.computeIfAbsent(state.entityOf().get(record.toString()), _ -> id)).isEqualTo(id);
-      assertThat(published.entityOf(record.toString())).contains(id);
-    });
+    published.forEachRecord(
+        HashSpan.ALL,
+        (record, id) -> {
+          records.add(record.toString());
+          assertThat(ids.computeIfAbsent(state.entityOf().get(record.toString()), _ -> id))
+              .isEqualTo(id);
+          assertThat(published.entityOf(record.toString())).contains(id);
+        });
     assertThat(records).containsExactlyInAnyOrderElementsOf(state.entityOf().keySet());
     assertThat(ids.values()).doesNotHaveDuplicates();
-    ids.forEach((plain, id) -> {
-      Optional<Integer> now = Optional.ofNullable(state.resolve(plain));
-      assertThat(published.entity(id).map(found -> found.id() + " " + found.members().toList()))
-          .isEqualTo(now.map(found -> ids.get(found) + " " + state.members(found)));
-    });
+    ids.forEach(
+        (plain, id) -> {
+          Optional<Integer> now = Optional.ofNullable(state.resolve(plain));
+          assertThat(published.entity(id).map(found -> found.id() + " " + found.members().toList()))
+              .isEqualTo(now.map(found -> ids.get(found) + " " + state.members(found)));
+        });
     assertThat(published.largest().stream().map(size -> (int) size.members()).toList())
-        .isEqualTo(state.entityOf().values().stream().distinct().map(id -> state.members(id).size()).sorted(Comparator.reverseOrder()).toList());
+        .isEqualTo(
+            state.entityOf().values().stream()
+                .distinct()
+                .map(id -> state.members(id).size())
+                .sorted(Comparator.reverseOrder())
+                .toList());
   }
 
-  private static void checkChanges(TestCatalogue real, PlainCatalogue plain, Map<Integer, LastingId> ids) {
+  private static void checkChanges(
+      TestCatalogue real, PlainCatalogue plain, Map<Integer, LastingId> ids) {
     PlainCatalogue.State now = plain.states.getLast();
     for (int since = 0; since < plain.states.size(); since++) {
       PlainCatalogue.State then = plain.states.get(since);
@@ -96,12 +112,22 @@ class LastingIdsTest {
         boolean edited = !Objects.equals(then.contents().get(record), now.contents().get(record));
         if (edited || !before.equals(after)) {
           expected.add(record + " " + before + " " + after);
-          ChangeCounts one = before == null ? new ChangeCounts(1, 0, 0, 0) : after == null ? new ChangeCounts(0, 1, 0, 0) : new ChangeCounts(0, 0, edited ? 1 : 0, before.equals(after) ? 0 : 1);
+          ChangeCounts one =
+              before == null
+                  ? new ChangeCounts(1, 0, 0, 0)
+                  : after == null
+                      ? new ChangeCounts(0, 1, 0, 0)
+                      : new ChangeCounts(0, 0, edited ? 1 : 0, before.equals(after) ? 0 : 1);
           sources.merge(record.substring(0, 1), one, ChangeCounts::plus);
         }
       }
-      assertThat(real.changes(since).stream().map(each -> each.id() + " " + each.before() + " " + each.after()).sorted().toList())
-          .as("the changes since %d", since).isEqualTo(expected);
+      assertThat(
+              real.changes(since).stream()
+                  .map(each -> each.id() + " " + each.before() + " " + each.after())
+                  .sorted()
+                  .toList())
+          .as("the changes since %d", since)
+          .isEqualTo(expected);
       if (since == plain.states.size() - 2) {
         assertThat(real.catalogue.latest().sources(real.files)).isEqualTo(sources);
       }
@@ -111,7 +137,11 @@ class LastingIdsTest {
   @Test
   void smallChangesKeepLittleAndLookUpsReadLittle() {
     TestCatalogue real = new TestCatalogue(scratch, 1 << 20);
-    real.load("a", IntStream.range(0, 60_000).mapToObj(i -> TestCatalogue.row("a:" + i, Math.max(i, 3_000) / 3, 0)).toList());
+    real.load(
+        "a",
+        IntStream.range(0, 60_000)
+            .mapToObj(i -> TestCatalogue.row("a:" + i, Math.max(i, 3_000) / 3, 0))
+            .toList());
     real.publish(0);
     long first = real.kept().stream().mapToLong(FileRef::size).sum();
     for (int night = 0; night < 4; night++) {
@@ -131,14 +161,20 @@ class LastingIdsTest {
   @Test
   void churnIsRefusedOnlyAboveBothLimitsAndTrimmingKeepsIds() {
     TestCatalogue real = new TestCatalogue(scratch, 1 << 20);
-    real.load("a", IntStream.range(0, 5_000).mapToObj(i -> TestCatalogue.row("a:" + i, i, 0)).toList());
+    real.load(
+        "a", IntStream.range(0, 5_000).mapToObj(i -> TestCatalogue.row("a:" + i, i, 0)).toList());
     real.publish(0);
     assertThatThrownBy(() -> real.catalogue.revert(0)).hasMessageContaining("the only one");
     LastingId last = real.latest().entityOf("a:4999").orElseThrow();
-    real.load("a", IntStream.range(0, 1_000).mapToObj(i -> new TestSnapshots.Row("a:" + i, null)).toList());
+    real.load(
+        "a",
+        IntStream.range(0, 1_000).mapToObj(i -> new TestSnapshots.Row("a:" + i, null)).toList());
     real.publish(0);
-    real.load("a", IntStream.range(0, 2_004).mapToObj(i -> new TestSnapshots.Row("a:" + i, null)).toList());
-    assertThatThrownBy(() -> real.publish(25)).hasMessageContainingAll("1,004 of the 4,000", "a (1,004)", "--max-churn 26");
+    real.load(
+        "a",
+        IntStream.range(0, 2_004).mapToObj(i -> new TestSnapshots.Row("a:" + i, null)).toList());
+    assertThatThrownBy(() -> real.publish(25))
+        .hasMessageContainingAll("1,004 of the 4,000", "a (1,004)", "--max-churn 26");
     real.publish(25.1);
 
     real.become(real.catalogue.trimBefore(2));

@@ -2,19 +2,26 @@ package org.evenmatch.catalogue;
 
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.stream.Collectors;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
+
 /** The rules of lasting ids as the manual states them, on plain maps. A lower id is older. */
 final class PlainCatalogue {
   /** One publication: each record's entity and content, and each retired id's successor. */
-  record State(Map<String, Integer> entityOf, Map<String, String> contents, Map<Integer, Integer> successors) {
+  record State(
+      Map<String, Integer> entityOf,
+      Map<String, String> contents,
+      Map<Integer, Integer> successors) {
     List<String> members(int id) {
-      return entityOf.keySet().stream().filter(record -> entityOf.get(record) == id).sorted().toList();
+      return entityOf.keySet().stream()
+          .filter(record -> entityOf.get(record) == id)
+          .sorted()
+          .toList();
     }
 
     Integer resolve(Integer id) {
@@ -38,7 +45,8 @@ final class PlainCatalogue {
       }
     }
     Map<String, Integer> entityOf = new HashMap<>();
-    for (List<String> members : entities.stream().sorted(Comparator.comparing(List::getFirst)).toList()) {
+    for (List<String> members :
+        entities.stream().sorted(Comparator.comparing(List::getFirst)).toList()) {
       int id = ids.computeIfAbsent(members, _ -> ++issued);
       members.forEach(record -> entityOf.put(record, id));
     }
@@ -62,11 +70,17 @@ final class PlainCatalogue {
   private List<Share> shares(Collection<List<String>> entities) {
     List<Share> shares = new ArrayList<>();
     for (List<String> members : entities) {
-      members.stream().map(states.getLast().entityOf::get).filter(Objects::nonNull)
+      members.stream()
+          .map(states.getLast().entityOf::get)
+          .filter(Objects::nonNull)
           .collect(Collectors.groupingBy(old -> old, Collectors.counting()))
           .forEach((old, records) -> shares.add(new Share(old, members, records)));
     }
-    shares.sort(Comparator.comparingLong(Share::records).reversed().thenComparingInt(Share::old).thenComparing(share -> share.members.getFirst()));
+    shares.sort(
+        Comparator.comparingLong(Share::records)
+            .reversed()
+            .thenComparingInt(Share::old)
+            .thenComparing(share -> share.members.getFirst()));
     return shares;
   }
 }

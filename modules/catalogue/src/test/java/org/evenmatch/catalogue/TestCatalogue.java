@@ -1,30 +1,31 @@
 package org.evenmatch.catalogue;
 
+import java.nio.file.Path;
 import java.util.ArrayList;
-import org.evenmatch.dataset.Batch;
 import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.evenmatch.catalogue.publish.PublishFlow;
+import org.evenmatch.catalogue.table.HashSpan;
+import org.evenmatch.dataset.Batch;
+import org.evenmatch.dataset.Snapshot;
+import org.evenmatch.dataset.TestSnapshots;
 import org.evenmatch.entity.EntityFlow;
 import org.evenmatch.files.FileRef;
-import java.util.HashMap;
-import org.evenmatch.catalogue.table.HashSpan;
-import java.util.stream.IntStream;
+import org.evenmatch.files.MemoryFiles;
 import org.evenmatch.job.JobFile;
-import java.util.List;
-import org.evenmatch.runtime.LocalFlows;
-import org.evenmatch.result.Manifest;
-import java.util.Map;
 import org.evenmatch.match.MatchFlow;
 import org.evenmatch.match.MatchResult;
-import org.evenmatch.files.MemoryFiles;
-import java.nio.file.Path;
-import org.evenmatch.catalogue.publish.PublishFlow;
-import java.util.Set;
-import org.evenmatch.dataset.Snapshot;
-import java.util.SortedMap;
 import org.evenmatch.match.StoredResult;
-import org.evenmatch.dataset.TestSnapshots;
-import java.util.TreeMap;
+import org.evenmatch.result.Manifest;
+import org.evenmatch.runtime.LocalFlows;
+
 /** A catalogue in memory. Records whose values start with the same six characters are an entity. */
 final class TestCatalogue {
   private static final String JOB =
@@ -62,21 +63,35 @@ final class TestCatalogue {
   }
 
   Collection<List<String>> entities() {
-    return live.keySet().stream().collect(Collectors.groupingBy(id -> live.get(id).substring(0, 6))).values();
+    return live.keySet().stream()
+        .collect(Collectors.groupingBy(id -> live.get(id).substring(0, 6)))
+        .values();
   }
 
   void publish(double maxChurn) {
     Snapshot snapshot = new Snapshot(List.copyOf(batches));
     LocalFlows roomy = new LocalFlows(2, files);
-    MatchResult result = (MatchResult) roomy.run(new MatchFlow(JOB, JobFile.parse(JOB), snapshot)).commit().result();
+    MatchResult result =
+        (MatchResult) roomy.run(new MatchFlow(JOB, JobFile.parse(JOB), snapshot)).commit().result();
     Manifest manifest = StoredResult.open(files, JOB, result).manifest();
-    FileRef entities = (FileRef) roomy.run(new EntityFlow(snapshot, manifest, JOB, 1, List.of())).commit().result();
-    PublishFlow.Previous previous = catalogue.editions().stream().findFirst().map(kept -> new PublishFlow.Previous(kept, snapshots.get(kept.job().id()))).orElse(null);
+    FileRef entities =
+        (FileRef)
+            roomy.run(new EntityFlow(snapshot, manifest, JOB, 1, List.of())).commit().result();
+    PublishFlow.Previous previous =
+        catalogue.editions().stream()
+            .findFirst()
+            .map(kept -> new PublishFlow.Previous(kept, snapshots.get(kept.job().id())))
+            .orElse(null);
     // The issues pass the lengths of one and two bytes.
     int issue = 60 * (snapshots.size() + 1);
     PublishedJob job = new PublishedJob("job-" + issue, batches.size(), batches.size());
     snapshots.put(job.id(), snapshot);
-    PreparedEdition next = (PreparedEdition) new LocalFlows(3, taskMemory, files).run(new PublishFlow(issue, JOB, snapshot, entities, previous)).commit().result();
+    PreparedEdition next =
+        (PreparedEdition)
+            new LocalFlows(3, taskMemory, files)
+                .run(new PublishFlow(issue, JOB, snapshot, entities, previous))
+                .commit()
+                .result();
     listed.putAll(next.files(files));
     become(catalogue.publish(job, next, maxChurn, 0, files));
   }
@@ -85,11 +100,17 @@ final class TestCatalogue {
   void become(Catalogue next) {
     catalogue = next;
     Set<FileRef> kept = kept();
-    listed.values().stream().flatMap(List::stream).filter(file -> !kept.contains(file)).forEach(file -> files.lose(file.name()));
+    listed.values().stream()
+        .flatMap(List::stream)
+        .filter(file -> !kept.contains(file))
+        .forEach(file -> files.lose(file.name()));
   }
 
   Set<FileRef> kept() {
-    return catalogue.files().stream().map(listed::get).flatMap(List::stream).collect(Collectors.toSet());
+    return catalogue.files().stream()
+        .map(listed::get)
+        .flatMap(List::stream)
+        .collect(Collectors.toSet());
   }
 
   PublishedEntities latest() {
@@ -98,8 +119,10 @@ final class TestCatalogue {
 
   List<RecordChange> changes(long since) {
     List<RecordChange> found = new ArrayList<>();
-    PublishedChanges changes = PublishedChanges.between(files, catalogue, since, catalogue.latest().number());
-    IntStream.range(0, 3).forEach(part -> changes.forEach(files, HashSpan.part(part, 3), found::add));
+    PublishedChanges changes =
+        PublishedChanges.between(files, catalogue, since, catalogue.latest().number());
+    IntStream.range(0, 3)
+        .forEach(part -> changes.forEach(files, HashSpan.part(part, 3), found::add));
     return found;
   }
 }

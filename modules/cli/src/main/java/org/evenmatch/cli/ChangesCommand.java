@@ -1,8 +1,9 @@
 package org.evenmatch.cli;
 
+import java.io.IOException;
 import java.util.concurrent.Callable;
 import org.evenmatch.metadata.Command;
-import java.io.IOException;
+
 @Command(
     description = {
       "Write the records whose entity id differs between a publication and the latest.",
@@ -10,7 +11,11 @@ import java.io.IOException;
     },
     footer = "%nExample:%n  evenmatch changes catalog --since 4 --source lib1 --out lib1.csv")
 final class ChangesCommand implements Callable<Integer> {
-  @Option(names = "--since", paramLabel = "N", required = true, description = "The publication to compare with. With 0, every record is new.")
+  @Option(
+      names = "--since",
+      paramLabel = "N",
+      required = true,
+      description = "The publication to compare with. With 0, every record is new.")
   private long since;
 
   @Mixin private PublishedTable table;

@@ -17,7 +17,8 @@ import picocli.CommandLine.Parameters;
 final class DropCommand implements Runnable {
   private enum Kind {
     JOB,
-    DATASET, PUBLICATIONS
+    DATASET,
+    PUBLICATIONS
   }
 
   @Parameters(index = "0", paramLabel = "job|dataset|publications")
@@ -33,7 +34,9 @@ final class DropCommand implements Runnable {
     try (Client client = connection.client()) {
       if (kind == Kind.JOB) {
         client.dropJob(name);
-      } else if (kind == Kind.PUBLICATIONS) { new ChangeSender(client).apply(ApiCall.delete("datasets", name, "publications")); } else {
+      } else if (kind == Kind.PUBLICATIONS) {
+        new ChangeSender(client).apply(ApiCall.delete("datasets", name, "publications"));
+      } else {
         new ChangeSender(client).apply(ApiCall.delete("datasets", name));
       }
       Display.note("Dropped " + name + ".");

@@ -1,20 +1,22 @@
 package org.evenmatch.cli;
 
+import java.util.List;
+import org.apache.ratis.conf.Parameters;
+import org.evenmatch.base.Failure;
+import org.evenmatch.cli.output.Display;
 import org.evenmatch.client.ApiCall;
 import org.evenmatch.client.Client;
 import org.evenmatch.metadata.Command;
-import org.evenmatch.cli.output.Display;
-import org.evenmatch.base.Failure;
-import tools.jackson.databind.JsonNode;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.apache.ratis.conf.Parameters;
+import tools.jackson.databind.JsonNode;
+
 @Command(
     description = {
       "Show an entity of the latest publication, with its members.",
       "An id that was merged away gives its successor."
     },
-    footer = "%nExamples:%n  evenmatch entity catalog e3-17 --json%n  evenmatch entity catalog --record lib1:42")
+    footer =
+        "%nExamples:%n  evenmatch entity catalog e3-17 --json%n  evenmatch entity catalog --record lib1:42")
 final class EntityCommand implements Runnable {
   @Parameters(index = "0", paramLabel = "DATASET")
   private String dataset;
@@ -36,13 +38,19 @@ final class EntityCommand implements Runnable {
       throw Failure.badInput("give either ENTITY_ID or --record");
     }
     try (Client client = connection.client()) {
-      JsonNode entity = client.json(ApiCall.get("datasets", dataset, "entity").with("id", id).with("record", record));
+      JsonNode entity =
+          client.json(
+              ApiCall.get("datasets", dataset, "entity").with("id", id).with("record", record));
       if (json) {
         Display.json(entity);
       } else {
         JsonNode members = entity.path("members");
         Display.table(
-            List.of("Entity %s has %s:".formatted(entity.path("entity_id").asString(), Display.count(members.size(), "member"))),
+            List.of(
+                "Entity %s has %s:"
+                    .formatted(
+                        entity.path("entity_id").asString(),
+                        Display.count(members.size(), "member"))),
             members.valueStream().map(member -> List.of(member.asString())).toList());
       }
     }

@@ -85,15 +85,15 @@ public final class Main {
     COMMANDS.put("verify", VerifyCommand.class);
 
     // The catalogue.
-COMMANDS.put("publish", PublishCommand.class);
-COMMANDS.put("revert", RevertCommand.class);
-COMMANDS.put("publications", PublicationsCommand.class);
-COMMANDS.put("published", PublishedCommand.class);
-COMMANDS.put("changes", ChangesCommand.class);
-COMMANDS.put("entity", EntityCommand.class);
-COMMANDS.put("trim", TrimCommand.class);
+    COMMANDS.put("publish", PublishCommand.class);
+    COMMANDS.put("revert", RevertCommand.class);
+    COMMANDS.put("publications", PublicationsCommand.class);
+    COMMANDS.put("published", PublishedCommand.class);
+    COMMANDS.put("changes", ChangesCommand.class);
+    COMMANDS.put("entity", EntityCommand.class);
+    COMMANDS.put("trim", TrimCommand.class);
 
-// Tools.
+    // Tools.
     COMMANDS.put("dedupe", DedupeCommand.class);
     COMMANDS.put("demo", DemoCommand.class);
     COMMANDS.put("generate", GenerateCommand.class);

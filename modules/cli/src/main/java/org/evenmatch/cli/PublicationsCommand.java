@@ -1,18 +1,19 @@
 package org.evenmatch.cli;
 
-import org.evenmatch.client.ApiCall;
-import org.evenmatch.client.Client;
-import java.util.stream.Collectors;
-import org.evenmatch.metadata.Command;
 import java.util.Comparator;
-import org.evenmatch.cli.output.Display;
-import java.util.function.Function;
-import tools.jackson.databind.JsonNode;
 import java.util.List;
 import java.util.Locale;
-import org.jspecify.annotations.Nullable;
-import org.apache.ratis.conf.Parameters;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.ratis.conf.Parameters;
+import org.evenmatch.cli.output.Display;
+import org.evenmatch.client.ApiCall;
+import org.evenmatch.client.Client;
+import org.evenmatch.metadata.Command;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
 @Command(
     description = {
       "List a data set's publications, or what one of them changed for each source.",
@@ -37,14 +38,25 @@ final class PublicationsCommand implements Runnable {
   /** Prints a new publication's number as data, and what it changed as messages. */
   static void announce(JsonNode publication) {
     String number = publication.path("publication").asString();
-    Display.note("Publication %s has %s in %s entities: %s.".formatted(number, Display.count(publication.path("records"), "record"), Display.count(publication.path("entities")), inWords(publication)));
+    Display.note(
+        "Publication %s has %s in %s entities: %s."
+            .formatted(
+                number,
+                Display.count(publication.path("records"), "record"),
+                Display.count(publication.path("entities")),
+                inWords(publication)));
     JsonNode sources = publication.path("sources");
-    sources.valueStream()
-        .sorted(Comparator.comparingLong(source -> -COUNTS.stream().mapToLong(name -> source.path(name).asLong()).sum()))
+    sources
+        .valueStream()
+        .sorted(
+            Comparator.comparingLong(
+                source -> -COUNTS.stream().mapToLong(name -> source.path(name).asLong()).sum()))
         .limit(SOURCES_ANNOUNCED)
         .forEach(source -> Display.note("  " + name(source) + ": " + inWords(source)));
     if (sources.size() > SOURCES_ANNOUNCED) {
-      Display.note("  `evenmatch publications DATASET %s` lists all %s.".formatted(number, Display.count(sources.size(), "source")));
+      Display.note(
+          "  `evenmatch publications DATASET %s` lists all %s."
+              .formatted(number, Display.count(sources.size(), "source")));
     }
     Display.line(number);
   }
@@ -52,11 +64,18 @@ final class PublicationsCommand implements Runnable {
   @Override
   public void run() {
     try (Client client = connection.client()) {
-      JsonNode answer = client.json(number == null ? ApiCall.get("datasets", dataset, "publications") : ApiCall.get("datasets", dataset, "publications", number));
+      JsonNode answer =
+          client.json(
+              number == null
+                  ? ApiCall.get("datasets", dataset, "publications")
+                  : ApiCall.get("datasets", dataset, "publications", number));
       if (json) {
         Display.json(answer);
       } else if (number == null) {
-        table(List.of(">PUBLICATION", "TIME", "JOB", ">REVERTS", ">RECORDS", ">ENTITIES"), answer.path("publications"), PublicationsCommand::cells);
+        table(
+            List.of(">PUBLICATION", "TIME", "JOB", ">REVERTS", ">RECORDS", ">ENTITIES"),
+            answer.path("publications"),
+            PublicationsCommand::cells);
       } else {
         table(List.of("SOURCE"), answer.path("sources"), source -> Stream.of(name(source)));
       }
@@ -74,10 +93,20 @@ final class PublicationsCommand implements Runnable {
   }
 
   /** Prints some columns, and then the counts. */
-  private static void table(List<String> header, JsonNode rows, Function<JsonNode, Stream<String>> cells) {
+  private static void table(
+      List<String> header, JsonNode rows, Function<JsonNode, Stream<String>> cells) {
     Display.table(
-        Stream.concat(header.stream(), COUNTS.stream().map(name -> ">" + name.toUpperCase(Locale.ROOT))).toList(),
-        rows.valueStream().map(row -> Stream.concat(cells.apply(row), COUNTS.stream().map(name -> Display.count(row.path(name)))).toList()).toList());
+        Stream.concat(
+                header.stream(), COUNTS.stream().map(name -> ">" + name.toUpperCase(Locale.ROOT)))
+            .toList(),
+        rows.valueStream()
+            .map(
+                row ->
+                    Stream.concat(
+                            cells.apply(row),
+                            COUNTS.stream().map(name -> Display.count(row.path(name))))
+                        .toList())
+            .toList());
   }
 
   private static String name(JsonNode source) {
@@ -85,6 +114,8 @@ final class PublicationsCommand implements Runnable {
   }
 
   private static String inWords(JsonNode counts) {
-    return COUNTS.stream().map(name -> Display.count(counts.path(name)) + " " + name).collect(Collectors.joining(", "));
+    return COUNTS.stream()
+        .map(name -> Display.count(counts.path(name)) + " " + name)
+        .collect(Collectors.joining(", "));
   }
 }

@@ -1,11 +1,12 @@
 package org.evenmatch.cli;
 
+import org.apache.ratis.conf.Parameters;
 import org.evenmatch.client.ApiCall;
 import org.evenmatch.client.ChangeSender;
 import org.evenmatch.client.Client;
 import org.evenmatch.metadata.Command;
 import org.jspecify.annotations.Nullable;
-import org.apache.ratis.conf.Parameters;
+
 @Command(
     description = {
       "Make a job's entities the next publication of its data set, with lasting ids.",
@@ -19,7 +20,8 @@ final class PublishCommand implements Runnable {
   @Option(
       names = "--max-churn",
       paramLabel = "PERCENT",
-      description = "Refuse if more than this share of the published records, and more than 1,000, would leave or change their entity id. Default: 5.")
+      description =
+          "Refuse if more than this share of the published records, and more than 1,000, would leave or change their entity id. Default: 5.")
   private @Nullable Double maxChurn;
 
   @Mixin private ConnectionOptions connection;
@@ -27,7 +29,9 @@ final class PublishCommand implements Runnable {
   @Override
   public void run() {
     try (Client client = connection.client()) {
-      PublicationsCommand.announce(new ChangeSender(client).apply(ApiCall.post("jobs", job, "publish").with("max_churn", maxChurn)));
+      PublicationsCommand.announce(
+          new ChangeSender(client)
+              .apply(ApiCall.post("jobs", job, "publish").with("max_churn", maxChurn)));
     }
   }
 }

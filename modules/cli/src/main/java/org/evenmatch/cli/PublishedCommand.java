@@ -1,10 +1,12 @@
 package org.evenmatch.cli;
 
+import java.io.IOException;
 import java.util.concurrent.Callable;
 import org.evenmatch.metadata.Command;
-import java.io.IOException;
+
 @Command(
-    description = "Write every record of the latest publication with its lasting id: id, entity_id.",
+    description =
+        "Write every record of the latest publication with its lasting id: id, entity_id.",
     footer = "%nExample:%n  evenmatch published catalog --source lib1 --out lib1.csv")
 final class PublishedCommand implements Callable<Integer> {
   @Mixin private PublishedTable table;

@@ -1,13 +1,14 @@
 package org.evenmatch.cli;
 
+import java.io.IOException;
+import org.apache.ratis.conf.Parameters;
 import org.evenmatch.client.ApiCall;
 import org.evenmatch.client.Client;
 import org.evenmatch.client.Export;
-import java.io.IOException;
-import tools.jackson.databind.JsonNode;
-import org.jspecify.annotations.Nullable;
-import org.apache.ratis.conf.Parameters;
 import org.evenmatch.format.output.TableFormat;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
 /** What the commands share that write a table of the latest publication. */
 final class PublishedTable {
   @Parameters(index = "0", paramLabel = "DATASET")
@@ -23,8 +24,13 @@ final class PublishedTable {
   void write(String table, @Nullable Long since) throws IOException {
     TableFormat format = output.format();
     try (Client client = connection.client()) {
-      JsonNode layout = client.json(ApiCall.get("datasets", dataset, table, "parts").with("since", since));
-      ApiCall call = ApiCall.get("datasets", dataset, table).with("publication", layout.path("publication").asLong()).with("since", since).with("source", source);
+      JsonNode layout =
+          client.json(ApiCall.get("datasets", dataset, table, "parts").with("since", since));
+      ApiCall call =
+          ApiCall.get("datasets", dataset, table)
+              .with("publication", layout.path("publication").asLong())
+              .with("since", since)
+              .with("source", source);
       output.write(new Export(client, call, format, layout));
     }
   }

@@ -1,11 +1,12 @@
 package org.evenmatch.cli;
 
+import org.apache.ratis.conf.Parameters;
 import org.evenmatch.client.ApiCall;
 import org.evenmatch.client.ChangeSender;
 import org.evenmatch.client.Client;
 import org.evenmatch.metadata.Command;
 import org.jspecify.annotations.Nullable;
-import org.apache.ratis.conf.Parameters;
+
 @Command(
     description = {
       "Publish again what came before the latest publication, with its ids.",
@@ -16,7 +17,10 @@ final class RevertCommand implements Runnable {
   @Parameters(paramLabel = "DATASET")
   private String dataset;
 
-  @Option(names = "--idempotency-key", paramLabel = "KEY", description = "A repeat of the command with the same KEY reverts only once.")
+  @Option(
+      names = "--idempotency-key",
+      paramLabel = "KEY",
+      description = "A repeat of the command with the same KEY reverts only once.")
   private @Nullable String key;
 
   @Mixin private ConnectionOptions connection;
@@ -24,7 +28,8 @@ final class RevertCommand implements Runnable {
   @Override
   public void run() {
     try (Client client = connection.client()) {
-      PublicationsCommand.announce(new ChangeSender(client).apply(ApiCall.post("datasets", dataset, "revert").withKey(key)));
+      PublicationsCommand.announce(
+          new ChangeSender(client).apply(ApiCall.post("datasets", dataset, "revert").withKey(key)));
     }
   }
 }

@@ -1,11 +1,12 @@
 package org.evenmatch.cli;
 
+import org.apache.ratis.conf.Parameters;
+import org.evenmatch.cli.output.Display;
 import org.evenmatch.client.ApiCall;
 import org.evenmatch.client.ChangeSender;
 import org.evenmatch.client.Client;
 import org.evenmatch.metadata.Command;
-import org.evenmatch.cli.output.Display;
-import org.apache.ratis.conf.Parameters;
+
 @Command(
     description = {
       "Forget a data set's older publications for good, and free their space.",
@@ -16,7 +17,11 @@ final class TrimCommand implements Runnable {
   @Parameters(paramLabel = "DATASET")
   private String dataset;
 
-  @Option(names = "--before", paramLabel = "N", required = true, description = "The oldest publication to keep.")
+  @Option(
+      names = "--before",
+      paramLabel = "N",
+      required = true,
+      description = "The oldest publication to keep.")
   private long before;
 
   @Mixin private ConnectionOptions connection;
@@ -24,7 +29,8 @@ final class TrimCommand implements Runnable {
   @Override
   public void run() {
     try (Client client = connection.client()) {
-      new ChangeSender(client).apply(ApiCall.post("datasets", dataset, "trim").with("before", before));
+      new ChangeSender(client)
+          .apply(ApiCall.post("datasets", dataset, "trim").with("before", before));
       Display.note("Publication " + before + " is now the oldest of " + dataset + ".");
     }
   }

@@ -1,17 +1,18 @@
 package org.evenmatch.membership;
 
-import java.util.concurrent.CompletableFuture;
 import java.util.HashMap;
 import java.util.Map;
-import org.evenmatch.metadata.Metadata;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
 import java.util.Optional;
-import org.evenmatch.metadata.Query;
+import java.util.concurrent.CompletableFuture;
 import org.evenmatch.base.Waits;
+import org.evenmatch.metadata.Metadata;
+import org.evenmatch.metadata.Query;
+import org.jspecify.annotations.Nullable;
+
 /**
- * Lets callers with equal queries share calls to the leader. A caller only gets the answer to a call
- * that was sent after it came, so answers stay linearizable.
+ * Lets callers with equal queries share calls to the leader. A caller only gets the answer to a
+ * call that was sent after it came, so answers stay linearizable.
  */
 public final class SharedQueries {
   private final Metadata metadata;
@@ -29,7 +30,8 @@ public final class SharedQueries {
   }
 
   private synchronized CompletableFuture<Object> join(Query<?> query) {
-    CompletableFuture<Object> answer = next.getOrDefault(query, Optional.empty()).orElseGet(CompletableFuture::new);
+    CompletableFuture<Object> answer =
+        next.getOrDefault(query, Optional.empty()).orElseGet(CompletableFuture::new);
     if (next.put(query, Optional.of(answer)) == null) {
       // No caller's own thread, as an interrupt of that would fail the others.
       Thread.startVirtualThread(() -> send(query));

@@ -37,9 +37,12 @@ final class ChangeOrder {
         source == null ? get(dataset) : get(dataset + "/").max(get(dataset + "/" + source)));
   }
 
-  /** When a data set last changed. It is only an upper bound if its own mark was dropped. */ long lastApplied(String dataset) { return marks.getOrDefault(dataset, forgotten).applied(); }
+  /** When a data set last changed. It is only an upper bound if its own mark was dropped. */
+  long lastApplied(String dataset) {
+    return marks.getOrDefault(dataset, forgotten).applied();
+  }
 
-private Mark get(String key) {
+  private Mark get(String key) {
     return marks.getOrDefault(key, Mark.NONE);
   }
 

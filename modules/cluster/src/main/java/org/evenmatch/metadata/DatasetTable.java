@@ -43,7 +43,10 @@ public final class DatasetTable extends OldKeyHistories.OfDatasets {
   /** A load or delete in progress. Its id owns its files. */
   public record Upload(String id, String dataset, String key, String node) {}
 
-  /** {@code lastChange} is the number of the data set's last change by then; null before format 6. */ record Pin(String dataset, long sequence, @Nullable Long lastChange) {}
+  /**
+   * {@code lastChange} is the number of the data set's last change by then; null before format 6.
+   */
+  record Pin(String dataset, long sequence, @Nullable Long lastChange) {}
 
   @JsonProperty private long sequence;
 

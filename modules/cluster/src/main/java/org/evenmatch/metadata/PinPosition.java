@@ -1,6 +1,7 @@
 package org.evenmatch.metadata;
 
 import java.util.Objects;
+
 /** Where the snapshot that is pinned under an id stands among its data set's changes. */
 public record PinPosition(String id) implements Query<PinPosition.Answer> {
   /**

@@ -7,7 +7,8 @@ public record ReferencesVersion() implements Query<ReferencesVersion.Answer> {
 
   @Override
   public Answer read(ClusterState state) {
-    return new Answer(state.members().ancestry().last().generation(), state.files().named().position());
+    return new Answer(
+        state.members().ancestry().last().generation(), state.files().named().position());
   }
 
   @Override

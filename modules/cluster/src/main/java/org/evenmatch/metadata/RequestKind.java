@@ -29,9 +29,11 @@ record RequestKind<T>(String name, Class<T> answerType) {
   /** The reason, under KEY, a space and the job file's checksum. */
   static final RequestKind<String> REFUSED_JOB = new RequestKind<>("refused-job", String.class);
 
-  /** Under SCOPE/KEY. */ static final RequestKind<SwapOnce.Receipt> SWAP = new RequestKind<>("swap", SwapOnce.Receipt.class);
+  /** Under SCOPE/KEY. */
+  static final RequestKind<SwapOnce.Receipt> SWAP =
+      new RequestKind<>("swap", SwapOnce.Receipt.class);
 
-/** What a request shares with all others that would use the same key: an undo's source is out. */
+  /** What a request shares with all others that would use the same key: an undo's source is out. */
   String scope(String request) {
     return equals(UNDO)
         ? request.substring(0, request.indexOf('/')) + request.substring(request.lastIndexOf('/'))

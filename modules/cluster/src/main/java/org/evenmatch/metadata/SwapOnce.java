@@ -1,6 +1,7 @@
 package org.evenmatch.metadata;
 
 import org.jspecify.annotations.Nullable;
+
 /**
  * Applies a {@link SwapReferences} once for a client's key, as a change that {@link
  * UnlessOvertaken} orders among the others of its scope.
@@ -8,7 +9,8 @@ import org.jspecify.annotations.Nullable;
  * @param scope what the references stand for; no data set can have this name
  * @param receipt what the client gets, now and for every repeat
  */
-public record SwapOnce(String scope, String key, SwapReferences swap, Receipt receipt) implements KeyedCommand<SwapOnce.Answer> {
+public record SwapOnce(String scope, String key, SwapReferences swap, Receipt receipt)
+    implements KeyedCommand<SwapOnce.Answer> {
 
   /**
    * The outcome of a request.

@@ -129,9 +129,13 @@ public final class FileStore implements RunFiles, AutoCloseable {
    * commit. A snapshot's file without a live holder cannot be copied, and the swap does not wait
    * for it.
    */
-  public boolean swap(SwapReferences swap) { confirmCopies(swap); return cluster.metadata().submit(swap); }
+  public boolean swap(SwapReferences swap) {
+    confirmCopies(swap);
+    return cluster.metadata().submit(swap);
+  }
 
-/** The first half of {@link #swap}, for a caller that submits the swap inside another command. */ public void confirmCopies(SwapReferences swap) {
+  /** The first half of {@link #swap}, for a caller that submits the swap inside another command. */
+  public void confirmCopies(SwapReferences swap) {
     Set<FileRef> kept = new LinkedHashSet<>();
     for (Reference put : swap.puts()) {
       kept.addAll(lookup.find(put.files()).known());

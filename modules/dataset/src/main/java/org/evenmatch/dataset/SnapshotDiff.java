@@ -1,17 +1,17 @@
 package org.evenmatch.dataset;
 
-import org.evenmatch.base.ByteWriter;
-import java.util.function.ObjIntConsumer;
-import org.evenmatch.record.RecordChunk;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.ObjIntConsumer;
 import java.util.stream.Stream;
+import org.evenmatch.base.ByteWriter;
 import org.evenmatch.base.Failure;
 import org.evenmatch.files.FileRef;
+import org.evenmatch.record.RecordChunk;
 import org.evenmatch.task.FlowContext;
 import org.evenmatch.task.PrefixedFlowContext;
 import org.evenmatch.task.Stage;
@@ -98,9 +98,13 @@ public final class SnapshotDiff {
     return Optional.of(diff);
   }
 
-  /** Writes the digest by which a row of a chunk is compared when every column counts. */ public static ObjIntConsumer<ByteWriter> digests(RecordChunk chunk) { DiffFields.Digests digests = new DiffFields.Digests(DiffFields.of(null), chunk); return (out, row) -> digests.write(row, out); }
+  /** Writes the digest by which a row of a chunk is compared when every column counts. */
+  public static ObjIntConsumer<ByteWriter> digests(RecordChunk chunk) {
+    DiffFields.Digests digests = new DiffFields.Digests(DiffFields.of(null), chunk);
+    return (out, row) -> digests.write(row, out);
+  }
 
-public long wentRecords() {
+  public long wentRecords() {
     return rows(went);
   }
 

@@ -1,7 +1,5 @@
 package org.evenmatch.api;
 
-import org.evenmatch.service.catalogue.Publications;
-import org.evenmatch.service.catalogue.Publisher;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -15,6 +13,8 @@ import org.evenmatch.service.Jobs;
 import org.evenmatch.service.ReadLeases;
 import org.evenmatch.service.Results;
 import org.evenmatch.service.Verifier;
+import org.evenmatch.service.catalogue.Publications;
+import org.evenmatch.service.catalogue.Publisher;
 import org.evenmatch.service.load.Datasets;
 import org.evenmatch.service.load.Overrides;
 import org.evenmatch.store.FileStore;
@@ -33,7 +33,9 @@ public final class Api implements AutoCloseable {
       ReadLeases leases,
       Results results,
       Entities entities,
-      Verifier verifier, Publisher publisher, Publications publications) {}
+      Verifier verifier,
+      Publisher publisher,
+      Publications publications) {}
 
   private static final int NODES_NAMED = 5;
 
@@ -72,7 +74,8 @@ public final class Api implements AutoCloseable {
             new OverrideRoutes(services.overrides(), datasets).routes(),
             new JobRoutes(services.runs(), services.jobs()).routes(),
             new ResultRoutes(services).routes(),
-            new CatalogueRoutes(services, datasets).routes(), Assets.routes())
+            new CatalogueRoutes(services, datasets).routes(),
+            Assets.routes())
         .flatMap(List::stream)
         .map(route -> route.changes() ? needingDisk(route, services) : route)
         .toList();

@@ -1,26 +1,27 @@
 package org.evenmatch.api;
 
-import org.evenmatch.catalogue.table.ByteSlice;
-import org.evenmatch.service.load.Caller;
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import java.time.Instant;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Predicate;
+import org.evenmatch.base.Failure;
 import org.evenmatch.catalogue.Catalogue;
 import org.evenmatch.catalogue.CatalogueTables;
 import org.evenmatch.catalogue.ChangeCounts;
-import org.evenmatch.base.Failure;
-import org.evenmatch.catalogue.table.HashSpan;
-import java.time.Instant;
-import java.util.Iterator;
-import com.fasterxml.jackson.annotation.JsonInclude;
-import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import org.evenmatch.catalogue.LastingId;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.util.function.Predicate;
 import org.evenmatch.catalogue.PublicationInfo;
 import org.evenmatch.catalogue.PublishedChanges;
 import org.evenmatch.catalogue.PublishedEntities;
+import org.evenmatch.catalogue.table.ByteSlice;
+import org.evenmatch.catalogue.table.HashSpan;
 import org.evenmatch.io.ResultTables;
+import org.evenmatch.service.load.Caller;
+import org.jspecify.annotations.Nullable;
+
 /** Publishing jobs, and reading what is published. */
 final class CatalogueRoutes {
   private static final String DATASET = "/v1/datasets/{dataset}/";
@@ -38,7 +39,15 @@ final class CatalogueRoutes {
       @JsonUnwrapped ChangeCounts counts,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<OfSource> sources) {
     static Summary of(PublicationInfo info, @Nullable List<OfSource> sources) {
-      return new Summary(info.number(), Instant.ofEpochMilli(info.time()), info.job(), info.reverts(), info.records(), info.entities(), info.counts(), sources);
+      return new Summary(
+          info.number(),
+          Instant.ofEpochMilli(info.time()),
+          info.job(),
+          info.reverts(),
+          info.records(),
+          info.entities(),
+          info.counts(),
+          sources);
     }
   }
 
@@ -60,15 +69,18 @@ final class CatalogueRoutes {
 
   List<Route> routes() {
     return List.of(
-        Route.post("/v1/jobs/{job}/publish", datasets.change(this::publish)).taking("max_churn", "position"),
+        Route.post("/v1/jobs/{job}/publish", datasets.change(this::publish))
+            .taking("max_churn", "position"),
         Route.post(DATASET + "revert", datasets.change(this::revert)).taking("position"),
         Route.post(DATASET + "trim", datasets.change(this::trim)).taking("before", "position"),
         Route.delete(DATASET + "publications", datasets.change(this::drop)).taking("position"),
         Route.get(DATASET + "publications", this::list),
         Route.get(DATASET + "publications/{publication}", this::describe),
-        Route.get(DATASET + "published", this::published).taking("publication", "source", "format", "part", "resume"),
+        Route.get(DATASET + "published", this::published)
+            .taking("publication", "source", "format", "part", "resume"),
         Route.get(DATASET + "published/parts", this::publishedParts).taking("publication"),
-        Route.get(DATASET + "changes", this::changes).taking("since", "publication", "source", "format", "part", "resume"),
+        Route.get(DATASET + "changes", this::changes)
+            .taking("since", "publication", "source", "format", "part", "resume"),
         Route.get(DATASET + "changes/parts", this::changeParts).taking("since", "publication"),
         Route.get(DATASET + "entity", this::entity).taking("id", "record"));
   }
@@ -96,25 +108,38 @@ final class CatalogueRoutes {
   }
 
   private Object list(ApiRequest request) {
-    return Map.of("publications", catalogue(request).publications().stream().map(each -> Summary.of(each, null)).toList());
+    return Map.of(
+        "publications",
+        catalogue(request).publications().stream().map(each -> Summary.of(each, null)).toList());
   }
 
   private Summary describe(ApiRequest request) {
-    return withSources(catalogue(request).get(number("publication", request.variable("publication"))));
+    return withSources(
+        catalogue(request).get(number("publication", request.variable("publication"))));
   }
 
   private Summary withSources(PublicationInfo info) {
-    return Summary.of(info, info.sources(services.publications().files()).entrySet().stream()
-        .map(each -> new OfSource(each.getKey().isEmpty() ? null : each.getKey(), each.getValue())).toList());
+    return Summary.of(
+        info,
+        info.sources(services.publications().files()).entrySet().stream()
+            .map(
+                each ->
+                    new OfSource(each.getKey().isEmpty() ? null : each.getKey(), each.getValue()))
+            .toList());
   }
 
   private Download published(ApiRequest request) {
     Predicate<ByteSlice> wanted = CatalogueTables.ofSource(request.optional("source"));
     Chosen chosen = choose(request);
-    PublishedEntities published = services.publications().open(chosen.catalogue(), chosen.info().number());
+    PublishedEntities published =
+        services.publications().open(chosen.catalogue(), chosen.info().number());
     int parts = PublishedEntities.parts(chosen.info().records());
-    return PartedTables.download(request, ResultTables::openEntities, parts,
-        (part, rows) -> CatalogueTables.writeRecords(published, HashSpan.part(part, parts), wanted, rows));
+    return PartedTables.download(
+        request,
+        ResultTables::openEntities,
+        parts,
+        (part, rows) ->
+            CatalogueTables.writeRecords(published, HashSpan.part(part, parts), wanted, rows));
   }
 
   private Parts publishedParts(ApiRequest request) {
@@ -126,8 +151,15 @@ final class CatalogueRoutes {
     Predicate<ByteSlice> wanted = CatalogueTables.ofSource(request.optional("source"));
     PublishedChanges changes = changesUntil(choose(request), request);
     int parts = PublishedEntities.parts(changes.storedRows());
-    return PartedTables.download(request, CatalogueTables::openChanges, parts,
-        (part, rows) -> changes.forEach(services.publications().files(), HashSpan.part(part, parts), CatalogueTables.changeWriter(wanted, rows)));
+    return PartedTables.download(
+        request,
+        CatalogueTables::openChanges,
+        parts,
+        (part, rows) ->
+            changes.forEach(
+                services.publications().files(),
+                HashSpan.part(part, parts),
+                CatalogueTables.changeWriter(wanted, rows)));
   }
 
   private Parts changeParts(ApiRequest request) {
@@ -137,11 +169,14 @@ final class CatalogueRoutes {
 
   private PublishedChanges changesUntil(Chosen chosen, ApiRequest request) {
     long since = number("since", request.required("since"));
-    return PublishedChanges.between(services.publications().files(), chosen.catalogue(), since, chosen.info().number());
+    return PublishedChanges.between(
+        services.publications().files(), chosen.catalogue(), since, chosen.info().number());
   }
 
   private Parts parts(Chosen chosen, long rows) {
-    return new Parts(chosen.info().number(), PartedTables.layout(services.cluster(), PublishedEntities.parts(rows)));
+    return new Parts(
+        chosen.info().number(),
+        PartedTables.layout(services.cluster(), PublishedEntities.parts(rows)));
   }
 
   /** The members are read as they are sent, so a look-up holds a few pages and needs no share. */
@@ -154,17 +189,31 @@ final class CatalogueRoutes {
     PublishedEntities published = services.publications().latest(dataset(request));
     return (id != null ? LastingId.parse(id) : published.entityOf(request.required("record")))
         .flatMap(published::entity)
-        .map(found -> new Entity(found.id().toString(), found.members().map(ByteSlice::toString).iterator()))
-        .orElseThrow(() -> Failure.notFound("the latest publication of %s has no %s".formatted(dataset(request), id != null ? "entity " + id + ", and no successor of it" : "record " + record)));
+        .map(
+            found ->
+                new Entity(
+                    found.id().toString(), found.members().map(ByteSlice::toString).iterator()))
+        .orElseThrow(
+            () ->
+                Failure.notFound(
+                    "the latest publication of %s has no %s"
+                        .formatted(
+                            dataset(request),
+                            id != null
+                                ? "entity " + id + ", and no successor of it"
+                                : "record " + record)));
   }
 
   private Chosen choose(ApiRequest request) {
     String number = request.optional("publication");
     if (number == null && request.optional("part") != null) {
-      throw Failure.badInput("part needs publication, so that all parts are of one; the list of parts names it");
+      throw Failure.badInput(
+          "part needs publication, so that all parts are of one; the list of parts names it");
     }
     Catalogue catalogue = catalogue(request);
-    return new Chosen(catalogue, number == null ? catalogue.latest() : catalogue.get(number("publication", number)));
+    return new Chosen(
+        catalogue,
+        number == null ? catalogue.latest() : catalogue.get(number("publication", number)));
   }
 
   private Catalogue catalogue(ApiRequest request) {

@@ -50,9 +50,10 @@ final class JobHolds {
   }
 
   private RunInfo hold(ApiRequest request, @Nullable String reader, boolean continues) {
-    return requireEnded(leases.hold(JobRoutes.job(request), reader, continues)); }
+    return requireEnded(leases.hold(JobRoutes.job(request), reader, continues));
+  }
 
- static RunInfo requireEnded(RunInfo run) {
+  static RunInfo requireEnded(RunInfo run) {
     if (!run.state().ended()) {
       throw HttpFailure.conflict(
           run.id() + " is " + run.state().label() + " and not committed yet");

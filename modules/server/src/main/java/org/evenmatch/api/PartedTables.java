@@ -1,19 +1,20 @@
 package org.evenmatch.api;
 
+import java.io.OutputStream;
 import java.util.ArrayList;
-import java.util.function.BiFunction;
-import org.evenmatch.membership.Cluster;
 import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.BiFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.List;
-import org.evenmatch.metadata.Member;
-import org.evenmatch.runtime.MemoryPlan;
 import org.evenmatch.base.MemoryUse;
-import java.util.Objects;
-import java.io.OutputStream;
 import org.evenmatch.format.output.RowWriter;
 import org.evenmatch.format.output.TableFormat;
+import org.evenmatch.membership.Cluster;
+import org.evenmatch.metadata.Member;
+import org.evenmatch.runtime.MemoryPlan;
+
 /** Serves tables whole, or in parts that a client fetches from several nodes at once. */
 final class PartedTables {
   /** One part of a table, with the addresses of the nodes that serve it best. */
@@ -76,5 +77,4 @@ final class PartedTables {
   private static int partsAtOnce(Member node) {
     return Math.min(node.threads(), MemoryPlan.exportsAtOnce(node.memory()) / 2);
   }
-
 }

@@ -1,27 +1,16 @@
 package org.evenmatch.api;
 
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
-import java.io.OutputStream;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.BiFunction;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.MemoryUse;
 import org.evenmatch.entity.EntityExplainer;
 import org.evenmatch.entity.EntityExplanation;
-import org.evenmatch.format.output.RowWriter;
-import org.evenmatch.format.output.TableFormat;
 import org.evenmatch.io.ResultTables;
-import org.evenmatch.membership.Cluster;
-import org.evenmatch.metadata.Member;
 import org.evenmatch.metadata.RunInfo;
-import org.evenmatch.runtime.MemoryPlan;
 import org.evenmatch.service.CommittedJob;
 import org.evenmatch.service.Entities;
 import org.evenmatch.service.Explanation;
@@ -90,7 +79,8 @@ final class ResultRoutes {
 
   private PartedTables.Layout pairParts(ApiRequest request, RunInfo run) {
     Results.Filter filter = filter(request);
-    return PartedTables.layout(services.cluster(), services.results().parts(services.results().open(run), filter));
+    return PartedTables.layout(
+        services.cluster(), services.results().parts(services.results().open(run), filter));
   }
 
   private Download entities(ApiRequest request, RunInfo run) {
@@ -108,7 +98,8 @@ final class ResultRoutes {
 
   private PartedTables.Layout entityParts(ApiRequest request, RunInfo run) {
     String job = run.id();
-    return PartedTables.layout(services.cluster(), entitiesFor(request, job).prepare(job, request.number("min_score")));
+    return PartedTables.layout(
+        services.cluster(), entitiesFor(request, job).prepare(job, request.number("min_score")));
   }
 
   /** The service, once it is clear that the caller may have these entities computed. */

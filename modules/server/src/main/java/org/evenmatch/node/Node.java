@@ -1,7 +1,5 @@
 package org.evenmatch.node;
 
-import org.evenmatch.service.catalogue.Publications;
-import org.evenmatch.service.catalogue.Publisher;
 import java.util.ArrayDeque;
 import java.util.Map;
 import org.evenmatch.api.Api;
@@ -23,6 +21,8 @@ import org.evenmatch.service.ReadLeases;
 import org.evenmatch.service.ResultCalls;
 import org.evenmatch.service.Results;
 import org.evenmatch.service.Verifier;
+import org.evenmatch.service.catalogue.Publications;
+import org.evenmatch.service.catalogue.Publisher;
 import org.evenmatch.service.load.Compactor;
 import org.evenmatch.service.load.Datasets;
 import org.evenmatch.service.load.Overrides;
@@ -44,16 +44,22 @@ public final class Node implements AutoCloseable {
     CommittedJobs committed = new CommittedJobs(cluster.metadata(), runs, store);
     Map<String, FlowFactory> flows =
         Map.of(
-            Jobs.MATCH, Jobs::matchFlow,
-            Jobs.PREVIEW, (run, snapshot) -> Jobs.previewFlow(run, snapshot.get()),
-            Entities.KIND, (run, snapshot) -> Entities.flow(committed, run, snapshot.get()),
-            Publisher.KIND, (run, snapshot) -> Publisher.flow(cluster.metadata(), committed, run, snapshot.get()), Compaction.KIND, (run, _) -> Compactor.flow(run));
+            Jobs.MATCH,
+            Jobs::matchFlow,
+            Jobs.PREVIEW,
+            (run, snapshot) -> Jobs.previewFlow(run, snapshot.get()),
+            Entities.KIND,
+            (run, snapshot) -> Entities.flow(committed, run, snapshot.get()),
+            Publisher.KIND,
+            (run, snapshot) -> Publisher.flow(cluster.metadata(), committed, run, snapshot.get()),
+            Compaction.KIND,
+            (run, _) -> Compactor.flow(run));
     MemoryBudget budget = Worker.budget(cluster.self().member());
     ExecutionService stages =
         own(new ExecutionService(cluster, rpc, store, folder.part("scratch"), budget, flows));
     Datasets datasets = new Datasets(cluster, rpc, store, folder.part("uploads"), budget);
     Compactor.start(cluster);
-Entities entities = new Entities(runs, store, committed);
+    Entities entities = new Entities(runs, store, committed);
     ResultCalls calls = new ResultCalls(cluster, rpc, store);
     own(
         new Api(
@@ -70,8 +76,9 @@ Entities entities = new Entities(runs, store, committed);
                 new ReadLeases(cluster),
                 new Results(committed, calls),
                 entities,
-                new Verifier(
-                    store, files -> store.check(files).describeFaults(), committed, calls), new Publisher(cluster, store, runs, committed, entities), new Publications(cluster, store))));
+                new Verifier(store, files -> store.check(files).describeFaults(), committed, calls),
+                new Publisher(cluster, store, runs, committed, entities),
+                new Publications(cluster, store))));
     own(IdleGc.start(stages::isIdle));
     ExchangeWarmUp warmUp =
         new ExchangeWarmUp(rpc, stages.partitions(), () -> cluster.peers().size());

@@ -74,7 +74,8 @@ public final class CommittedJobs {
     return run;
   }
 
-  /** A run's result. Fails with NOT_NOW before its end, and with JOB_ENDED without one. */ public static byte[] result(RunInfo run) {
+  /** A run's result. Fails with NOT_NOW before its end, and with JOB_ENDED without one. */
+  public static byte[] result(RunInfo run) {
     byte[] result = run.result();
     if (result != null) {
       return result;

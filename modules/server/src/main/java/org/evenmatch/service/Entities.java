@@ -111,9 +111,11 @@ public final class Entities {
   }
 
   /** The file from which {@link EntitySet#read} opens the entities at a job's threshold. */
-public FileRef directory(String job) { return Wire.decode(CommittedJobs.result(compute(job, null).run()), FileRef.class); }
+  public FileRef directory(String job) {
+    return Wire.decode(CommittedJobs.result(compute(job, null).run()), FileRef.class);
+  }
 
-/** The stored entities, with their counts. */
+  /** The stored entities, with their counts. */
   public EntitySet open(String job, @Nullable Double minScore) {
     Key key = new Key(job, minScore);
     Opened opened = kept.getIfPresent(key);

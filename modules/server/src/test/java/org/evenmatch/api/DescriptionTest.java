@@ -15,7 +15,19 @@ class DescriptionTest {
     try (FakeCluster cluster = new FakeCluster(0)) {
       Api.Services none =
           new Api.Services(
-              cluster.add("a"), null, null, null, null, null, null, null, null, null, null, null, null);
+              cluster.add("a"),
+              null,
+              null,
+              null,
+              null,
+              null,
+              null,
+              null,
+              null,
+              null,
+              null,
+              null,
+              null);
       List<Signature> served =
           Api.routes(none, null).stream()
               .map(

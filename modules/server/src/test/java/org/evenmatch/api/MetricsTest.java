@@ -83,7 +83,8 @@ class MetricsTest extends RouteFixture {
     RunClient runs = new RunClient(node);
     Metrics metrics =
         new Metrics(
-            new Api.Services(node, store, stages, runs, null, null, null, null, null, null, null, null, null),
+            new Api.Services(
+                node, store, stages, runs, null, null, null, null, null, null, null, null, null),
             rpc);
     return serve(Route.get("/metrics", _ -> metrics.scrape()));
   }

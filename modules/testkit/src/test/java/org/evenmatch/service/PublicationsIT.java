@@ -1,16 +1,18 @@
 package org.evenmatch.service;
 
-import java.nio.file.Files;
-import java.io.IOException;
-import tools.jackson.databind.JsonNode;
-import java.util.List;
-import org.evenmatch.base.Parallel;
-import java.nio.file.Path;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import org.evenmatch.local.TestCluster;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.evenmatch.base.Parallel;
+import org.evenmatch.local.TestCluster;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
 class PublicationsIT {
   private static final String JOB =
       """
@@ -32,7 +34,8 @@ class PublicationsIT {
       String twin = run();
       refused("no publication", "published", "d");
       refused("no publication", "entity", "d", "e1-1");
-      assertThat(Parallel.map(List.of(twin, twin, twin), 3, job -> ok("publish", job))).containsOnly("1");
+      assertThat(Parallel.map(List.of(twin, twin, twin), 3, job -> ok("publish", job)))
+          .containsOnly("1");
       refused("the only one", "revert", "d");
       String emma = entity("--record", "b:1").path("entity_id").asString();
       String dune = entity("--record", "b:3").path("entity_id").asString();
@@ -44,37 +47,54 @@ class PublicationsIT {
       assertThat(ok("publish", second)).isEqualTo("3");
       refused("lacks a load", "publish", first);
       String ulysses = entity("--record", "a:2").path("entity_id").asString();
-      assertThat(entity(dune).toString()).isEqualTo("{\"entity_id\":\"" + emma + "\",\"members\":[\"a:1\",\"b:1\",\"b:2\",\"b:3\"]}");
-      assertThat(ok("changes", "d", "--since", "1", "--source", "b").lines()).containsExactly("id,old_entity_id,new_entity_id", "b:3," + dune + "," + emma);
+      assertThat(entity(dune).toString())
+          .isEqualTo(
+              "{\"entity_id\":\"" + emma + "\",\"members\":[\"a:1\",\"b:1\",\"b:2\",\"b:3\"]}");
+      assertThat(ok("changes", "d", "--since", "1", "--source", "b").lines())
+          .containsExactly("id,old_entity_id,new_entity_id", "b:3," + dune + "," + emma);
       assertThat(ok("publications", "d", "3")).containsPattern("a +2 +0 +0 +0\nb +0 +0 +1 +1");
       refused("no publication 9", "changes", "d", "--since", "9");
 
       Stream.of(first, twin, second).forEach(job -> ok("drop", "job", job));
       ok("drop", "dataset", "d");
-      assertThat(Parallel.map(List.of("once", "once", "once"), 3, key -> ok("revert", "d", "--idempotency-key", key))).containsOnly("4");
+      assertThat(
+              Parallel.map(
+                  List.of("once", "once", "once"),
+                  3,
+                  key -> ok("revert", "d", "--idempotency-key", key)))
+          .containsOnly("4");
       assertThat(entity(dune).path("members").toString()).isEqualTo("[\"b:3\"]");
       refused("no successor", "entity", "d", ulysses);
 
       load("b", "1,emma\n3,dune\n");
       load("a", "2,ulysses\n");
-      assertThat(Parallel.map(List.of(run(), run()), 2, job -> ok("publish", job))).containsExactlyInAnyOrder("5", "6");
+      assertThat(Parallel.map(List.of(run(), run()), 2, job -> ok("publish", job)))
+          .containsExactlyInAnyOrder("5", "6");
       String again = entity("--record", "a:2").path("entity_id").asString();
       assertThat(again).isNotIn(emma, dune, ulysses);
       ok("trim", "d", "--before", "2");
       refused("oldest that is kept is 2", "changes", "d", "--since", "1");
 
       cluster.kill("node1", "node2");
-      assertThat(ok("published", "d").lines()).containsExactlyInAnyOrder("id,entity_id", "a:2," + again, "b:1," + emma, "b:3," + dune);
-      assertThat(ok("changes", "d", "--since", "2").lines().skip(1)).containsExactlyInAnyOrder("a:2,," + again, "b:2," + emma + ",");
+      assertThat(ok("published", "d").lines())
+          .containsExactlyInAnyOrder("id,entity_id", "a:2," + again, "b:1," + emma, "b:3," + dune);
+      assertThat(ok("changes", "d", "--since", "2").lines().skip(1))
+          .containsExactlyInAnyOrder("a:2,," + again, "b:2," + emma + ",");
       ok("drop", "publications", "d");
       refused("no publication", "entity", "d", emma);
       assertThat(ok("publish", run())).isEqualTo("7");
-      assertThat(entity("--record", "b:1").path("entity_id").asString()).isNotIn(emma, dune, ulysses, again);
+      assertThat(entity("--record", "b:1").path("entity_id").asString())
+          .isNotIn(emma, dune, ulysses, again);
     }
   }
 
   private void load(String source, String rows) throws IOException {
-    ok("load", "d", Files.writeString(scratch.resolve("rows.csv"), "id,title\n" + rows).toString(), "--source", source);
+    ok(
+        "load",
+        "d",
+        Files.writeString(scratch.resolve("rows.csv"), "id,title\n" + rows).toString(),
+        "--source",
+        source);
   }
 
   private String run() throws IOException {
@@ -82,7 +102,11 @@ class PublicationsIT {
   }
 
   private JsonNode entity(String... which) {
-    return cluster.run(Stream.concat(Stream.of("entity", "d", "--json"), Stream.of(which)).toArray(String[]::new)).json();
+    return cluster
+        .run(
+            Stream.concat(Stream.of("entity", "d", "--json"), Stream.of(which))
+                .toArray(String[]::new))
+        .json();
   }
 
   private String ok(String... command) {
@@ -90,6 +114,8 @@ class PublicationsIT {
   }
 
   private void refused(String why, String... command) {
-    TestCluster.Result result = cluster.run(command); assertThat(result.err()).contains(why); assertThat(result.exit()).isEqualTo(2);
+    TestCluster.Result result = cluster.run(command);
+    assertThat(result.err()).contains(why);
+    assertThat(result.exit()).isEqualTo(2);
   }
 }

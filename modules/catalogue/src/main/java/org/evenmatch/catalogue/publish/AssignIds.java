@@ -1,46 +1,60 @@
 package org.evenmatch.catalogue.publish;
 
+import java.util.Objects;
 import org.evenmatch.base.ByteReader;
-import org.evenmatch.catalogue.table.ByteSlice;
 import org.evenmatch.base.ByteWriter;
 import org.evenmatch.catalogue.EntityEntries;
-import org.evenmatch.catalogue.table.KeyedRow;
 import org.evenmatch.catalogue.LastingId;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import org.evenmatch.catalogue.RecordChange;
 import org.evenmatch.catalogue.RecordEntry;
+import org.evenmatch.catalogue.table.ByteSlice;
+import org.evenmatch.catalogue.table.KeyedRow;
 import org.evenmatch.catalogue.table.RowCursor;
 import org.evenmatch.catalogue.table.RowSender;
 import org.evenmatch.catalogue.table.RowSorter;
 import org.evenmatch.catalogue.table.ShardRange;
 import org.evenmatch.task.TaskContext;
 import org.evenmatch.task.Work;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Gives one shard's new entities their ids, and sends the rows of all tables that differ by that.
  * Its first input holds the members, and the others hold the overlaps of {@link GreedyPairing}.
  *
  * @param pairings the number of those other inputs; zero for a first publication
  */
-record AssignIds(long issue, int shard, ShardRange members, int pairings, Targets targets) implements Work<Long> {
+record AssignIds(long issue, int shard, ShardRange members, int pairings, Targets targets)
+    implements Work<Long> {
 
   /** Where the rows of each table go. */
-  record Targets(ShardRange records, ShardRange entities, ShardRange changes, ShardRange withdrawals) {}
+  record Targets(
+      ShardRange records, ShardRange entities, ShardRange changes, ShardRange withdrawals) {}
 
   @Override
   public Long run(TaskContext context) {
     RowSender out = new RowSender(context, targets.withdrawals().end());
     SourceTally tally = new SourceTally(context);
-    try (RowSorter memberRows = new RowSorter(context); RowSorter overlapRows = new RowSorter(context)) {
+    try (RowSorter memberRows = new RowSorter(context);
+        RowSorter overlapRows = new RowSorter(context)) {
       for (int input = 1; input <= pairings; input++) {
-        RowSender.receive(context, input, shard, row -> {
-          EntityOverlap overlap = EntityOverlap.of(row);
-          if (overlap.is(EntityOverlap.PAIRED | EntityOverlap.BEST_OF_OLD)) {
-            overlapRows.add(row.with(Claim.of(overlap).value()));
-          }
-        });
+        RowSender.receive(
+            context,
+            input,
+            shard,
+            row -> {
+              EntityOverlap overlap = EntityOverlap.of(row);
+              if (overlap.is(EntityOverlap.PAIRED | EntityOverlap.BEST_OF_OLD)) {
+                overlapRows.add(row.with(Claim.of(overlap).value()));
+              }
+            });
       }
-      new Assigner(this, memberRows.addInput(0, members.first() + shard).sorted(), overlapRows.sorted(), out, tally).run();
+      new Assigner(
+              this,
+              memberRows.addInput(0, members.first() + shard).sorted(),
+              overlapRows.sorted(),
+              out,
+              tally)
+          .run();
     }
     tally.send(out);
     return out.sent();
@@ -54,13 +68,15 @@ record AssignIds(long issue, int shard, ShardRange members, int pairings, Target
 
     static Claim of(KeyedRow row) {
       ByteReader in = row.value().reader();
-      return new Claim(in.readByte() == 0, Objects.requireNonNull(LastingId.read(in)), ByteSlice.read(in));
+      return new Claim(
+          in.readByte() == 0, Objects.requireNonNull(LastingId.read(in)), ByteSlice.read(in));
     }
 
     ByteSlice value() {
       ByteWriter value = new ByteWriter(24);
       value.writeByte(paired ? 0 : 1);
-      LastingId.write(old, value); founder.write(value);
+      LastingId.write(old, value);
+      founder.write(value);
       return ByteSlice.of(value);
     }
   }
@@ -80,7 +96,8 @@ record AssignIds(long issue, int shard, ShardRange members, int pairings, Target
 
     private long originShare;
 
-    Assigner(AssignIds task, RowCursor members, RowCursor claims, RowSender out, SourceTally tally) {
+    Assigner(
+        AssignIds task, RowCursor members, RowCursor claims, RowSender out, SourceTally tally) {
       this.task = task;
       this.targets = task.targets;
       this.members = members;
@@ -96,13 +113,17 @@ record AssignIds(long issue, int shard, ShardRange members, int pairings, Target
     }
 
     private RecordEntry entryOf(KeyedRow entity) {
-Claim claim = claims.isAt(entity) ? Claim.of(Objects.requireNonNull(claims.peek())) : null;
-if (claim != null && claim.paired()) { return new RecordEntry(claim.old(), entity.key(), claim.founder()); }
-LastingId id = new LastingId(task.issue, issued++ * task.members.count() + task.shard + 1);
-return new RecordEntry(id, entity.key(), entity.key()); }
+      Claim claim = claims.isAt(entity) ? Claim.of(Objects.requireNonNull(claims.peek())) : null;
+      if (claim != null && claim.paired()) {
+        return new RecordEntry(claim.old(), entity.key(), claim.founder());
+      }
+      LastingId id = new LastingId(task.issue, issued++ * task.members.count() + task.shard + 1);
+      return new RecordEntry(id, entity.key(), entity.key());
+    }
 
     /** Sends the rows of one entity, or for null of one removed record. */
-    private void assign(KeyedRow entity, @Nullable RecordEntry entry) { LastingId id = entry == null ? null : entry.entity();
+    private void assign(KeyedRow entity, @Nullable RecordEntry entry) {
+      LastingId id = entry == null ? null : entry.entity();
       for (KeyedRow row; (row = claims.takeAt(entity)) != null; ) {
         LastingId old = Claim.of(row).old();
         if (!old.equals(id)) {
@@ -128,7 +149,9 @@ return new RecordEntry(id, entity.key(), entity.key()); }
     }
 
     private void noteShare(RecordEntry old, long count) {
-      if (origin == null || count > originShare || (count == originShare && old.first().compareTo(origin.first()) < 0)) {
+      if (origin == null
+          || count > originShare
+          || (count == originShare && old.first().compareTo(origin.first()) < 0)) {
         origin = old;
         originShare = count;
       }
@@ -136,7 +159,9 @@ return new RecordEntry(id, entity.key(), entity.key()); }
 
     private void sendRecord(TouchedMember member, @Nullable RecordEntry entry) {
       if (!Objects.equals(entry, member.published())) {
-        out.send(targets.records(), entry == null ? new KeyedRow(member.id(), ByteSlice.EMPTY) : entry.row(member.id()));
+        out.send(
+            targets.records(),
+            entry == null ? new KeyedRow(member.id(), ByteSlice.EMPTY) : entry.row(member.id()));
       }
     }
 
@@ -144,7 +169,9 @@ return new RecordEntry(id, entity.key(), entity.key()); }
       RecordEntry published = member.published();
       LastingId old = published == null ? null : published.entity();
       if (!Objects.equals(old, id)) {
-        tally.count(member.id(), old == null ? SourceTally.ADDED : id == null ? SourceTally.REMOVED : SourceTally.MOVED);
+        tally.count(
+            member.id(),
+            old == null ? SourceTally.ADDED : id == null ? SourceTally.REMOVED : SourceTally.MOVED);
         if (task.pairings > 0) {
           out.send(targets.changes(), new RecordChange(member.id(), old, id, null).row());
         }

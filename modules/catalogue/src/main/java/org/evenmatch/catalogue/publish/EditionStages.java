@@ -1,23 +1,24 @@
 package org.evenmatch.catalogue.publish;
 
 import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.evenmatch.base.Failure;
 import org.evenmatch.catalogue.CatalogueFile;
 import org.evenmatch.catalogue.ChangeCounts;
+import org.evenmatch.catalogue.PreparedEdition;
+import org.evenmatch.catalogue.table.LayeredTable;
+import org.evenmatch.catalogue.table.ShardRange;
+import org.evenmatch.catalogue.table.SortedTable;
 import org.evenmatch.entity.EntitySet;
-import org.evenmatch.base.Failure;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.task.Flow;
 import org.evenmatch.task.FlowContext;
-import java.util.function.Function;
-import org.evenmatch.catalogue.table.LayeredTable;
-import java.util.List;
-import org.evenmatch.catalogue.PreparedEdition;
-import java.util.Set;
-import org.evenmatch.catalogue.table.ShardRange;
-import org.evenmatch.catalogue.table.SortedTable;
 import org.evenmatch.task.Stage;
-import java.util.stream.Stream;
-import java.util.function.Supplier;
+
 /** The last stages of a {@link PublishFlow}, which assign the ids and save the tables. */
 final class EditionStages {
   private final FlowContext flow;
@@ -38,7 +39,12 @@ final class EditionStages {
     long changed = Math.min(members, 2 * touched.regrouped());
     foldsRecords = TableUpdate.folds(touched.records(), changed);
     foldsEntities = TableUpdate.folds(touched.entities(), members);
-    ShardRange records = SourceTally.PARTITION.then(stages.shards(foldsRecords ? Math.max(changed, set.records()) : changed + touched.records().overlayRows()));
+    ShardRange records =
+        SourceTally.PARTITION.then(
+            stages.shards(
+                foldsRecords
+                    ? Math.max(changed, set.records())
+                    : changed + touched.records().overlayRows()));
     ShardRange entities = records.then(stages.shards(Math.max(members, set.records())));
     ShardRange contents = touched.contents();
     ShardRange changes = entities.then(contents == null ? 0 : contents.count());
@@ -52,14 +58,20 @@ final class EditionStages {
     CatalogueFile.Withdrawals withdrawals = saveWithdrawals(assigned);
     CatalogueFile.Changes changed = changes.get();
     List<FileRef> keep = new ArrayList<>();
-    Function<CatalogueFile, FileRef> save = file -> {
-      keep.addAll(file.files());
-      keep.add(file.save(flow.sink()));
-      return keep.getLast();
-    };
-    PreparedEdition prepared = new PreparedEdition(
-        save.apply(edition.get()), save.apply(changed), save.apply(withdrawals), set.records(), set.entities(),
-        changed.sources().values().stream().reduce(ChangeCounts.NONE, ChangeCounts::plus));
+    Function<CatalogueFile, FileRef> save =
+        file -> {
+          keep.addAll(file.files());
+          keep.add(file.save(flow.sink()));
+          return keep.getLast();
+        };
+    PreparedEdition prepared =
+        new PreparedEdition(
+            save.apply(edition.get()),
+            save.apply(changed),
+            save.apply(withdrawals),
+            set.records(),
+            set.entities(),
+            changed.sources().values().stream().reduce(ChangeCounts.NONE, ChangeCounts::plus));
     // The catalogue keeps the bases that the edition shares with the one before.
     keep.removeAll(Set.copyOf(touched.records().base().files()));
     keep.removeAll(Set.copyOf(touched.entities().base().files()));
@@ -70,36 +82,84 @@ final class EditionStages {
     ShardRange members = touched.members();
     List<PublishStages.Sent> inputs = new ArrayList<>(from(touched.stage(), members));
     pairings.forEach(stage -> inputs.addAll(from(stage, new ShardRange(0, members.count()))));
-    return stages.receive("assign", Long.class, inputs, shard -> new AssignIds(issue, shard, members, pairings.size(), targets));
+    return stages.receive(
+        "assign",
+        Long.class,
+        inputs,
+        shard -> new AssignIds(issue, shard, members, pairings.size(), targets));
   }
 
   private Supplier<CatalogueFile.Edition> saveEdition(Stage<Long> assigned, String jobFile) {
-    Stage<TableUpdate.Saved> records = stages.receive("save-records", TableUpdate.Saved.class, from(assigned, targets.records()),
-        shard -> new TableUpdate.Save(TableUpdate.of(touched.records(), targets.records(), shard, foldsRecords)));
-    Stage<SaveEntityTable.Census> entities = stages.receive("save-entities", SaveEntityTable.Census.class, from(assigned, targets.entities()),
-        shard -> new SaveEntityTable(TableUpdate.of(touched.entities(), targets.entities(), shard, foldsEntities)));
+    Stage<TableUpdate.Saved> records =
+        stages.receive(
+            "save-records",
+            TableUpdate.Saved.class,
+            from(assigned, targets.records()),
+            shard ->
+                new TableUpdate.Save(
+                    TableUpdate.of(touched.records(), targets.records(), shard, foldsRecords)));
+    Stage<SaveEntityTable.Census> entities =
+        stages.receive(
+            "save-entities",
+            SaveEntityTable.Census.class,
+            from(assigned, targets.entities()),
+            shard ->
+                new SaveEntityTable(
+                    TableUpdate.of(touched.entities(), targets.entities(), shard, foldsEntities)));
     return () -> {
-      List<SaveEntityTable.Census> census = entities.await().stream().map(Stage.Accepted::summary).toList();
-      requireEqual("records", set.records(), census.stream().mapToLong(SaveEntityTable.Census::records).sum());
-      requireEqual("entities", set.entities(), census.stream().mapToLong(SaveEntityTable.Census::entities).sum());
+      List<SaveEntityTable.Census> census =
+          entities.await().stream().map(Stage.Accepted::summary).toList();
+      requireEqual(
+          "records",
+          set.records(),
+          census.stream().mapToLong(SaveEntityTable.Census::records).sum());
+      requireEqual(
+          "entities",
+          set.entities(),
+          census.stream().mapToLong(SaveEntityTable.Census::entities).sum());
       return new CatalogueFile.Edition(
           jobFile,
-          TableUpdate.result(touched.records(), SortedTable.of(records, TableUpdate.Saved::files), foldsRecords),
-          TableUpdate.result(touched.entities(), SortedTable.of(entities, SaveEntityTable.Census::files), foldsEntities),
-          census.stream().flatMap(shard -> shard.largest().stream()).sorted(SaveEntityTable.LARGEST_FIRST).limit(SaveEntityTable.LARGEST).toList());
+          TableUpdate.result(
+              touched.records(), SortedTable.of(records, TableUpdate.Saved::files), foldsRecords),
+          TableUpdate.result(
+              touched.entities(),
+              SortedTable.of(entities, SaveEntityTable.Census::files),
+              foldsEntities),
+          census.stream()
+              .flatMap(shard -> shard.largest().stream())
+              .sorted(SaveEntityTable.LARGEST_FIRST)
+              .limit(SaveEntityTable.LARGEST)
+              .toList());
     };
   }
 
   private Supplier<CatalogueFile.Changes> saveChanges(Stage<Long> assigned) {
     ShardRange contents = touched.contents();
-    List<PublishStages.Sent> tallies = (contents == null ? Stream.of(assigned) : Stream.of(assigned, touched.stage()))
-        .map(stage -> new PublishStages.Sent(stage, SourceTally.PARTITION)).toList();
-    Stage<SourceTally.Totals> totals = stages.receive("sum-sources", SourceTally.Totals.class, tallies, _ -> new SourceTally.Sum(tallies.size()));
-    Stage<TableUpdate.Saved> rows = contents == null ? null : stages.receive("save-changes", TableUpdate.Saved.class,
-        List.of(new PublishStages.Sent(touched.stage(), contents), new PublishStages.Sent(assigned, targets.changes())),
-        shard -> new SaveChanges(contents.first() + shard, targets.changes().first() + shard));
-    return () -> new CatalogueFile.Changes(
-        rows == null ? SortedTable.EMPTY : SortedTable.of(rows, TableUpdate.Saved::files), totals.await().getFirst().summary().sources());
+    List<PublishStages.Sent> tallies =
+        (contents == null ? Stream.of(assigned) : Stream.of(assigned, touched.stage()))
+            .map(stage -> new PublishStages.Sent(stage, SourceTally.PARTITION))
+            .toList();
+    Stage<SourceTally.Totals> totals =
+        stages.receive(
+            "sum-sources",
+            SourceTally.Totals.class,
+            tallies,
+            _ -> new SourceTally.Sum(tallies.size()));
+    Stage<TableUpdate.Saved> rows =
+        contents == null
+            ? null
+            : stages.receive(
+                "save-changes",
+                TableUpdate.Saved.class,
+                List.of(
+                    new PublishStages.Sent(touched.stage(), contents),
+                    new PublishStages.Sent(assigned, targets.changes())),
+                shard ->
+                    new SaveChanges(contents.first() + shard, targets.changes().first() + shard));
+    return () ->
+        new CatalogueFile.Changes(
+            rows == null ? SortedTable.EMPTY : SortedTable.of(rows, TableUpdate.Saved::files),
+            totals.await().getFirst().summary().sources());
   }
 
   private CatalogueFile.Withdrawals saveWithdrawals(Stage<Long> assigned) {
@@ -107,8 +167,12 @@ final class EditionStages {
     if (shards.count() == 0) {
       return new CatalogueFile.Withdrawals(SortedTable.EMPTY);
     }
-    Stage<TableUpdate.Saved> saved = stages.receive("save-withdrawals", TableUpdate.Saved.class, from(assigned, shards),
-        shard -> new TableUpdate.Save(TableUpdate.of(LayeredTable.EMPTY, shards, shard, true)));
+    Stage<TableUpdate.Saved> saved =
+        stages.receive(
+            "save-withdrawals",
+            TableUpdate.Saved.class,
+            from(assigned, shards),
+            shard -> new TableUpdate.Save(TableUpdate.of(LayeredTable.EMPTY, shards, shard, true)));
     return new CatalogueFile.Withdrawals(SortedTable.of(saved, TableUpdate.Saved::files));
   }
 
@@ -118,7 +182,9 @@ final class EditionStages {
 
   private static void requireEqual(String what, long expected, long found) {
     if (expected != found) {
-      throw new Failure(Failure.Kind.INTERNAL, "the publication would hold %d of the job's %d %s".formatted(found, expected, what));
+      throw new Failure(
+          Failure.Kind.INTERNAL,
+          "the publication would hold %d of the job's %d %s".formatted(found, expected, what));
     }
   }
 }

@@ -1,10 +1,11 @@
 package org.evenmatch.catalogue.publish;
 
 import org.evenmatch.base.ByteReader;
-import org.evenmatch.catalogue.table.ByteSlice;
 import org.evenmatch.base.ByteWriter;
-import org.evenmatch.catalogue.table.KeyedRow;
 import org.evenmatch.catalogue.LastingId;
+import org.evenmatch.catalogue.table.ByteSlice;
+import org.evenmatch.catalogue.table.KeyedRow;
+
 /**
  * The records that an old and a new entity share. Under one key, overlaps sort in the order in
  * which the greedy pairing takes them: most records, the older id, the first record id.
@@ -15,7 +16,14 @@ import org.evenmatch.catalogue.LastingId;
  * @param oldNumber a dense number of the old entity among the unpaired, once it has one
  * @param newNumber the same for the new entity
  */
-record EntityOverlap(long shared, LastingId old, ByteSlice founder, ByteSlice first, int marks, int oldNumber, int newNumber) {
+record EntityOverlap(
+    long shared,
+    LastingId old,
+    ByteSlice founder,
+    ByteSlice first,
+    int marks,
+    int oldNumber,
+    int newNumber) {
   /** It sorts before the new entity's other overlaps. */
   static final int BEST_OF_NEW = 1;
 
@@ -32,7 +40,8 @@ record EntityOverlap(long shared, LastingId old, ByteSlice founder, ByteSlice fi
     ByteSlice founder = ByteSlice.readSortable(in);
     ByteSlice first = ByteSlice.readSortable(in);
     LastingId old = new LastingId(issue, in.readVar());
-    return new EntityOverlap(shared, old, founder, first, in.readVarInt(), in.readVarInt(), in.readVarInt());
+    return new EntityOverlap(
+        shared, old, founder, first, in.readVarInt(), in.readVarInt(), in.readVarInt());
   }
 
   KeyedRow under(ByteSlice key) {
@@ -57,6 +66,7 @@ record EntityOverlap(long shared, LastingId old, ByteSlice founder, ByteSlice fi
   }
 
   EntityOverlap numbered(long ofOld, long ofNew) {
-    return new EntityOverlap(shared, old, founder, first, marks, Math.toIntExact(ofOld), Math.toIntExact(ofNew));
+    return new EntityOverlap(
+        shared, old, founder, first, marks, Math.toIntExact(ofOld), Math.toIntExact(ofNew));
   }
 }

@@ -1,15 +1,16 @@
 package org.evenmatch.catalogue.publish;
 
+import org.evenmatch.catalogue.RecordEntry;
 import org.evenmatch.catalogue.table.ByteSlice;
 import org.evenmatch.catalogue.table.KeyedRow;
 import org.evenmatch.catalogue.table.LayeredTable;
-import org.evenmatch.catalogue.RecordEntry;
 import org.evenmatch.catalogue.table.RowCursor;
 import org.evenmatch.catalogue.table.RowSender;
 import org.evenmatch.catalogue.table.RowSorter;
 import org.evenmatch.catalogue.table.ShardRange;
 import org.evenmatch.task.TaskContext;
 import org.evenmatch.task.Work;
+
 /**
  * Finds the <em>regrouped</em> records of one part: those that are new or removed, or whose entity
  * has another first record. Returns their number.

@@ -1,9 +1,10 @@
 package org.evenmatch.catalogue.publish;
 
 import java.util.BitSet;
+import java.util.List;
+import java.util.TreeSet;
 import org.evenmatch.catalogue.table.ByteSlice;
 import org.evenmatch.catalogue.table.KeyedRow;
-import java.util.List;
 import org.evenmatch.catalogue.table.OverlaidRows;
 import org.evenmatch.catalogue.table.RowCursor;
 import org.evenmatch.catalogue.table.RowSender;
@@ -11,8 +12,8 @@ import org.evenmatch.catalogue.table.RowSorter;
 import org.evenmatch.catalogue.table.ShardRange;
 import org.evenmatch.task.Stage;
 import org.evenmatch.task.TaskContext;
-import java.util.TreeSet;
 import org.evenmatch.task.Work;
+
 /**
  * Pairs old and new entities as one pass over all {@link EntityOverlap overlaps} in order would.
  *
@@ -31,16 +32,37 @@ final class GreedyPairing {
    */
   static List<Stage<?>> run(PublishStages stages, Stage<?> sent, ShardRange members) {
     ShardRange shards = new ShardRange(0, members.count());
-    Stage<Long> counted = stages.receive("overlaps", Long.class, List.of(new PublishStages.Sent(sent, members)), shard -> new Count(members.first() + shard, shards));
-    Stage<Long> chosen = stages.receive("choose", Long.class, List.of(new PublishStages.Sent(counted, shards)), shard -> new Choose(shard, shards));
+    Stage<Long> counted =
+        stages.receive(
+            "overlaps",
+            Long.class,
+            List.of(new PublishStages.Sent(sent, members)),
+            shard -> new Count(members.first() + shard, shards));
+    Stage<Long> chosen =
+        stages.receive(
+            "choose",
+            Long.class,
+            List.of(new PublishStages.Sent(counted, shards)),
+            shard -> new Choose(shard, shards));
     if (PublishStages.sum(chosen) == 0) {
       return List.of(chosen);
     }
-    Stage<Long> left = stages.receive("unpaired", Long.class, List.of(new PublishStages.Sent(chosen, shards)), shard -> new FindUnpaired(shard, shards));
+    Stage<Long> left =
+        stages.receive(
+            "unpaired",
+            Long.class,
+            List.of(new PublishStages.Sent(chosen, shards)),
+            shard -> new FindUnpaired(shard, shards));
     if (PublishStages.sum(left) == 0) {
       return List.of(chosen);
     }
-    return List.of(chosen, stages.receive("settle", Long.class, List.of(new PublishStages.Sent(left, ONE)), _ -> new Settle(shards)));
+    return List.of(
+        chosen,
+        stages.receive(
+            "settle",
+            Long.class,
+            List.of(new PublishStages.Sent(left, ONE)),
+            _ -> new Settle(shards)));
   }
 
   /** Counts the overlaps of some new entities, and sends them to their old ones. */
@@ -60,12 +82,16 @@ final class GreedyPairing {
     private void count(RowCursor members, KeyedRow entity, RowSender out) {
       // It holds the best overlap so far, and the latest until one of the two is sent.
       TreeSet<KeyedRow> best = new TreeSet<>();
-      SharedRecords shared = new SharedRecords((old, count) -> {
-        best.add(new EntityOverlap(count, old.entity(), old.founder(), entity.key(), 0, 0, 0).under(ByteSlice.EMPTY));
-        if (best.size() > 1) {
-          send(EntityOverlap.of(best.removeLast()), out);
-        }
-      });
+      SharedRecords shared =
+          new SharedRecords(
+              (old, count) -> {
+                best.add(
+                    new EntityOverlap(count, old.entity(), old.founder(), entity.key(), 0, 0, 0)
+                        .under(ByteSlice.EMPTY));
+                if (best.size() > 1) {
+                  send(EntityOverlap.of(best.removeLast()), out);
+                }
+              });
       members.forEachAt(entity, row -> shared.add(TouchedMember.of(row)));
       shared.finish();
       best.forEach(row -> send(EntityOverlap.of(row).marked(EntityOverlap.BEST_OF_NEW), out));
@@ -113,16 +139,22 @@ final class GreedyPairing {
     @Override
     public Long run(TaskContext context) {
       RowSender out = new RowSender(context, ONE.end());
-      try (RowSorter pairedRows = new RowSorter(context); RowSorter openRows = new RowSorter(context)) {
-        RowSender.receive(context, 0, shard, row -> {
-          EntityOverlap overlap = EntityOverlap.of(row);
-          if (overlap.is(EntityOverlap.PAIRED)) {
-            pairedRows.add(row.with(ByteSlice.EMPTY));
-          } else if (overlap.shared() > 0) {
-            openRows.add(row);
-          }
-        });
-        RowCursor open = new OverlaidRows(pairedRows.sorted(), openRows.sorted()).withoutTombstones();
+      try (RowSorter pairedRows = new RowSorter(context);
+          RowSorter openRows = new RowSorter(context)) {
+        RowSender.receive(
+            context,
+            0,
+            shard,
+            row -> {
+              EntityOverlap overlap = EntityOverlap.of(row);
+              if (overlap.is(EntityOverlap.PAIRED)) {
+                pairedRows.add(row.with(ByteSlice.EMPTY));
+              } else if (overlap.shared() > 0) {
+                openRows.add(row);
+              }
+            });
+        RowCursor open =
+            new OverlaidRows(pairedRows.sorted(), openRows.sorted()).withoutTombstones();
         long number = shard;
         for (KeyedRow entity; (entity = open.peek()) != null; number += shards.count()) {
           for (KeyedRow row; (row = open.takeAt(entity)) != null; ) {
@@ -143,14 +175,18 @@ final class GreedyPairing {
       BitSet oldPaired = new BitSet();
       BitSet newPaired = new BitSet();
       try (RowSorter sorter = new RowSorter(context)) {
-        sorter.addInput(0, ONE.first()).sorted().forEach(row -> {
-          EntityOverlap overlap = EntityOverlap.of(row);
-          if (!oldPaired.get(overlap.oldNumber()) && !newPaired.get(overlap.newNumber())) {
-            oldPaired.set(overlap.oldNumber());
-            newPaired.set(overlap.newNumber());
-            out.send(shards, overlap.marked(EntityOverlap.PAIRED).under(overlap.first()));
-          }
-        });
+        sorter
+            .addInput(0, ONE.first())
+            .sorted()
+            .forEach(
+                row -> {
+                  EntityOverlap overlap = EntityOverlap.of(row);
+                  if (!oldPaired.get(overlap.oldNumber()) && !newPaired.get(overlap.newNumber())) {
+                    oldPaired.set(overlap.oldNumber());
+                    newPaired.set(overlap.newNumber());
+                    out.send(shards, overlap.marked(EntityOverlap.PAIRED).under(overlap.first()));
+                  }
+                });
       }
       return out.sent();
     }

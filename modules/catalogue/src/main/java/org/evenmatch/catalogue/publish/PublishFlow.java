@@ -1,18 +1,19 @@
 package org.evenmatch.catalogue.publish;
 
-import org.evenmatch.dataset.Batch;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.evenmatch.catalogue.Catalogue;
+import org.evenmatch.dataset.Batch;
+import org.evenmatch.dataset.Snapshot;
 import org.evenmatch.entity.EntitySet;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.task.Flow;
 import org.evenmatch.task.FlowContext;
-import java.util.stream.IntStream;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import org.evenmatch.dataset.Snapshot;
 import org.evenmatch.task.Stage;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Gives a job's entities their lasting ids, and commits a {@link PreparedEdition}.
  *
@@ -24,7 +25,9 @@ import java.util.stream.Stream;
  * @param entities the result of the job's {@code EntityFlow}
  * @param previous the latest publication, if there is one
  */
-public record PublishFlow(long issue, String jobFile, Snapshot snapshot, FileRef entities, @Nullable Previous previous) implements Flow {
+public record PublishFlow(
+    long issue, String jobFile, Snapshot snapshot, FileRef entities, @Nullable Previous previous)
+    implements Flow {
 
   /** A publication's edition, with the snapshot of its job. */
   public record Previous(Catalogue.Kept edition, Snapshot snapshot) {}
@@ -35,13 +38,18 @@ public record PublishFlow(long issue, String jobFile, Snapshot snapshot, FileRef
     flow.decide(SourceTally.SOURCES, String[].class, this::sources);
     EntitySet set = EntitySet.read(flow.files(), entities);
     int count = set.parts().size();
-    List<EntityPart> parts = IntStream.range(0, count).mapToObj(part -> new EntityPart(entities, part, count)).toList();
+    List<EntityPart> parts =
+        IntStream.range(0, count).mapToObj(part -> new EntityPart(entities, part, count)).toList();
     flow.phase("compare");
-    TouchedEntities touched = previous == null
-        ? TouchedEntities.all(stages, parts, set.records())
-        : TouchedEntities.since(flow, stages, parts, set.records(), previous, snapshot);
+    TouchedEntities touched =
+        previous == null
+            ? TouchedEntities.all(stages, parts, set.records())
+            : TouchedEntities.since(flow, stages, parts, set.records(), previous, snapshot);
     flow.phase("pair");
-    List<Stage<?>> pairings = previous == null ? List.of() : GreedyPairing.run(stages, touched.stage(), touched.members());
+    List<Stage<?>> pairings =
+        previous == null
+            ? List.of()
+            : GreedyPairing.run(stages, touched.stage(), touched.members());
     flow.phase("save");
     return new EditionStages(flow, stages, touched, set).run(issue, pairings, jobFile);
   }

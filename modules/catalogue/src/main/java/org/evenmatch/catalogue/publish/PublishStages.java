@@ -1,24 +1,25 @@
 package org.evenmatch.catalogue.publish;
 
 import java.util.ArrayList;
+import java.util.List;
 import java.util.function.BiFunction;
-import org.evenmatch.task.FlowContext;
-import org.evenmatch.task.Input;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.evenmatch.catalogue.table.LayeredTable;
-import java.util.List;
-import org.evenmatch.dataset.Placement;
 import org.evenmatch.catalogue.table.ShardRange;
+import org.evenmatch.dataset.Placement;
+import org.evenmatch.task.FlowContext;
+import org.evenmatch.task.Input;
 import org.evenmatch.task.Stage;
 import org.evenmatch.task.Task;
 import org.evenmatch.task.Work;
+
 /** Sizes and submits the stages of a publication. All sorts spill, so sizes affect only speed. */
 final class PublishStages {
   private static final long LEAST_ROWS = 50_000;
   private static final long MOST_ROWS = 500_000;
   private static final long MEMORY_PER_ROW = 128;
-private static final double NANOS_PER_ROW = 500;
+  private static final double NANOS_PER_ROW = 500;
 
   /** The cluster as the flow first saw it. {@code memory} is the least of any task. */
   record Resources(int threads, long memory) {}
@@ -26,7 +27,8 @@ private static final double NANOS_PER_ROW = 500;
   /** Some shards of a stage's output. */
   record Sent(Stage<?> stage, ShardRange shards) {
     Input input(int shard) {
-      return new Input(stage.name(), 0, stage.size(), shards.first() + shard, shards.first() + shard + 1);
+      return new Input(
+          stage.name(), 0, stage.size(), shards.first() + shard, shards.first() + shard + 1);
     }
   }
 
@@ -35,10 +37,16 @@ private static final double NANOS_PER_ROW = 500;
 
   PublishStages(FlowContext flow) {
     this.flow = flow;
-    resources = flow.decide("resources", Resources.class, () -> {
-      List<FlowContext.Worker> workers = flow.workers();
-      return new Resources(Placement.threads(workers), workers.stream().mapToLong(FlowContext.Worker::memory).min().orElseThrow());
-    });
+    resources =
+        flow.decide(
+            "resources",
+            Resources.class,
+            () -> {
+              List<FlowContext.Worker> workers = flow.workers();
+              return new Resources(
+                  Placement.threads(workers),
+                  workers.stream().mapToLong(FlowContext.Worker::memory).min().orElseThrow());
+            });
   }
 
   static long sum(Stage<Long> stage) {
@@ -56,8 +64,11 @@ private static final double NANOS_PER_ROW = 500;
   /** The number of tasks for so many rows. */
   int shards(long rows) {
     int threads = resources.threads();
-    long most = Math.clamp(resources.memory() / MEMORY_PER_ROW, 1, MOST_ROWS); long rounds = Math.ceilDiv(rows, most * threads);
-    return rounds > 1 ? Math.toIntExact(rounds * threads) : Math.clamp(rows / LEAST_ROWS, 1, threads);
+    long most = Math.clamp(resources.memory() / MEMORY_PER_ROW, 1, MOST_ROWS);
+    long rounds = Math.ceilDiv(rows, most * threads);
+    return rounds > 1
+        ? Math.toIntExact(rounds * threads)
+        : Math.clamp(rows / LEAST_ROWS, 1, threads);
   }
 
   /** Submits a task for each shard, whose inputs are that shard of each of the sent. */
@@ -65,20 +76,40 @@ private static final double NANOS_PER_ROW = 500;
     int shards = sent.getFirst().shards().count();
     long rows = shards > resources.threads() ? MOST_ROWS : LEAST_ROWS;
     List<FlowContext.Route> routes = flow.exchange(sent.getFirst().stage(), shards, 1);
-    return flow.submit(name, summary,
+    return flow.submit(
+        name,
+        summary,
         IntStream.range(0, shards)
-            .mapToObj(shard -> task(work.apply(shard), sent.stream().map(each -> each.input(shard)).toList(), routes.get(shard).worker(), rows))
+            .mapToObj(
+                shard ->
+                    task(
+                        work.apply(shard),
+                        sent.stream().map(each -> each.input(shard)).toList(),
+                        routes.get(shard).worker(),
+                        rows))
             .toList());
   }
 
   /** Submits a task for each part of so many records, where a table's rows of the part are. */
-  Stage<Long> scan(String name, List<EntityPart> parts, long records, LayeredTable table, BiFunction<EntityPart, LayeredTable, Work<Long>> work, IntFunction<List<Input>> inputs) {
+  Stage<Long> scan(
+      String name,
+      List<EntityPart> parts,
+      long records,
+      LayeredTable table,
+      BiFunction<EntityPart, LayeredTable, Work<Long>> work,
+      IntFunction<List<Input>> inputs) {
     Placement placement = new Placement(flow.workers(), parts.size());
     List<Task<Long>> tasks = new ArrayList<>();
     for (EntityPart part : parts) {
       LayeredTable rows = table.within(part.span());
-      List<String> holders = rows.files().stream().limit(1).flatMap(file -> file.holders().stream()).toList();
-      tasks.add(task(work.apply(part, rows), inputs.apply(part.part()), placement.assign(holders, 1).id(), records / parts.size()));
+      List<String> holders =
+          rows.files().stream().limit(1).flatMap(file -> file.holders().stream()).toList();
+      tasks.add(
+          task(
+              work.apply(part, rows),
+              inputs.apply(part.part()),
+              placement.assign(holders, 1).id(),
+              records / parts.size()));
     }
     return flow.submit(name, Long.class, tasks);
   }

@@ -6,6 +6,7 @@ import org.evenmatch.catalogue.table.RowSorter;
 import org.evenmatch.catalogue.table.SortedTableWriter;
 import org.evenmatch.task.TaskContext;
 import org.evenmatch.task.Work;
+
 /**
  * Saves one shard of a publication's changes. The first input has the changes of content, and the
  * second those of entity ids.
@@ -14,9 +15,12 @@ record SaveChanges(int contentPartition, int idPartition) implements Work<TableU
   @Override
   public TableUpdate.Saved run(TaskContext context) {
     SortedTableWriter table = new SortedTableWriter(context);
-    try (RowSorter contents = new RowSorter(context); RowSorter ids = new RowSorter(context)) {
+    try (RowSorter contents = new RowSorter(context);
+        RowSorter ids = new RowSorter(context)) {
       RecordChange.combine(
-          List.of(contents.addInput(0, contentPartition).sorted(), ids.addInput(1, idPartition).sorted()),
+          List.of(
+              contents.addInput(0, contentPartition).sorted(),
+              ids.addInput(1, idPartition).sorted()),
           change -> table.add(change.row()));
     }
     return new TableUpdate.Saved(table.finish());

@@ -2,28 +2,32 @@ package org.evenmatch.catalogue.publish;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.List;
+import org.evenmatch.base.Packed;
 import org.evenmatch.catalogue.EntityEntries;
 import org.evenmatch.catalogue.EntitySize;
-import org.evenmatch.catalogue.table.KeyedRow;
 import org.evenmatch.catalogue.LastingId;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import org.evenmatch.base.Packed;
+import org.evenmatch.catalogue.table.KeyedRow;
 import org.evenmatch.catalogue.table.RowCursor;
 import org.evenmatch.catalogue.table.RowSorter;
 import org.evenmatch.catalogue.table.SortedTable;
 import org.evenmatch.catalogue.table.SortedTableWriter;
 import org.evenmatch.task.TaskContext;
 import org.evenmatch.task.Work;
+import org.jspecify.annotations.Nullable;
+
 /** Saves one shard of the table of entities, and counts all that the shard then holds. */
 record SaveEntityTable(TableUpdate update) implements Work<SaveEntityTable.Census> {
   /** So many of the largest entities are listed. */
   static final int LARGEST = 200;
 
-  static final Comparator<EntitySize> LARGEST_FIRST = Comparator.comparingLong(EntitySize::members).reversed();
+  static final Comparator<EntitySize> LARGEST_FIRST =
+      Comparator.comparingLong(EntitySize::members).reversed();
 
   /** Of equally large entities, {@code largest} has those that come first in the table. */
-  record Census(List<SortedTable.Outline> files, long records, long entities, List<EntitySize> largest) implements Packed {}
+  record Census(
+      List<SortedTable.Outline> files, long records, long entities, List<EntitySize> largest)
+      implements Packed {}
 
   @Override
   public Census run(TaskContext context) {
@@ -36,7 +40,8 @@ record SaveEntityTable(TableUpdate update) implements Work<SaveEntityTable.Censu
       RowCursor base = update.base(context);
       for (KeyedRow entity; (entity = RowCursor.first(upper, base)) != null; ) {
         boolean changed = upper.isAt(entity);
-        long members = take(changed ? upper : base, entity, changed || update.folds() ? table : null);
+        long members =
+            take(changed ? upper : base, entity, changed || update.folds() ? table : null);
         base.forEachAt(entity, _ -> {});
         if (members > 0) {
           records += members;

@@ -1,27 +1,33 @@
 package org.evenmatch.catalogue.publish;
 
-import org.evenmatch.catalogue.table.ByteSlice;
-import org.evenmatch.base.Failure;
-import org.evenmatch.catalogue.table.KeyedRow;
-import org.evenmatch.catalogue.LastingId;
-import org.evenmatch.catalogue.table.LayeredTable;
-import org.jspecify.annotations.Nullable;
 import java.util.function.Predicate;
+import org.evenmatch.base.Failure;
+import org.evenmatch.catalogue.LastingId;
 import org.evenmatch.catalogue.RecordChange;
 import org.evenmatch.catalogue.RecordEntry;
+import org.evenmatch.catalogue.table.ByteSlice;
+import org.evenmatch.catalogue.table.KeyedRow;
+import org.evenmatch.catalogue.table.LayeredTable;
 import org.evenmatch.catalogue.table.RowCursor;
 import org.evenmatch.catalogue.table.RowSender;
 import org.evenmatch.catalogue.table.RowSorter;
 import org.evenmatch.catalogue.table.ShardRange;
 import org.evenmatch.task.TaskContext;
 import org.evenmatch.task.Work;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Sends one part's records of touched entities to their new entities, and returns their number.
  * Each record whose content differs goes to the changes, as if it stayed in its old entity.
  *
  * <p>Its inputs are the part's regrouped records and, if any content differs, the digests.
  */
-record SendTouchedMembers(EntityPart part, LayeredTable published, boolean hasDigests, ShardRange members, ShardRange changes)
+record SendTouchedMembers(
+    EntityPart part,
+    LayeredTable published,
+    boolean hasDigests,
+    ShardRange members,
+    ShardRange changes)
     implements Work<Long> {
   /** The decision that holds the {@link TouchedFilter}. */
   static final String FILTER = "filter";
@@ -32,7 +38,8 @@ record SendTouchedMembers(EntityPart part, LayeredTable published, boolean hasDi
     SourceTally tally = new SourceTally(context);
     Predicate<ByteSlice> touched = context.decision(FILTER, TouchedFilter.class).open(context);
     long sent = 0;
-    try (RowSorter regroupedRows = new RowSorter(context); RowSorter digestRows = new RowSorter(context)) {
+    try (RowSorter regroupedRows = new RowSorter(context);
+        RowSorter digestRows = new RowSorter(context)) {
       RowCursor regrouped = regroupedRows.addInput(0, FindRegrouped.REGROUPED.first()).sorted();
       RowCursor digests = (hasDigests ? digestRows.addInput(1, part.part()) : digestRows).sorted();
       RowCursor earlier = published.read(context.files(), part.span());
@@ -55,18 +62,25 @@ record SendTouchedMembers(EntityPart part, LayeredTable published, boolean hasDi
       }
       KeyedRow stray = digests.peek();
       if (stray != null) {
-        throw new Failure(Failure.Kind.INTERNAL, stray.key() + " is in a snapshot, but in no entity");
+        throw new Failure(
+            Failure.Kind.INTERNAL, stray.key() + " is in a snapshot, but in no entity");
       }
     }
     tally.send(out);
     return sent;
   }
 
-  private static @Nullable KeyedRow member(ByteSlice id, @Nullable RecordEntry entry, @Nullable KeyedRow regrouped, Predicate<ByteSlice> touched) {
+  private static @Nullable KeyedRow member(
+      ByteSlice id,
+      @Nullable RecordEntry entry,
+      @Nullable KeyedRow regrouped,
+      Predicate<ByteSlice> touched) {
     if (regrouped != null) {
       boolean removed = regrouped.isTombstone();
       return new TouchedMember(id, removed, entry).row(removed ? id : regrouped.value());
     }
-    return entry != null && touched.test(entry.first()) ? new TouchedMember(id, false, entry).row(entry.first()) : null;
+    return entry != null && touched.test(entry.first())
+        ? new TouchedMember(id, false, entry).row(entry.first())
+        : null;
   }
 }

@@ -1,8 +1,9 @@
 package org.evenmatch.catalogue.publish;
 
-import org.jspecify.annotations.Nullable;
 import java.util.function.ObjLongConsumer;
 import org.evenmatch.catalogue.RecordEntry;
+import org.jspecify.annotations.Nullable;
+
 /** Counts how many of a new entity's members, as they come in order, each old entity had. */
 final class SharedRecords {
   private final ObjLongConsumer<RecordEntry> counts;

@@ -1,18 +1,19 @@
 package org.evenmatch.catalogue.publish;
 
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
 import org.evenmatch.base.ByteReader;
-import org.evenmatch.catalogue.table.ByteSlice;
 import org.evenmatch.base.ByteWriter;
 import org.evenmatch.catalogue.ChangeCounts;
+import org.evenmatch.catalogue.table.ByteSlice;
 import org.evenmatch.catalogue.table.KeyedRow;
-import java.util.LinkedHashMap;
-import java.util.stream.LongStream;
-import java.util.Map;
 import org.evenmatch.catalogue.table.RowSender;
 import org.evenmatch.catalogue.table.ShardRange;
 import org.evenmatch.task.TaskContext;
-import java.util.TreeMap;
 import org.evenmatch.task.Work;
+
 /** Counts a task's changed records by source, and sends the counts to the task that sums them. */
 final class SourceTally {
   /** The decision that names the sources of both snapshots. */
@@ -34,10 +35,17 @@ final class SourceTally {
     public Totals run(TaskContext context) {
       Map<String, ChangeCounts> sources = new TreeMap<>();
       for (int input = 0; input < inputs; input++) {
-        RowSender.receive(context, input, PARTITION.first(), row -> {
-          ByteReader in = row.value().reader();
-          sources.merge(row.key().toString(), new ChangeCounts(in.readVar(), in.readVar(), in.readVar(), in.readVar()), ChangeCounts::plus);
-        });
+        RowSender.receive(
+            context,
+            input,
+            PARTITION.first(),
+            row -> {
+              ByteReader in = row.value().reader();
+              sources.merge(
+                  row.key().toString(),
+                  new ChangeCounts(in.readVar(), in.readVar(), in.readVar(), in.readVar()),
+                  ChangeCounts::plus);
+            });
       }
       return new Totals(sources);
     }
@@ -58,12 +66,14 @@ final class SourceTally {
   }
 
   void send(RowSender out) {
-    counts.forEach((source, sum) -> {
-      if (!sum.equals(ChangeCounts.NONE)) {
-        ByteWriter value = new ByteWriter(48);
-        LongStream.of(sum.added(), sum.removed(), sum.edited(), sum.moved()).forEach(value::writeVar);
-        out.send(PARTITION, new KeyedRow(source, ByteSlice.of(value)));
-      }
-    });
+    counts.forEach(
+        (source, sum) -> {
+          if (!sum.equals(ChangeCounts.NONE)) {
+            ByteWriter value = new ByteWriter(48);
+            LongStream.of(sum.added(), sum.removed(), sum.edited(), sum.moved())
+                .forEach(value::writeVar);
+            out.send(PARTITION, new KeyedRow(source, ByteSlice.of(value)));
+          }
+        });
   }
 }

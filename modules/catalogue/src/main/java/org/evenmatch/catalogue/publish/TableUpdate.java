@@ -1,8 +1,8 @@
 package org.evenmatch.catalogue.publish;
 
+import java.util.List;
 import org.evenmatch.catalogue.table.HashSpan;
 import org.evenmatch.catalogue.table.LayeredTable;
-import java.util.List;
 import org.evenmatch.catalogue.table.OverlaidRows;
 import org.evenmatch.catalogue.table.RowCursor;
 import org.evenmatch.catalogue.table.RowSorter;
@@ -11,6 +11,7 @@ import org.evenmatch.catalogue.table.SortedTable;
 import org.evenmatch.catalogue.table.SortedTableWriter;
 import org.evenmatch.task.TaskContext;
 import org.evenmatch.task.Work;
+
 /**
  * One shard of a layered table, with the rows that replace those of some keys.
  *
@@ -18,7 +19,9 @@ import org.evenmatch.task.Work;
  * @param folds whether a new base is written, and not one overlay in place of all others
  */
 record TableUpdate(LayeredTable old, HashSpan span, int partition, boolean folds) {
-  /** Overlays are written anew each time, so they may have only this fraction of the base's rows. */
+  /**
+   * Overlays are written anew each time, so they may have only this fraction of the base's rows.
+   */
   private static final int FOLD_RATIO = 16;
 
   /** The files of a shard. */
@@ -35,7 +38,9 @@ record TableUpdate(LayeredTable old, HashSpan span, int partition, boolean folds
 
   /** The table after all shards have been saved. */
   static LayeredTable result(LayeredTable old, SortedTable saved, boolean folds) {
-    return folds ? new LayeredTable(saved, List.of()) : new LayeredTable(old.base(), List.of(saved));
+    return folds
+        ? new LayeredTable(saved, List.of())
+        : new LayeredTable(old.base(), List.of(saved));
   }
 
   /** Saves the shard of a table that has one row for each key. */

@@ -1,21 +1,22 @@
 package org.evenmatch.catalogue.publish;
 
 import java.util.ArrayList;
-import org.evenmatch.record.FieldNames;
-import org.evenmatch.task.FlowContext;
-import org.evenmatch.catalogue.table.LayeredTable;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import java.util.Optional;
-import org.evenmatch.catalogue.PublishedEntities;
 import java.util.Set;
+import java.util.stream.Stream;
+import org.evenmatch.catalogue.PublishedEntities;
+import org.evenmatch.catalogue.table.LayeredTable;
 import org.evenmatch.catalogue.table.ShardRange;
 import org.evenmatch.dataset.Snapshot;
 import org.evenmatch.dataset.SnapshotDiff;
 import org.evenmatch.dataset.SnapshotParts;
+import org.evenmatch.record.FieldNames;
+import org.evenmatch.task.FlowContext;
 import org.evenmatch.task.Stage;
-import java.util.stream.Stream;
 import org.evenmatch.task.Task;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The stage that has sent the members of all touched entities, and the tables that they differ
  * from.
@@ -23,50 +24,94 @@ import org.evenmatch.task.Task;
  * @param contents the shards of the changes of content; null for a first publication
  * @param regrouped the number of regrouped records; see {@link FindRegrouped}
  */
-record TouchedEntities(Stage<Long> stage, ShardRange members, @Nullable ShardRange contents, long regrouped, LayeredTable records, LayeredTable entities) {
+record TouchedEntities(
+    Stage<Long> stage,
+    ShardRange members,
+    @Nullable ShardRange contents,
+    long regrouped,
+    LayeredTable records,
+    LayeredTable entities) {
   /** A guess at the members that each regrouped record brings along, which sizes the tasks. */
   private static final int MEMBERS_EACH = 20;
 
   static TouchedEntities all(PublishStages stages, List<EntityPart> parts, long records) {
     ShardRange members = new ShardRange(0, stages.shards(records));
-    Stage<Long> sent = stages.scan("members", parts, records, LayeredTable.EMPTY, (part, _) -> new SendAllMembers(part, members), _ -> List.of());
-    return new TouchedEntities(sent, members, null, records, LayeredTable.EMPTY, LayeredTable.EMPTY);
+    Stage<Long> sent =
+        stages.scan(
+            "members",
+            parts,
+            records,
+            LayeredTable.EMPTY,
+            (part, _) -> new SendAllMembers(part, members),
+            _ -> List.of());
+    return new TouchedEntities(
+        sent, members, null, records, LayeredTable.EMPTY, LayeredTable.EMPTY);
   }
 
-  static TouchedEntities since(FlowContext flow, PublishStages stages, List<EntityPart> parts, long records, PublishFlow.Previous previous, Snapshot snapshot) {
+  static TouchedEntities since(
+      FlowContext flow,
+      PublishStages stages,
+      List<EntityPart> parts,
+      long records,
+      PublishFlow.Previous previous,
+      Snapshot snapshot) {
     PublishedEntities published = PublishedEntities.open(flow.files(), previous.edition());
     LayeredTable table = published.records();
-    Stage<Long> compared = stages.scan("compare", parts, records, table, FindRegrouped::new, _ -> List.of());
+    Stage<Long> compared =
+        stages.scan("compare", parts, records, table, FindRegrouped::new, _ -> List.of());
     Optional<PublishStages.Sent> digests;
     SnapshotDiff diff = SnapshotDiff.of(flow, "content", previous.snapshot(), snapshot, null);
     if (diff.isEmpty()) {
       digests = Optional.empty();
     } else {
-      flow.decide(DigestVersions.COLUMNS, String[].class, () -> columns(previous.snapshot(), snapshot));
+      flow.decide(
+          DigestVersions.COLUMNS, String[].class, () -> columns(previous.snapshot(), snapshot));
       digests = Optional.of(digest(flow, diff, new ShardRange(0, parts.size())));
     }
     long regrouped = PublishStages.sum(compared);
     TouchedFilter filter = filter(stages, compared, regrouped);
     flow.decide(SendTouchedMembers.FILTER, TouchedFilter.class, () -> filter);
-    ShardRange members = SourceTally.PARTITION.then(stages.shards(Math.min(records + regrouped, MEMBERS_EACH * regrouped)));
+    ShardRange members =
+        SourceTally.PARTITION.then(
+            stages.shards(Math.min(records + regrouped, MEMBERS_EACH * regrouped)));
     ShardRange contents = members.then(stages.shards(diff.changedRecords() + regrouped));
-    Stage<Long> sent = stages.scan("members", parts, records, table,
-        (part, rows) -> new SendTouchedMembers(part, rows, digests.isPresent(), members, contents),
-        part -> Stream.concat(
-            Stream.of(compared.partitions(part, FindRegrouped.REGROUPED.first(), FindRegrouped.REGROUPED.end())),
-            digests.stream().map(each -> each.input(part))).toList());
+    Stage<Long> sent =
+        stages.scan(
+            "members",
+            parts,
+            records,
+            table,
+            (part, rows) ->
+                new SendTouchedMembers(part, rows, digests.isPresent(), members, contents),
+            part ->
+                Stream.concat(
+                        Stream.of(
+                            compared.partitions(
+                                part,
+                                FindRegrouped.REGROUPED.first(),
+                                FindRegrouped.REGROUPED.end())),
+                        digests.stream().map(each -> each.input(part)))
+                    .toList());
     return new TouchedEntities(sent, members, contents, regrouped, table, published.entities());
   }
 
   private static String[] columns(Snapshot before, Snapshot after) {
-    return Stream.of(before.fields(), after.fields(), Set.of(FieldNames.ORIGINAL)).flatMap(Set::stream).distinct().toArray(String[]::new);
+    return Stream.of(before.fields(), after.fields(), Set.of(FieldNames.ORIGINAL))
+        .flatMap(Set::stream)
+        .distinct()
+        .toArray(String[]::new);
   }
 
   private static PublishStages.Sent digest(FlowContext flow, SnapshotDiff diff, ShardRange parts) {
     List<Task<Boolean>> tasks = new ArrayList<>();
     for (boolean came : List.of(false, true)) {
       for (SnapshotParts.Placed versions : came ? diff.came() : diff.went()) {
-        tasks.add(PublishStages.task(new DigestVersions(versions.part(), came, parts), List.of(), versions.worker(), versions.part().rows()));
+        tasks.add(
+            PublishStages.task(
+                new DigestVersions(versions.part(), came, parts),
+                List.of(),
+                versions.worker(),
+                versions.part().rows()));
       }
     }
     return new PublishStages.Sent(flow.submit("digests", Boolean.class, tasks), parts);
@@ -77,7 +122,13 @@ record TouchedEntities(Stage<Long> stage, ShardRange members, @Nullable ShardRan
     if (words == 0) {
       return TouchedFilter.EVERYTHING;
     }
-    List<PublishStages.Sent> keys = List.of(new PublishStages.Sent(compared, FindRegrouped.TOUCHED));
-    return new TouchedFilter(stages.receive("filter", Boolean.class, keys, _ -> new TouchedFilter.Build(words)).await().getFirst().files());
+    List<PublishStages.Sent> keys =
+        List.of(new PublishStages.Sent(compared, FindRegrouped.TOUCHED));
+    return new TouchedFilter(
+        stages
+            .receive("filter", Boolean.class, keys, _ -> new TouchedFilter.Build(words))
+            .await()
+            .getFirst()
+            .files());
   }
 }

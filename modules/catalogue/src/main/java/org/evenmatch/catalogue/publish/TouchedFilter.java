@@ -1,17 +1,18 @@
 package org.evenmatch.catalogue.publish;
 
 import java.util.Arrays;
-import org.evenmatch.base.ByteReader;
-import org.evenmatch.catalogue.table.ByteSlice;
-import org.evenmatch.base.ByteWriter;
-import org.evenmatch.files.FileRef;
-import org.evenmatch.files.FileSource;
-import org.evenmatch.catalogue.table.HashSpan;
 import java.util.List;
 import java.util.function.Predicate;
+import org.evenmatch.base.ByteReader;
+import org.evenmatch.base.ByteWriter;
+import org.evenmatch.catalogue.table.ByteSlice;
+import org.evenmatch.catalogue.table.HashSpan;
 import org.evenmatch.catalogue.table.RowSender;
+import org.evenmatch.files.FileRef;
+import org.evenmatch.files.FileSource;
 import org.evenmatch.task.TaskContext;
 import org.evenmatch.task.Work;
+
 /**
  * A Bloom filter of the touched first records. A false hit has an unchanged entity paired with
  * itself, which costs only time.
@@ -30,7 +31,9 @@ record TouchedFilter(List<FileRef> slices) {
   /** The words for so many keys, or zero if a filter in this memory would hold nearly anything. */
   static int words(long keys, long memory) {
     long most = Math.min(memory / 8, 64 << 20) / Long.BYTES;
-    return keys > 8 * most ? 0 : Math.clamp(Math.max(Math.min(keys, FEW_KEYS), keys / 4), 1, (int) most);
+    return keys > 8 * most
+        ? 0
+        : Math.clamp(Math.max(Math.min(keys, FEW_KEYS), keys / 4), 1, (int) most);
   }
 
   /** Saves the filter of the keys that {@link FindRegrouped} sent. */
@@ -38,10 +41,14 @@ record TouchedFilter(List<FileRef> slices) {
     @Override
     public Boolean run(TaskContext context) {
       byte[] bits = new byte[words * Long.BYTES];
-      RowSender.receive(context, 0, FindRegrouped.TOUCHED.first(), row -> {
-        int at = offset(row.hash(), bits);
-        ByteWriter.setLong(bits, at, ByteReader.longAt(bits, at) | mask(row.hash()));
-      });
+      RowSender.receive(
+          context,
+          0,
+          FindRegrouped.TOUCHED.first(),
+          row -> {
+            int at = offset(row.hash(), bits);
+            ByteWriter.setLong(bits, at, ByteReader.longAt(bits, at) | mask(row.hash()));
+          });
       for (int from = 0; from < bits.length; from += SLICE_BYTES) {
         byte[] slice = Arrays.copyOfRange(bits, from, Math.min(bits.length, from + SLICE_BYTES));
         context.spreadingSink().save(slice, slice.length);
@@ -54,7 +61,8 @@ record TouchedFilter(List<FileRef> slices) {
     if (slices.isEmpty()) {
       return _ -> true;
     }
-    byte[] bits = context.cached("touched", byte[].class, () -> read(context.files()), all -> all.length);
+    byte[] bits =
+        context.cached("touched", byte[].class, () -> read(context.files()), all -> all.length);
     return first -> {
       long hash = first.hash();
       return (~ByteReader.longAt(bits, offset(hash, bits)) & mask(hash)) == 0;

@@ -1,12 +1,13 @@
 package org.evenmatch.catalogue.publish;
 
 import org.evenmatch.base.ByteReader;
-import org.evenmatch.catalogue.table.ByteSlice;
 import org.evenmatch.base.ByteWriter;
-import org.evenmatch.catalogue.table.KeyedRow;
 import org.evenmatch.catalogue.LastingId;
-import org.jspecify.annotations.Nullable;
 import org.evenmatch.catalogue.RecordEntry;
+import org.evenmatch.catalogue.table.ByteSlice;
+import org.evenmatch.catalogue.table.KeyedRow;
+import org.jspecify.annotations.Nullable;
+
 /**
  * A record of a touched entity, on its way to its new entity. Members of one old entity sort
  * together.

@@ -1,14 +1,15 @@
 package org.evenmatch.catalogue.table;
 
+import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import org.evenmatch.base.ByteReader;
 import org.evenmatch.base.ByteWriter;
-import org.evenmatch.record.Column;
-import com.dynatrace.hash4j.hashing.Hasher64;
-import com.dynatrace.hash4j.hashing.Hashing;
-import org.jspecify.annotations.Nullable;
 import org.evenmatch.format.output.RowWriter;
-import java.nio.charset.StandardCharsets;
+import org.evenmatch.record.Column;
+import org.jspecify.annotations.Nullable;
+
 /** Some bytes of an array that nobody changes. Slices compare by their unsigned bytes. */
 public final class ByteSlice implements Comparable<ByteSlice> {
   public static final ByteSlice EMPTY = new ByteSlice(new byte[0], 0, 0);

@@ -1,6 +1,7 @@
 package org.evenmatch.catalogue.table;
 
 import java.math.BigInteger;
+
 /** An inclusive range of keys' hashes. */
 public record HashSpan(long first, long last) {
   public static final HashSpan ALL = new HashSpan(Long.MIN_VALUE, Long.MAX_VALUE);
@@ -24,5 +25,4 @@ public record HashSpan(long first, long last) {
   public boolean holds(long hash) {
     return first <= hash && hash <= last;
   }
-
 }

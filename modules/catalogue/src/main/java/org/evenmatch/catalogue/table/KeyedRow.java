@@ -2,6 +2,7 @@ package org.evenmatch.catalogue.table;
 
 import org.evenmatch.base.ByteReader;
 import org.evenmatch.base.ByteWriter;
+
 /**
  * A row of a table. Rows are ordered by hash, key and value, and several may share a key. In a
  * layered table, an empty value is a tombstone: it only hides the key's rows in older layers.

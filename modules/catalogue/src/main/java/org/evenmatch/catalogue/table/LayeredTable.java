@@ -1,10 +1,11 @@
 package org.evenmatch.catalogue.table;
 
-import org.evenmatch.files.FileRef;
-import org.evenmatch.files.FileSource;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
+import org.evenmatch.files.FileRef;
+import org.evenmatch.files.FileSource;
+
 /**
  * A large table under small ones that hold what has changed since it was written. A key's rows are
  * those of the last layer that has the key.
@@ -20,11 +21,14 @@ public record LayeredTable(SortedTable base, List<SortedTable> overlays) {
 
   /** Only the files that may hold rows of a span. */
   public LayeredTable within(HashSpan span) {
-    return new LayeredTable(base.within(span), overlays.stream().map(each -> each.within(span)).toList());
+    return new LayeredTable(
+        base.within(span), overlays.stream().map(each -> each.within(span)).toList());
   }
 
   public List<FileRef> files() {
-    return Stream.concat(Stream.of(base), overlays.stream()).flatMap(each -> each.files().stream()).toList();
+    return Stream.concat(Stream.of(base), overlays.stream())
+        .flatMap(each -> each.files().stream())
+        .toList();
   }
 
   public long overlayRows() {

@@ -2,9 +2,12 @@ package org.evenmatch.catalogue.table;
 
 import java.util.Comparator;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import java.util.PriorityQueue;
-/** All rows of several cursors. Of rows that the order holds equal, the earlier cursor's go first. */
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All rows of several cursors. Of rows that the order holds equal, the earlier cursor's go first.
+ */
 public final class MergedRows extends RowCursor {
   private record Head(KeyedRow row, int cursor) {}
 
@@ -13,7 +16,8 @@ public final class MergedRows extends RowCursor {
 
   public MergedRows(List<RowCursor> cursors, Comparator<KeyedRow> order) {
     this.cursors = cursors;
-    heads = new PriorityQueue<>(Comparator.comparing(Head::row, order).thenComparingInt(Head::cursor));
+    heads =
+        new PriorityQueue<>(Comparator.comparing(Head::row, order).thenComparingInt(Head::cursor));
     for (int cursor = 0; cursor < cursors.size(); cursor++) {
       advance(cursor);
     }

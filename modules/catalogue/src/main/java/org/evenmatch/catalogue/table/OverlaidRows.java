@@ -1,6 +1,7 @@
 package org.evenmatch.catalogue.table;
 
 import org.jspecify.annotations.Nullable;
+
 /** The rows of an upper layer, and those of a lower one whose keys the upper lacks. */
 public final class OverlaidRows extends RowCursor {
   private final RowCursor upper;

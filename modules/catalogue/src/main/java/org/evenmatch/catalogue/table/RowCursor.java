@@ -2,6 +2,7 @@ package org.evenmatch.catalogue.table;
 
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+
 /** Gives rows in the order of their keys. The rows may be kept. */
 public abstract class RowCursor {
   private @Nullable KeyedRow next;
@@ -11,9 +12,11 @@ public abstract class RowCursor {
   protected abstract @Nullable KeyedRow fetch();
 
   /** Of two cursors' next rows, the one with the first key; null if both have ended. */
-public static @Nullable KeyedRow first(RowCursor one, RowCursor other) {
-KeyedRow left = one.peek(); KeyedRow right = other.peek();
-return left == null || (right != null && right.compareKeys(left) < 0) ? right : left; }
+  public static @Nullable KeyedRow first(RowCursor one, RowCursor other) {
+    KeyedRow left = one.peek();
+    KeyedRow right = other.peek();
+    return left == null || (right != null && right.compareKeys(left) < 0) ? right : left;
+  }
 
   public final @Nullable KeyedRow peek() {
     if (!fetched) {
@@ -30,11 +33,14 @@ return left == null || (right != null && right.compareKeys(left) < 0) ? right : 
   }
 
   /** Whether the next row has the key of another. */
-public final boolean isAt(KeyedRow key) { KeyedRow row = peek();
-return row != null && row.hash() == key.hash() && row.key().equals(key.key()); }
+  public final boolean isAt(KeyedRow key) {
+    KeyedRow row = peek();
+    return row != null && row.hash() == key.hash() && row.key().equals(key.key());
+  }
 
-/** Takes the next row only if it has the key of another. */
-public final @Nullable KeyedRow takeAt(KeyedRow key) { return isAt(key) ? take() : null;
+  /** Takes the next row only if it has the key of another. */
+  public final @Nullable KeyedRow takeAt(KeyedRow key) {
+    return isAt(key) ? take() : null;
   }
 
   public final void forEach(Consumer<KeyedRow> rows) {

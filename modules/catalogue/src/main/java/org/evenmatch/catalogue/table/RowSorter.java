@@ -1,16 +1,17 @@
 package org.evenmatch.catalogue.table;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
-import org.evenmatch.base.ByteReader;
-import org.evenmatch.base.ByteWriter;
 import java.util.Comparator;
 import java.util.List;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongArrays;
-import org.jspecify.annotations.Nullable;
+import org.evenmatch.base.ByteReader;
+import org.evenmatch.base.ByteWriter;
 import org.evenmatch.task.TaskContext;
+import org.jspecify.annotations.Nullable;
+
 /** Sorts any number of rows in an eighth of a task's memory. Runs that do not fit are spilled. */
 public final class RowSorter implements AutoCloseable {
   /** A row is sorted as the upper bits of its hash, followed by its offset in these bits. */
@@ -119,7 +120,7 @@ public final class RowSorter implements AutoCloseable {
     SpilledRun(TaskContext.Partitions blocks, int first) {
       this.blocks = blocks;
       block = first;
- end = first + BLOCKS;
+      end = first + BLOCKS;
     }
 
     @Override

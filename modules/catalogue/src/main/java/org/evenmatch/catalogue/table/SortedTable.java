@@ -1,19 +1,20 @@
 package org.evenmatch.catalogue.table;
 
 import java.util.ArrayList;
-import org.evenmatch.files.FileRef;
-import org.evenmatch.files.FileSource;
-import java.util.function.Function;
-import java.util.function.IntPredicate;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.Function;
+import java.util.function.IntPredicate;
+import org.evenmatch.files.FileRef;
+import org.evenmatch.files.FileSource;
 import org.evenmatch.task.Stage;
+
 /**
  * Stored rows in order. A key's rows may go on over pages and files.
  *
  * <p>A file is a run of pages and then an index. A page is a Zstandard frame of sized keys and
- * values, in which an empty key repeats the one before. The index has, for each page, the first
- * and last hash and the offset of the page's end.
+ * values, in which an empty key repeats the one before. The index has, for each page, the first and
+ * last hash and the offset of the page's end.
  */
 public record SortedTable(List<Piece> pieces) {
   public static final SortedTable EMPTY = new SortedTable(List.of());
@@ -45,8 +46,10 @@ public record SortedTable(List<Piece> pieces) {
 
   /** Only the files that may hold rows of a span. */
   SortedTable within(HashSpan span) {
-    int first = firstWhere(pieces.size(), at -> pieces.get(at).outline().hashes().last() >= span.first());
-    int end = firstWhere(pieces.size(), at -> pieces.get(at).outline().hashes().first() > span.last());
+    int first =
+        firstWhere(pieces.size(), at -> pieces.get(at).outline().hashes().last() >= span.first());
+    int end =
+        firstWhere(pieces.size(), at -> pieces.get(at).outline().hashes().first() > span.last());
     return new SortedTable(pieces.subList(first, end));
   }
 

@@ -1,13 +1,14 @@
 package org.evenmatch.catalogue.table;
 
-import org.evenmatch.base.ByteReader;
-import org.evenmatch.base.Compression;
-import org.evenmatch.files.FileRef;
-import org.evenmatch.files.FileSource;
 import java.util.Iterator;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import org.evenmatch.base.ByteReader;
+import org.evenmatch.base.Compression;
 import org.evenmatch.base.Waits;
+import org.evenmatch.files.FileRef;
+import org.evenmatch.files.FileSource;
+import org.jspecify.annotations.Nullable;
+
 /** Reads the rows of a span from the files of a {@link SortedTable}, and only their pages. */
 final class SortedTableCursor extends RowCursor {
   private final FileSource files;
@@ -19,7 +20,8 @@ final class SortedTableCursor extends RowCursor {
   private ByteSlice key = ByteSlice.EMPTY;
   private long hash;
 
-  SortedTableCursor(FileSource files, List<SortedTable.Piece> pieces, HashSpan span, int readBytes) {
+  SortedTableCursor(
+      FileSource files, List<SortedTable.Piece> pieces, HashSpan span, int readBytes) {
     this.files = files;
     this.pieces = pieces.iterator();
     this.span = span;
@@ -83,7 +85,8 @@ final class SortedTableCursor extends RowCursor {
         framesOffset = start;
       }
       next++;
-      return new ByteReader(Compression.decompress(frames, start - framesOffset, offset(next) - start));
+      return new ByteReader(
+          Compression.decompress(frames, start - framesOffset, offset(next) - start));
     }
 
     private int offset(int number) {

@@ -1,12 +1,13 @@
 package org.evenmatch.catalogue.table;
 
 import java.util.ArrayList;
+import java.util.List;
 import org.evenmatch.base.ByteReader;
 import org.evenmatch.base.ByteWriter;
 import org.evenmatch.base.Compression;
 import org.evenmatch.files.FileSink;
-import java.util.List;
 import org.evenmatch.task.TaskContext;
+
 /** Saves rows that come in order as files of a {@link SortedTable}. */
 public final class SortedTableWriter {
   /** Before compression. A look-up unpacks one page. */

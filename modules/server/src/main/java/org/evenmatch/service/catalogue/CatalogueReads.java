@@ -1,13 +1,14 @@
 package org.evenmatch.service.catalogue;
 
-import org.evenmatch.files.DamagedFile;
+import java.util.List;
 import org.evenmatch.base.Failure;
+import org.evenmatch.files.DamagedFile;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSource;
-import org.evenmatch.store.FileStore;
 import org.evenmatch.metadata.FindFiles;
-import java.util.List;
 import org.evenmatch.metadata.Metadata;
+import org.evenmatch.store.FileStore;
+
 /**
  * The store as the readers of publications use it. They hold nothing, so later changes of a
  * catalogue may free a file under them. That is no damage, and a new read succeeds.
@@ -19,7 +20,8 @@ record CatalogueReads(FileStore store, Metadata metadata) implements FileSource 
       return store.read(file, offset, length);
     } catch (DamagedFile failure) {
       if (metadata.query(new FindFiles(List.of(file.name()))).known().isEmpty()) {
-        throw Failure.notNow("the publication was replaced or trimmed during this read; read again");
+        throw Failure.notNow(
+            "the publication was replaced or trimmed during this read; read again");
       }
       throw failure;
     }

@@ -1,18 +1,19 @@
 package org.evenmatch.service.catalogue;
 
-import org.evenmatch.store.FileStore;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import java.util.function.Supplier;
 import org.evenmatch.catalogue.Catalogue;
-import org.evenmatch.membership.Cluster;
+import org.evenmatch.catalogue.PublishedEntities;
+import org.evenmatch.dataset.Snapshot;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSource;
-import org.evenmatch.metadata.PinnedSnapshot;
-import org.evenmatch.catalogue.PublishedEntities;
-import org.evenmatch.metadata.ReferencesVersion;
+import org.evenmatch.membership.Cluster;
 import org.evenmatch.membership.SharedQueries;
-import org.evenmatch.dataset.Snapshot;
-import java.util.function.Supplier;
+import org.evenmatch.metadata.PinnedSnapshot;
+import org.evenmatch.metadata.ReferencesVersion;
+import org.evenmatch.store.FileStore;
+
 /**
  * Reads catalogues. Every call sees all that was confirmed before it. To learn that what it has
  * cached is still current, a node asks the leader one small question for all its callers at once.
@@ -33,30 +34,40 @@ public final class Publications {
   private final Cluster cluster;
   private final FileSource files;
   private final SharedQueries queries;
-  private final Cache<String, Known> catalogues = Caffeine.newBuilder().maximumSize(CATALOGUES_KEPT).executor(Runnable::run).build();
-  private final Cache<Catalogue.Kept, PublishedEntities> editions = Caffeine.newBuilder().maximumSize(EDITIONS_KEPT).softValues().executor(Runnable::run).build();
+  private final Cache<String, Known> catalogues =
+      Caffeine.newBuilder().maximumSize(CATALOGUES_KEPT).executor(Runnable::run).build();
+  private final Cache<Catalogue.Kept, PublishedEntities> editions =
+      Caffeine.newBuilder().maximumSize(EDITIONS_KEPT).softValues().executor(Runnable::run).build();
   private final Cache<Range, byte[]> pages;
 
   public Publications(Cluster cluster, FileStore store) {
     this.cluster = cluster;
     files = new CatalogueReads(store, cluster.metadata());
     queries = new SharedQueries(cluster.metadata());
-    pages = Caffeine.newBuilder()
-        .maximumWeight(cluster.self().member().memory() / CACHE_SHARE)
-        .weigher((Range _, byte[] bytes) -> ENTRY_BYTES + bytes.length)
-        .executor(Runnable::run)
-        .build();
+    pages =
+        Caffeine.newBuilder()
+            .maximumWeight(cluster.self().member().memory() / CACHE_SHARE)
+            .weigher((Range _, byte[] bytes) -> ENTRY_BYTES + bytes.length)
+            .executor(Runnable::run)
+            .build();
   }
 
-  /** Reads the files that a catalogue names. */ public FileSource files() { return files; }
+  /** Reads the files that a catalogue names. */
+  public FileSource files() {
+    return files;
+  }
 
-/** A data set's catalogue, which may be empty. */
+  /** A data set's catalogue, which may be empty. */
   public Catalogue catalogue(String dataset) {
     // Read first, so that a catalogue is never older than the version that it is kept under.
     ReferencesVersion.Answer version = queries.query(new ReferencesVersion());
     Known known = catalogues.getIfPresent(dataset);
     if (known == null || !known.version().equals(version)) {
-      known = new Known(version, StoredCatalogue.of(dataset, queries.query(StoredCatalogue.query(dataset))).catalogue());
+      known =
+          new Known(
+              version,
+              StoredCatalogue.of(dataset, queries.query(StoredCatalogue.query(dataset)))
+                  .catalogue());
       catalogues.put(dataset, known);
     }
     return known.catalogue();
@@ -76,11 +87,16 @@ public final class Publications {
 
   /** The records of the job of one of the latest two publications. */
   public Snapshot snapshot(Catalogue catalogue, long number) {
-    return cluster.metadata().query(new PinnedSnapshot(StoredCatalogue.pin(catalogue.dataset(), catalogue.edition(number))));
+    return cluster
+        .metadata()
+        .query(
+            new PinnedSnapshot(
+                StoredCatalogue.pin(catalogue.dataset(), catalogue.edition(number))));
   }
 
   private byte[] readCached(FileRef file, int offset, int length) {
-    return cached(pages, new Range(file.name(), offset, length), () -> files.read(file, offset, length));
+    return cached(
+        pages, new Range(file.name(), offset, length), () -> files.read(file, offset, length));
   }
 
   /** Not the cache's own loading, whose waits a reader's interrupt could not end. */

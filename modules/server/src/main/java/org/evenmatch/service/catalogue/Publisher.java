@@ -1,33 +1,34 @@
 package org.evenmatch.service.catalogue;
 
-import org.evenmatch.service.load.Caller;
-import org.evenmatch.catalogue.Catalogue;
-import org.evenmatch.membership.Cluster;
-import org.evenmatch.service.CommittedJobs;
-import org.evenmatch.service.Entities;
-import org.evenmatch.base.Failure;
-import org.evenmatch.files.FileRef;
-import org.evenmatch.store.FileStore;
-import org.evenmatch.task.Flow;
-import java.util.function.Function;
 import java.time.InstantSource;
 import java.util.LinkedHashSet;
-import org.evenmatch.metadata.Metadata;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
-import org.evenmatch.metadata.PinPosition;
-import org.evenmatch.metadata.PinnedSnapshot;
+import java.util.Set;
+import java.util.function.Function;
+import org.evenmatch.base.Failure;
+import org.evenmatch.base.Wire;
+import org.evenmatch.catalogue.Catalogue;
 import org.evenmatch.catalogue.PreparedEdition;
 import org.evenmatch.catalogue.PublicationInfo;
-import org.evenmatch.catalogue.publish.PublishFlow;
 import org.evenmatch.catalogue.PublishedJob;
-import org.evenmatch.execution.coordinator.RunClient;
-import org.evenmatch.metadata.RunInfo;
-import java.util.Set;
+import org.evenmatch.catalogue.publish.PublishFlow;
 import org.evenmatch.dataset.Snapshot;
+import org.evenmatch.execution.coordinator.RunClient;
+import org.evenmatch.files.FileRef;
+import org.evenmatch.membership.Cluster;
+import org.evenmatch.metadata.Metadata;
+import org.evenmatch.metadata.PinPosition;
+import org.evenmatch.metadata.PinnedSnapshot;
+import org.evenmatch.metadata.RunInfo;
 import org.evenmatch.metadata.SwapOnce;
 import org.evenmatch.metadata.SwapReferences;
-import org.evenmatch.base.Wire;
+import org.evenmatch.service.CommittedJobs;
+import org.evenmatch.service.Entities;
+import org.evenmatch.service.load.Caller;
+import org.evenmatch.store.FileStore;
+import org.evenmatch.task.Flow;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Changes catalogues. Each change is worked out from the catalogue as it was read, and applied by
  * one log entry that fails if the catalogue has changed since. So history never forks.
@@ -48,7 +49,12 @@ public final class Publisher {
   private final Entities entities;
   private final InstantSource clock = InstantSource.system();
 
-  public Publisher(Cluster cluster, FileStore store, RunClient runs, CommittedJobs committed, Entities entities) {
+  public Publisher(
+      Cluster cluster,
+      FileStore store,
+      RunClient runs,
+      CommittedJobs committed,
+      Entities entities) {
     this.cluster = cluster;
     this.store = store;
     this.runs = runs;
@@ -60,7 +66,8 @@ public final class Publisher {
    * The flow of a run of this {@link #KIND}. The run's number is the issue of its ids: the cluster
    * never gives one out twice, and the run starts after the publication that it follows.
    */
-  public static Flow flow(Metadata metadata, CommittedJobs committed, RunInfo run, Snapshot snapshot) {
+  public static Flow flow(
+      Metadata metadata, CommittedJobs committed, RunInfo run, Snapshot snapshot) {
     Request request = Wire.decode(run.input(), Request.class);
     Catalogue.Kept previous = request.previous();
     return new PublishFlow(
@@ -68,7 +75,11 @@ public final class Publisher {
         committed.open(run.pin()).yaml(),
         snapshot,
         request.entities(),
-        previous == null ? null : new PublishFlow.Previous(previous, metadata.query(new PinnedSnapshot(StoredCatalogue.pin(run.dataset(), previous)))));
+        previous == null
+            ? null
+            : new PublishFlow.Previous(
+                previous,
+                metadata.query(new PinnedSnapshot(StoredCatalogue.pin(run.dataset(), previous)))));
   }
 
   /** Makes a job's entities the next publication of its data set, unless they are the latest. */
@@ -78,48 +89,92 @@ public final class Publisher {
     PinPosition.Answer pin = cluster.metadata().query(new PinPosition(jobId));
     PublishedJob job = new PublishedJob(jobId, pin.position(), pin.lastChange());
     Set<String> runKeys = new LinkedHashSet<>();
-    PublicationInfo published = change(dataset, caller, "publish " + jobId, catalogue -> {
-      if (catalogue.hasPublished(job)) {
-        return new StoredCatalogue.Next(catalogue);
-      }
-      // Retries and rivals share a run, and so does a second try with a higher limit.
-      String key = KIND + " " + jobId + " after " + (catalogue.hasPublications() ? catalogue.latest().number() : "none " + catalogue.lastNumber());
-      runKeys.add(key);
-      PreparedEdition next = prepare(key, jobId, catalogue);
-      return new StoredCatalogue.Next(catalogue.publish(job, next, maxChurn, clock.millis(), store), next.files(store));
-    });
+    PublicationInfo published =
+        change(
+            dataset,
+            caller,
+            "publish " + jobId,
+            catalogue -> {
+              if (catalogue.hasPublished(job)) {
+                return new StoredCatalogue.Next(catalogue);
+              }
+              // Retries and rivals share a run, and so does a second try with a higher limit.
+              String key =
+                  KIND
+                      + " "
+                      + jobId
+                      + " after "
+                      + (catalogue.hasPublications()
+                          ? catalogue.latest().number()
+                          : "none " + catalogue.lastNumber());
+              runKeys.add(key);
+              PreparedEdition next = prepare(key, jobId, catalogue);
+              return new StoredCatalogue.Next(
+                  catalogue.publish(job, next, maxChurn, clock.millis(), store), next.files(store));
+            });
     runKeys.forEach(runs::discard);
     return Objects.requireNonNull(published);
   }
 
   /** Publishes again what came before the latest publication. */
   public PublicationInfo revert(String dataset, Caller caller) {
-    return Objects.requireNonNull(change(dataset, caller, "revert", catalogue -> new StoredCatalogue.Next(catalogue.revert(clock.millis()))));
+    return Objects.requireNonNull(
+        change(
+            dataset,
+            caller,
+            "revert",
+            catalogue -> new StoredCatalogue.Next(catalogue.revert(clock.millis()))));
   }
 
   /** Forgets the publications before one. */
   public void trim(String dataset, long before, Caller caller) {
-    change(dataset, caller, "trim before " + before, catalogue -> new StoredCatalogue.Next(catalogue.trimBefore(before)));
+    change(
+        dataset,
+        caller,
+        "trim before " + before,
+        catalogue -> new StoredCatalogue.Next(catalogue.trimBefore(before)));
   }
 
   /** Forgets all publications, and their lasting ids. */
   public void drop(String dataset, Caller caller) {
-    change(dataset, caller, "drop the publications", catalogue -> new StoredCatalogue.Next(catalogue.drop()));
+    change(
+        dataset,
+        caller,
+        "drop the publications",
+        catalogue -> new StoredCatalogue.Next(catalogue.drop()));
   }
 
   private PreparedEdition prepare(String key, String job, Catalogue catalogue) {
-    Request request = new Request(entities.directory(job), catalogue.hasPublications() ? catalogue.editions().getFirst() : null);
+    Request request =
+        new Request(
+            entities.directory(job),
+            catalogue.hasPublications() ? catalogue.editions().getFirst() : null);
     RunInfo run = runs.runChild(key, KIND, job, Wire.encode(request));
     return Wire.decode(CommittedJobs.result(run), PreparedEdition.class);
   }
 
-  private @Nullable PublicationInfo change(String dataset, Caller caller, String request, Function<Catalogue, StoredCatalogue.Next> step) {
+  private @Nullable PublicationInfo change(
+      String dataset,
+      Caller caller,
+      String request,
+      Function<Catalogue, StoredCatalogue.Next> step) {
     while (true) {
       StoredCatalogue stored = read(dataset);
       // Asked second, so that a refusal never rests on this request's own earlier attempt.
-      SwapOnce.Receipt receipt = cluster.metadata().query(new SwapOnce.Find(StoredCatalogue.scope(dataset), caller.key())).receipt();
+      SwapOnce.Receipt receipt =
+          cluster
+              .metadata()
+              .query(new SwapOnce.Find(StoredCatalogue.scope(dataset), caller.key()))
+              .receipt();
       try {
-        receipt = receipt != null ? receipt : apply(stored, step.apply(stored.toChange(cluster.id(), clock.millis())), caller, request);
+        receipt =
+            receipt != null
+                ? receipt
+                : apply(
+                    stored,
+                    step.apply(stored.toChange(cluster.id(), clock.millis())),
+                    caller,
+                    request);
       } catch (Failure failure) {
         // A rival's change may have taken away what this one was reading.
         if (read(dataset).catalogue().equals(stored.catalogue())) {
@@ -135,16 +190,23 @@ public final class Publisher {
     }
   }
 
-  private StoredCatalogue read(String dataset) { return StoredCatalogue.of(dataset, cluster.metadata().query(StoredCatalogue.query(dataset))); }
+  private StoredCatalogue read(String dataset) {
+    return StoredCatalogue.of(dataset, cluster.metadata().query(StoredCatalogue.query(dataset)));
+  }
 
-/** Null if the catalogue has changed since it was read. */
-  private SwapOnce.@Nullable Receipt apply(StoredCatalogue stored, StoredCatalogue.Next next, Caller caller, String request) {
+  /** Null if the catalogue has changed since it was read. */
+  private SwapOnce.@Nullable Receipt apply(
+      StoredCatalogue stored, StoredCatalogue.Next next, Caller caller, String request) {
     Catalogue after = next.catalogue();
-    SwapOnce.Receipt receipt = new SwapOnce.Receipt(request, Wire.encode(new Outcome(after.hasPublications() ? after.latest() : null)));
+    SwapOnce.Receipt receipt =
+        new SwapOnce.Receipt(
+            request, Wire.encode(new Outcome(after.hasPublications() ? after.latest() : null)));
     // Even a change without effect is logged, so that its key and its place in the order hold.
     SwapReferences swap = stored.swapFor(next, cluster.id());
     store.confirmCopies(swap);
     String scope = StoredCatalogue.scope(after.dataset());
-    return caller.submit(cluster.metadata(), scope, null, new SwapOnce(scope, caller.key(), swap, receipt)).receipt();
+    return caller
+        .submit(cluster.metadata(), scope, null, new SwapOnce(scope, caller.key(), swap, receipt))
+        .receipt();
   }
 }

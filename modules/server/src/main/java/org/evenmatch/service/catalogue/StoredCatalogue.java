@@ -1,21 +1,20 @@
 package org.evenmatch.service.catalogue;
 
-import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
-import org.evenmatch.catalogue.Catalogue;
-import org.evenmatch.membership.Cluster;
-import java.util.stream.Collectors;
-import org.evenmatch.files.FileRef;
-import java.time.InstantSource;
 import java.util.List;
-import org.evenmatch.metadata.ListReferences;
 import java.util.Map;
-import org.evenmatch.dataset.NameRules;
-import org.evenmatch.metadata.Reference;
 import java.util.Set;
-import org.evenmatch.metadata.SwapReferences;
 import java.util.UUID;
+import java.util.stream.Collectors;
 import org.evenmatch.base.Wire;
+import org.evenmatch.catalogue.Catalogue;
+import org.evenmatch.dataset.NameRules;
+import org.evenmatch.files.FileRef;
+import org.evenmatch.metadata.ListReferences;
+import org.evenmatch.metadata.Reference;
+import org.evenmatch.metadata.SwapReferences;
+import org.jspecify.annotations.Nullable;
+
 /**
  * A catalogue as the log holds it: one reference whose value is the {@link Catalogue}, and one for
  * each of its {@link Catalogue#files files}, which keeps all that the file lists. An edition's
@@ -25,7 +24,7 @@ import org.evenmatch.base.Wire;
  * @param seen the position of the references at which it was read
  */
 record StoredCatalogue(Catalogue catalogue, @Nullable String cluster, long seen) {
-  
+
   private record Head(String cluster, Catalogue catalogue) {}
 
   /** A catalogue with what its new files list. */
@@ -35,17 +34,29 @@ record StoredCatalogue(Catalogue catalogue, @Nullable String cluster, long seen)
     }
   }
 
-  static ListReferences query(String dataset) { NameRules.checkBatch(dataset, null); return new ListReferences(head(dataset), false); }
+  static ListReferences query(String dataset) {
+    NameRules.checkBatch(dataset, null);
+    return new ListReferences(head(dataset), false);
+  }
 
-/** Reads the answer to a {@link #query}. */
-static StoredCatalogue of(String dataset, ListReferences.Answer found) {
-if (found.references().isEmpty()) { return new StoredCatalogue(Catalogue.empty(dataset), null, found.position()); }
-Head head = Wire.decode(found.references().getFirst().value(), Head.class);
-return new StoredCatalogue(head.catalogue(), head.cluster(), found.position()); }
+  /** Reads the answer to a {@link #query}. */
+  static StoredCatalogue of(String dataset, ListReferences.Answer found) {
+    if (found.references().isEmpty()) {
+      return new StoredCatalogue(Catalogue.empty(dataset), null, found.position());
+    }
+    Head head = Wire.decode(found.references().getFirst().value(), Head.class);
+    return new StoredCatalogue(head.catalogue(), head.cluster(), found.position());
+  }
 
-/** The catalogue to change. A restore or a recovery gives the cluster another id, and may have lost publications whose numbers users hold, so numbers then go on from the clock. */
-Catalogue toChange(String clusterNow, long millis) {
-return cluster == null || cluster.equals(clusterNow) ? catalogue : catalogue.skipping(millis / 10); }
+  /**
+   * The catalogue to change. A restore or a recovery gives the cluster another id, and may have
+   * lost publications whose numbers users hold, so numbers then go on from the clock.
+   */
+  Catalogue toChange(String clusterNow, long millis) {
+    return cluster == null || cluster.equals(clusterNow)
+        ? catalogue
+        : catalogue.skipping(millis / 10);
+  }
 
   /** The name under which changes to the catalogue are ordered. */
   static String scope(String dataset) {
@@ -61,11 +72,27 @@ return cluster == null || cluster.equals(clusterNow) ? catalogue : catalogue.ski
   SwapReferences swapFor(Next next, String cluster) {
     String dataset = catalogue.dataset();
     List<Reference> puts = new ArrayList<>();
-    puts.add(new Reference(head(dataset), Wire.compress(new Head(cluster, next.catalogue())), List.of(), null));
-    Map<FileRef, String> jobs = next.catalogue().editions().stream().collect(Collectors.toMap(Catalogue.Kept::file, kept -> kept.job().id()));
-    next.newFiles().forEach((file, listed) -> puts.add(new Reference(name(dataset, file), new byte[0], listed.stream().map(FileRef::name).toList(), jobs.get(file))));
+    puts.add(
+        new Reference(
+            head(dataset), Wire.compress(new Head(cluster, next.catalogue())), List.of(), null));
+    Map<FileRef, String> jobs =
+        next.catalogue().editions().stream()
+            .collect(Collectors.toMap(Catalogue.Kept::file, kept -> kept.job().id()));
+    next.newFiles()
+        .forEach(
+            (file, listed) ->
+                puts.add(
+                    new Reference(
+                        name(dataset, file),
+                        new byte[0],
+                        listed.stream().map(FileRef::name).toList(),
+                        jobs.get(file))));
     Set<FileRef> staying = Set.copyOf(next.catalogue().files());
-    List<String> removals = catalogue.files().stream().filter(file -> !staying.contains(file)).map(file -> name(dataset, file)).toList();
+    List<String> removals =
+        catalogue.files().stream()
+            .filter(file -> !staying.contains(file))
+            .map(file -> name(dataset, file))
+            .toList();
     return new SwapReferences(UUID.randomUUID().toString(), seen, puts, removals);
   }
 

@@ -29,7 +29,8 @@ public record Caller(String key, @Nullable Long position, boolean implied) {
   }
 
   /** Changes a source, or for null the whole data set, or else throws {@link Overtaken}. */
-  public <R> R submit(Metadata metadata, String dataset, @Nullable String source, KeyedCommand<R> keyed) {
+  public <R> R submit(
+      Metadata metadata, String dataset, @Nullable String source, KeyedCommand<R> keyed) {
     Command<R> change = new UnlessKeyUsed<>(keyed);
     if (position == null) {
       return metadata.submit(change);
