@@ -1,13 +1,15 @@
 package org.evenmatch.cli;
 
 import java.util.List;
-import org.apache.ratis.conf.Parameters;
 import org.evenmatch.base.Failure;
 import org.evenmatch.cli.output.Display;
 import org.evenmatch.client.ApiCall;
 import org.evenmatch.client.Client;
-import org.evenmatch.metadata.Command;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
 import tools.jackson.databind.JsonNode;
 
 @Command(

@@ -2,7 +2,8 @@ package org.evenmatch.cli;
 
 import java.io.IOException;
 import java.util.concurrent.Callable;
-import org.evenmatch.metadata.Command;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 
 @Command(
     description =

@@ -1,12 +1,14 @@
 package org.evenmatch.cli;
 
 import java.io.IOException;
-import org.apache.ratis.conf.Parameters;
 import org.evenmatch.client.ApiCall;
 import org.evenmatch.client.Client;
 import org.evenmatch.client.Export;
 import org.evenmatch.format.output.TableFormat;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
 import tools.jackson.databind.JsonNode;
 
 /** What the commands share that write a table of the latest publication. */

@@ -56,7 +56,7 @@ class ApiIT {
         - {field: year, levels: [{exact: true, weight: 2.5}], else: -4}
       """;
   private static final String CATALOGUE_PATHS = ".*/(revert|trim|publi|changes|entity).*";
-private static final List<String> PAIRS =
+  private static final List<String> PAIRS =
       List.of("a,\"b,\"\"2\",2.5", "c,d,2.5", MARKUP + ",a,-4", MARKUP + ",\"b,\"\"2\",-4");
 
   @TempDir static Path folder;
@@ -213,7 +213,8 @@ private static final List<String> PAIRS =
           ApiCall.post("jobs").sending("application/yaml", JOB.getBytes(StandardCharsets.UTF_8));
       JsonNode spare = client.json(submit);
       assertThat(client.json(submit)).as("a repeat under the same key").isEqualTo(spare);
-      cluster.run("wait", spare.get("job").asString()).ok(); cluster.run("publish", job).ok();
+      cluster.run("wait", spare.get("job").asString()).ok();
+      cluster.run("publish", job).ok();
       for (Description.Operation operation : operations) {
         ApiCall call =
             operation.path().endsWith("{upload}")
@@ -300,12 +301,27 @@ private static final List<String> PAIRS =
             .path()
             .replace("{job}", spareJob)
             .replace("{dataset}", operation.path().matches(CATALOGUE_PATHS) ? "books" : "spare")
-            .replace("{reader}", "me").replace("{publication}", "1")
+            .replace("{reader}", "me")
+            .replace("{publication}", "1")
             .replace("{file}", "main.js");
     ApiCall call = new ApiCall(operation.method(), path, List.of(), null, "");
     String position = client.json(ApiCall.get("position")).get("position").asString();
     Map<String, String> values =
-        Map.of("record", "a", "id_l", "c", "id_r", "d", "rejects", "true", "position", position, "since", "1", "before", "1");
+        Map.of(
+            "record",
+            "a",
+            "id_l",
+            "c",
+            "id_r",
+            "d",
+            "rejects",
+            "true",
+            "position",
+            position,
+            "since",
+            "1",
+            "before",
+            "1");
     for (String name : description.parameters(operation, "query")) {
       call = call.with(name, values.get(name));
     }
