@@ -328,6 +328,10 @@ class ApiIT {
     if (path.endsWith("/undo")) {
       return call.with("source", "lib");
     }
+    if (path.endsWith("/overrides") && operation.method().equals("POST")) {
+      String apart = "{\"action\": \"apart\", \"ids\": [\"a\", \"c\"]}";
+      return call.sending("application/json", apart.getBytes(StandardCharsets.UTF_8));
+    }
     if (path.endsWith("/bundles")) {
       String part = "--b\r\nContent-Disposition: form-data; name=s; filename=a.csv\r\n\r\n";
       return call.sending(
