@@ -110,6 +110,12 @@ class EntitiesIT {
         .isEqualTo(Map.of("a", "a", "b", "a", "c", "c", "d", "d", "e", "d"));
     assertThat(cluster.run("overrides", "o").ok())
         .matches("decision,id_l,id_r,time,by,reason\napart,a,c,20.*Z,Ann,\"=other, edition\"\n");
+
+    assertThat(cluster.run("override", "o", "--split", "e").exit()).isEqualTo(2);
+    cluster.run("publish", later).ok();
+    cluster.run("override", "o", "--split", "e").ok();
+    assertThat(entities(cluster.run("entities", cluster.run("run", yaml).ok().strip()).ok()))
+        .containsAllEntriesOf(Map.of("d", "d", "e", "e"));
   }
 
   private void keepsEditionsAndSourcesApart(TestCluster cluster) throws IOException {
