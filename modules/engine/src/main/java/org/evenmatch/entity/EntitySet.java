@@ -104,8 +104,8 @@ public record EntitySet(
   }
 
   /** All reads go through this, so that none overlooks a patch. */
-  EntityPart part(int number) {
-    return new EntityPart(
+  PatchedPart part(int number) {
+    return new PatchedPart(
         parts.get(number),
         partsListSplit() ? Listing.values().length * pages : pages,
         patchFiles().get(number));
@@ -201,7 +201,7 @@ public record EntitySet(
     int page = listing.firstPage(pages) + EntityFile.pageOf(wanted, pages);
     AtomicLong size = new AtomicLong();
     FirstIds members = new FirstIds(limit);
-    Consumer<EntityPart.Row> rows =
+    Consumer<PatchedPart.Row> rows =
         row -> {
           if (row.group.same(wanted)) {
             IdView id = row.id;

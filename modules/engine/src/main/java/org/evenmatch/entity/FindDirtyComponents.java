@@ -11,7 +11,7 @@ import org.evenmatch.task.Work;
  * Looks one home's touched ids up in its earlier entities, and sends their components' ids to an
  * {@link IdFilter}. It keeps the touched ids in one more partition.
  */
-record FindDirtyComponents(int home, EntityPart part, int pages) implements Work<Long> {
+record FindDirtyComponents(int home, PatchedPart part, int pages) implements Work<Long> {
   static final int TOUCHED = IdFilter.PARTITIONS;
 
   @Override

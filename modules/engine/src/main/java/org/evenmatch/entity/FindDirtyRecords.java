@@ -17,7 +17,7 @@ import org.evenmatch.task.Work;
  *
  * @param components a component that passes by chance does so at every home, and is just redone
  */
-record FindDirtyRecords(EntityPart part, int pages, IdFilter components) implements Work<Long> {
+record FindDirtyRecords(PatchedPart part, int pages, IdFilter components) implements Work<Long> {
   static final int IDS = IdFilter.PARTITIONS;
 
   /** Each row follows its place and page. There may be some of records that are not dirty. */
@@ -28,7 +28,7 @@ record FindDirtyRecords(EntityPart part, int pages, IdFilter components) impleme
     RecordWriter out = new RecordWriter(context.output(ROWS + 1));
     Predicate<IdView> isDirty = IdFilter.open(context, components);
     Dictionary dirty = new Dictionary(1024);
-    Consumer<EntityPart.Row> keep =
+    Consumer<PatchedPart.Row> keep =
         row -> {
           row.id.addTo(dirty);
           out.bytes.writeInt(row.place);
@@ -81,7 +81,7 @@ record FindDirtyRecords(EntityPart part, int pages, IdFilter components) impleme
     return (long) dirty.size() - clean.cardinality();
   }
 
-  private void read(TaskContext context, Listing listing, Consumer<EntityPart.Row> rows) {
+  private void read(TaskContext context, Listing listing, Consumer<PatchedPart.Row> rows) {
     context.progress(0);
     part.read(context.files(), listing.firstPage(pages), listing.firstPage(pages) + pages, rows);
   }

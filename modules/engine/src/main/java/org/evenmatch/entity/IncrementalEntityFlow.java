@@ -37,7 +37,7 @@ import org.evenmatch.task.Task;
  * their earlier components are <i>dirty</i>. Any match or override between a dirty record and a
  * clean one would have touched both, or was there before. So the dirty records are whole components
  * now too. The usual stages run on them alone, rules included, and the rows that differ go into
- * {@link EntityPart patches}.
+ * {@link PatchedPart patches}.
  *
  * @param full the same run in full, which takes over wherever that is cheaper or safer
  */

@@ -46,7 +46,7 @@ record PatchEntities(SaveEntities rows, @Nullable FileRef patch)
 
     private final int pages;
     private final EntityFile.Tally tally = new EntityFile.Tally();
-    private final EntityPart.Row row = new EntityPart.Row();
+    private final PatchedPart.Row row = new PatchedPart.Row();
     private final ByteWriter key = new ByteWriter();
 
     /** Each earlier row after its page's number. */
@@ -118,8 +118,8 @@ record PatchEntities(SaveEntities rows, @Nullable FileRef patch)
       List<ByteWriter> next = eachPage(() -> new ByteWriter(Long.BYTES));
       for (int page = 0; page < next.size(); page++) {
         ByteReader in = patch.get(page);
-        inFile.get(page).or(EntityPart.readDead(in));
-        EntityPart.writeDead(inFile.get(page), next.get(page));
+        inFile.get(page).or(PatchedPart.readDead(in));
+        PatchedPart.writeDead(inFile.get(page), next.get(page));
         for (int place = 0; in.hasMore(); place++) {
           row.read(in);
           if (!inPatch.get(page).get(place)) {

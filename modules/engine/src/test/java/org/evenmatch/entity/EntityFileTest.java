@@ -37,13 +37,13 @@ class EntityFileTest {
     CountDownLatch visiting = new CountDownLatch(1);
     CompletableFuture<Object> goOn = new CompletableFuture<>();
     AtomicInteger rows = new AtomicInteger();
-    Consumer<EntityPart.Row> visitor =
+    Consumer<PatchedPart.Row> visitor =
         _ -> {
           rows.incrementAndGet();
           visiting.countDown();
           goOn.join();
         };
-    Runnable read = () -> new EntityPart(file.get(), 1, null).read(counting, 0, 1, visitor);
+    Runnable read = () -> new PatchedPart(file.get(), 1, null).read(counting, 0, 1, visitor);
 
     Thread first = Thread.ofPlatform().start(read);
     visiting.await();

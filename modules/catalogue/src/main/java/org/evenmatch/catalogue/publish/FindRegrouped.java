@@ -8,7 +8,6 @@ import org.evenmatch.catalogue.table.RowCursor;
 import org.evenmatch.catalogue.table.RowSender;
 import org.evenmatch.catalogue.table.RowSorter;
 import org.evenmatch.catalogue.table.ShardRange;
-import org.evenmatch.entity.EntityPart;
 import org.evenmatch.task.TaskContext;
 import org.evenmatch.task.Work;
 

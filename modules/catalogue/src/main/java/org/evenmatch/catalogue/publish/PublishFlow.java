@@ -7,7 +7,6 @@ import java.util.stream.Stream;
 import org.evenmatch.catalogue.Catalogue;
 import org.evenmatch.dataset.Batch;
 import org.evenmatch.dataset.Snapshot;
-import org.evenmatch.entity.EntityPart;
 import org.evenmatch.entity.EntitySet;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.task.Flow;

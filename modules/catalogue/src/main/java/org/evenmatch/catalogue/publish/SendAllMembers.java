@@ -2,7 +2,6 @@ package org.evenmatch.catalogue.publish;
 
 import org.evenmatch.catalogue.table.RowSender;
 import org.evenmatch.catalogue.table.ShardRange;
-import org.evenmatch.entity.EntityPart;
 import org.evenmatch.task.TaskContext;
 import org.evenmatch.task.Work;
 

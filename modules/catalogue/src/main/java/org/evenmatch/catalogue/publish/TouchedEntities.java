@@ -11,7 +11,6 @@ import org.evenmatch.catalogue.table.ShardRange;
 import org.evenmatch.dataset.Snapshot;
 import org.evenmatch.dataset.SnapshotDiff;
 import org.evenmatch.dataset.SnapshotParts;
-import org.evenmatch.entity.EntityPart;
 import org.evenmatch.record.FieldNames;
 import org.evenmatch.task.FlowContext;
 import org.evenmatch.task.Stage;

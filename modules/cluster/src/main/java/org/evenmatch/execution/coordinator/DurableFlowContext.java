@@ -19,7 +19,6 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.Wire;
-import org.evenmatch.execution.worker.Worker;
 import org.evenmatch.files.DamagedFile;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSink;

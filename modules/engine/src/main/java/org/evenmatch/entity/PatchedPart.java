@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param filePages the file counts as empty from this page on
  */
-record EntityPart(FileRef file, int filePages, @Nullable FileRef patch) {
+record PatchedPart(FileRef file, int filePages, @Nullable FileRef patch) {
   /** A movable view of a row. */
   static final class Row {
     final IdView id = new IdView();
