@@ -8,10 +8,13 @@ final class ComparisonQuota {
   /** Shares of the mean. */
   private static final double EQUAL_LIMIT = 1.08;
 
-  private static final double UNEQUAL_LIMIT = 1.24;
+  private static final double UNEQUAL_LIMIT = 1.18;
+
+  /** The promise of 1.25 does not cover failures, so their limit needs no slack. */
+  private static final double FAILURE_LIMIT = 1.24;
 
   /** Leaves room for stages that are yet to come, so that their tasks seldom have to move. */
-  private static final double GAIN_LIMIT = 0.2;
+  private static final double GAIN_LIMIT = 0.18;
 
   /** Absent workers count in the mean, as in the report, up to this share of those present. */
   private static final double ABSENT_SHARE = 0.1;
@@ -54,13 +57,13 @@ final class ComparisonQuota {
       return true;
     }
     return disturbed
-        ? fits(thief, more, UNEQUAL_LIMIT)
+        ? fits(thief, more, FAILURE_LIMIT)
         : fits(thief, more, unequal && uncounted == 0 ? UNEQUAL_LIMIT : EQUAL_LIMIT)
             && thief.gained + more <= mean() * GAIN_LIMIT;
   }
 
   boolean exceeded(WorkerQueue queue) {
-    return !fits(queue, 0, UNEQUAL_LIMIT);
+    return !fits(queue, 0, disturbed ? FAILURE_LIMIT : UNEQUAL_LIMIT);
   }
 
   /**
@@ -69,7 +72,7 @@ final class ComparisonQuota {
    */
   boolean allowsStranded(WorkerQueue thief, TaskState task, long now) {
     long more = task.comparisons;
-    if (more == 0 || fits(thief, more, UNEQUAL_LIMIT)) {
+    if (more == 0 || fits(thief, more, FAILURE_LIMIT)) {
       return true;
     }
     if (!refusing) {
@@ -80,7 +83,7 @@ final class ComparisonQuota {
         || workers.stream()
             .noneMatch(
                 queue ->
-                    fits(queue, more, UNEQUAL_LIMIT) && queue.usable() && !queue.worker.stuck(now));
+                    fits(queue, more, FAILURE_LIMIT) && queue.usable() && !queue.worker.stuck(now));
   }
 
   private boolean fits(WorkerQueue queue, long more, double limit) {

@@ -16,6 +16,9 @@ final class WorkStealer {
 
   private static final double SUDDENLY_FASTER = 2.5;
 
+  /** In a shorter run, speeds mostly show whose estimates were wrong and whose code was compiled. */
+  private static final double EVIDENCE_NANOS = 5e9;
+
   /** A moved task must fetch what its own worker would have had at hand. */
   private static final double MOVE_FACTOR = 1.15;
 
@@ -135,11 +138,13 @@ final class WorkStealer {
     if (victim.stuck(now)) {
       return quota.allowsStranded(thief, offer.task, now);
     }
-    boolean unequal =
-        offer.repeat
-            || thief.rate() > STEADILY_FASTER * offer.victim.rate()
-            || thief.worker.rate() > SUDDENLY_FASTER * victim.rate();
-    return quota.allows(thief, offer.task, unequal);
+    return quota.allows(thief, offer.task, offer.repeat || isFaster(thief, offer.victim));
+  }
+
+  private static boolean isFaster(WorkerQueue thief, WorkerQueue victim) {
+    return Math.max(thief.doneNanos, victim.doneNanos + victim.queuedCost / victim.rate()) > EVIDENCE_NANOS
+        && (thief.rate() > STEADILY_FASTER * victim.rate()
+            || thief.worker.rate() > SUDDENLY_FASTER * victim.worker.rate());
   }
 
   /** The task that a queue would give up first. One whose pairs are uncounted stays. */
