@@ -1,6 +1,7 @@
 package org.evenmatch.metadata;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -18,6 +19,7 @@ import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.dataset.Batch;
 import org.evenmatch.dataset.Snapshot;
+import org.evenmatch.files.FileNames;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.metadata.BatchList.Entry;
 import org.evenmatch.metadata.ChangeOrder.Mark;
@@ -71,6 +73,8 @@ public final class DatasetTable extends OldKeyHistories.OfDatasets {
   /** Whether a pin or a batch has gone since the last {@link #releaseUnneeded}. */
   @JsonProperty private boolean mayRelease;
 
+  @JsonProperty private final OverrideTable overrides = new OverrideTable();
+
   /** Fixes a run's snapshot. Only the first call counts. */
   public void pin(String dataset, String runId) {
     if (!pins.containsKey(runId)) {
@@ -97,6 +101,17 @@ public final class DatasetTable extends OldKeyHistories.OfDatasets {
   public void unpin(String runId) {
     Pin pin = pins.remove(runId);
     mayRelease |= pin != null && all(pin.dataset()).stream().anyMatch(entry -> !entry.current());
+    if (pin != null) {
+      releaseOverrides();
+    }
+  }
+
+  OverrideTable overrides() {
+    return overrides;
+  }
+
+  void releaseOverrides() {
+    overrides.releaseUnneeded(dataset -> pinned(dataset, _ -> true));
   }
 
   /** The snapshot that a run pinned, with its files' current holders. */
@@ -279,10 +294,22 @@ public final class DatasetTable extends OldKeyHistories.OfDatasets {
     }
   }
 
-  /** Closes an upload with some of its files, and returns the sequence at which it began. */
+  /**
+   * Closes an upload with some of its files, and returns the sequence at which it began. Only an
+   * upload with {@link HeldBatches} may name files of others.
+   */
   private long keepFiles(Upload upload, List<FileRef> kept, FileTable files) {
-    files.adopt(upload.id(), kept);
-    files.close(upload.id(), kept.stream().map(FileRef::name).toList());
+    List<FileRef> own = new ArrayList<>();
+    for (FileRef file : kept) {
+      if (FileNames.owner(file.name()).equals(upload.id())
+          || !pins.containsKey(HeldBatches.pinOf(upload.id()))) {
+        own.add(file);
+      } else if (files.find(file.name()).isEmpty()) {
+        throw Failure.notNow("file " + file.name() + " is no longer kept; send the dump again");
+      }
+    }
+    files.adopt(upload.id(), own);
+    files.close(upload.id(), own.stream().map(FileRef::name).toList());
     long start = starts.getOrDefault(upload.id(), sequence);
     forget(upload.id());
     return start;
@@ -326,6 +353,8 @@ public final class DatasetTable extends OldKeyHistories.OfDatasets {
   void drop(String dataset, long upTo) {
     advance(dataset, null, sequence, true);
     batches(dataset).remove(entry -> entry.added() <= upTo, sequence);
+    overrides.drop(dataset, sequence);
+    releaseOverrides();
     mayRelease = true;
   }
 
@@ -400,7 +429,7 @@ public final class DatasetTable extends OldKeyHistories.OfDatasets {
     return ++sequence;
   }
 
-  private void advance(String dataset, @Nullable String source, long start, boolean removes) {
+  void advance(String dataset, @Nullable String source, long start, boolean removes) {
     Mark mark = new Mark(start, ++sequence);
     order.note(dataset, source, mark);
     if (removes) {
@@ -413,6 +442,7 @@ public final class DatasetTable extends OldKeyHistories.OfDatasets {
     starts.remove(upload);
     staged.remove(upload);
     unpin(upload);
+    unpin(HeldBatches.pinOf(upload));
   }
 
   private Snapshot snapshot(Pin pin, Predicate<Batch> wanted, FileTable files) {

@@ -10,6 +10,7 @@ import java.nio.CharBuffer;
 import java.util.List;
 import java.util.Random;
 import org.evenmatch.base.Failure;
+import org.evenmatch.format.chunk.Utf8Check;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
