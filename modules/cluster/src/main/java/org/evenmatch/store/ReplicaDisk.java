@@ -44,6 +44,7 @@ final class ReplicaDisk {
   private final Path copies;
   private final Path incoming;
   private final Sync sync;
+  private final StoredBytes.Opener uncached = StoredBytes.uncached();
   private final AtomicLong writes = new AtomicLong();
 
   ReplicaDisk(Path folder) {
@@ -169,7 +170,7 @@ final class ReplicaDisk {
   /** Whether there is a copy and every byte of it is right on the disk. */
   boolean isIntact(String name) {
     int size = size(name);
-    return size >= 0 && read(StoredBytes::uncached, name, 0, size, (_, _, _) -> {}) == size;
+    return size >= 0 && read(uncached, name, 0, size, (_, _, _) -> {}) == size;
   }
 
   /** How many copies have been begun since the start. */

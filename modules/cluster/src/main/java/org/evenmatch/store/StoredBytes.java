@@ -10,6 +10,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** An open file, for the thread that opened it. */
 class StoredBytes implements Closeable {
@@ -29,18 +30,24 @@ class StoredBytes implements Closeable {
   }
 
   /**
-   * Reads the disk itself, as a good copy in the page cache would hide a bad one there. Some file
+   * For the files of one folder. It reads the disk itself, as a good copy in the page cache would hide a bad one there. Some file
    * systems, such as those in memory, have no such reads.
    */
-  static StoredBytes uncached(Path file) throws IOException {
-    try {
-      int block = Math.toIntExact(Files.getFileStore(file).getBlockSize());
-      return new Direct(FileChannel.open(file, StandardOpenOption.READ, direct()), block);
-    } catch (NoSuchFileException e) {
-      throw e;
-    } catch (IOException | UnsupportedOperationException e) {
-      return cached(file);
-    }
+  static Opener uncached() {
+    // The JDK reads the table of mounts to tell this, which takes longer than a small file does.
+    AtomicInteger block = new AtomicInteger();
+    return file -> {
+      try {
+        if (block.get() == 0) {
+          block.set(Math.toIntExact(Files.getFileStore(file).getBlockSize()));
+        }
+        return new Direct(FileChannel.open(file, StandardOpenOption.READ, direct()), block.get());
+      } catch (NoSuchFileException e) {
+        throw e;
+      } catch (IOException | UnsupportedOperationException e) {
+        return cached(file);
+      }
+    };
   }
 
   /** By name, as the compiler warns of this class although the JDK exports it. */
