@@ -36,7 +36,10 @@ public record Granularity(
   private static final long LEAST_BYTES = 8 << 10;
 
   /** A pair costs 13 ns in sub-blocks of 1,024 and 9 in those of 4,096, so tiles are few. */
-  private static final int TILES_PER_THREAD = 16;
+  private static final int TILES_PER_WORKER = 16;
+
+  /** A worker's threads need no equal shares, only something to do. */
+  private static final int TILES_PER_THREAD = 6;
 
   /** The fastest kernel takes this many values a step, and a short remainder is dear. */
   private static final int KERNEL_STEP = 512;
@@ -57,6 +60,9 @@ public record Granularity(
 
   /** In a large cluster, a task of cheap tiles would cost the leader more than its worker. */
   private static final double BRIEF_NANOS_PER_THREAD = 4e5;
+
+  /** A task's synced files and its log entry cost the nodes about a fifth of this. */
+  private static final double LEAST_BRIEF_NANOS = 2e8;
 
   private static final int BRIEF_GROWTH = 3;
 
@@ -114,8 +120,9 @@ public record Granularity(
     long share = pairs / threads;
     double places = Arrays.stream(sizes).mapToDouble(BlockTotals::pairsOf).sum();
     double least =
-        Math.clamp(Math.sqrt((double) pairs / workers / TILES_PER_THREAD), 1, MIN_SUB_BLOCK);
-    int fair = (int) Math.clamp(Math.sqrt((double) share / TILES_PER_THREAD), least, MAX_SUB_BLOCK);
+        Math.clamp(Math.sqrt((double) pairs / workers / TILES_PER_WORKER), 1, MIN_SUB_BLOCK);
+    double tilePairs = Math.min((double) pairs / workers / TILES_PER_WORKER, (double) share / TILES_PER_THREAD);
+    int fair = (int) Math.clamp(Math.sqrt(tilePairs), least, MAX_SUB_BLOCK);
     int subBlock =
         Math.max(
             fair > 2 * KERNEL_STEP ? fair - fair % KERNEL_STEP : fair,
@@ -133,6 +140,6 @@ public record Granularity(
         Math.clamp(taskMemory / 6, LEAST_BYTES, MOST_RUN_WEIGHT),
         Math.max(1, share / TASKS_PER_THREAD),
         taskNanos,
-        threads * BRIEF_NANOS_PER_THREAD);
+        Math.max(LEAST_BRIEF_NANOS, threads * BRIEF_NANOS_PER_THREAD));
   }
 }
