@@ -29,7 +29,11 @@ public final class Dictionary {
   }
 
   public static int hash(byte[] source, int from, int to) {
-    return (int) HASHER.hashBytesToLong(source, from, to - from);
+    return (int) longHash(source, from, to);
+  }
+
+  static long longHash(byte[] source, int from, int to) {
+    return HASHER.hashBytesToLong(source, from, to - from);
   }
 
   /** The id of these bytes, which is {@link #size} if they are new. */
@@ -77,6 +81,11 @@ public final class Dictionary {
 
   public int end(int id) {
     return starts[id + 1];
+  }
+
+  /** Makes room for so many more bytes at once. */
+  void reserve(int more) {
+    bytes.room(more);
   }
 
   public void clear() {

@@ -30,30 +30,28 @@ final class ExactJoiner implements Joiner<FieldLists> {
   }
 
   private static final class Lookup implements ValueLines {
-    private static final int UNKNOWN = 0;
-
-    private final FieldLists left;
     private final FieldLists right;
-
-    /** For each left value, the equal right one plus two, or 1 if there is none. */
-    private final int[] equals;
-
+    private final Translation equals;
     private final long[] line;
     private int valueInLine = -1;
 
+    @SuppressWarnings("ReferenceEquality")
     Lookup(FieldLists left, FieldLists right) {
-      this.left = left;
       this.right = right;
-      equals = new int[left.values.size()];
+      equals = new Translation(left.values.size()) {
+ @Override
+ int find(int value) {
+      if (left != right) {
+        return right.values.find(left.values, value);
+      }
+      return left.rowCount(value) > 1 ? value : -1;
+ }};
       line = right.newLine();
     }
 
     @Override
     public long @Nullable [] of(int value) {
-      if (equals[value] == UNKNOWN) {
-        equals[value] = 2 + find(value);
-      }
-      int equal = equals[value] - 2;
+      int equal = equals.of(value);
       if (equal < 0) {
         return null;
       }
@@ -67,14 +65,6 @@ final class ExactJoiner implements Joiner<FieldLists> {
       right.rowsOfValue.set(equal, line);
       valueInLine = equal;
       return line;
-    }
-
-    @SuppressWarnings("ReferenceEquality")
-    private int find(int value) {
-      if (left != right) {
-        return right.values.find(left.values, value);
-      }
-      return left.rowCount(value) > 1 ? value : -1;
     }
   }
 }

@@ -43,6 +43,9 @@ final class FieldLists {
     present = new long[Lines.words(rows)];
     Numbering numbering = new Numbering(column, firstRow, entries);
     for (int row = 0; row < rows && entries > 0; row++) {
+      if (row == rows / 4) {
+        expectMore(column, firstRow, row, rows);
+      }
       if (column.count(firstRow + row) > 0) {
         listOfRow[row] = numbering.listOf(row);
         present[row >> 6] |= 1L << row;
@@ -61,6 +64,15 @@ final class FieldLists {
         lineOfValue[value] = line;
         lineBytes += 16 + 8L * line.length;
       }
+    }
+  }
+
+  /** If the first rows' values were nearly all new, the others get their room in one step. */
+  private void expectMore(Column column, int firstRow, int seen, int rows) {
+    int start = column.start(column.rowStarts()[firstRow]);
+    int middle = column.start(column.rowStarts()[firstRow + seen]);
+    if (values.start(values.size()) > 0.75 * (middle - start)) {
+      values.reserve(column.start(column.rowStarts()[firstRow + rows]) - middle);
     }
   }
 

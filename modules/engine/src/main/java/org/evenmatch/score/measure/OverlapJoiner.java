@@ -140,12 +140,9 @@ final class OverlapJoiner implements Joiner<OverlapJoiner.Index> {
     private final FieldLists leftField;
     private final TokenMeasure.Index left;
     private final FieldLists rightField;
-    private final Dictionary rightWords;
     private final WordLanes right;
 
-    /** For each left word, the equal right one plus two, or 1 if there is none, or 0 at first. */
-    private final int[] equals;
-
+    private final Translation equals;
     private final boolean[] isCounted;
     private final long[] @Nullable [] kept;
     private final long[] hits;
@@ -163,9 +160,14 @@ final class OverlapJoiner implements Joiner<OverlapJoiner.Index> {
       this.leftField = left.field();
       this.left = left.values();
       this.rightField = right.field();
-      this.rightWords = right.values().words();
       this.right = lanes;
-      equals = new int[this.left.words().size()];
+      WordTable leftWords = left.values().words();
+WordTable rightWords = right.values().words();
+equals = new Translation(leftWords.size()) {
+ @Override
+ int find(int word) {
+  return rightWords.find(leftWords, word);
+ }};
       isCounted = new boolean[leftField.values.size()];
       kept = new long[isCounted.length][];
       hits = new long[Lines.words(lanes.lanes.size())];
@@ -225,16 +227,12 @@ final class OverlapJoiner implements Joiner<OverlapJoiner.Index> {
     }
 
     /** Lists the right words that a left value has, and returns their number. */
-    @SuppressWarnings("ReferenceEquality")
     private int findWords(int value) {
       int count = 0;
       for (int i = left.byValue().starts()[value]; i < left.byValue().starts()[value + 1]; i++) {
-        int word = left.byValue().members()[i];
-        if (equals[word] == 0) {
-          equals[word] = 2 + (leftField == rightField ? word : rightWords.find(left.words(), word));
-        }
-        found[count] = equals[word] - 2;
-        count += equals[word] > 1 ? 1 : 0;
+        int equal = equals.of(left.byValue().members()[i]);
+        found[count] = equal;
+        count += equal >= 0 ? 1 : 0;
       }
       return count;
     }

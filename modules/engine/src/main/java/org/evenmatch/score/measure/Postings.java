@@ -29,6 +29,10 @@ public record Postings(int[] starts, int[] members) {
     return of(bound, members, keys, keys.length);
   }
 
+  int count(int key) {
+    return starts[key + 1] - starts[key];
+  }
+
   /** Whether these keys have one number each, which are 1, 2, 3 and so on. */
   public boolean countsFromOne(int[] keys) {
     for (int i = 0; i < keys.length; i++) {

@@ -3,6 +3,9 @@ package org.evenmatch.score.measure;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.evenmatch.base.ByteReader;
 import org.evenmatch.base.Waits;
 import org.evenmatch.record.Text;
@@ -10,8 +13,39 @@ import org.evenmatch.score.kernel.Utf8;
 
 /** The Jaccard similarity or the overlap of sets of words, counted through an inverted index. */
 final class TokenMeasure implements Measure<TokenMeasure.Index> {
-  /** The distinct words, each value's words, and each word's values. */
-  record Index(Dictionary words, Postings byValue, Postings byWord, int[] sizes) {}
+  /** The distinct words, and each value's words. */
+  record Index(WordTable words, Postings byValue, int[] sizes, Supplier<Inverted> inverted) {}
+
+  /**
+   * What only this measure's own joins need, which are the rare way to join words.
+   *
+   * @param byWord each word's values
+   * @param filter has each word's hash
+   * @param rarest the hash of each value's rarest word
+   */
+  record Inverted(Postings byWord, HashFilter filter, int[] rarest) {
+    static Inverted of(WordTable words, Postings byValue, int values) {
+      Postings byWord = byValue.invert(values, words.size());
+      HashFilter filter = new HashFilter(words.size());
+      for (int word = 0; word < words.size(); word++) {
+        filter.add(words.hash(word));
+      }
+      int[] rarest = new int[values];
+      for (int value = 0; value < values; value++) {
+        int fewest = Integer.MAX_VALUE;
+        for (int i = byValue.starts()[value]; i < byValue.starts()[value + 1] && fewest > 1; i++) {
+          int word = byValue.members()[i];
+          if (byWord.count(word) < fewest) {
+            fewest = byWord.count(word);
+            rarest[value] = words.hash(word);
+          }
+        }
+      }
+      return new Inverted(byWord, filter, rarest);
+    }
+  }
+
+  private static final int BYTES_PER_WORD = 8;
 
   private final ThresholdLevels thresholds;
 
@@ -36,20 +70,20 @@ final class TokenMeasure implements Measure<TokenMeasure.Index> {
   }
 
   /** Leaves the ids of a text's words in {@code found}, repeats included. */
-  private void split(byte[] text, int from, int to, WordNumbers words) {
+  private void split(byte[] text, int from, int to, WordTable words) {
     found.clear();
     int start = from;
     for (int at = nextCandidate(text, from, to); at < to; at = nextCandidate(text, at + 1, to)) {
       if (text[at] == ' '
           || (!Utf8.continues(text[at]) && Text.isSpace(Utf8.codePointAt(text, at)))) {
         if (at > start) {
-          found.add(words.of(text, start, at));
+          found.add(words.add(start, at));
         }
         start = at + Utf8.width(text[at]);
       }
     }
     if (to > start) {
-      found.add(words.of(text, start, to));
+      found.add(words.add(start, to));
     }
   }
 
@@ -69,46 +103,19 @@ final class TokenMeasure implements Measure<TokenMeasure.Index> {
     return at;
   }
 
-  /** Numbers words. It remembers recent short ones as longs, which spares them the dictionary. */
-  private static final class WordNumbers {
-    final Dictionary words;
-    private final long[] keys;
-    private final int[] ids;
-
-    WordNumbers(int expected) {
-      words = new Dictionary(expected);
-      keys = new long[Integer.highestOneBit(Math.clamp(4L * expected, 1, 2048))];
-      ids = new int[keys.length];
-    }
-
-    int of(byte[] text, int from, int to) {
-      int length = to - from;
-      if (length >= Long.BYTES || from + Long.BYTES > text.length) {
-        return words.add(text, from, to);
-      }
-      long key = (ByteReader.longAt(text, from) << (-Byte.SIZE * length)) | length;
-      int slot = (int) (((key ^ (key >>> 32)) * 0x9E3779B97F4A7C15L) >>> 53) & (keys.length - 1);
-      if (keys[slot] != key) {
-        keys[slot] = key;
-        ids[slot] = words.add(text, from, to);
-      }
-      return ids[slot];
-    }
-  }
-
   @Override
   public Index index(Dictionary values) {
-    WordNumbers numbers = new WordNumbers(values.size());
+    WordTable words = new WordTable(values.bytes(), values.size() + Math.min(3 * values.size(), 2048));
     int[] sizes = new int[values.size()];
     int[] starts = new int[values.size() + 1];
-    int[] wordIds = IntArrays.EMPTY_ARRAY;
+    int[] wordIds = new int[values.start(values.size()) / BYTES_PER_WORD];
     int[] lastValues = IntArrays.EMPTY_ARRAY;
     int count = 0;
     for (int value = 0; value < values.size(); starts[++value] = count) {
       Waits.checkInterrupt();
-      split(values.bytes(), values.start(value), values.end(value), numbers);
+      split(values.bytes(), values.start(value), values.end(value), words);
       wordIds = IntArrays.grow(wordIds, count + found.size());
-      lastValues = IntArrays.grow(lastValues, numbers.words.size());
+      lastValues = IntArrays.grow(lastValues, words.size());
       for (int i = 0; i < found.size(); i++) {
         int word = found.getInt(i);
         wordIds[count] = word;
@@ -118,16 +125,23 @@ final class TokenMeasure implements Measure<TokenMeasure.Index> {
       sizes[value] = count - starts[value];
     }
     Postings byValue = new Postings(starts, Arrays.copyOf(wordIds, count));
-    return new Index(
-        numbers.words, byValue, byValue.invert(sizes.length, numbers.words.size()), sizes);
+    // Threads that race make equal ones.
+    AtomicReference<@Nullable Inverted> made = new AtomicReference<>();
+    return new Index(words, byValue, sizes, () -> {
+      Inverted inverted = made.get();
+      if (inverted == null) {
+        inverted = Inverted.of(words, byValue, sizes.length);
+        made.set(inverted);
+      }
+      return inverted;
+    });
   }
 
   @Override
   public long heapBytes(Index index) {
     return index.words.heapBytes()
-        + index.byValue.heapBytes()
-        + index.byWord.heapBytes()
-        + 4L * index.sizes.length;
+        + 2 * index.byValue.heapBytes()
+        + 8L * (index.words.size() + index.sizes.length);
   }
 
   @Override
@@ -143,7 +157,9 @@ final class TokenMeasure implements Measure<TokenMeasure.Index> {
   /** The id in {@code to} of each word of {@code from}, or -1. */
   private static int[] translate(Index from, Index to) {
     int[] ids = new int[from.words.size()];
-    Arrays.setAll(ids, word -> to.words.find(from.words, word));
+    for (int word = 0; word < ids.length; word++) {
+      ids[word] = to.words.find(from.words, word);
+    }
     return ids;
   }
 
@@ -152,36 +168,43 @@ final class TokenMeasure implements Measure<TokenMeasure.Index> {
    * Such a whole has the part's rarest word, so no other is looked at.
    */
   private void joinByRarestWord(Index parts, Index wholes, int surplus, HitSink hits) {
-    int[] wholeWords = translate(parts, wholes);
-    int[] lastPart = new int[wholes.words.size()];
-    Arrays.fill(lastPart, -1);
-    int[] starts = wholes.byWord.starts();
-    for (int part = 0; part < parts.sizes.length; part++) {
-      Waits.checkInterrupt();
-      int rarest = -1;
-      for (int i = parts.byValue.starts()[part]; i < parts.byValue.starts()[part + 1]; i++) {
-        int word = wholeWords[parts.byValue.members()[i]];
-        if (word < 0) {
-          rarest = -1;
-          break;
-        }
-        lastPart[word] = part;
-        if (rarest < 0 || starts[word + 1] - starts[word] < starts[rarest + 1] - starts[rarest]) {
-          rarest = word;
-        }
-      }
-      if (rarest < 0) {
-        continue;
-      }
-      int size = parts.sizes[part];
-      for (int i = starts[rarest]; i < starts[rarest + 1]; i++) {
-        int whole = wholes.byWord.members()[i];
-        if (wholes.sizes[whole] >= size + surplus
-            && countMarked(wholes.byValue, whole, lastPart, part) == size) {
-          hits.add(part, whole, level(size, size, wholes.sizes[whole]));
+    int[] hashes = parts.inverted.get().rarest;
+    Inverted inverted = wholes.inverted.get();
+    int[] marks = new int[wholes.words.size()];
+    for (int part = 0; part < hashes.length; part++) {
+      if (inverted.filter.mayHave(hashes[part])) {
+        Waits.checkInterrupt();
+        int rarest = mark(parts, part, wholes, marks);
+        if (rarest >= 0) {
+          int size = parts.sizes[part];
+          for (int i = inverted.byWord.starts()[rarest]; i < inverted.byWord.starts()[rarest + 1]; i++) {
+            int whole = inverted.byWord.members()[i];
+            if (wholes.sizes[whole] >= size + surplus
+                && countMarked(wholes.byValue, whole, marks, part + 1) == size) {
+              hits.add(part, whole, level(size, size, wholes.sizes[whole]));
+            }
+          }
         }
       }
     }
+  }
+
+  /**
+   * Marks the wholes' words that a part has with its number plus one. Returns the rarest of them,
+   * or -1 if the part has a word that no whole has.
+   */
+  private static int mark(Index parts, int part, Index wholes, int[] marks) {
+    Postings byWord = wholes.inverted.get().byWord;
+    int rarest = -1;
+    for (int i = parts.byValue.starts()[part]; i < parts.byValue.starts()[part + 1]; i++) {
+      int word = wholes.words.find(parts.words, parts.byValue.members()[i]);
+      if (word < 0) {
+        return -1;
+      }
+      marks[word] = part + 1;
+      rarest = rarest < 0 || byWord.count(word) < byWord.count(rarest) ? word : rarest;
+    }
+    return rarest;
   }
 
   private static int countMarked(Postings byValue, int value, int[] marks, int mark) {
@@ -194,6 +217,7 @@ final class TokenMeasure implements Measure<TokenMeasure.Index> {
 
   private void joinByCounting(Index left, Index right, HitSink hits) {
     int[] rightWords = translate(left, right);
+    Postings byWord = right.inverted.get().byWord;
     int[] shared = new int[right.sizes.length];
     int[] starts = left.byValue.starts();
     for (int value = 0; value < left.sizes.length; value++) {
@@ -202,7 +226,7 @@ final class TokenMeasure implements Measure<TokenMeasure.Index> {
       for (int i = starts[value]; i < starts[value + 1]; i++) {
         int word = rightWords[left.byValue.members()[i]];
         if (word >= 0) {
-          count(right.byWord, word, shared);
+          count(byWord, word, shared);
         }
       }
       report(value, left.sizes[value], shared, right.sizes, hits);
