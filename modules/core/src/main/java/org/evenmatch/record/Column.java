@@ -130,6 +130,11 @@ public record Column(int rows, int[] rowStarts, int[] valueStarts, byte[] bytes)
     out.writeSized(bytes, 0, byteSize());
   }
 
+  /** Seldom less than what {@link #writeTo} writes. */
+  public long writtenBytes() {
+    return 2L * values() + byteSize() + rows + 32;
+  }
+
   public static Column readFrom(ByteReader in) {
     int rows = in.readVarInt();
     int[] rowStarts = readStarts(in, rows);

@@ -24,7 +24,7 @@ record Groups(int[] codes, int[] firsts) {
   }
 
   static Groups ofNumbers(long[] numbers) {
-    int shift = Long.numberOfLeadingZeros(4L * numbers.length + MOST_PROBES);
+    int shift = Long.numberOfLeadingZeros(Math.max(MOST_PROBES, 2L * numbers.length - 1));
     int[] slots = new int[(1 << -shift) + MOST_PROBES];
     int[] codes = new int[numbers.length];
     int[] firsts = new int[numbers.length];

@@ -23,6 +23,7 @@ final class FactoredTiler implements Tiler<Tests.Strip> {
   private static final double BYTE_COST = 0.002;
 
   private static final int SAMPLED_ROWS = 256;
+  private static final long SAMPLED_BYTES = 256 << 10;
 
   /** A reader holds all of a page's lines at once. */
   private static final long MOST_LINE_BYTES = 16 << 20;
@@ -117,11 +118,11 @@ final class FactoredTiler implements Tiler<Tests.Strip> {
 
   @Override
   public double cost(Column[] fields, int firstRow, int rows) {
-    int sampled = Math.min(rows, SAMPLED_ROWS);
     double cost = PAIR_COST + COMPARISON_COST * ladders.tests().length;
-    if (sampled > 0) {
-      cost +=
-          BYTE_COST * Arrays.stream(fields).mapToLong(Column::byteSize).sum() / fields[0].rows();
+    if (rows > 0) {
+      long rowBytes = 1 + Arrays.stream(fields).mapToLong(Column::byteSize).sum() / fields[0].rows();
+      int sampled = Math.min(rows, Math.clamp(SAMPLED_BYTES / rowBytes, 1, SAMPLED_ROWS));
+      cost += BYTE_COST * rowBytes;
       cost += tests.cost(fields, firstRow + (rows - sampled) / 2, sampled);
     }
     return cost;

@@ -39,7 +39,7 @@ public final class Dictionary {
   /** The id of these bytes, which is {@link #size} if they are new. */
   public int add(byte[] source, int from, int to) {
     if (size == hashes.length) {
-      grow();
+      grow(2 * size);
     }
     int hash = hash(source, from, to);
     int slot = slotOf(source, from, to, hash);
@@ -83,9 +83,12 @@ public final class Dictionary {
     return starts[id + 1];
   }
 
-  /** Makes room for so many more bytes at once. */
-  void reserve(int more) {
-    bytes.room(more);
+  /** Makes room for so many more entries and bytes at once. */
+  void reserve(int entries, int moreBytes) {
+    bytes.room(moreBytes);
+    if (size + entries > hashes.length) {
+      grow(2 * Integer.highestOneBit(size + entries - 1));
+    }
   }
 
   public void clear() {
@@ -113,10 +116,10 @@ public final class Dictionary {
     }
   }
 
-  private void grow() {
-    starts = Arrays.copyOf(starts, 2 * size + 1);
-    hashes = Arrays.copyOf(hashes, 2 * size);
-    slots = new int[4 * size];
+  private void grow(int capacity) {
+    starts = Arrays.copyOf(starts, capacity + 1);
+    hashes = Arrays.copyOf(hashes, capacity);
+    slots = new int[2 * capacity];
     for (int id = 0; id < size; id++) {
       int slot = hashes[id] & (slots.length - 1);
       while (slots[slot] != 0) {

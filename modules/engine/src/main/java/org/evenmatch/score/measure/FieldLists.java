@@ -70,9 +70,10 @@ final class FieldLists {
   /** If the first rows' values were nearly all new, the others get their room in one step. */
   private void expectMore(Column column, int firstRow, int seen, int rows) {
     int start = column.start(column.rowStarts()[firstRow]);
-    int middle = column.start(column.rowStarts()[firstRow + seen]);
-    if (values.start(values.size()) > 0.75 * (middle - start)) {
-      values.reserve(column.start(column.rowStarts()[firstRow + rows]) - middle);
+    int middle = column.rowStarts()[firstRow + seen];
+    int end = column.rowStarts()[firstRow + rows];
+    if (values.start(values.size()) > 0.75 * (column.start(middle) - start)) {
+      values.reserve(end - middle, column.start(end) - column.start(middle));
     }
   }
 

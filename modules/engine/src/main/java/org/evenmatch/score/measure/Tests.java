@@ -3,6 +3,7 @@ package org.evenmatch.score.measure;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -203,9 +204,11 @@ public final class Tests {
 
   /** About the nanoseconds a pair that the joins take between strips like these rows. */
   public double cost(Column[] columns, int firstRow, int rows) {
-    FieldLists[] fields = new FieldLists[columns.length];
-    Arrays.setAll(fields, field -> new FieldLists(columns[field], firstRow, rows));
-    return joins.stream().mapToDouble(join -> join.joiner.cost(fields[join.field])).sum();
+    Map<Integer, FieldLists> fields = new HashMap<>();
+    return joins.stream()
+        .filter(join -> !((Object) join.joiner instanceof ExactJoiner))
+        .mapToDouble(join -> join.joiner.cost(fields.computeIfAbsent(join.field, field -> new FieldLists(columns[field], firstRow, rows))))
+        .sum();
   }
 
   /** Nothing is joined until a line is asked for. */

@@ -55,7 +55,6 @@ final class TokenMeasure implements Measure<TokenMeasure.Index> {
   /** A level needs the shared words to be this part of the smaller size, or else of both. */
   private final float leastShare;
 
-  private final IntArrayList found = new IntArrayList();
 
   TokenMeasure(ThresholdLevels thresholds, boolean overlap) {
     this.overlap = overlap;
@@ -69,21 +68,65 @@ final class TokenMeasure implements Measure<TokenMeasure.Index> {
     return thresholds.level(shared == 0 ? 0 : (double) shared / whole);
   }
 
-  /** Leaves the ids of a text's words in {@code found}, repeats included. */
-  private void split(byte[] text, int from, int to, WordTable words) {
-    found.clear();
-    int start = from;
-    for (int at = nextCandidate(text, from, to); at < to; at = nextCandidate(text, at + 1, to)) {
-      if (text[at] == ' '
-          || (!Utf8.continues(text[at]) && Text.isSpace(Utf8.codePointAt(text, at)))) {
-        if (at > start) {
-          found.add(words.add(start, at));
+  /**
+   * Splits the values of one text. Several readings of one thing often differ only in their first
+   * word, so it remembers the last <i>tail</i>: the text after a first word, and its words.
+   */
+  private static final class Splitter {
+    private final byte[] text;
+    private final WordTable words;
+    private int tailStart;
+    private int tailEnd;
+
+    /** A first word, and then the tail's words. */
+    final IntArrayList found = IntArrayList.of(0);
+
+    Splitter(byte[] text, WordTable words) {
+      this.text = text;
+      this.words = words;
+    }
+
+    /** Returns the number of a value's words, repeats included, with which {@link #found} starts. */
+    int split(int from, int to) {
+      int start = from;
+      int end = nextSpace(start, to);
+      while (end == start && start < to) {
+        start += Utf8.width(text[start]);
+        end = nextSpace(start, to);
+      }
+      if (start >= to) {
+        return 0;
+      }
+      found.set(0, words.add(start, end));
+      if (end == to) {
+        return 1;
+      }
+      if (!Arrays.equals(text, end, to, text, tailStart, tailEnd)) {
+        splitTail(end, to);
+      }
+      return found.size();
+    }
+
+    private void splitTail(int from, int to) {
+      tailStart = from;
+      tailEnd = to;
+      found.size(1);
+      for (int end = from; end < to; ) {
+        int start = end + Utf8.width(text[end]);
+        end = nextSpace(start, to);
+        if (end > start) {
+          found.add(words.add(start, end));
         }
-        start = at + Utf8.width(text[at]);
       }
     }
-    if (to > start) {
-      found.add(words.add(start, to));
+
+    /** Where the first space starts, or else {@code to}. */
+    private int nextSpace(int from, int to) {
+      int at = nextCandidate(text, from, to);
+      while (at < to && text[at] != ' ' && (Utf8.continues(text[at]) || !Text.isSpace(Utf8.codePointAt(text, at)))) {
+        at = nextCandidate(text, at + 1, to);
+      }
+      return Math.min(at, to);
     }
   }
 
@@ -106,6 +149,7 @@ final class TokenMeasure implements Measure<TokenMeasure.Index> {
   @Override
   public Index index(Dictionary values) {
     WordTable words = new WordTable(values.bytes(), values.size() + Math.min(3 * values.size(), 2048));
+    Splitter splitter = new Splitter(values.bytes(), words);
     int[] sizes = new int[values.size()];
     int[] starts = new int[values.size() + 1];
     int[] wordIds = new int[values.start(values.size()) / BYTES_PER_WORD];
@@ -113,11 +157,11 @@ final class TokenMeasure implements Measure<TokenMeasure.Index> {
     int count = 0;
     for (int value = 0; value < values.size(); starts[++value] = count) {
       Waits.checkInterrupt();
-      split(values.bytes(), values.start(value), values.end(value), words);
-      wordIds = IntArrays.grow(wordIds, count + found.size());
+      int found = splitter.split(values.start(value), values.end(value));
+      wordIds = IntArrays.grow(wordIds, count + found);
       lastValues = IntArrays.grow(lastValues, words.size());
-      for (int i = 0; i < found.size(); i++) {
-        int word = found.getInt(i);
+      for (int i = 0; i < found; i++) {
+        int word = splitter.found.getInt(i);
         wordIds[count] = word;
         count += lastValues[word] == value + 1 ? 0 : 1;
         lastValues[word] = value + 1;
