@@ -11,6 +11,7 @@ import org.evenmatch.metadata.RunInfo;
 import org.evenmatch.schedule.Assignments;
 import org.evenmatch.schedule.RunKey;
 import org.evenmatch.schedule.RunSchedule;
+import org.evenmatch.task.Flow;
 import org.evenmatch.task.Input;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -145,10 +146,16 @@ final class RunDriver {
       if (!current.begin()) {
         return false;
       }
-      current.commit(leader.flow(info).run(current));
+      Flow flow = leader.flow(info);
+      current.play(
+          leader
+              .leadership
+              .read(state -> state.runs().get(id).fellBackBecause())
+              .flatMap(flow::fallback)
+              .orElse(flow));
       return true;
     } catch (RuntimeException e) {
-      if (stopped || !current.rewindIfFilesAreLost()) {
+      if (stopped || !(current.rewindIfFilesAreLost() || fallBack(current, e))) {
         throw e;
       }
       return false;
@@ -157,11 +164,24 @@ final class RunDriver {
     }
   }
 
+  private boolean fallBack(DurableFlowContext failed, RuntimeException cause) {
+    boolean passes = cause instanceof Failure failure && failure.kind() == Failure.Kind.NOT_NOW;
+    if (passes || !failed.fallBack(describe(cause))) {
+      return false;
+    }
+    LOG.warn("{} starts again in full", id, cause);
+    return true;
+  }
+
+  private static String describe(Throwable cause) {
+    return cause instanceof Failure failure ? failure.getMessage() : cause.toString();
+  }
+
   private void abort(Throwable cause) {
     if (!(cause instanceof Failure)) {
       LOG.error("{} failed", id, cause);
     }
-    String why = cause instanceof Failure failure ? failure.getMessage() : cause.toString();
+    String why = describe(cause);
     try {
       patiently(() -> log(new AbortRun(id, why, stats.all(), leader.leadership.now())), () -> {});
       LOG.warn("the run fails: {}", why);

@@ -12,6 +12,7 @@ import org.evenmatch.execution.coordinator.RunClient;
 import org.evenmatch.format.ReadOptions;
 import org.evenmatch.membership.Cluster;
 import org.evenmatch.metadata.BatchReceipt;
+import org.evenmatch.metadata.Kinship;
 import org.evenmatch.metadata.RefuseStart;
 import org.evenmatch.metadata.legacy.DropDataset;
 import org.evenmatch.service.CommittedJobs;
@@ -128,13 +129,14 @@ class LateChangesTest extends DatasetsFixture {
     RunClient runs = new RunClient(node);
     Jobs jobs = new Jobs(node, runs, files, new CommittedJobs(node.metadata(), runs, files));
     String yaml = "{dataset: d, blocking: [[v]]}";
-    assertThatThrownBy(() -> jobs.submit("tonight", yaml)).hasMessageContaining("data set");
+    assertThatThrownBy(() -> jobs.submit("tonight", yaml, false)).hasMessageContaining("data set");
     load(null, false, "1,a\n");
     cluster.setLeader("c");
 
-    assertThatThrownBy(() -> jobs.submit("tonight", yaml)).hasMessageContaining("take a new key");
+    assertThatThrownBy(() -> jobs.submit("tonight", yaml, false))
+        .hasMessageContaining("take a new key");
     assertThat(runs.list()).isEmpty();
-    assertThat(jobs.submit("tomorrow", yaml)).isEqualTo(runs.list().getFirst().id());
+    assertThat(jobs.submit("tomorrow", yaml, false)).isEqualTo(runs.list().getFirst().id());
   }
 
   @Test
@@ -143,14 +145,15 @@ class LateChangesTest extends DatasetsFixture {
     RunClient runs = new RunClient(node);
     Jobs jobs = new Jobs(node, runs, files, new CommittedJobs(node.metadata(), runs, files));
     String yaml = "{dataset: d, blocking: [[v]]}";
-    assertThatThrownBy(() -> jobs.submit("tonight", yaml)).hasMessageContaining("data set");
+    assertThatThrownBy(() -> jobs.submit("tonight", yaml, false)).hasMessageContaining("data set");
     load(null, false, "1,a\n");
     for (int i = 0; i < 50_000; i++) {
       cluster.read(new RefuseStart("other" + i, 0, "no")::apply);
     }
     cluster.setLeader("c");
 
-    assertThatThrownBy(() -> jobs.submit("tonight", yaml)).hasMessageContaining("take a new key");
+    assertThatThrownBy(() -> jobs.submit("tonight", yaml, false))
+        .hasMessageContaining("take a new key");
     assertThat(runs.list()).isEmpty();
   }
 
@@ -162,14 +165,16 @@ class LateChangesTest extends DatasetsFixture {
     Jobs jobs = new Jobs(node, runs, files, new CommittedJobs(node.metadata(), runs, files));
     String yaml =
         "{dataset: d, blocking: [[v]], compare: [{field: v, levels: [{exact: true, weight: 1}], else: 0}]}";
-    String job = jobs.submit("tonight", yaml);
+    String job = jobs.submit("tonight", yaml, false);
     runs.cancel(job);
     runs.drop(job);
     cluster.setLeader("c");
 
-    assertThat(jobs.submit("tonight", yaml)).isEqualTo(job);
+    assertThat(jobs.submit("tonight", yaml, false)).isEqualTo(job);
     // This repeat had looked for the key, in vain, before the first attempt arrived.
-    assertThat(runs.startOnce("tonight", Jobs.MATCH, "d", new byte[0]).id()).isEqualTo(job);
+    assertThat(
+            runs.startOnce("tonight", Jobs.MATCH, "d", new byte[0], new Kinship("", "", true)).id())
+        .isEqualTo(job);
     assertThat(runs.list()).isEmpty();
   }
 }
