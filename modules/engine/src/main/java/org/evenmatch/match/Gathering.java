@@ -87,9 +87,11 @@ final class Gathering {
       List<Input> inputs = new ArrayList<>();
       inputs.add(
           new Input(round.stage().name(), first, end, partition, pieces.getLast().partition() + 1));
+      // A sample of large records would cost about as much as the task's own members.
       taken
           .getFirst()
           .samplePart(granularity)
+          .filter(_ -> !round.layout().code().isForLargeRecords())
           .ifPresent(part -> inputs.add(round.stage().partitions(part, partition, partition + 1)));
       GatherWork work = new GatherWork(pieces, granularity.memberBytes(), inputs.size() > 1);
       tasks.add(new Task<>(work, inputs, worker, 0, cost));
