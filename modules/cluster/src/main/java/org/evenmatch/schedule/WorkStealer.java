@@ -16,7 +16,9 @@ final class WorkStealer {
 
   private static final double SUDDENLY_FASTER = 2.5;
 
-  /** In a shorter run, speeds mostly show whose estimates were wrong and whose code was compiled. */
+  /**
+   * In a shorter run, speeds mostly show whose estimates were wrong and whose code was compiled.
+   */
   private static final double EVIDENCE_NANOS = 5e9;
 
   /** A moved task must fetch what its own worker would have had at hand. */
@@ -142,7 +144,8 @@ final class WorkStealer {
   }
 
   private static boolean isFaster(WorkerQueue thief, WorkerQueue victim) {
-    return Math.max(thief.doneNanos, victim.doneNanos + victim.queuedCost / victim.rate()) > EVIDENCE_NANOS
+    return Math.max(thief.doneNanos, victim.doneNanos + victim.queuedCost / victim.rate())
+            > EVIDENCE_NANOS
         && (thief.rate() > STEADILY_FASTER * victim.rate()
             || thief.worker.rate() > SUDDENLY_FASTER * victim.worker.rate());
   }

@@ -30,8 +30,8 @@ class StoredBytes implements Closeable {
   }
 
   /**
-   * For the files of one folder. It reads the disk itself, as a good copy in the page cache would hide a bad one there. Some file
-   * systems, such as those in memory, have no such reads.
+   * For the files of one folder. It reads the disk itself, as a good copy in the page cache would
+   * hide a bad one there. Some file systems, such as those in memory, have no such reads.
    */
   static Opener uncached() {
     // The JDK reads the table of mounts to tell this, which takes longer than a small file does.

@@ -78,7 +78,7 @@ public record EntryCode(
     return bodyBytes / ratio;
   }
 
-  boolean isForLargeRecords() {
+  public boolean isForLargeRecords() {
     return references != null;
   }
 

@@ -72,7 +72,9 @@ public record Members(Column ids, Column[] fields, EarlierKeys earlierKeys) {
   }
 
   byte[] packFields() {
-    ByteWriter out = new ByteWriter(Math.toIntExact(Arrays.stream(fields).mapToLong(Column::writtenBytes).sum()));
+    ByteWriter out =
+        new ByteWriter(
+            Math.toIntExact(Arrays.stream(fields).mapToLong(Column::writtenBytes).sum()));
     out.writeVar(fields.length);
     for (Column field : fields) {
       field.writeTo(out);

@@ -121,7 +121,8 @@ public record Granularity(
     double places = Arrays.stream(sizes).mapToDouble(BlockTotals::pairsOf).sum();
     double least =
         Math.clamp(Math.sqrt((double) pairs / workers / TILES_PER_WORKER), 1, MIN_SUB_BLOCK);
-    double tilePairs = Math.min((double) pairs / workers / TILES_PER_WORKER, (double) share / TILES_PER_THREAD);
+    double tilePairs =
+        Math.min((double) pairs / workers / TILES_PER_WORKER, (double) share / TILES_PER_THREAD);
     int fair = (int) Math.clamp(Math.sqrt(tilePairs), least, MAX_SUB_BLOCK);
     int subBlock =
         Math.max(

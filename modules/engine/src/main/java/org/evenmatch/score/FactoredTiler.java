@@ -120,7 +120,8 @@ final class FactoredTiler implements Tiler<Tests.Strip> {
   public double cost(Column[] fields, int firstRow, int rows) {
     double cost = PAIR_COST + COMPARISON_COST * ladders.tests().length;
     if (rows > 0) {
-      long rowBytes = 1 + Arrays.stream(fields).mapToLong(Column::byteSize).sum() / fields[0].rows();
+      long rowBytes =
+          1 + Arrays.stream(fields).mapToLong(Column::byteSize).sum() / fields[0].rows();
       int sampled = Math.min(rows, Math.clamp(SAMPLED_BYTES / rowBytes, 1, SAMPLED_ROWS));
       cost += BYTE_COST * rowBytes;
       cost += tests.cost(fields, firstRow + (rows - sampled) / 2, sampled);

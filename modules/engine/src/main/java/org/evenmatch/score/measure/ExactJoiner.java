@@ -38,14 +38,16 @@ final class ExactJoiner implements Joiner<FieldLists> {
     @SuppressWarnings("ReferenceEquality")
     Lookup(FieldLists left, FieldLists right) {
       this.right = right;
-      equals = new Translation(left.values.size()) {
- @Override
- int find(int value) {
-      if (left != right) {
-        return right.values.find(left.values, value);
-      }
-      return left.rowCount(value) > 1 ? value : -1;
- }};
+      equals =
+          new Translation(left.values.size()) {
+            @Override
+            int find(int value) {
+              if (left != right) {
+                return right.values.find(left.values, value);
+              }
+              return left.rowCount(value) > 1 ? value : -1;
+            }
+          };
       line = right.newLine();
     }
 

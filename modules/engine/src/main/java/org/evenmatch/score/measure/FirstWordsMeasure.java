@@ -37,7 +37,9 @@ record FirstWordsMeasure(int firstLevel) implements Measure<FirstWordsMeasure.In
     for (int at = from; ; at += Long.BYTES) {
       long bytes = at < to ? ByteReader.wordAt(text, at, to) : 0;
       long other = bytes ^ SPACES;
-      for (long spaces = ~((other & LOW_BITS) + LOW_BITS | other | LOW_BITS); spaces != 0; spaces &= spaces - 1) {
+      for (long spaces = ~((other & LOW_BITS) + LOW_BITS | other | LOW_BITS);
+          spaces != 0;
+          spaces &= spaces - 1) {
         hashes.add((int) mix(before, bytes & ((Long.lowestOneBit(spaces) >>> 7) - 1)));
       }
       before = mix(before, bytes);
@@ -83,7 +85,8 @@ record FirstWordsMeasure(int firstLevel) implements Measure<FirstWordsMeasure.In
     int start = longer.values.start(value);
     int end = longer.values.end(value);
     for (int at = start, next = longer.beginnings.starts()[value]; at <= end; at++) {
-      if ((at == end || bytes[at] == ' ') && shorter.wholes.mayHave(longer.beginnings.members()[next++])) {
+      if ((at == end || bytes[at] == ' ')
+          && shorter.wholes.mayHave(longer.beginnings.members()[next++])) {
         Waits.checkInterrupt();
         int found = shorter.values.find(bytes, start, at);
         if (found >= 0) {

@@ -1,6 +1,8 @@
 package org.evenmatch.score.measure;
 
-/** A Bloom filter of one word a hash. It stays in the cache where a table of the hashes would not. */
+/**
+ * A Bloom filter of one word a hash. It stays in the cache where a table of the hashes would not.
+ */
 final class HashFilter {
   private static final int HASHES_PER_WORD = 4;
 

@@ -162,12 +162,14 @@ final class OverlapJoiner implements Joiner<OverlapJoiner.Index> {
       this.rightField = right.field();
       this.right = lanes;
       WordTable leftWords = left.values().words();
-WordTable rightWords = right.values().words();
-equals = new Translation(leftWords.size()) {
- @Override
- int find(int word) {
-  return rightWords.find(leftWords, word);
- }};
+      WordTable rightWords = right.values().words();
+      equals =
+          new Translation(leftWords.size()) {
+            @Override
+            int find(int word) {
+              return rightWords.find(leftWords, word);
+            }
+          };
       isCounted = new boolean[leftField.values.size()];
       kept = new long[isCounted.length][];
       hits = new long[Lines.words(lanes.lanes.size())];

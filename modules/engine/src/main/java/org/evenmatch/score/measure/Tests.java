@@ -207,7 +207,11 @@ public final class Tests {
     Map<Integer, FieldLists> fields = new HashMap<>();
     return joins.stream()
         .filter(join -> !((Object) join.joiner instanceof ExactJoiner))
-        .mapToDouble(join -> join.joiner.cost(fields.computeIfAbsent(join.field, field -> new FieldLists(columns[field], firstRow, rows))))
+        .mapToDouble(
+            join ->
+                join.joiner.cost(
+                    fields.computeIfAbsent(
+                        join.field, field -> new FieldLists(columns[field], firstRow, rows))))
         .sum();
   }
 

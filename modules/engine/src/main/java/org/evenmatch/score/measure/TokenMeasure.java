@@ -5,11 +5,11 @@ import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 import org.evenmatch.base.ByteReader;
 import org.evenmatch.base.Waits;
 import org.evenmatch.record.Text;
 import org.evenmatch.score.kernel.Utf8;
+import org.jspecify.annotations.Nullable;
 
 /** The Jaccard similarity or the overlap of sets of words, counted through an inverted index. */
 final class TokenMeasure implements Measure<TokenMeasure.Index> {
@@ -55,7 +55,6 @@ final class TokenMeasure implements Measure<TokenMeasure.Index> {
   /** A level needs the shared words to be this part of the smaller size, or else of both. */
   private final float leastShare;
 
-
   TokenMeasure(ThresholdLevels thresholds, boolean overlap) {
     this.overlap = overlap;
     this.thresholds = thresholds;
@@ -86,7 +85,9 @@ final class TokenMeasure implements Measure<TokenMeasure.Index> {
       this.words = words;
     }
 
-    /** Returns the number of a value's words, repeats included, with which {@link #found} starts. */
+    /**
+     * Returns the number of a value's words, repeats included, with which {@link #found} starts.
+     */
     int split(int from, int to) {
       int start = from;
       int end = nextSpace(start, to);
@@ -123,7 +124,9 @@ final class TokenMeasure implements Measure<TokenMeasure.Index> {
     /** Where the first space starts, or else {@code to}. */
     private int nextSpace(int from, int to) {
       int at = nextCandidate(text, from, to);
-      while (at < to && text[at] != ' ' && (Utf8.continues(text[at]) || !Text.isSpace(Utf8.codePointAt(text, at)))) {
+      while (at < to
+          && text[at] != ' '
+          && (Utf8.continues(text[at]) || !Text.isSpace(Utf8.codePointAt(text, at)))) {
         at = nextCandidate(text, at + 1, to);
       }
       return Math.min(at, to);
@@ -148,7 +151,8 @@ final class TokenMeasure implements Measure<TokenMeasure.Index> {
 
   @Override
   public Index index(Dictionary values) {
-    WordTable words = new WordTable(values.bytes(), values.size() + Math.min(3 * values.size(), 2048));
+    WordTable words =
+        new WordTable(values.bytes(), values.size() + Math.min(3 * values.size(), 2048));
     Splitter splitter = new Splitter(values.bytes(), words);
     int[] sizes = new int[values.size()];
     int[] starts = new int[values.size() + 1];
@@ -171,14 +175,18 @@ final class TokenMeasure implements Measure<TokenMeasure.Index> {
     Postings byValue = new Postings(starts, Arrays.copyOf(wordIds, count));
     // Threads that race make equal ones.
     AtomicReference<@Nullable Inverted> made = new AtomicReference<>();
-    return new Index(words, byValue, sizes, () -> {
-      Inverted inverted = made.get();
-      if (inverted == null) {
-        inverted = Inverted.of(words, byValue, sizes.length);
-        made.set(inverted);
-      }
-      return inverted;
-    });
+    return new Index(
+        words,
+        byValue,
+        sizes,
+        () -> {
+          Inverted inverted = made.get();
+          if (inverted == null) {
+            inverted = Inverted.of(words, byValue, sizes.length);
+            made.set(inverted);
+          }
+          return inverted;
+        });
   }
 
   @Override
@@ -221,7 +229,9 @@ final class TokenMeasure implements Measure<TokenMeasure.Index> {
         int rarest = mark(parts, part, wholes, marks);
         if (rarest >= 0) {
           int size = parts.sizes[part];
-          for (int i = inverted.byWord.starts()[rarest]; i < inverted.byWord.starts()[rarest + 1]; i++) {
+          for (int i = inverted.byWord.starts()[rarest];
+              i < inverted.byWord.starts()[rarest + 1];
+              i++) {
             int whole = inverted.byWord.members()[i];
             if (wholes.sizes[whole] >= size + surplus
                 && countMarked(wholes.byValue, whole, marks, part + 1) == size) {

@@ -43,7 +43,9 @@ final class WordTable {
   /** The number here of another table's word, or -1. */
   @SuppressWarnings("ReferenceEquality")
   int find(WordTable other, int word) {
-    return other == this ? word : numberAt(slotOf(other.words[2 * word], other.text, other.words[2 * word + 1]));
+    return other == this
+        ? word
+        : numberAt(slotOf(other.words[2 * word], other.text, other.words[2 * word + 1]));
   }
 
   /** A hash that equal words have in all tables of a process. */
@@ -102,7 +104,12 @@ final class WordTable {
 
   private boolean isAt(long own, byte[] source, long place) {
     return Arrays.equals(
-        text, (int) (own >>> Integer.SIZE), (int) own, source, (int) (place >>> Integer.SIZE), (int) place);
+        text,
+        (int) (own >>> Integer.SIZE),
+        (int) own,
+        source,
+        (int) (place >>> Integer.SIZE),
+        (int) place);
   }
 
   private void grow() {

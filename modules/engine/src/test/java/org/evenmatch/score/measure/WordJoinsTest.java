@@ -59,7 +59,8 @@ class WordJoinsTest {
       List<String> right = itself ? left : values(random);
       BitSet expected = new BitSet();
       for (int pair = 0; pair < left.size() * right.size(); pair++) {
-        expected.set(pair, holds.test(left.get(pair / right.size()), right.get(pair % right.size())));
+        expected.set(
+            pair, holds.test(left.get(pair / right.size()), right.get(pair % right.size())));
       }
       BitSet found = new BitSet();
       I index = measure.index(dictionary(left));
@@ -83,7 +84,8 @@ class WordJoinsTest {
         case 1 -> values.add(random.nextBoolean() ? space + earlier : earlier + space);
         case 2 ->
             values.addAll(
-                List.of(word(random) + space + earlier, word(random), word(random) + space + earlier));
+                List.of(
+                    word(random) + space + earlier, word(random), word(random) + space + earlier));
         default -> values.add(earlier + space + word(random));
       }
     }
