@@ -64,6 +64,7 @@ public final class Main {
     COMMANDS.put("delete", DeleteCommand.class);
     COMMANDS.put("undo", UndoCommand.class);
     COMMANDS.put("datasets", DatasetsCommand.class);
+    COMMANDS.put("records", RecordsCommand.class);
     COMMANDS.put("drop", DropCommand.class);
 
     // Jobs.

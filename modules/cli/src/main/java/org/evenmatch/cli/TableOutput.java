@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Locale;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.zip.Deflater;
 import org.apache.commons.compress.compressors.gzip.GzipCompressorOutputStream;
@@ -16,6 +17,7 @@ import org.evenmatch.cli.output.Display;
 import org.evenmatch.cli.output.OpenOutputs;
 import org.evenmatch.client.Export;
 import org.evenmatch.format.Format;
+import org.evenmatch.format.output.OutputFormat;
 import org.evenmatch.format.output.TableFormat;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -44,17 +46,25 @@ final class TableOutput {
 
   /** The format to write. Refuses a name that promises another kind of file. */
   TableFormat format() {
+    return format(TableFormat::named, TableFormat::ofFile);
+  }
+
+  private <F> F format(Function<String, F> named, Function<String, F> ofFile) {
     if (out == null || toFolder()) {
-      TableFormat usual = out == null ? TableFormat.CSV : TableFormat.PARQUET;
-      return format == null ? usual : TableFormat.named(format);
+      return named.apply(format != null ? format : out == null ? "csv" : "parquet");
     }
     requireWritable(out);
     if (format != null) {
-      return TableFormat.named(format);
+      return named.apply(format);
     }
     return OpenOutputs.isOne(Path.of(out)) && Format.find(out).isEmpty()
-        ? TableFormat.CSV
-        : TableFormat.ofFile(out);
+        ? named.apply("csv")
+        : ofFile.apply(out);
+  }
+
+  /** The same for a command that also writes MARC. */
+  OutputFormat recordFormat() {
+    return format(OutputFormat::named, OutputFormat::ofFile);
   }
 
   static void requireWritable(String name) {

@@ -12,7 +12,9 @@ import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.evenmatch.base.Failure;
+import org.evenmatch.format.output.OutputFormat;
 import org.evenmatch.format.output.TableFormat;
+import org.evenmatch.format.whole.MarcFormat;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -24,7 +26,7 @@ public final class Export {
 
   private final Client client;
   private final ApiCall table;
-  private final TableFormat format;
+  private final OutputFormat format;
   private final List<List<String>> parts;
   private final int atOnce;
 
@@ -33,7 +35,7 @@ public final class Export {
    *
    * @param layout the API's answer that lists the parts, or null to fetch the table in one piece
    */
-  public Export(Client client, ApiCall table, TableFormat format, @Nullable JsonNode layout) {
+  public Export(Client client, ApiCall table, OutputFormat format, @Nullable JsonNode layout) {
     this.client = client;
     this.table = table.with("format", format.label());
     this.format = format;
@@ -51,13 +53,20 @@ public final class Export {
 
   /** Writes one table. If its parts cannot be joined, one node sends all of it. */
   public void writeTo(OutputStream out) {
-    if (format == TableFormat.PARQUET) {
+    if (format.equals(new OutputFormat.Marc(MarcFormat.MARC))) {
+      // One part after another, as a long record's continuation must follow it.
+      for (int part = 0; part < parts.size(); part++) {
+        client.download(part(part), parts.get(part), sink(out));
+      }
+      return;
+    }
+    if (!(format instanceof TableFormat rows) || rows == TableFormat.PARQUET) {
       client.download(table, List.of(), sink(out));
       return;
     }
     boolean csv = format != TableFormat.JSONL && format != TableFormat.JSON;
     try (RowMerger merger = new RowMerger(out, csv)) {
-      if (format.joinsByLines()) {
+      if (rows.joinsByLines()) {
         forEachPart((call, _, nodes) -> client.download(call, nodes, merger.newPart()));
       } else {
         client.download(table, List.of(), merger.newPart());
@@ -77,6 +86,10 @@ public final class Export {
     return parts.size();
   }
 
+  private ApiCall part(int number) {
+    return table.with("part", parts.size() == 1 ? null : number);
+  }
+
   private void forEachPart(PartAction action) {
     ExecutorService threads =
         Executors.newFixedThreadPool(atOnce, Thread.ofPlatform().daemon().factory());
@@ -84,7 +97,7 @@ public final class Export {
       ExecutorCompletionService<Integer> done = new ExecutorCompletionService<>(threads);
       for (int i = 0; i < parts.size(); i++) {
         int part = i;
-        ApiCall call = table.with("part", parts.size() == 1 ? null : part);
+        ApiCall call = part(part);
         var _ =
             done.submit(
                 () -> {

@@ -1,11 +1,7 @@
 package org.evenmatch.client;
 
-import java.time.Duration;
 import java.util.UUID;
-import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
-import org.evenmatch.base.Failure;
 import org.evenmatch.format.output.TableFormat;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -15,23 +11,16 @@ import tools.jackson.databind.JsonNode;
  * cluster keeps the job's files for it, even if the job is dropped.
  */
 public final class JobRead implements AutoCloseable {
-  private static final Duration RENEWAL = Duration.ofSeconds(15);
-
-  /** A hold that is not released lapses by itself, so the release is not worth a long wait. */
-  private static final Duration LONGEST_RELEASE = Duration.ofSeconds(1);
 
   private final Client client;
   private final String job;
   private final String reader = UUID.randomUUID().toString();
-  private final CountDownLatch closed = new CountDownLatch(1);
-  private final Thread holder;
+  private final ReadHold hold;
 
   public JobRead(Client client, String job) {
     this.client = client;
     this.job = job;
-    ApiCall renew = ApiCall.post("jobs", job, "readers", reader);
-    ApiCall release = ApiCall.delete("jobs", job, "readers", reader);
-    holder = Thread.ofPlatform().daemon().start(() -> hold(renew, release));
+    hold = new ReadHold(client, "jobs", job, "readers", reader);
   }
 
   /** Fails as a read of its pairs would, unless the job has committed. */
@@ -61,32 +50,8 @@ public final class JobRead implements AutoCloseable {
         client.json(get(table, "parts").with("min_score", minScore)));
   }
 
-  private void hold(ApiCall renew, ApiCall release) {
-    try {
-      while (!closed.await(RENEWAL.toSeconds(), TimeUnit.SECONDS)) {
-        send(renew);
-      }
-      send(release);
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-    }
-  }
-
-  private void send(ApiCall call) {
-    try {
-      client.json(call);
-    } catch (Failure _) {
-      // The read's own requests report what matters.
-    }
-  }
-
   @Override
   public void close() {
-    closed.countDown();
-    try {
-      holder.join(LONGEST_RELEASE);
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-    }
+    hold.close();
   }
 }

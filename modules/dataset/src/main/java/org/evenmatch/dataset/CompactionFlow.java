@@ -212,7 +212,7 @@ public final class CompactionFlow implements Flow {
   }
 
   /** Cuts a list into runs, each of which ends with the item that takes it to the limit. */
-  private static <T> List<List<T>> cut(List<T> items, ToLongFunction<T> weight, long limit) {
+  static <T> List<List<T>> cut(List<T> items, ToLongFunction<T> weight, long limit) {
     List<List<T>> runs = new ArrayList<>();
     long sum = limit;
     for (T item : items) {

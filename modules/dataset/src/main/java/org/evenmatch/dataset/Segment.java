@@ -143,13 +143,6 @@ public record Segment(
         : chunk.with(originals.read(files, file, offset() + columnBytes(), needed));
   }
 
-  /** The rows that have an original. */
-  BitSet rowsWithOriginals(FileSource files) {
-    return originals == null
-        ? new BitSet()
-        : originals.rowsHeld(files, file, offset() + columnBytes());
-  }
-
   /** Like {@link #read}, but only of the sample if the segment has one. */
   RecordChunk readSample(FileSource files, Predicate<String> wanted) {
     FileSource source = openColumns(files);

@@ -15,7 +15,13 @@ import org.jspecify.annotations.Nullable;
 /** Some segments of a snapshot, which one task reads. */
 public record SnapshotPart(List<Piece> pieces) {
   /** A segment with the number of its live rows. */
-  public record Piece(Segment segment, int rows, @Nullable DeadRows dead) {}
+  public record Piece(Segment segment, int rows, @Nullable DeadRows dead) {
+    /** The live rows. */
+    RecordChunk read(FileSource files, Predicate<String> wanted) {
+      RecordChunk chunk = segment.read(files, wanted);
+      return dead == null ? chunk : Chunks.without(chunk, dead.read(files));
+    }
+  }
 
   /** The exact number of live records. */
   public int rows() {
@@ -64,9 +70,7 @@ public record SnapshotPart(List<Piece> pieces) {
       Consumer<RecordChunk> chunks) {
     for (Piece piece : pieces) {
       context.progress(0);
-      RecordChunk chunk = piece.segment().read(files, wanted);
-      DeadRows dead = piece.dead();
-      chunks.accept(dead == null ? chunk : Chunks.without(chunk, dead.read(files)));
+      chunks.accept(piece.read(files, wanted));
     }
   }
 }

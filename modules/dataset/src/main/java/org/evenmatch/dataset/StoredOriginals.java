@@ -41,18 +41,6 @@ public record StoredOriginals(int rows, int directoryBytes, int bytes) {
     return new StoredOriginals(rows, directory.size(), directory.size() + bytes);
   }
 
-  /** The rows that have an original, given where the directory starts. */
-  BitSet rowsHeld(FileSource files, FileRef file, int start) {
-    BitSet held = new BitSet();
-    ByteReader directory = new ByteReader(files.read(file, start, directoryBytes));
-    for (int row = 0; directory.hasMore(); ) {
-      int end = row + directory.readVarInt();
-      held.set(row, end, directory.readVarInt() > 0);
-      row = end;
-    }
-    return held;
-  }
-
   /**
    * Fetches the pages that hold any of the wanted rows. The rows of the others have no original.
    */

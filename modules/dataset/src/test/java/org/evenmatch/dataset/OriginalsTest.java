@@ -49,11 +49,10 @@ class OriginalsTest {
 
     assertThat(read.rows()).isEqualTo(joined.rows()).isGreaterThan(1000);
     assertThat(segment.hasOriginals()).isFalse();
-    BitSet held = segment.rowsWithOriginals(files);
+
     for (int row = 0; row < read.rows(); row++) {
       byte[] expected = original(Integer.parseInt(read.ids().text(row)));
       assertThat(read.originals().get(row)).isEqualTo(expected);
-      assertThat(held.get(row)).isEqualTo(expected != null);
     }
   }
 

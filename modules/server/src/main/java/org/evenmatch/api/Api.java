@@ -70,6 +70,7 @@ public final class Api implements AutoCloseable {
             new OverrideRoutes(services.overrides(), datasets).routes(),
             new JobRoutes(services.runs(), services.jobs()).routes(),
             new ResultRoutes(services).routes(),
+            new RecordRoutes(services).routes(),
             Assets.routes())
         .flatMap(List::stream)
         .map(route -> route.changes() ? needingDisk(route, services) : route)

@@ -1,11 +1,12 @@
 package org.evenmatch.api;
 
 import java.util.Map;
+import java.util.function.Function;
 import org.evenmatch.metadata.RunInfo;
 import org.evenmatch.service.ReadLeases;
 import org.jspecify.annotations.Nullable;
 
-/** Holds a job for as long as a request reads it. */
+/** Holds a job or an export for as long as a request reads it. */
 final class JobHolds {
   /** Answers a request for a job that has ended. The services refuse one without a result. */
   interface Read {
@@ -14,14 +15,30 @@ final class JobHolds {
 
   private final ReadLeases leases;
 
-  JobHolds(ReadLeases leases) {
+  private final Function<ApiRequest, String> named;
+  private final boolean alwaysContinues;
+
+  /**
+   * Holds the runs of one kind.
+   *
+   * @param named gives the id in a request's path
+   * @param alwaysContinues whether the runs are dropped before their first read
+   */
+  JobHolds(ReadLeases leases, Function<ApiRequest, String> named, boolean alwaysContinues) {
+    this.named = named;
+    this.alwaysContinues = alwaysContinues;
     this.leases = leases;
   }
 
   Object during(ApiRequest request, Read read) {
-    String reader = request.optional("reader");
+
     boolean continues = request.optional("part") != null || request.optional("resume") != null;
-    RunInfo run = hold(request, reader, continues);
+    return during(request, hold(request, request.optional("reader"), continues), read);
+  }
+
+  /** The same for a run that the request's reader holds already. */
+  Object during(ApiRequest request, RunInfo run, Read read) {
+    String reader = request.optional("reader");
     String job = run.id();
     Object answer;
     try (ReadLeases.Renewal _ = leases.renew(job, reader)) {
@@ -45,12 +62,12 @@ final class JobHolds {
   }
 
   Object release(ApiRequest request) {
-    leases.release(JobRoutes.job(request), request.variable("reader"));
+    leases.release(named.apply(request), request.variable("reader"));
     return Map.of("reader", request.variable("reader"));
   }
 
   private RunInfo hold(ApiRequest request, @Nullable String reader, boolean continues) {
-    RunInfo run = leases.hold(JobRoutes.job(request), reader, continues);
+    RunInfo run = leases.hold(named.apply(request), reader, continues || alwaysContinues);
     if (!run.state().ended()) {
       throw HttpFailure.conflict(
           run.id() + " is " + run.state().label() + " and not committed yet");

@@ -2,14 +2,10 @@ package org.evenmatch.api;
 
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import java.io.OutputStream;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiFunction;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.MemoryUse;
@@ -18,10 +14,7 @@ import org.evenmatch.entity.EntityExplanation;
 import org.evenmatch.format.output.RowWriter;
 import org.evenmatch.format.output.TableFormat;
 import org.evenmatch.io.ResultTables;
-import org.evenmatch.membership.Cluster;
-import org.evenmatch.metadata.Member;
 import org.evenmatch.metadata.RunInfo;
-import org.evenmatch.runtime.MemoryPlan;
 import org.evenmatch.service.CommittedJob;
 import org.evenmatch.service.Entities;
 import org.evenmatch.service.Explanation;
@@ -31,12 +24,6 @@ import org.jspecify.annotations.Nullable;
 /** Reading committed results. */
 final class ResultRoutes {
   private static final int ENTITY_MEMBERS = 100;
-
-  /** One part of a table, with the addresses of the nodes that serve it best. */
-  private record Part(List<String> nodes) {}
-
-  /** {@code threads} is the number of parts that one reader should fetch at once. */
-  private record Layout(int threads, List<Part> parts) {}
 
   private record Explained(@JsonUnwrapped Explanation pair, @Nullable EntityExplanation entities) {}
 
@@ -49,7 +36,7 @@ final class ResultRoutes {
 
   ResultRoutes(Api.Services services) {
     this.services = services;
-    holds = new JobHolds(services.leases());
+    holds = new JobHolds(services.leases(), JobRoutes::job, false);
   }
 
   List<Route> routes() {
@@ -98,7 +85,7 @@ final class ResultRoutes {
             results.pairs(job, filter, part, batch -> ResultTables.writePairs(batch, rows)));
   }
 
-  private Layout pairParts(ApiRequest request, RunInfo run) {
+  private PartLayout pairParts(ApiRequest request, RunInfo run) {
     Results.Filter filter = filter(request);
     return layout(services.results().parts(services.results().open(run), filter));
   }
@@ -116,7 +103,7 @@ final class ResultRoutes {
                 job, minScore, part, (ids, of) -> ResultTables.writeEntities(ids, of, rows)));
   }
 
-  private Layout entityParts(ApiRequest request, RunInfo run) {
+  private PartLayout entityParts(ApiRequest request, RunInfo run) {
     String job = run.id();
     return layout(entitiesFor(request, job).prepare(job, request.number("min_score")));
   }
@@ -175,45 +162,23 @@ final class ResultRoutes {
       PartReader reader) {
     TableFormat format =
         TableFormat.named(Objects.requireNonNullElse(request.optional("format"), "csv"));
-    boolean whole = request.optional("part") == null;
-    int first = request.integer("part", 0, 0, Math.max(0, parts - 1));
-    int end = whole ? parts : Math.min(parts, first + 1);
-    Download.Writer writer =
-        out -> {
-          request.takeShare(request.all("record").isEmpty() ? MemoryUse.EXPORT : MemoryUse.LOOK_UP);
+    MemoryUse use = request.all("record").isEmpty() ? MemoryUse.EXPORT : MemoryUse.LOOK_UP;
+    return PartLayout.download(
+        request,
+        format,
+        parts,
+        use,
+        (first, end, out) -> {
           RowWriter rows = table.apply(format, out);
           for (int part = first; part < end; part++) {
             reader.read(part, rows);
           }
           rows.finish();
-        };
-    return new Download(
-        format.contentType(), ResumedStream.from(request.optional("resume"), writer));
+        });
   }
 
-  /** Writing rows costs far more than fetching their codes, so parts go round the nodes evenly. */
-  private Layout layout(int parts) {
-    List<Member> live =
-        services.cluster().peers().stream()
-            .filter(Cluster.Peer::up)
-            .map(Cluster.Peer::member)
-            .collect(Collectors.toCollection(ArrayList::new));
-    Collections.shuffle(live);
-    return new Layout(
-        live.stream().mapToInt(ResultRoutes::partsAtOnce).sum(),
-        IntStream.range(0, Math.max(1, parts))
-            .mapToObj(
-                part ->
-                    new Part(
-                        live.isEmpty()
-                            ? List.of()
-                            : List.of(live.get(part % live.size()).address())))
-            .toList());
-  }
-
-  /** One command leaves half of a node's exports to others. */
-  private static int partsAtOnce(Member node) {
-    return Math.min(node.threads(), MemoryPlan.exportsAtOnce(node.memory()) / 2);
+  private PartLayout layout(int parts) {
+    return PartLayout.of(services.cluster(), parts);
   }
 
   private static Results.Filter filter(ApiRequest request) {

@@ -2,15 +2,17 @@ package org.evenmatch.service;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import org.evenmatch.membership.Leadership;
 import org.evenmatch.metadata.DropRun;
 import org.evenmatch.metadata.RunInfo;
 
 /**
- * The leader's duty to drop ended previews that nobody has collected, as they pin their data sets.
- * A caller that comes later still has its preview run again.
+ * The leader's duty to drop ended previews and exports that nobody has collected, as they pin their
+ * data sets. A caller that comes later still has its preview run again.
  */
 final class PreviewExpiry {
+  private static final Set<String> KINDS = Set.of(Jobs.PREVIEW, RecordExports.KIND);
   private static final Duration ROUND = Duration.ofSeconds(20);
 
   private final Leadership leadership;
@@ -35,7 +37,7 @@ final class PreviewExpiry {
   void step() {
     List<String> ended =
         leadership.read(state -> state.runs().all()).stream()
-            .filter(run -> run.kind().equals(Jobs.PREVIEW) && run.state().ended())
+            .filter(run -> KINDS.contains(run.kind()) && run.state().ended())
             .map(RunInfo::id)
             .toList();
     for (String id : ended) {

@@ -65,6 +65,9 @@ final class OlderMarcIT {
 
       assertThat(cluster.run("entities", job).ok()).contains("south:1,north:1");
       assertThat(run.err()).contains("the sources north, south without", "multipart");
+      assertThat(cluster.run("records", "marc").ok()).contains("north:1,", "south:1,");
+      assertThat(cluster.run("records", "marc", "--format", "marc").err())
+          .contains("lack: north, south.");
     }
   }
 

@@ -10,6 +10,8 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.regex.Pattern;
+import org.evenmatch.record.Column;
+import tools.jackson.databind.json.JsonMapper;
 
 /** Writes CSV or TSV with a header. */
 final class CsvRowWriter implements RowWriter {
@@ -29,7 +31,7 @@ final class CsvRowWriter implements RowWriter {
 
   CsvRowWriter(List<String> columns, TableFormat format, OutputStream out) {
     forSpreadsheet = format == TableFormat.SPREADSHEET;
-    row = columns.toArray(String[]::new);
+    row = new String[columns.size()];
     csv =
         CsvWriter.builder()
             .fieldSeparator(format == TableFormat.TSV ? '\t' : ',')
@@ -38,6 +40,9 @@ final class CsvRowWriter implements RowWriter {
             .build(
                 new OutputStreamWriter(
                     new BufferedOutputStream(out, 1 << 16), StandardCharsets.UTF_8));
+    // Fields are named by users too.
+    columns.forEach(this::cell);
+    column = 0;
     if (forSpreadsheet) {
       // Without a byte order mark, Excel does not take the file for UTF-8.
       row[0] = '\uFEFF' + row[0];
@@ -47,7 +52,20 @@ final class CsvRowWriter implements RowWriter {
 
   @Override
   public void text(byte[] utf8, int offset, int length) {
-    String value = new String(utf8, offset, length, StandardCharsets.UTF_8);
+    cell(new String(utf8, offset, length, StandardCharsets.UTF_8));
+  }
+
+  @Override
+  public void field(Column values, int number) {
+    cell(
+        switch (values.count(number)) {
+          case 0 -> "";
+          case 1 -> values.text(values.rowStarts()[number]);
+          default -> JsonMapper.shared().writeValueAsString(values.texts(number));
+        });
+  }
+
+  private void cell(String value) {
     row[column++] =
         forSpreadsheet && mayHoldFormula(value) ? FORMULA.matcher(value).replaceAll("'") : value;
   }

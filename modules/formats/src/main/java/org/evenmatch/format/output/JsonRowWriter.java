@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.List;
+import org.evenmatch.record.Column;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.ObjectWriteContext;
 import tools.jackson.core.io.SerializedString;
@@ -33,6 +34,22 @@ final class JsonRowWriter implements RowWriter {
   @Override
   public void text(byte[] utf8, int offset, int length) {
     name().writeUTF8String(utf8, offset, length);
+  }
+
+  @Override
+  public void field(Column values, int row) {
+    int first = values.rowStarts()[row];
+    switch (values.count(row)) {
+      case 0 -> column++;
+      case 1 -> text(values.bytes(), values.start(first), values.length(first));
+      default -> {
+        name().writeStartArray();
+        for (int value = first; value < first + values.count(row); value++) {
+          json.writeUTF8String(values.bytes(), values.start(value), values.length(value));
+        }
+        json.writeEndArray();
+      }
+    }
   }
 
   @Override

@@ -17,11 +17,13 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
+import org.evenmatch.record.Column;
 import org.jspecify.annotations.Nullable;
 
 /** Writes Parquet, holding one row group in memory. */
 final class ParquetRowWriter implements RowWriter {
   private static final int BATCH_ROWS = 4096;
+  private static final int BATCH_FIELD_BYTES = 1 << 20;
   private static final long ROW_GROUP_BYTES = 16 << 20;
 
   /**
@@ -33,11 +35,14 @@ final class ParquetRowWriter implements RowWriter {
   private final byte[][][] texts;
   private final double[] numbers = new double[BATCH_ROWS];
   private final boolean hasNumber;
+  private final List<ParquetField> fields;
+  private long fieldBytes;
   private int rows;
   private int column;
 
   ParquetRowWriter(
       List<String> textColumns,
+      List<FieldColumn> fieldColumns,
       @Nullable String numberColumn,
       boolean recurring,
       OutputStream out) {
@@ -47,6 +52,7 @@ final class ParquetRowWriter implements RowWriter {
     for (String name : textColumns) {
       schema.primitive(name, new LogicalType.StringType(), RepetitionType.REQUIRED);
     }
+    fields = fieldColumns.stream().map(field -> new ParquetField(field, schema)).toList();
     if (numberColumn != null) {
       schema.primitive(numberColumn, PhysicalType.DOUBLE, RepetitionType.REQUIRED);
     }
@@ -71,6 +77,13 @@ final class ParquetRowWriter implements RowWriter {
   }
 
   @Override
+  public void field(Column values, int row) {
+    fieldBytes +=
+        Integer.BYTES * (1L + values.count(row))
+            + fields.get(column++ - texts.length).add(values, row);
+  }
+
+  @Override
   public void number(double value) {
     numbers[rows] = value;
   }
@@ -78,7 +91,7 @@ final class ParquetRowWriter implements RowWriter {
   @Override
   public void endRow() {
     column = 0;
-    if (++rows == BATCH_ROWS) {
+    if (++rows == BATCH_ROWS || fieldBytes >= BATCH_FIELD_BYTES) {
       writeBatch();
     }
   }
@@ -103,6 +116,9 @@ final class ParquetRowWriter implements RowWriter {
                 for (int i = 0; i < texts.length; i++) {
                   batch.bytes(i, Arrays.copyOf(texts[i], rows));
                 }
+                for (int i = 0; i < fields.size(); i++) {
+                  fields.get(i).drain(batch, texts.length + i);
+                }
                 if (hasNumber) {
                   batch.doubles(texts.length, Arrays.copyOf(numbers, rows));
                 }
@@ -111,6 +127,7 @@ final class ParquetRowWriter implements RowWriter {
       throw new UncheckedIOException(e);
     }
     rows = 0;
+    fieldBytes = 0;
   }
 
   /** Lets the library write to a stream that it must not close. */

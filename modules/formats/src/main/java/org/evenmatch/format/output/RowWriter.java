@@ -1,10 +1,11 @@
 package org.evenmatch.format.output;
 
 import java.nio.charset.StandardCharsets;
+import org.evenmatch.record.Column;
 
 /**
- * Writes a table to a stream: for each row its text columns in order, then its number if the table
- * has one. A failure of the stream is an {@link java.io.UncheckedIOException}.
+ * Writes a table to a stream: for each row its text columns in order, then its fields, or its
+ * number if the table has one. A failure of the stream is an {@link java.io.UncheckedIOException}.
  */
 public interface RowWriter {
   void text(byte[] utf8, int offset, int length);
@@ -13,6 +14,9 @@ public interface RowWriter {
     byte[] utf8 = value.getBytes(StandardCharsets.UTF_8);
     text(utf8, 0, utf8.length);
   }
+
+  /** Writes the values of a column's row. One is written bare, and several as a list. */
+  void field(Column values, int row);
 
   void number(double value);
 

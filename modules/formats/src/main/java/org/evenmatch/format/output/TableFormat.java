@@ -12,7 +12,7 @@ import org.evenmatch.format.Format;
 import org.jspecify.annotations.Nullable;
 
 /** The formats in which result tables are written. */
-public enum TableFormat {
+public enum TableFormat implements OutputFormat {
   /** Values unchanged, for programs. */
   CSV("text/csv; charset=utf-8", ".csv"),
   /** CSV for spreadsheets, in which no value becomes a formula. */
@@ -70,15 +70,17 @@ public enum TableFormat {
     return this != PARQUET && this != JSON;
   }
 
+  @Override
   public String label() {
     return name().toLowerCase(Locale.ROOT);
   }
 
+  @Override
   public String contentType() {
     return contentType;
   }
 
-  /** The usual extension, with its dot. */
+  @Override
   public String extension() {
     return extension;
   }
@@ -94,14 +96,30 @@ public enum TableFormat {
       @Nullable String numberColumn,
       boolean recurring,
       OutputStream out) {
+    return open(textColumns, List.of(), numberColumn, recurring, out);
+  }
+
+  private RowWriter open(
+      List<String> textColumns,
+      List<FieldColumn> fields,
+      @Nullable String numberColumn,
+      boolean recurring,
+      OutputStream out) {
     List<String> columns = new ArrayList<>(textColumns);
+    fields.forEach(field -> columns.add(field.name()));
     if (numberColumn != null) {
       columns.add(numberColumn);
     }
     return switch (this) {
       case CSV, SPREADSHEET, TSV -> new CsvRowWriter(columns, this, out);
       case JSONL, JSON -> new JsonRowWriter(columns, this == JSON, out);
-      case PARQUET -> new ParquetRowWriter(textColumns, numberColumn, recurring, out);
+      case PARQUET -> new ParquetRowWriter(textColumns, fields, numberColumn, recurring, out);
     };
+  }
+
+  /** Starts a table of text columns and, after them, records' fields. */
+  public RowWriter openWithFields(
+      List<String> textColumns, List<FieldColumn> fields, OutputStream out) {
+    return open(textColumns, fields, null, false, out);
   }
 }

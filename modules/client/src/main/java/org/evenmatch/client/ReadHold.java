@@ -1,0 +1,55 @@
+package org.evenmatch.client;
+
+import java.time.Duration;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import org.evenmatch.base.Failure;
+
+/** Renews a reader's hold on a job or an export until it is closed, and then releases it. */
+final class ReadHold implements AutoCloseable {
+  private static final Duration RENEWAL = Duration.ofSeconds(15);
+
+  /** A hold that is not released lapses by itself, so the release is not worth a long wait. */
+  private static final Duration LONGEST_RELEASE = Duration.ofSeconds(1);
+
+  private final Client client;
+  private final CountDownLatch closed = new CountDownLatch(1);
+  private final Thread holder;
+
+  /** Takes the segments of the hold's path. */
+  ReadHold(Client client, String... path) {
+    this.client = client;
+    ApiCall renew = ApiCall.post(path);
+    ApiCall release = ApiCall.delete(path);
+    holder = Thread.ofPlatform().daemon().start(() -> hold(renew, release));
+  }
+
+  private void hold(ApiCall renew, ApiCall release) {
+    try {
+      while (!closed.await(RENEWAL.toSeconds(), TimeUnit.SECONDS)) {
+        send(renew);
+      }
+      send(release);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private void send(ApiCall call) {
+    try {
+      client.json(call);
+    } catch (Failure _) {
+      // The read's own requests report what matters.
+    }
+  }
+
+  @Override
+  public void close() {
+    closed.countDown();
+    try {
+      holder.join(LONGEST_RELEASE);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+}

@@ -1,0 +1,113 @@
+package org.evenmatch.dataset;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
+import org.evenmatch.files.FileRef;
+import org.evenmatch.task.Flow;
+import org.evenmatch.task.FlowContext;
+import org.evenmatch.task.Task;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Settles a snapshot, and commits its {@link LiveRecords}.
+ *
+ * @param source the one whose records are wanted, or null for all
+ */
+public record LiveRecordsFlow(Snapshot snapshot, @Nullable String source, Survey survey)
+    implements Flow {
+  /** What must be known of all records before the first is written. */
+  public enum Survey {
+    NOTHING,
+    /** The fields in which a record has several values. */
+    LISTS,
+    /** The sources with a record that has no original. */
+    ORIGINALS
+  }
+
+  private static final int USUAL_PARTS = 64;
+  private static final long LEAST_PART_BYTES = 8 << 20;
+  private static final long MOST_PART_BYTES = 128 << 20;
+  private static final double NANOS_PER_ROW = 1000;
+
+  @Override
+  public Commit run(FlowContext flow) {
+    Snapshot chosen = source == null ? snapshot : ofSource(IdRange.ofSource(source));
+    List<List<SnapshotPart.Piece>> byBatch = DeadRowResolver.byBatch(flow, chosen);
+    List<SnapshotPart.Piece> pieces = byBatch.stream().flatMap(List::stream).toList();
+    LiveRecords.Head head =
+        new LiveRecords.Head(
+            source,
+            source == null || !chosen.batches().isEmpty(),
+            List.copyOf(chosen.fields()),
+            survey == Survey.LISTS ? surveyed(flow, pieces) : Set.of(),
+            survey == Survey.ORIGINALS ? lackingOriginals(flow, chosen, byBatch) : List.of());
+    LiveRecords records = LiveRecords.write(head, parts(pieces), flow.sink());
+    Stream<FileRef> dead =
+        pieces.stream().map(SnapshotPart.Piece::dead).filter(Objects::nonNull).map(DeadRows::file);
+    return new Commit(records, Stream.concat(Stream.of(records.file()), dead.distinct()).toList());
+  }
+
+  private Snapshot ofSource(IdRange ids) {
+    return new Snapshot(
+        snapshot.batches().stream()
+            .filter(batch -> batch.affects(ids) || Objects.equals(batch.source(), source))
+            .toList());
+  }
+
+  /** Only a segment whose description leaves the question open is read. */
+  private List<String> lackingOriginals(
+      FlowContext flow, Snapshot chosen, List<List<SnapshotPart.Piece>> byBatch) {
+    Set<String> sources = new TreeSet<>();
+    List<SnapshotPart.Piece> open = new ArrayList<>();
+    for (int batch = 0; batch < byBatch.size(); batch++) {
+      String own = chosen.batches().get(batch).source();
+      for (SnapshotPart.Piece piece : byBatch.get(batch)) {
+        if (own == null ? source == null : piece.segment().originals() == null) {
+          sources.add(Objects.requireNonNullElse(own, ""));
+        } else if (!piece.segment().hasOriginals()) {
+          open.add(piece);
+        }
+      }
+    }
+    sources.addAll(surveyed(flow, open));
+    return List.copyOf(sources);
+  }
+
+  private Set<String> surveyed(FlowContext flow, List<SnapshotPart.Piece> pieces) {
+    Placement placement =
+        new Placement(flow.workers(), pieces.stream().mapToLong(SnapshotPart.Piece::rows).sum());
+    List<Task<SurveyRecords.Names>> tasks = new ArrayList<>();
+    for (SnapshotPart part : parts(pieces)) {
+      String worker =
+          placement.assign(part.pieces().getFirst().segment().file().holders(), part.rows()).id();
+      tasks.add(
+          new Task<>(
+              new SurveyRecords(part, source, survey),
+              List.of(),
+              worker,
+              0,
+              part.rows() * NANOS_PER_ROW));
+    }
+    Set<String> names = new TreeSet<>();
+    flow.submit("survey", SurveyRecords.Names.class, tasks)
+        .await()
+        .forEach(task -> names.addAll(task.summary().names()));
+    return names;
+  }
+
+  private static List<SnapshotPart> parts(List<SnapshotPart.Piece> pieces) {
+    ToLongFunction<SnapshotPart.Piece> bytes =
+        piece -> (long) piece.segment().part().size() + piece.rows();
+    long each =
+        Math.clamp(
+            pieces.stream().mapToLong(bytes).sum() / USUAL_PARTS,
+            LEAST_PART_BYTES,
+            MOST_PART_BYTES);
+    return CompactionFlow.cut(pieces, bytes, each).stream().map(SnapshotPart::new).toList();
+  }
+}
