@@ -2,6 +2,7 @@ package org.evenmatch.embedded;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -16,6 +17,7 @@ import org.apache.commons.io.function.IOConsumer;
 import org.evenmatch.base.Failure;
 import org.evenmatch.dataset.Batch;
 import org.evenmatch.dataset.BatchWriter;
+import org.evenmatch.dataset.LiveRecords;
 import org.evenmatch.dataset.NameRules;
 import org.evenmatch.dataset.RecordLookup;
 import org.evenmatch.dataset.Snapshot;
@@ -27,15 +29,18 @@ import org.evenmatch.format.ReadOptions;
 import org.evenmatch.format.Reject;
 import org.evenmatch.format.input.InputFolders;
 import org.evenmatch.format.input.WatchedFile;
+import org.evenmatch.format.output.OutputFormat;
 import org.evenmatch.format.parquet.ParquetFooter;
 import org.evenmatch.format.read.RecordFiles;
 import org.evenmatch.io.LoadSink;
+import org.evenmatch.io.RecordExport;
 import org.evenmatch.io.RejectList;
 import org.evenmatch.io.StoredTitles;
 import org.evenmatch.job.JobFile;
 import org.evenmatch.match.MatchFlow;
 import org.evenmatch.runtime.LocalFiles;
 import org.evenmatch.runtime.LocalRunner;
+import org.evenmatch.task.Flow;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -154,6 +159,22 @@ public final class Engine implements AutoCloseable {
   /** The decisions that stand, oldest first. */
   public synchronized List<Decision> overrides() {
     return List.copyOf(overrides);
+  }
+
+  /**
+   * Writes the live records: as a table of their fields, or as the MARC that was loaded. The stream
+   * stays open.
+   *
+   * @param source the one whose records are wanted, or null for all
+   */
+  public synchronized void writeRecords(
+      @Nullable String source, OutputFormat format, OutputStream out) throws IOException {
+    NameRules.checkSource(source);
+    Snapshot snapshot = new Snapshot(List.copyOf(batches));
+    Flow flow = RecordExport.flow(snapshot, source, format);
+    LiveRecords records =
+        (LiveRecords) workspace.run(flow, snapshot, (_, _) -> {}).commit().result();
+    new RecordExport(workspace.files(), records, format).write(0, records.parts(), out);
   }
 
   /** Runs the text of a job file on the records so far. Its {@code dataset} only names them. */

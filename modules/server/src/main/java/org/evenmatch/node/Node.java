@@ -18,6 +18,7 @@ import org.evenmatch.service.CommittedJobs;
 import org.evenmatch.service.Entities;
 import org.evenmatch.service.Jobs;
 import org.evenmatch.service.ReadLeases;
+import org.evenmatch.service.RecordExports;
 import org.evenmatch.service.ResultCalls;
 import org.evenmatch.service.Results;
 import org.evenmatch.service.Verifier;
@@ -42,10 +43,16 @@ public final class Node implements AutoCloseable {
     CommittedJobs committed = new CommittedJobs(cluster.metadata(), runs, store);
     Map<String, FlowFactory> flows =
         Map.of(
-            Jobs.MATCH, (run, snapshot) -> Jobs.matchFlow(run, snapshot.get()),
-            Jobs.PREVIEW, (run, snapshot) -> Jobs.previewFlow(run, snapshot.get()),
-            Entities.KIND, (run, snapshot) -> Entities.flow(committed, run, snapshot.get()),
-            Compaction.KIND, (run, _) -> Compactor.flow(run));
+            Jobs.MATCH,
+            (run, snapshot) -> Jobs.matchFlow(run, snapshot.get()),
+            Jobs.PREVIEW,
+            (run, snapshot) -> Jobs.previewFlow(run, snapshot.get()),
+            Entities.KIND,
+            (run, snapshot) -> Entities.flow(committed, run, snapshot.get()),
+            RecordExports.KIND,
+            (run, snapshot) -> RecordExports.flow(run, snapshot.get()),
+            Compaction.KIND,
+            (run, _) -> Compactor.flow(run));
     MemoryBudget budget = Worker.budget(cluster.self().member());
     ExecutionService stages =
         own(new ExecutionService(cluster, rpc, store, folder.part("scratch"), budget, flows));

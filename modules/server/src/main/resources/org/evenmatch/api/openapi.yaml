@@ -182,6 +182,76 @@ paths:
                     type: object
                     additionalProperties: {type: string}
         default: {$ref: "#/components/responses/Error"}
+  /v1/datasets/{dataset}/records:
+    get:
+      operationId: records
+      summary: The live records, with id and their fields, or as the MARC that was loaded
+      parameters:
+        - $ref: "#/components/parameters/dataset"
+        - {name: source, in: query, description: Only this source's records, schema: {type: string}}
+        - $ref: "#/components/parameters/record_format"
+        - $ref: "#/components/parameters/resume"
+      responses:
+        "200": {$ref: "#/components/responses/Records"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/datasets/{dataset}/records/parts:
+    get:
+      operationId: beginExport
+      summary: Begin an export, which keeps this moment's records for a read in parts
+      parameters:
+        - $ref: "#/components/parameters/dataset"
+        - {name: source, in: query, description: Only this source's records, schema: {type: string}}
+        - $ref: "#/components/parameters/record_format"
+        - $ref: "#/components/parameters/reader"
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [export, threads, parts]
+                properties:
+                  export: {type: string}
+                  threads: {type: integer, description: The parts to fetch at once}
+                  parts: {type: array, items: {type: object, properties: {nodes: {type: array, items: {type: string}}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/exports/{export}:
+    get:
+      operationId: export
+      summary: An export's records, in the format for which it was begun
+      parameters:
+        - $ref: "#/components/parameters/export"
+        - $ref: "#/components/parameters/reader"
+        - $ref: "#/components/parameters/record_format"
+        - $ref: "#/components/parameters/part"
+        - $ref: "#/components/parameters/resume"
+      responses:
+        "200": {$ref: "#/components/responses/Records"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/exports/{export}/readers/{reader}:
+    post:
+      operationId: holdExport
+      summary: Keep the export for this reader for another minute
+      parameters:
+        - $ref: "#/components/parameters/export"
+        - $ref: "#/components/parameters/reader_name"
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Reader"}}}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: releaseExport
+      summary: End the read of an export
+      parameters:
+        - $ref: "#/components/parameters/export"
+        - $ref: "#/components/parameters/reader_name"
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Reader"}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/datasets/{dataset}/deletions:
     post:
       operationId: deleteRecords
@@ -680,6 +750,11 @@ components:
       in: query
       description: One of the parts listed for the same min_score, from 0. Each is a whole table.
       schema: {type: integer, minimum: 0}
+    export: {name: export, in: path, required: true, schema: {type: string}}
+    record_format:
+      name: format
+      in: query
+      schema: {type: string, enum: [csv, tsv, jsonl, json, parquet, spreadsheet, marc, marcxml]}
     resume:
       name: resume
       in: query
@@ -706,6 +781,9 @@ components:
     Table:
       description: The same bytes from every node.
       content: {text/csv: {}, text/tab-separated-values: {}, application/jsonl: {}, application/json: {}, application/vnd.apache.parquet: {}}
+    Records:
+      description: The same bytes from every node.
+      content: {text/csv: {}, text/tab-separated-values: {}, application/jsonl: {}, application/json: {}, application/vnd.apache.parquet: {}, application/marc: {}, application/marcxml+xml: {}}
     Error:
       description: |
         400 bad input, 403 not with the read-only certificate, 404 no such thing, 405 another method,

@@ -26,7 +26,7 @@ final class RecordsIT {
   @TempDir Path scratch;
 
   @Test
-  void anExportKeepsItsSnapshotThroughADropAndADyingNode() throws IOException {
+  void anExportKeepsItsSnapshotThroughADropAndTheDeathOfEveryNode() throws IOException {
     try (TestCluster cluster = TestCluster.start(scratch, 3)) {
       Files.write(scratch.resolve("north.mrc"), books(0, 5000, "First"));
       Files.write(scratch.resolve("changes.mrc"), books(4000, 5100, "Second"));
@@ -47,9 +47,9 @@ final class RecordsIT {
       assertThat(refused.out()).isEmpty();
       assertThat(refused.err()).contains("lack: south.", "reload");
 
-      try (Client client = cluster.connect(cluster.awaitLeader());
+      try (Client client = cluster.connect("cluster.yaml");
           RecordsRead read = new RecordsRead(client, "d", "north", OutputFormat.named("marc"))) {
-        cluster.run("drop", "--dataset", "d").ok();
+        cluster.run("drop", "dataset", "d").ok();
         ByteArrayOutputStream out =
             new ByteArrayOutputStream() {
               @Override

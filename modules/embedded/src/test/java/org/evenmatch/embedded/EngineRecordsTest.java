@@ -1,0 +1,98 @@
+package org.evenmatch.embedded;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.evenmatch.format.ReadOptions;
+import org.evenmatch.format.output.OutputFormat;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class EngineRecordsTest {
+  private static final String ROWS =
+      """
+      {"id":"a","=k":["1","x \\"y\\""],"v":"one"}
+      {"id":"c","=k":"3"}
+      {"id":"b","v":"new"}
+      """;
+
+  @TempDir private Path folder;
+  private Engine engine;
+
+  @BeforeEach
+  void open() throws IOException {
+    engine = Engine.open(new Engine.Settings(2, EngineResources.LEAST_MEMORY, folder));
+  }
+
+  @AfterEach
+  void close() throws IOException {
+    engine.close();
+  }
+
+  @Test
+  void tablesHaveTheLiveRecordsWithSingleValuesBare() throws IOException {
+    load("old.jsonl", "{\"id\":\"b\",\"=k\":\"old\"}\n", null);
+    load("new.jsonl", ROWS, null);
+
+    assertThat(text(null, "jsonl")).isEqualTo(ROWS);
+    assertThat(text(null, "csv"))
+        .isEqualTo("id,=k,v\na,\"[\"\"1\"\",\"\"x \\\"\"y\\\"\"\"\"]\",one\nc,3,\nb,,new\n");
+    assertThat(text(null, "spreadsheet")).startsWith("\uFEFFid,'=k,v\r\n");
+  }
+
+  @Test
+  void parquetLoadsBackAsTheSameRecords() throws IOException {
+    String rows =
+        ROWS
+            + IntStream.range(0, 9000)
+                .mapToObj("{\"id\":\"r%d\"}\n"::formatted)
+                .collect(Collectors.joining());
+    load("a.jsonl", rows, null);
+    Path parquet = Files.write(folder.resolve("a.parquet"), bytes(null, "parquet"));
+    close();
+    open();
+    engine.load(parquet, ReadOptions.DEFAULT);
+
+    assertThat(text(null, "jsonl")).isEqualTo(rows);
+  }
+
+  @Test
+  void marcIsRefusedExactlyWhileALiveRecordLacksItsOriginal() throws IOException {
+    String book = "=LDR  00000nam a2200000 a 4500\n=001  %d\n=245  10$aEmma\n=852  0\\$bStacks\n\n";
+    load("a.mrk", book.formatted(1), "s");
+    load("a.csv", "id,title\ns:2,Emma\nt:1,Emma\n", null);
+
+    assertThat(text("t", "csv")).isEqualTo("id,title\nt:1,Emma\n");
+    assertThatThrownBy(() -> text("s", "marc")).hasMessageContainingAll("lack: s.", "reload");
+    load("b.mrk", book.formatted(2), "s");
+    assertThat(text("s", "marcxml").split(">Stacks<", -1)).hasSize(3);
+    assertThatThrownBy(() -> text(null, "marc")).hasMessageContaining("lack: (no source).");
+    assertThatThrownBy(() -> text("z", "csv")).hasMessageContaining("no source z");
+  }
+
+  private void load(String name, String text, @Nullable String source) throws IOException {
+    engine.load(
+        Files.writeString(folder.resolve(name), text),
+        new ReadOptions(null, null, source, null, null, 0));
+  }
+
+  private String text(@Nullable String source, String format) throws IOException {
+    return new String(bytes(source, format), UTF_8);
+  }
+
+  private byte[] bytes(@Nullable String source, String format) throws IOException {
+    ByteArrayOutputStream out = new ByteArrayOutputStream();
+    engine.writeRecords(source, OutputFormat.named(format), out);
+    return out.toByteArray();
+  }
+}
