@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -36,8 +37,12 @@ import org.evenmatch.io.LoadSink;
 import org.evenmatch.io.RecordExport;
 import org.evenmatch.io.RejectList;
 import org.evenmatch.io.StoredTitles;
+import org.evenmatch.job.JobFamily;
 import org.evenmatch.job.JobFile;
+import org.evenmatch.match.IncrementalFlow;
 import org.evenmatch.match.MatchFlow;
+import org.evenmatch.match.MatchResult;
+import org.evenmatch.match.Origin;
 import org.evenmatch.runtime.LocalFiles;
 import org.evenmatch.runtime.LocalRunner;
 import org.evenmatch.task.Flow;
@@ -88,6 +93,7 @@ public final class Engine implements AutoCloseable {
   private final List<Batch> batches = new ArrayList<>();
   private final SequencedSet<Decision> overrides = new LinkedHashSet<>();
   private final DecisionGraph decided = new DecisionGraph();
+  private final Map<JobFamily, IncrementalFlow.Parent> latest = new HashMap<>();
   private int jobs;
 
   private Engine(EngineResources workspace) {
@@ -162,6 +168,46 @@ public final class Engine implements AutoCloseable {
   }
 
   /**
+   * Runs the text of a job file on the records so far. Its {@code dataset} only names them. The job
+   * builds on an earlier one where that is cheaper.
+   */
+  public JobResult run(String jobFile) {
+    return run(jobFile, (_, _) -> {});
+  }
+
+  /** The same. Other threads tell {@code progress} the phase, and the share done of its stage. */
+  public JobResult run(String jobFile, ObjDoubleConsumer<String> progress) {
+    return start(jobFile, false, progress);
+  }
+
+  /** Like {@link #run(String)}, but scores every pair. The answers are the same. */
+  public JobResult runFull(String jobFile) {
+    return runFull(jobFile, (_, _) -> {});
+  }
+
+  public JobResult runFull(String jobFile, ObjDoubleConsumer<String> progress) {
+    return start(jobFile, true, progress);
+  }
+
+  private synchronized JobResult start(
+      String jobFile, boolean full, ObjDoubleConsumer<String> progress) {
+    long start = System.currentTimeMillis();
+    Snapshot snapshot = new Snapshot(List.copyOf(batches));
+    MatchFlow flow = new MatchFlow(jobFile, JobFile.parse(jobFile, snapshot.fields()), snapshot);
+    JobFamily family = JobFamily.of(flow.job());
+    IncrementalFlow.Parent parent = latest.get(family);
+    Flow chosen = parent == null ? flow : new IncrementalFlow(flow, parent);
+    LocalRunner.Finished finished =
+        workspace.run(full ? flow.because(Origin.ASKED) : chosen, snapshot, progress);
+    String id = "job-" + ++jobs;
+    latest.put(
+        family,
+        new IncrementalFlow.Parent(
+            id, jobFile, (MatchResult) finished.commit().result(), snapshot));
+    return new JobResult(workspace, id, flow, overrides(), finished, start);
+  }
+
+  /**
    * Writes the live records: as a table of their fields, or as the MARC that was loaded. The stream
    * stays open.
    *
@@ -175,20 +221,6 @@ public final class Engine implements AutoCloseable {
     LiveRecords records =
         (LiveRecords) workspace.run(flow, snapshot, (_, _) -> {}).commit().result();
     new RecordExport(workspace.files(), records, format).write(0, records.parts(), out);
-  }
-
-  /** Runs the text of a job file on the records so far. Its {@code dataset} only names them. */
-  public JobResult run(String jobFile) {
-    return run(jobFile, (_, _) -> {});
-  }
-
-  /** The same. Other threads tell {@code progress} the phase, and the share done of its stage. */
-  public synchronized JobResult run(String jobFile, ObjDoubleConsumer<String> progress) {
-    long start = System.currentTimeMillis();
-    Snapshot snapshot = new Snapshot(List.copyOf(batches));
-    MatchFlow flow = new MatchFlow(jobFile, JobFile.parse(jobFile, snapshot.fields()), snapshot);
-    LocalRunner.Finished finished = workspace.run(flow, snapshot, progress);
-    return new JobResult(workspace, "job-" + ++jobs, flow, overrides(), finished, start);
   }
 
   /** Deletes the records and all results. A load or a job that is still running fails. */

@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param progress from 0 to 1, by the planned cost of the phase's tasks
  * @param waitingFor what holds the job up, or null
+ * @param parent with the next two, the result's {@link Origin}
+ * @param comparisons the pairs that this job's workers have scored
  * @param scoreBinWidth 0, unless {@code scores} holds the lower edges of bins that are this wide
  */
 public record Report(
@@ -24,8 +26,12 @@ public record Report(
     @Nullable String waitingFor,
     long submittedAt,
     double threshold,
+    @Nullable String parent,
+    @Nullable Long changedRecords,
+    @Nullable String fullBecause,
     long records,
     long pairs,
+    long comparisons,
     long resultBytes,
     long storedBytes,
     Seconds seconds,
@@ -73,6 +79,7 @@ public record Report(
   public static Report of(Run run, @Nullable StoredResult committed, int copies) {
     AnalysisReport found = committed == null ? AnalysisReport.NONE : committed.result().findings();
     long bytes = committed == null ? 0 : committed.result().bytes();
+    Origin origin = committed == null ? new Origin(null, null, null) : committed.result().origin();
     List<Score> scores =
         committed == null
             ? List.of()
@@ -89,10 +96,14 @@ public record Report(
         run.waitingFor(),
         run.submittedAt(),
         committed == null ? 0 : committed.spec().threshold(),
+        origin.parent(),
+        origin.changedRecords(),
+        origin.fullBecause(),
         found.records(),
         found.pairs(),
+        run.workers().stream().mapToLong(WorkerFigures::comparisons).sum(),
         bytes,
-        bytes * copies,
+        committed == null ? 0 : committed.result().keptBytes() * copies,
         run.seconds(),
         scores,
         committed == null ? 0 : committed.binWidth(),

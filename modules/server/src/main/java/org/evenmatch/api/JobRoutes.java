@@ -48,9 +48,7 @@ final class JobRoutes {
   List<Route> routes() {
     return List.of(
         Route.post("/v1/previews", this::preview).taking("matrix"),
-        Route.post(
-            "/v1/jobs",
-            request -> Map.of("job", jobs.submit(request.idempotencyKey(), request.text()))),
+        Route.post("/v1/jobs", this::submit).taking("full"),
         Route.get("/v1/jobs", this::list).taking("all"),
         Route.get("/v1/jobs/{job}", this::status).taking("wait").asLight(),
         Route.delete("/v1/jobs/{job}", this::drop),
@@ -59,6 +57,11 @@ final class JobRoutes {
                 request -> Summary.of(runs.cancel(request.variable("job"))))
             .asLight(),
         Route.get("/v1/jobs/{job}/report", this::report));
+  }
+
+  private Object submit(ApiRequest request) throws IOException {
+    return Map.of(
+        "job", jobs.submit(request.idempotencyKey(), request.text(), request.flag("full")));
   }
 
   private Object report(ApiRequest request) {

@@ -44,7 +44,7 @@ public final class Node implements AutoCloseable {
     Map<String, FlowFactory> flows =
         Map.of(
             Jobs.MATCH,
-            (run, snapshot) -> Jobs.matchFlow(run, snapshot.get()),
+            Jobs::matchFlow,
             Jobs.PREVIEW,
             (run, snapshot) -> Jobs.previewFlow(run, snapshot.get()),
             Entities.KIND,

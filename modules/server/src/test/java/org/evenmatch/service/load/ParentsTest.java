@@ -1,0 +1,159 @@
+package org.evenmatch.service.load;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.math.BigInteger;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.evenmatch.base.Wire;
+import org.evenmatch.files.FileNames;
+import org.evenmatch.files.FileRef;
+import org.evenmatch.format.ReadOptions;
+import org.evenmatch.match.IncrementalFlow;
+import org.evenmatch.match.Origin;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Which job a job builds on, and when it runs in full. */
+class ParentsTest extends NightsFixture {
+  private static final int RECORDS = 2000;
+  private static final int NIGHTS = Integer.getInteger("nights.count", 90);
+  private static final String JOB =
+      "{dataset: d, fields: {k: {from: v, normalize: [fold]}}, blocking: [[k]], threshold: 1,"
+          + " compare: [{field: id, levels: [{jaro_winkler: 0.8, weight: 2}]}]}";
+
+  private final Random random = new Random(1);
+  private String first;
+
+  @BeforeEach
+  void firstNight() throws IOException {
+    change(IntStream.range(0, RECORDS));
+    first = run(JOB);
+  }
+
+  @Test
+  void onlyJobsWithTheSamePairsAndLevelsAreKin() {
+    assertThat(result(first).origin()).isEqualTo(new Origin(null, null, Origin.NO_PARENT));
+    for (String other :
+        List.of(
+            JOB.replace("[fold]", "[]"),
+            JOB.replace("[[k]]", "[[k], [v]]"),
+            JOB.replace("0.8", "0.9"),
+            JOB.replace("jaro_winkler", "token_jaccard"))) {
+      assertThat(result(run(other)).origin().parent()).as(other).isNull();
+    }
+    String tuned = JOB.replace("weight: 2", "weight: 3").replace("threshold: 1", "prior: -1");
+    assertThat(result(run(tuned)).origin()).isEqualTo(new Origin(first, 0L, null));
+  }
+
+  @Test
+  void theParentHasTheLatestSnapshotAndThenTheSameWeights() throws IOException {
+    String tuned = JOB.replace("weight: 2", "weight: 3");
+    run(tuned);
+    assertThat(result(run(JOB)).origin().parent()).isEqualTo(first);
+    change(IntStream.of(1));
+    String later = run(tuned);
+    change(IntStream.of(2, RECORDS));
+    start(JOB, true);
+    drop(run(JOB));
+    assertThat(result(run(JOB)).origin()).isEqualTo(new Origin(later, 2L, null));
+  }
+
+  @Test
+  void aFullJobHasNoParentButCanBeOne() {
+    String full = finish(start(JOB, false));
+    assertThat(result(full).origin().parent()).isNull();
+    assertThat(result(run(JOB)).origin().parent()).isEqualTo(full);
+  }
+
+  @Test
+  void manyChangesLayersOrMasksMakeAFullJob() throws IOException {
+    limits = new IncrementalFlow.Limits(0.05, 3, 0.04);
+    assertThat(afterChanging(150).fullBecause()).contains("more than 5% of the records");
+    assertThat(afterChanging(1).parent()).isNotNull();
+    assertThat(afterChanging(1).parent()).isNotNull();
+    assertThat(result(run(JOB)).origin().parent()).as("nothing has changed").isNotNull();
+    assertThat(afterChanging(1).fullBecause()).contains("3 layers");
+    assertThat(afterChanging(95).parent()).isNotNull();
+    assertThat(afterChanging(1).fullBecause()).contains("outdated");
+  }
+
+  @Test
+  void theLossOfAnyInheritedFileMakesAFullJob() {
+    String parent = first;
+    for (int file = 0; file < jobFiles().size(); file++) {
+      files.lose(jobFiles().get(file).name());
+      String child = run(JOB);
+      assertThat(result(child).origin().fullBecause()).contains("building on " + parent);
+      drop(parent);
+      parent = child;
+    }
+    assertThat(answers(parent)).isEqualTo(expected(parent));
+  }
+
+  @Test
+  void manyNightsWithSevenKeptJobsStayFlat() throws IOException {
+    // Enough pairs to outweigh the manifests.
+    change(IntStream.range(RECORDS, 6 * RECORDS));
+    drop(first);
+    first = run(JOB);
+    long fullBytes = jobFiles().stream().mapToLong(FileRef::size).sum();
+    Deque<String> kept = new ArrayDeque<>(List.of(first));
+
+    int[] mostState = new int[2];
+    int full = 0;
+    for (int night = 0; night < NIGHTS; night++) {
+      full += afterChanging(12).parent() == null ? 1 : 0;
+      kept.add(cluster.read(state -> state.runs().all().getLast().id()));
+      if (kept.size() > 7) {
+        drop(kept.remove());
+      }
+      compact();
+      int oldest = number(kept.getFirst()) - limits.layers();
+      assertThat(jobFiles()).allMatch(file -> number(FileNames.owner(file.name())) > oldest);
+      int half = 2 * night / NIGHTS;
+      mostState[half] = Math.max(mostState[half], cluster.read(s -> Wire.encode(s.runs()).length));
+      assertThat(jobFiles().stream().mapToLong(FileRef::size).sum()).isLessThan(3 * fullBytes);
+    }
+    assertThat(full).isEqualTo(NIGHTS / limits.layers());
+
+    assertThat(mostState[1]).isLessThanOrEqualTo(mostState[0] * 11 / 10);
+    assertThat(answers(kept.getLast())).isEqualTo(expected(kept.getLast()));
+    kept.forEach(this::drop);
+    assertThat(jobFiles()).isEmpty();
+  }
+
+  private static int number(String job) {
+    return Integer.parseInt(job.substring("job-".length()));
+  }
+
+  private List<FileRef> jobFiles() {
+    return files.names().stream()
+        .filter(name -> name.startsWith("job-"))
+        .map(name -> cluster.read(state -> state.files().find(name)).orElseThrow())
+        .toList();
+  }
+
+  private Origin afterChanging(int records) throws IOException {
+    change(random.ints(0, RECORDS).distinct().limit(records));
+    return result(run(JOB)).origin();
+  }
+
+  /** The unused field makes the first segments too large for packs, as real ones are. */
+  private void change(IntStream ids) throws IOException {
+    String rows =
+        ids.mapToObj(id -> id + ",w" + random.nextInt(RECORDS / 8) + "," + noise() + "\n")
+            .collect(Collectors.joining("", "id,v,unused\n", ""));
+    ReadOptions options = ReadOptions.DEFAULT.withSource("a");
+    datasets.load("d", caller("k" + keys++), options, null, csv(rows), null);
+  }
+
+  private String noise() {
+    return new BigInteger(320, random).toString(36);
+  }
+}
