@@ -25,8 +25,21 @@ public final class Compression {
   /** Making a context takes longer than a short frame does, so a few are kept. */
   private static final int CONTEXTS_KEPT = Math.max(2, Runtime.getRuntime().availableProcessors());
 
-  private static final Queue<ZstdCompressCtx> PACKERS = new ArrayBlockingQueue<>(CONTEXTS_KEPT);
+  private static final int KEPT_ROOM_BYTES = 256 << 10;
+  private static final Queue<Packer> PACKERS = new ArrayBlockingQueue<>(CONTEXTS_KEPT);
   private static final Queue<ZstdDecompressCtx> UNPACKERS = new ArrayBlockingQueue<>(CONTEXTS_KEPT);
+
+  /** A context, with room for all but long frames. */
+  private static final class Packer {
+    final ZstdCompressCtx context = new ZstdCompressCtx().setLevel(LEVEL);
+    private byte[] kept = new byte[0];
+
+    byte[] room(int bytes) {
+      byte[] room = bytes <= kept.length ? kept : new byte[bytes];
+      kept = room.length <= KEPT_ROOM_BYTES ? room : kept;
+      return room;
+    }
+  }
 
   private Compression() {}
 
@@ -49,14 +62,15 @@ public final class Compression {
   }
 
   public static byte[] compress(byte[] source, int offset, int length) {
-    byte[] frame = new byte[(int) Zstd.compressBound(length)];
-    ZstdCompressCtx kept = PACKERS.poll();
-    ZstdCompressCtx context = kept != null ? kept : new ZstdCompressCtx().setLevel(LEVEL);
-    int size = context.compressByteArray(frame, 0, frame.length, source, offset, length);
-    if (!PACKERS.offer(context)) {
-      context.close();
+    Packer kept = PACKERS.poll();
+    Packer packer = kept != null ? kept : new Packer();
+    byte[] room = packer.room((int) Zstd.compressBound(length));
+    int size = packer.context.compressByteArray(room, 0, room.length, source, offset, length);
+    byte[] frame = Arrays.copyOf(room, size);
+    if (!PACKERS.offer(packer)) {
+      packer.context.close();
     }
-    return Arrays.copyOf(frame, size);
+    return frame;
   }
 
   /** Streams content of any size into a frame with a checksum, which only {@link #open} reads. */

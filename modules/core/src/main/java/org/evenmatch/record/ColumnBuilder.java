@@ -178,9 +178,7 @@ public final class ColumnBuilder {
     ColumnBuilder larger =
         new ColumnBuilder(
             sample.rows() * factor, sample.values() * factor, sample.byteSize() * factor);
-    for (int row = 0; row < sample.rows(); row++) {
-      larger.addRow(sample, row);
-    }
+    larger.addAll(sample);
     return larger;
   }
 

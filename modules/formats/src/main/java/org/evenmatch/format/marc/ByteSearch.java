@@ -15,10 +15,16 @@ final class ByteSearch {
     return ~(((difference & ~HIGH_BITS) + ~HIGH_BITS) | difference) & HIGH_BITS;
   }
 
+  /** The same, but cheaper, as bits above the lowest may be set wrongly. */
+  static long mayMatch(long word, int character) {
+    long difference = word ^ (ONES * character);
+    return (difference - ONES) & ~difference & HIGH_BITS;
+  }
+
   /** The first place of an ASCII character other than NUL, or {@code to}. */
   static int indexOf(byte[] bytes, int character, int from, int to) {
     for (int at = from; at < to; at += Long.BYTES) {
-      long found = matches(ByteReader.paddedLongAt(bytes, at), character);
+      long found = mayMatch(ByteReader.paddedLongAt(bytes, at), character);
       if (found != 0) {
         return Math.min(to, at + (Long.numberOfTrailingZeros(found) >>> 3));
       }

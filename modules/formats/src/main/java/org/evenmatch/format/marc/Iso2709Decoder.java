@@ -79,18 +79,17 @@ final class Iso2709Decoder {
   }
 
   private boolean needsNoDecoding(MarcRecord copy) {
-    byte[] bytes = copy.bytes();
+    byte[] bytes = copy.paddedBytes();
     int end = copy.size();
     long all = 0;
     long escapes = 0;
     long exclamations = 0;
     int terminators = 0;
     for (int at = MarcLeader.LENGTH; at < end; at += Long.BYTES) {
-      long word =
-          at + Long.BYTES <= end ? ByteReader.longAt(bytes, at) : ByteReader.wordAt(bytes, at, end);
+      long word = ByteReader.longAt(bytes, at);
       all |= word;
-      escapes |= ByteSearch.matches(word, ESCAPE);
-      exclamations |= ByteSearch.matches(word, '!');
+      escapes |= ByteSearch.mayMatch(word, ESCAPE);
+      exclamations |= ByteSearch.mayMatch(word, '!');
       terminators += Long.bitCount(ByteSearch.matches(word, Constants.FT));
     }
     return (charset == null || charset.equals(UTF_8))

@@ -17,6 +17,32 @@ final class MarcCarrier {
   private static final String MICROOPAQUE = "microopaque";
   private static final String MICROFORM = "microform";
 
+  private static final Phrases MICROFORM_WORDS =
+      new Phrases("microf", "mikrof", "microo", "micro-o", "microcard", "microprint");
+  private static final Phrases ONLINE_WORDS =
+      new Phrases(
+          "online",
+          "electronic re",
+          "computer file",
+          "en ligne",
+          "en línea",
+          "lectronique",
+          "elektronische ress",
+          "recurso electr",
+          "risorsa elettr");
+  private static final Phrases DISC_WORDS =
+      new Phrases("cd-rom", "dvd-rom", "computer dis", "optical disc");
+  private static final Phrases LARGE_PRINT_WORDS =
+      new Phrases(
+          "large print",
+          "large-print",
+          "large type",
+          "lg. print",
+          "grossdruck",
+          "großdruck",
+          "gros caract",
+          "letra grande");
+
   /** Starts what accompanies an item, unless it only adds up pages. */
   private static final Pattern PLUS =
       Pattern.compile("\\+(?! *\\[?[0-9]+]? *(?:p|pages|l|leaves)\\b)");
@@ -129,10 +155,17 @@ final class MarcCarrier {
   }
 
   private void readAccompanying(int extent) {
-    String[] parts = PLUS.split(text(extent, "a"), 2);
-    if (ofWords(parts[0]).isEmpty() && type != 'm') {
-      accompanying = ofWords((parts.length > 1 ? parts[1] : "") + " " + text(extent, "e"));
+    String[] parts = splitExtent(extent);
+    String beside = text(extent, "e");
+    if ((parts.length > 1 || !beside.isEmpty()) && type != 'm' && ofWords(parts[0]).isEmpty()) {
+      accompanying = ofWords((parts.length > 1 ? parts[1] : "") + " " + beside);
     }
+  }
+
+  /** The item's own extent, and that of what accompanies it if that follows. */
+  private String[] splitExtent(int field) {
+    String extent = text(field, "a");
+    return extent.indexOf('+') < 0 ? new String[] {extent} : PLUS.split(extent, 2);
   }
 
   /** The carrier of a 007 or a 338, which are also given for what accompanies the item. */
@@ -171,7 +204,7 @@ final class MarcCarrier {
       case 250 -> name(ofLettering(describe(field, "a")));
       case 254, 347, 538 -> describe(field, "ab");
       case 300 -> {
-        name(ofWords(PLUS.split(text(field, "a"), 2)[0]));
+        name(ofWords(splitExtent(field)[0]));
         name(ofLettering(text(field, "b")));
         describe(field, "ac");
       }
@@ -214,7 +247,9 @@ final class MarcCarrier {
   private String describe(int field, String codes) {
     boolean wanted = "cdgijm".indexOf(type) >= 0;
     String text = wanted || codes.equals("a") ? text(field, codes) : "";
-    description += wanted ? " " + text : "";
+    if (wanted) {
+      description += " " + text;
+    }
     return text;
   }
 
@@ -237,7 +272,7 @@ final class MarcCarrier {
     if (text.length() < 6) {
       return "";
     }
-    if (has(text, "microf", "mikrof", "microo", "micro-o", "microcard", "microprint")) {
+    if (MICROFORM_WORDS.anyIn(text)) {
       if (has(text, "fich", "fisch")) {
         return MICROFICHE;
       }
@@ -245,35 +280,14 @@ final class MarcCarrier {
           ? MICROFILM
           : has(text, "opaque", "card", "microprint") ? MICROOPAQUE : MICROFORM;
     }
-    if (has(
-        text,
-        "online",
-        "electronic re",
-        "computer file",
-        "en ligne",
-        "en línea",
-        "lectronique",
-        "elektronische ress",
-        "recurso electr",
-        "risorsa elettr")) {
+    if (ONLINE_WORDS.anyIn(text)) {
       return ONLINE;
     }
-    return has(text, "cd-rom", "dvd-rom", "computer dis", "optical disc")
-        ? DISC
-        : ofLettering(text);
+    return DISC_WORDS.anyIn(text) ? DISC : ofLettering(text);
   }
 
   private static String ofLettering(String text) {
-    if (has(
-        text,
-        "large print",
-        "large-print",
-        "large type",
-        "lg. print",
-        "grossdruck",
-        "großdruck",
-        "gros caract",
-        "letra grande")) {
+    if (LARGE_PRINT_WORDS.anyIn(text)) {
       return LARGE_PRINT;
     }
     return text.contains("braille") ? "braille" : "";

@@ -1,5 +1,6 @@
 package org.evenmatch.format.marc;
 
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.List;
@@ -314,10 +315,10 @@ final class MarcFields {
   private static String year(MarcRecord record, String fixed) {
     // With the date type q, the coded year is only the start of a range, such as 1800 to 1899.
     String coded = fixed.length() < 11 || fixed.charAt(6) == 'q' ? "" : fixed.substring(7, 11);
-    if (YEAR.matcher(coded).matches() && !isGuess(record, coded)) {
+    if (isYear(coded) && !isGuess(record, coded)) {
       // A reprint has its own year and the original's, which cataloguers put in either order.
       String second = fixed.length() < 15 || fixed.charAt(6) != 'r' ? "" : fixed.substring(11, 15);
-      return second.compareTo(coded) > 0 && YEAR.matcher(second).matches() ? second : coded;
+      return second.compareTo(coded) > 0 && isYear(second) ? second : coded;
     }
     for (int field = 0; field < record.fields(); field++) {
       if (isImprint(record.key(field))) {
@@ -328,6 +329,13 @@ final class MarcFields {
       }
     }
     return "";
+  }
+
+  /** Whether a code of four characters, or of none, is a {@link #YEAR}. */
+  private static boolean isYear(String code) {
+    byte[] digits = code.getBytes(StandardCharsets.ISO_8859_1);
+    int year = Iso2709Layout.number(digits, 0, digits.length);
+    return year >= 1000 && year < 2100;
   }
 
   /** Whether a round year only stands for an imprint's decade or century, such as "[189-?]". */

@@ -213,6 +213,12 @@ final class MarcRecord {
     return bytes.array();
   }
 
+  /** The same bytes, followed by eight zeros. */
+  byte[] paddedBytes() {
+    ByteWriter.setLong(bytes.room(Long.BYTES), size(), 0);
+    return bytes();
+  }
+
   int size() {
     return bytes.size();
   }
