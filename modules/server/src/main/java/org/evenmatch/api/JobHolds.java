@@ -67,7 +67,10 @@ final class JobHolds {
   }
 
   private RunInfo hold(ApiRequest request, @Nullable String reader, boolean continues) {
-    RunInfo run = leases.hold(named.apply(request), reader, continues || alwaysContinues);
+    return requireEnded(leases.hold(named.apply(request), reader, continues || alwaysContinues));
+  }
+
+  static RunInfo requireEnded(RunInfo run) {
     if (!run.state().ended()) {
       throw HttpFailure.conflict(
           run.id() + " is " + run.state().label() + " and not committed yet");

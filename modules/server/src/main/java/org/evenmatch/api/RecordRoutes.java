@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import org.evenmatch.base.Failure;
-import org.evenmatch.base.MemoryUse;
 import org.evenmatch.format.output.OutputFormat;
 import org.evenmatch.io.RecordExport;
 import org.evenmatch.metadata.RunInfo;
@@ -13,7 +12,7 @@ import org.evenmatch.service.RecordExports;
 
 /** Reading a data set's live records. */
 final class RecordRoutes {
-  private record Begun(String export, @JsonUnwrapped PartLayout layout) {}
+  private record Begun(String export, @JsonUnwrapped PartedTables.Layout layout) {}
 
   private final Api.Services services;
   private final RecordExports exports;
@@ -44,7 +43,7 @@ final class RecordRoutes {
 
   private Begun parts(ApiRequest request) {
     RunInfo run = begin(request);
-    return new Begun(run.id(), PartLayout.of(services.cluster(), exports.open(run).parts()));
+    return new Begun(run.id(), PartedTables.layout(services.cluster(), exports.open(run).parts()));
   }
 
   private RunInfo begin(ApiRequest request) {
@@ -61,8 +60,7 @@ final class RecordRoutes {
     if (format != null && !OutputFormat.named(format).equals(export.format())) {
       throw Failure.badInput(run.id() + " was begun for the format " + export.format().label());
     }
-    return PartLayout.download(
-        request, export.format(), export.parts(), MemoryUse.EXPORT, export::write);
+    return PartedTables.download(request, export.format(), export.parts(), export::write);
   }
 
   private static String export(ApiRequest request) {

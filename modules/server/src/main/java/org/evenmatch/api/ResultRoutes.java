@@ -1,18 +1,14 @@
 package org.evenmatch.api;
 
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
-import java.io.OutputStream;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.BiFunction;
 import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.MemoryUse;
 import org.evenmatch.entity.EntityExplainer;
 import org.evenmatch.entity.EntityExplanation;
-import org.evenmatch.format.output.RowWriter;
-import org.evenmatch.format.output.TableFormat;
 import org.evenmatch.io.ResultTables;
 import org.evenmatch.metadata.RunInfo;
 import org.evenmatch.service.CommittedJob;
@@ -26,10 +22,6 @@ final class ResultRoutes {
   private static final int ENTITY_MEMBERS = 100;
 
   private record Explained(@JsonUnwrapped Explanation pair, @Nullable EntityExplanation entities) {}
-
-  private interface PartReader {
-    void read(int part, RowWriter rows);
-  }
 
   private final Api.Services services;
   private final JobHolds holds;
@@ -76,7 +68,7 @@ final class ResultRoutes {
     Results.Filter filter = filter(request);
     Results results = services.results();
     CommittedJob job = results.open(run);
-    return table(
+    return PartedTables.download(
         request,
         (format, out) ->
             ResultTables.openPairs(format, job.stored().idsRecur(filter.minScore()), out),
@@ -85,16 +77,17 @@ final class ResultRoutes {
             results.pairs(job, filter, part, batch -> ResultTables.writePairs(batch, rows)));
   }
 
-  private PartLayout pairParts(ApiRequest request, RunInfo run) {
+  private PartedTables.Layout pairParts(ApiRequest request, RunInfo run) {
     Results.Filter filter = filter(request);
-    return layout(services.results().parts(services.results().open(run), filter));
+    return PartedTables.layout(
+        services.cluster(), services.results().parts(services.results().open(run), filter));
   }
 
   private Download entities(ApiRequest request, RunInfo run) {
     String job = run.id();
     Double minScore = request.number("min_score");
     Entities entities = entitiesFor(request, job);
-    return table(
+    return PartedTables.download(
         request,
         ResultTables::openEntities,
         entities.prepare(job, minScore),
@@ -103,9 +96,10 @@ final class ResultRoutes {
                 job, minScore, part, (ids, of) -> ResultTables.writeEntities(ids, of, rows)));
   }
 
-  private PartLayout entityParts(ApiRequest request, RunInfo run) {
+  private PartedTables.Layout entityParts(ApiRequest request, RunInfo run) {
     String job = run.id();
-    return layout(entitiesFor(request, job).prepare(job, request.number("min_score")));
+    return PartedTables.layout(
+        services.cluster(), entitiesFor(request, job).prepare(job, request.number("min_score")));
   }
 
   /** The service, once it is clear that the caller may have these entities computed. */
@@ -152,33 +146,6 @@ final class ResultRoutes {
             .explainer(job, request.number("min_score"), results.lookUp(job));
     request.takeShare(MemoryUse.LOOK_UP);
     return new Explained(pair, entities.explain(one, other));
-  }
-
-  /** The part that the request names, or else all of them as one table. */
-  private Download table(
-      ApiRequest request,
-      BiFunction<TableFormat, OutputStream, RowWriter> table,
-      int parts,
-      PartReader reader) {
-    TableFormat format =
-        TableFormat.named(Objects.requireNonNullElse(request.optional("format"), "csv"));
-    MemoryUse use = request.all("record").isEmpty() ? MemoryUse.EXPORT : MemoryUse.LOOK_UP;
-    return PartLayout.download(
-        request,
-        format,
-        parts,
-        use,
-        (first, end, out) -> {
-          RowWriter rows = table.apply(format, out);
-          for (int part = first; part < end; part++) {
-            reader.read(part, rows);
-          }
-          rows.finish();
-        });
-  }
-
-  private PartLayout layout(int parts) {
-    return PartLayout.of(services.cluster(), parts);
   }
 
   private static Results.Filter filter(ApiRequest request) {
