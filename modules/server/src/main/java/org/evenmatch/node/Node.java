@@ -18,6 +18,7 @@ import org.evenmatch.service.CommittedJobs;
 import org.evenmatch.service.Entities;
 import org.evenmatch.service.Jobs;
 import org.evenmatch.service.ReadLeases;
+import org.evenmatch.service.RecordExports;
 import org.evenmatch.service.ResultCalls;
 import org.evenmatch.service.Results;
 import org.evenmatch.service.Verifier;
@@ -50,6 +51,8 @@ public final class Node implements AutoCloseable {
             (run, snapshot) -> Jobs.previewFlow(run, snapshot.get()),
             Entities.KIND,
             (run, snapshot) -> Entities.flow(committed, run, snapshot.get()),
+            RecordExports.KIND,
+            (run, snapshot) -> RecordExports.flow(run, snapshot.get()),
             Publisher.KIND,
             (run, snapshot) -> Publisher.flow(cluster.metadata(), committed, run, snapshot.get()),
             Compaction.KIND,
