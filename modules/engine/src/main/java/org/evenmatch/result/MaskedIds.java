@@ -1,7 +1,6 @@
 package org.evenmatch.result;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import org.evenmatch.files.FileRange;
@@ -21,8 +20,6 @@ final class MaskedIds {
   private final MaskedFile source;
   private final List<byte[]> sections = new ArrayList<>();
   private @Nullable Dictionary masked;
-  private byte[] lastPacked = new byte[0];
-  private Column lastIds = Column.missing(0);
 
   MaskedIds(FileSource files, MaskedFile source) {
     this.files = files;
@@ -35,27 +32,14 @@ final class MaskedIds {
     return new ResultFile.Members(packedIds, source.mask().isEmpty() ? null : this);
   }
 
-  /** Decodes a section's ids, unless that was the last section to be decoded. */
-  Column unpack(byte[] packedIds) {
-    if (!Arrays.equals(packedIds, lastPacked)) {
-      lastIds = PackedIds.unpack(packedIds);
-    }
-    lastPacked = packedIds;
-    return lastIds;
-  }
-
-  boolean has(byte[] packedIds, int row) {
+  BitSet rowsIn(Column ids) {
     if (masked == null) {
       masked = read();
     }
-    Column ids = unpack(packedIds);
-    return masked.find(ids.bytes(), ids.start(row), ids.start(row + 1)) >= 0;
-  }
-
-  BitSet rowsIn(byte[] packedIds) {
     BitSet rows = new BitSet();
-    for (int row = 0, end = unpack(packedIds).rows(); row < end; row++) {
-      if (has(packedIds, row)) {
+    int[] starts = ids.valueStarts();
+    for (int row = 0; masked.size() > 0 && row < ids.rows(); row++) {
+      if (masked.find(ids.bytes(), starts[row], starts[row + 1]) >= 0) {
         rows.set(row);
       }
     }

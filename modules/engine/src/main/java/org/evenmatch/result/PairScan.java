@@ -34,9 +34,6 @@ import org.jspecify.annotations.Nullable;
 public record PairScan(MaskedFile file, double minScore, List<String> records, int page, int skip) {
   private static final int MAX_PAIRS = 1 << 17;
 
-  /** Of a section with so many ids for each selected pair, only those that occur are sent. */
-  private static final int IDS_PER_SPARSE_PAIR = 16;
-
   /** Some pairs, and the request for the rest if there may be more. */
   public record Answer(List<Found> sections, @Nullable PairScan next) implements Packed {}
 
@@ -147,9 +144,9 @@ public record PairScan(MaskedFile file, double minScore, List<String> records, i
     private final Int2IntOpenHashMap numbers = new Int2IntOpenHashMap();
     private final IntArrayList named = new IntArrayList();
 
-    Excerpt(Column ids, @Nullable IdSet asked) {
+    Excerpt(Column ids, IdSet asked) {
       this.ids = ids;
-      this.members = asked == null ? new BitSet() : asked.rowsIn(ids);
+      this.members = asked.rowsIn(ids);
     }
 
     int numberOf(int member) {
@@ -179,7 +176,8 @@ public record PairScan(MaskedFile file, double minScore, List<String> records, i
 
     Collector(ResultFile.Section section, @Nullable IdSet asked, int limit) {
       this.section = section;
-      this.excerpt = asked == null ? null : new Excerpt(section.ids(), asked);
+      this.excerpt =
+          asked == null ? null : new Excerpt(PackedIds.unpack(section.packedIds()), asked);
       this.limit = limit;
     }
 
@@ -198,20 +196,8 @@ public record PairScan(MaskedFile file, double minScore, List<String> records, i
     }
 
     Found found() {
-      if (excerpt != null) {
-        return new Found(excerpt.packedIds(), count, out.toArray());
-      }
-      if (count * IDS_PER_SPARSE_PAIR > section.packedIds().length / ResultFile.BYTES_PER_ID) {
-        return new Found(section.packedIds(), count, out.toArray());
-      }
-      Excerpt named = new Excerpt(section.ids(), null);
-      ByteWriter pairs = new ByteWriter();
-      for (ByteReader in = new ByteReader(out.array(), 0, out.size()); in.hasMore(); ) {
-        pairs.writeVar(named.numberOf(in.readVarInt()));
-        pairs.writeVar(named.numberOf(in.readVarInt()));
-        pairs.writeVar(in.readVar());
-      }
-      return new Found(named.packedIds(), count, pairs.toArray());
+      return new Found(
+          excerpt == null ? section.packedIds() : excerpt.packedIds(), count, out.toArray());
     }
 
     @Override

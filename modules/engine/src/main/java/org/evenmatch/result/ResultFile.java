@@ -4,8 +4,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.function.IntPredicate;
 import java.util.function.LongPredicate;
+import java.util.function.Supplier;
 import org.evenmatch.base.ByteReader;
 import org.evenmatch.base.Failure;
 import org.evenmatch.files.FileRef;
@@ -30,9 +30,6 @@ public record ResultFile(List<Section> sections) {
 
   private static final int OLDEST = 1;
 
-  /** About what a packed id takes. */
-  static final int BYTES_PER_ID = 4;
-
   /** Some members and pages about them. */
   public record Section(Members members, List<Page> pages) {
     /** A section without masked members. */
@@ -46,8 +43,9 @@ public record ResultFile(List<Section> sections) {
 
     /** Decodes the ids, masked ones too. A member's number is its row. */
     public Column ids() {
-      MaskedIds mask = members.pending;
-      return mask == null ? PackedIds.unpack(packedIds()) : mask.unpack(packedIds());
+      Column ids = PackedIds.unpack(members.packedIds);
+      members.findMasked(() -> ids);
+      return ids;
     }
   }
 
@@ -57,7 +55,6 @@ public record ResultFile(List<Section> sections) {
 
     private final byte[] packedIds;
     private BitSet masked = new BitSet(0);
-    private long lookUps;
 
     /** Null once {@link #masked} is right. */
     private @Nullable MaskedIds pending;
@@ -68,21 +65,15 @@ public record ResultFile(List<Section> sections) {
     }
 
     private BitSet masked() {
-      if (pending != null) {
-        masked = pending.rowsIn(packedIds);
-        pending = null;
-      }
+      findMasked(() -> PackedIds.unpack(packedIds));
       return masked;
     }
 
-    /** Tells the masked members for so many pairs. Those of a few pairs are looked up singly. */
-    private IntPredicate maskedFor(long pairs) {
-      MaskedIds mask = pending;
-      lookUps += 2 * pairs;
-      if (mask != null && lookUps < packedIds.length / BYTES_PER_ID) {
-        return member -> mask.has(packedIds, member);
+    private void findMasked(Supplier<Column> ids) {
+      if (pending != null) {
+        masked = pending.rowsIn(ids.get());
+        pending = null;
       }
-      return masked()::get;
     }
   }
 
@@ -101,13 +92,13 @@ public record ResultFile(List<Section> sections) {
     public void scan(LongPredicate wanted, PageShape.PairVisitor pairs) {
       boolean[] selected = select(wanted);
       if (selected != null) {
-        codes.scan(selected, shape.toPairs(unmasked(count(selected), pairs)));
+        codes.scan(selected, shape.toPairs(unmasked(pairs)));
       }
     }
 
     /** Visits those of them that have one of these members. */
     void scan(LongPredicate wanted, BitSet some, PageShape.PairVisitor pairs) {
-      scanStored(wanted, some, unmasked(places(), pairs));
+      scanStored(wanted, some, unmasked(pairs));
     }
 
     /** Visits the rows of a rectangular page, as {@link RowBits#scan} does. */
@@ -156,24 +147,16 @@ public record ResultFile(List<Section> sections) {
           at.columns());
     }
 
-    private PageShape.PairVisitor unmasked(int most, PageShape.PairVisitor pairs) {
-      if (members.pending == null && members.masked.isEmpty()) {
+    private PageShape.PairVisitor unmasked(PageShape.PairVisitor pairs) {
+      BitSet masked = members.masked();
+      if (masked.isEmpty()) {
         return pairs;
       }
-      IntPredicate masked = members.maskedFor(most);
       return (left, right, outcome) -> {
-        if (!masked.test(left) && !masked.test(right)) {
+        if (!masked.get(left) && !masked.get(right)) {
           pairs.accept(left, right, outcome);
         }
       };
-    }
-
-    private int count(boolean[] selected) {
-      int count = 0;
-      for (int i = 0; i < selected.length; i++) {
-        count += selected[i] ? codes.counts()[i] : 0;
-      }
-      return count;
     }
 
     private void scanStored(LongPredicate wanted, BitSet some, PageShape.PairVisitor pairs) {
