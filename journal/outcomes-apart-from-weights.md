@@ -34,4 +34,4 @@ The cost is that a job which reuses a result must read its files once, on their 
 ## Later: factored pages
 
 [Factored pages](factored-tiles.md) count their pairs by score, so their headers and the manifest's count hold only for the job's weights, and their files differ between weights. Their lines still give every pair's levels under any weights.
-A summary for other weights must decode those pages, which `FileAudit` does not do.
+A job with other weights [writes those pages again](new-weights.md).
