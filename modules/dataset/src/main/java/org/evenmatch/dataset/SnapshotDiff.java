@@ -6,9 +6,12 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.ObjIntConsumer;
 import java.util.stream.Stream;
+import org.evenmatch.base.ByteWriter;
 import org.evenmatch.base.Failure;
 import org.evenmatch.files.FileRef;
+import org.evenmatch.record.RecordChunk;
 import org.evenmatch.task.FlowContext;
 import org.evenmatch.task.PrefixedFlowContext;
 import org.evenmatch.task.Stage;
@@ -93,6 +96,12 @@ public final class SnapshotDiff {
     }
     requireEqual("growth", growth, diff.cameRecords() - diff.wentRecords());
     return Optional.of(diff);
+  }
+
+  /** Writes the digest by which a row of a chunk is compared when every column counts. */
+  public static ObjIntConsumer<ByteWriter> digests(RecordChunk chunk) {
+    DiffFields.Digests digests = new DiffFields.Digests(DiffFields.of(null), chunk);
+    return (out, row) -> digests.write(row, out);
   }
 
   public long wentRecords() {
