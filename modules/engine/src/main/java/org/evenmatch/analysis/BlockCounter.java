@@ -94,7 +94,7 @@ final class BlockCounter {
     this.sorter = new EntrySorter(codes.bodies(), layout.markBytes());
     this.big = layout.big().new Index();
     this.bodies = bodies;
-    this.withFirstKeys = !layout.code().isForLargeRecords() && new KeyPrefixes(job).arePossible();
+    this.withFirstKeys = !layout.code().hasLargeRecords() && new KeyPrefixes(job).arePossible();
     this.mostTextBytes = EntryGroups.blockBytes(groupBytes);
     this.watched = watched;
     this.checksKeys = bodies != Bodies.COUNTED;

@@ -78,13 +78,13 @@ public record EntryCode(
     return bodyBytes / ratio;
   }
 
-  public boolean isForLargeRecords() {
+  public boolean hasLargeRecords() {
     return references != null;
   }
 
   /** Whether the copies of bodies that it saves outweigh a round trip: see {@link KeptRecords}. */
   public boolean paysToSendKeysFirst() {
-    return isForLargeRecords()
+    return hasLargeRecords()
         && (keysARecord - COPIES_WITH_KEYS_FIRST) * bodyBytes > keysARecord * BYTES_A_ROUND_TRIP;
   }
 

@@ -114,7 +114,7 @@ final class EntryWriter {
     takeKeys(prepared, row, hasTooManyKeys(count, count - bigNumbers.size()) ? 0 : count);
     // Members of big blocks and entries of wide records lack the first key.
     leftOut =
-        !layout.code().isForLargeRecords()
+        !layout.code().hasLargeRecords()
                 && bigNumbers.isEmpty()
                 && count <= FEW_KEYS
                 && sentKeys.isCoded(keys, order[0])

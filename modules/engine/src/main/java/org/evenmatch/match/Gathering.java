@@ -91,7 +91,7 @@ final class Gathering {
       taken
           .getFirst()
           .samplePart(granularity)
-          .filter(_ -> !round.layout().code().isForLargeRecords())
+          .filter(_ -> !round.layout().code().hasLargeRecords())
           .ifPresent(part -> inputs.add(round.stage().partitions(part, partition, partition + 1)));
       GatherWork work = new GatherWork(pieces, granularity.memberBytes(), inputs.size() > 1);
       tasks.add(new Task<>(work, inputs, worker, 0, cost));
