@@ -74,6 +74,7 @@ public final class Api implements AutoCloseable {
             new OverrideRoutes(services.overrides(), datasets).routes(),
             new JobRoutes(services.runs(), services.jobs()).routes(),
             new ResultRoutes(services).routes(),
+            new RecordRoutes(services).routes(),
             new CatalogueRoutes(services, datasets).routes(),
             Assets.routes())
         .flatMap(List::stream)

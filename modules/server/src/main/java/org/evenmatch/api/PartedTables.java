@@ -1,5 +1,6 @@
 package org.evenmatch.api;
 
+import java.io.IOException;
 import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -9,6 +10,7 @@ import java.util.function.BiFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.evenmatch.base.MemoryUse;
+import org.evenmatch.format.output.OutputFormat;
 import org.evenmatch.format.output.RowWriter;
 import org.evenmatch.format.output.TableFormat;
 import org.evenmatch.membership.Cluster;
@@ -27,6 +29,11 @@ final class PartedTables {
     void read(int part, RowWriter rows);
   }
 
+  /** Writes the parts from {@code first} up to {@code end} as one file. */
+  interface PartsWriter {
+    void write(int first, int end, OutputStream out) throws IOException;
+  }
+
   private PartedTables() {}
 
   /** The part that the request names, or else all of them as one table. */
@@ -37,17 +44,28 @@ final class PartedTables {
       PartReader reader) {
     TableFormat format =
         TableFormat.named(Objects.requireNonNullElse(request.optional("format"), "csv"));
+    return download(
+        request,
+        format,
+        parts,
+        (first, end, out) -> {
+          RowWriter rows = table.apply(format, out);
+          for (int part = first; part < end; part++) {
+            reader.read(part, rows);
+          }
+          rows.finish();
+        });
+  }
+
+  /** The same for a file of any format. */
+  static Download download(ApiRequest request, OutputFormat format, int parts, PartsWriter file) {
     boolean whole = request.optional("part") == null;
     int first = request.integer("part", 0, 0, Math.max(0, parts - 1));
     int end = whole ? parts : Math.min(parts, first + 1);
     Download.Writer writer =
         out -> {
           request.takeShare(request.all("record").isEmpty() ? MemoryUse.EXPORT : MemoryUse.LOOK_UP);
-          RowWriter rows = table.apply(format, out);
-          for (int part = first; part < end; part++) {
-            reader.read(part, rows);
-          }
-          rows.finish();
+          file.write(first, end, out);
         };
     return new Download(
         format.contentType(), ResumedStream.from(request.optional("resume"), writer));

@@ -18,6 +18,7 @@ import org.evenmatch.service.CommittedJobs;
 import org.evenmatch.service.Entities;
 import org.evenmatch.service.Jobs;
 import org.evenmatch.service.ReadLeases;
+import org.evenmatch.service.RecordExports;
 import org.evenmatch.service.ResultCalls;
 import org.evenmatch.service.Results;
 import org.evenmatch.service.Verifier;
@@ -50,6 +51,8 @@ public final class Node implements AutoCloseable {
             (run, snapshot) -> Jobs.previewFlow(run, snapshot.get()),
             Entities.KIND,
             (run, pinned) -> Entities.flow(committed, run, pinned),
+            RecordExports.KIND,
+            (run, snapshot) -> RecordExports.flow(run, snapshot.get()),
             Publisher.KIND,
             (run, snapshot) -> Publisher.flow(cluster.metadata(), committed, run, snapshot.get()),
             Compaction.KIND,
@@ -60,7 +63,6 @@ public final class Node implements AutoCloseable {
     Datasets datasets = new Datasets(cluster, rpc, store, folder.part("uploads"), budget);
     Compactor.start(cluster);
     Entities entities = new Entities(runs, store, committed);
-    Publications publications = new Publications(cluster, store);
     ResultCalls calls = new ResultCalls(cluster, rpc, store);
     own(
         new Api(
@@ -72,14 +74,14 @@ public final class Node implements AutoCloseable {
                 stages,
                 runs,
                 datasets,
-                new Overrides(cluster.metadata(), store, publications::membersWith),
+                new Overrides(cluster.metadata(), store),
                 new Jobs(cluster, runs, store, committed),
                 new ReadLeases(cluster),
                 new Results(committed, calls),
                 entities,
                 new Verifier(store, files -> store.check(files).describeFaults(), committed, calls),
                 new Publisher(cluster, store, runs, committed, entities),
-                publications)));
+                new Publications(cluster, store))));
     own(IdleGc.start(stages::isIdle));
     ExchangeWarmUp warmUp =
         new ExchangeWarmUp(rpc, stages.partitions(), () -> cluster.peers().size());
