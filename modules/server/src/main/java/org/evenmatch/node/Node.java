@@ -63,6 +63,7 @@ public final class Node implements AutoCloseable {
     Datasets datasets = new Datasets(cluster, rpc, store, folder.part("uploads"), budget);
     Compactor.start(cluster);
     Entities entities = new Entities(runs, store, committed);
+    Publications publications = new Publications(cluster, store);
     ResultCalls calls = new ResultCalls(cluster, rpc, store);
     own(
         new Api(
@@ -74,14 +75,14 @@ public final class Node implements AutoCloseable {
                 stages,
                 runs,
                 datasets,
-                new Overrides(cluster.metadata(), store),
+                new Overrides(cluster.metadata(), store, publications::membersWith),
                 new Jobs(cluster, runs, store, committed),
                 new ReadLeases(cluster),
                 new Results(committed, calls),
                 entities,
                 new Verifier(store, files -> store.check(files).describeFaults(), committed, calls),
                 new Publisher(cluster, store, runs, committed, entities),
-                new Publications(cluster, store))));
+                publications)));
     own(IdleGc.start(stages::isIdle));
     ExchangeWarmUp warmUp =
         new ExchangeWarmUp(rpc, stages.partitions(), () -> cluster.peers().size());
