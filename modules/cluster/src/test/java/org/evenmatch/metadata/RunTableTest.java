@@ -1,5 +1,9 @@
 package org.evenmatch.metadata;
 
+import java.util.concurrent.TimeUnit;
+import java.util.Set;
+import org.evenmatch.schedule.RunKey;
+import org.evenmatch.schedule.LostFiles;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -279,6 +283,37 @@ class RunTableTest {
     Wire.decode(logged, CommitRun.class).apply(state);
     assertThat(keep).noneMatch(state.files()::isGarbage);
     assertThat(state.files().isGarbage(mixed.getLast().name())).isTrue();
+  }
+
+  @Test
+  void neitherACommitNorTheStateGrowsWithInheritedFiles() {
+    List<String> keep = IntStream.range(0, 2000).mapToObj(task -> accept(task).name()).toList();
+    int[] sizes = new int[5];
+    for (int night = 0; night < sizes.length; night++) {
+      List<String> rest = keep.subList(night, keep.size());
+      var commit = new CommitRun(id, 0, Map.of(), List.of(), rest, NOTHING, RunFigures.NONE, 5);
+      byte[] logged = Wire.encode(commit.abridged(state));
+      assertThat(night == 0 || logged.length < 500).isTrue();
+      Wire.decode(logged, CommitRun.class).apply(state);
+      byte[] snapshot = Wire.encode(state);
+      sizes[night] = snapshot.length;
+      assertThat(Wire.decode(snapshot, ClusterState.class).files().keptBy(id))
+          .isEqualTo(rest.stream().sorted().toList());
+      id = startOn("night " + night, id);
+    }
+    assertThat(sizes[4] - sizes[1]).isLessThan(3000);
+  }
+
+  @Test
+  void anInheritedFileCountsAsLostOnceItsHoldersHaveBeenDownForAWhile() {
+    FileRef file = accept(0);
+    commit(1, file);
+    LostFiles lost = new LostFiles(new RunKey(startOn("next", id), 0));
+    long later = TimeUnit.MINUTES.toNanos(1);
+    lost.suspect(file.name(), false, 0);
+    assertThat(lost.findOfInputRun(state, Set.of("z"), 1)).isEmpty();
+    assertThat(lost.findOfInputRun(state, Set.of("z"), later)).contains(file.name());
+    assertThat(lost.findOfInputRun(state, Set.of("a"), later)).isEmpty();
   }
 
   private String startOn(String key, String... inputs) {

@@ -70,6 +70,25 @@ class EngineTest {
   }
 
   @Test
+  void aJobBuildsOnTheLatestOfItsFamily() throws IOException {
+    engine.load(file("id,k,v\na,1,x\nb,1,y\nc,1,y\n"), ReadOptions.DEFAULT);
+    JobResult first = engine.run(JOB);
+    assertThat(engine.run(JOB.replace("[[k]]", "[[v]]")).report().parent()).isNull();
+    JobResult tuned = engine.run(JOB.replace("weight: 5", "weight: 7"));
+    assertThat(tuned.report().parent()).isEqualTo(first.report().job());
+    assertThat(tuned.report().comparisons()).isZero();
+
+    engine.load(file("id,k,v\nb,1,x\n"), ReadOptions.DEFAULT);
+    JobResult next = engine.run(JOB);
+    JobResult full = engine.runFull(JOB);
+    assertThat(next.report().changedRecords()).isOne();
+    assertThat(full.report().parent()).isNull();
+    assertThat(pairs(next)).containsExactlyInAnyOrderElementsOf(pairs(full));
+    assertThat(entities(next, 1)).isEqualTo(Map.of("a", "a", "b", "a", "c", "c"));
+    assertThat(pairs(tuned)).containsExactlyInAnyOrder("a b -5.0", "a c -5.0", "b c 7.0");
+  }
+
+  @Test
   void recordsFollowTheRulesOfFilesAndAJobKeepsItsSnapshot() throws IOException {
     engine.load(file("id,k,v\na,1,x\nb,1,y\n"), ReadOptions.DEFAULT);
     JobResult before = engine.run(JOB);

@@ -20,7 +20,7 @@ export function jobView(job) {
       timeline(report),
       card("Pairs by score", report.scores.length ? scoreChart(report.scores, report.threshold) : note("No pairs are committed.")));
     if (status.state === "committed") {
-      cards.append(blocks(await get(`${path}/plan`)), recordSearch(path));
+      cards.append(blocks(await get(`${path}/plan`), report), recordSearch(path));
     }
     // A report costs the leader more the more workers it lists.
     return ["queued", "running"].includes(status.state) ? 2000 + 3 * report.workers.length : null;
@@ -43,6 +43,7 @@ function summary(status, report) {
       running && status.comparisons > 0 && ["Pairs scored", `${short(status.comparisons_done)} of ${short(status.comparisons)}`],
       committed && ["Records", count(report.records)],
       committed && ["Pairs", count(report.pairs)],
+      Boolean(report.parent) && [`Changed since ${report.parent}`, count(report.changed_records)],
       committed && ["Result", bytes(report.result_bytes)],
       ["Workers", count(report.workers.length)]),
     running && el("progress", { value: status.progress, "aria-label": "Progress of the phase" }),
@@ -66,7 +67,10 @@ function timeline(report) {
     retries.length > RETRIES && note(`The last ${RETRIES} of ${count(retries.length)} retries.`));
 }
 
-function blocks(plan) {
+function blocks(plan, report) {
+  if (report.parent && plan.largest_blocks.length === 0) {
+    return card("Largest blocks", note("This job looked only at blocks with changed records. A preview lists the largest of all blocks."));
+  }
   const row = (block) => [keyText(block.key), count(block.records), count(block.owned_pairs),
     count(block.sub_blocks), count(block.tiles), count(block.workers)];
   return wide(card("Largest blocks",
