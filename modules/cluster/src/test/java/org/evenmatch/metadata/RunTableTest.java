@@ -1,9 +1,5 @@
 package org.evenmatch.metadata;
 
-import java.util.concurrent.TimeUnit;
-import java.util.Set;
-import org.evenmatch.schedule.RunKey;
-import org.evenmatch.schedule.LostFiles;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -12,6 +8,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
@@ -22,6 +20,8 @@ import org.evenmatch.files.MemoryFiles;
 import org.evenmatch.metadata.legacy.CommitBatch;
 import org.evenmatch.metadata.legacy.DropDataset;
 import org.evenmatch.metadata.legacy.JoinMember;
+import org.evenmatch.schedule.LostFiles;
+import org.evenmatch.schedule.RunKey;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
