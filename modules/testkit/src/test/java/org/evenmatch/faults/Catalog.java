@@ -31,6 +31,10 @@ final class Catalog {
       List.of("r%d", "r%d", "r%d", "R %d", "é%d", "a,\"%d\"", "\uff21%d", "𠮷%d", "00%d");
   private static final List<String> GAPS = List.of("", " ", "\u00a0\u3000");
 
+  /** The later batches of a data set with this in its name are small enough to build on. */
+  static final String NIGHTLY = "-nightly-";
+
+  private final boolean nightly;
   private final long seed;
   private final int records;
   private final int giant;
@@ -44,6 +48,7 @@ final class Catalog {
   Catalog(long runSeed, String dataset, int size) {
     seed = new SplittableRandom(runSeed).nextLong() ^ dataset.hashCode();
     var random = new SplittableRandom(seed);
+    nightly = dataset.contains(NIGHTLY);
     manyKeys = Math.floorMod(seed, 3) == 0;
     records = random.nextInt(size / 4, size + 1) / (manyKeys ? 2 : 1);
     giant = random.nextInt(size / 60, size / 30 + 1);
@@ -62,7 +67,7 @@ final class Catalog {
   Batch batch(int number) {
     var random = new SplittableRandom(seed + 1 + number);
     int count =
-        number == 0 ? records : 1 + random.nextInt(records / (random.nextBoolean() ? 4 : 100));
+        number == 0 ? records : 1 + random.nextInt(records / (random.nextBoolean() && !nightly ? 4 : 100));
     if (number > 0 && random.nextInt(4) == 0) {
       List<String> ids = new ArrayList<>(Tags.ids(number));
       random.ints(count / 2, 0, records * 5 / 4).forEach(n -> ids.add(id(n)));

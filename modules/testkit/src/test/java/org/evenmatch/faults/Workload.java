@@ -48,6 +48,7 @@ final class Workload {
   private final ExecutorService threads = Executors.newCachedThreadPool();
   private final List<Future<?>> clients = new ArrayList<>();
   private final AtomicInteger datasetCount = new AtomicInteger();
+  private final AtomicInteger nightlyCount = new AtomicInteger();
   private final List<Dataset> datasets = new CopyOnWriteArrayList<>();
   private final List<Job> jobs = new CopyOnWriteArrayList<>();
   private final Set<String> open = ConcurrentHashMap.newKeySet();
@@ -88,6 +89,7 @@ final class Workload {
     }
     repeat(pause / 10, libraries::change);
     repeat(pause, libraries::runAndLookUp);
+    repeat(200, this::playNights);
   }
 
   /** The jobs that no runner has seen end. */
@@ -300,10 +302,7 @@ final class Workload {
       lock.unlock();
       return;
     }
-    while (wait.exit == 3 && !stopping) {
-      wait = writes.onJob(Op.Kind.WAIT, job);
-    }
-    open.remove(job);
+    wait = awaitEnd(wait);
     join(cancel);
     if (wait.ok()) {
       newestCommitted.accumulateAndGet(started, Math::max);
@@ -312,6 +311,39 @@ final class Workload {
         drop(job, random);
       }
     }
+  }
+
+  /** Follows each small batch of a further data set with a job that builds on the one before. */
+  private void playNights(SplittableRandom random) throws IOException, InterruptedException {
+    String name = prefix + Catalog.NIGHTLY + nightlyCount.incrementAndGet();
+    Catalog catalog = history.setup.catalog(name);
+    var dataset = new Dataset(name, catalog, new AtomicInteger(), new ReentrantReadWriteLock());
+    for (int night = 0; night < Tags.BATCHES && !stopping; night++) {
+      if (!writes.batch(name, night, catalog.batch(night), random).ok() && night == 0) {
+        return;
+      }
+      Op wait =
+          awaitEnd(
+              writes.run(
+                  name,
+                  false,
+                  id -> {
+                    jobs.add(new Job(id, dataset, History.now()));
+                    open.add(id);
+                  }));
+      if (wait.ok()) {
+        reads.report(wait.job);
+      }
+    }
+  }
+
+  private Op awaitEnd(Op first) throws IOException, InterruptedException {
+    Op wait = first;
+    while (wait.exit == 3 && !wait.job.isEmpty() && !stopping) {
+      wait = writes.onJob(Op.Kind.WAIT, wait.job);
+    }
+    open.remove(wait.job);
+    return wait;
   }
 
   /** Mostly drops the job under a read, which then waits for long enough to see its files go. */
