@@ -2,10 +2,12 @@ package org.evenmatch.catalogue;
 
 import java.util.Iterator;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
+import java.util.Spliterator;
+import java.util.Spliterators;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
 import org.evenmatch.catalogue.table.ByteSlice;
 import org.evenmatch.catalogue.table.HashSpan;
 import org.evenmatch.catalogue.table.KeyedRow;
@@ -98,8 +100,10 @@ public final class PublishedEntities {
         return Optional.of(
             new Entity(
                 current,
-                Stream.iterate(
-                    first, Objects::nonNull, _ -> values.hasNext() ? values.next() : null)));
+                Stream.concat(
+                    Stream.of(first),
+                    StreamSupport.stream(
+                        Spliterators.spliteratorUnknownSize(values, Spliterator.ORDERED), false))));
       }
       current = EntityEntries.successor(first);
     }

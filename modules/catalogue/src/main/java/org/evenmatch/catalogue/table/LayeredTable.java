@@ -1,7 +1,6 @@
 package org.evenmatch.catalogue.table;
 
 import java.util.List;
-import java.util.Objects;
 import java.util.stream.Stream;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSource;
@@ -54,8 +53,7 @@ public record LayeredTable(SortedTable base, List<SortedTable> overlays) {
   /** The values of one key, in order. They are read as the stream is. */
   public Stream<ByteSlice> find(FileSource files, ByteSlice key) {
     long hash = key.hash();
-    RowCursor rows = read(files, new HashSpan(hash, hash));
-    return Stream.iterate(rows.take(), Objects::nonNull, _ -> rows.take())
+    return read(files, new HashSpan(hash, hash)).stream()
         .filter(row -> row.key().equals(key))
         .map(KeyedRow::value);
   }

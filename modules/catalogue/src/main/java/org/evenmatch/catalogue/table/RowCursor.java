@@ -1,6 +1,8 @@
 package org.evenmatch.catalogue.table;
 
+import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Gives rows in the order of their keys. The rows may be kept. */
@@ -41,6 +43,13 @@ public abstract class RowCursor {
   /** Takes the next row only if it has the key of another. */
   public final @Nullable KeyedRow takeAt(KeyedRow key) {
     return isAt(key) ? take() : null;
+  }
+
+  /** The rows, which are taken as the stream is read. */
+  public final Stream<KeyedRow> stream() {
+    return Stream.iterate(
+            Optional.ofNullable(take()), Optional::isPresent, _ -> Optional.ofNullable(take()))
+        .map(Optional::get);
   }
 
   public final void forEach(Consumer<KeyedRow> rows) {
