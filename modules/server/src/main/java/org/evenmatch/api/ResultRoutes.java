@@ -28,7 +28,7 @@ final class ResultRoutes {
 
   ResultRoutes(Api.Services services) {
     this.services = services;
-    holds = new JobHolds(services.leases());
+    holds = new JobHolds(services.leases(), JobRoutes::job, false);
   }
 
   List<Route> routes() {
