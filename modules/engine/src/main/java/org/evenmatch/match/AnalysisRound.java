@@ -30,7 +30,7 @@ record AnalysisRound(
     BlockDistributionMatrix matrix,
     Stage<SaveHashesWork.Summary> hashes) {
   private static final double NANOS_PER_RECORD = 1000;
-  private static final double NANOS_PER_UNCHANGED_RECORD = 400;
+  private static final double NANOS_PER_UNCHANGED_RECORD = 150;
   private static final double NANOS_PER_HASHED_ROW = 50;
   private static final int HASHED_ROWS_PER_TASK = 1 << 20;
 

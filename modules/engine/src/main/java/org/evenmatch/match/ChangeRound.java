@@ -50,6 +50,17 @@ public record ChangeRound(
   private static final FileShares.Limits PART_WEIGHT = new FileShares.Limits(1 << 15, 1 << 20);
 
   private record Scanned(SnapshotPart.Piece live, KeyWork.Unchanged unchanged) {
+    /** The segment's file, with those of its holders that have the hashes too, if any has. */
+    FileRef place() {
+      FileRef file = live.segment().file();
+      FileRange hashes = unchanged.hashes();
+      List<String> both =
+          file.holders().stream()
+              .filter(holder -> hashes != null && hashes.file().holders().contains(holder))
+              .toList();
+      return both.isEmpty() ? file : file.heldBy(both);
+    }
+
     long weight() {
       return SEGMENT_WEIGHT + live.rows() * (unchanged.hashes() == null ? UNHASHED_WEIGHT : 1L);
     }
@@ -124,7 +135,7 @@ public record ChangeRound(
             flow,
             PassInput.CHANGE_PREFIX + "parts",
             List.copyOf(all.values()),
-            piece -> piece.live.segment().file(),
+            Scanned::place,
             Scanned::weight,
             PART_WEIGHT)
         .stream()
