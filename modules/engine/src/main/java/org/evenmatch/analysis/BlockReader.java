@@ -1,6 +1,7 @@
 package org.evenmatch.analysis;
 
 import org.evenmatch.analysis.change.Mix;
+import org.evenmatch.analysis.code.KeyCodec;
 import org.evenmatch.base.ByteReader;
 import org.evenmatch.task.TaskContext;
 import org.jspecify.annotations.Nullable;

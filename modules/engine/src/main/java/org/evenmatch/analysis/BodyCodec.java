@@ -1,6 +1,8 @@
 package org.evenmatch.analysis;
 
 import java.nio.charset.StandardCharsets;
+import org.evenmatch.analysis.code.PrefixCode;
+import org.evenmatch.analysis.code.PrefixDecoder;
 import org.evenmatch.base.ByteWriter;
 import org.evenmatch.record.Column;
 import org.evenmatch.record.ColumnBuilder;

@@ -1,6 +1,9 @@
 package org.evenmatch.analysis;
 
 import java.util.Arrays;
+import org.evenmatch.analysis.code.KeyCodec;
+import org.evenmatch.analysis.code.PrefixCode;
+import org.evenmatch.analysis.code.PrefixDecoder;
 import org.evenmatch.base.ByteWriter;
 import org.evenmatch.record.Column;
 import org.evenmatch.record.ColumnBuilder;

@@ -1,6 +1,12 @@
 package org.evenmatch.analysis;
 
 import java.util.stream.IntStream;
+import org.evenmatch.analysis.code.KeyCodec;
+import org.evenmatch.analysis.code.PairCode;
+import org.evenmatch.analysis.code.PrefixCode;
+import org.evenmatch.analysis.code.References;
+import org.evenmatch.analysis.code.RowTexts;
+import org.evenmatch.analysis.code.SymbolCounts;
 import org.evenmatch.base.ByteWriter;
 import org.evenmatch.dataset.Chunks;
 import org.evenmatch.dataset.SnapshotPart;

@@ -2,6 +2,10 @@ package org.evenmatch.analysis;
 
 import java.util.List;
 import java.util.function.ToLongFunction;
+import org.evenmatch.analysis.code.PairCode;
+import org.evenmatch.analysis.code.PrefixCode;
+import org.evenmatch.analysis.code.References;
+import org.evenmatch.analysis.code.SymbolCounts;
 import org.evenmatch.task.FlowContext;
 import org.evenmatch.task.TaskContext;
 import org.jspecify.annotations.Nullable;

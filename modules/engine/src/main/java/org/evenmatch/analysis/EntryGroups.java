@@ -6,6 +6,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.evenmatch.analysis.code.KeyCodec;
 import org.evenmatch.base.ByteReader;
 import org.evenmatch.task.TaskContext;
 import org.jspecify.annotations.Nullable;

@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.List;
 import org.evenmatch.analysis.change.ChangeKind;
 import org.evenmatch.analysis.change.Mix;
+import org.evenmatch.analysis.code.KeyCodec;
 import org.evenmatch.base.ByteReader;
 
 /**

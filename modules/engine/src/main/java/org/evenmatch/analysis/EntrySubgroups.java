@@ -2,6 +2,7 @@ package org.evenmatch.analysis;
 
 import java.util.List;
 import java.util.function.Consumer;
+import org.evenmatch.analysis.code.KeyCodec;
 import org.evenmatch.base.ByteReader;
 import org.evenmatch.base.ByteWriter;
 

@@ -6,6 +6,8 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Objects;
 import org.evenmatch.analysis.change.ChangeKind;
+import org.evenmatch.analysis.code.KeyCodec;
+import org.evenmatch.analysis.code.SentKeys;
 import org.evenmatch.base.ByteReader;
 import org.evenmatch.base.ByteWriter;
 import org.evenmatch.job.JobSpec;

@@ -1,6 +1,7 @@
 package org.evenmatch.analysis;
 
 import java.util.Arrays;
+import org.evenmatch.analysis.code.KeyCodec;
 import org.evenmatch.job.JobSpec;
 import org.evenmatch.job.Keys;
 import org.evenmatch.job.Preparer;

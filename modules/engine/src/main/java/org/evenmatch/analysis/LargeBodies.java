@@ -1,7 +1,11 @@
 package org.evenmatch.analysis;
 
+import java.io.Reader;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import org.evenmatch.analysis.code.PairCode;
+import org.evenmatch.analysis.code.RowTextReader;
+import org.evenmatch.analysis.code.RowTexts;
 import org.evenmatch.base.ByteReader;
 import org.evenmatch.base.ByteWriter;
 import org.evenmatch.record.Column;

@@ -1,5 +1,6 @@
 package org.evenmatch.analysis;
 
+import org.evenmatch.analysis.code.KeyCodec;
 import org.evenmatch.base.ByteReader;
 import org.evenmatch.base.ByteWriter;
 import org.evenmatch.task.TaskContext;

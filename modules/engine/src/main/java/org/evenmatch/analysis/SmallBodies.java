@@ -1,5 +1,7 @@
 package org.evenmatch.analysis;
 
+import java.io.Reader;
+import org.evenmatch.analysis.code.PrefixCode;
 import org.evenmatch.base.ByteWriter;
 
 /** Bodies as texts of the {@link BodyCodec} in a {@link PrefixCode}. */

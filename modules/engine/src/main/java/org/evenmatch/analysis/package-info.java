@@ -9,6 +9,7 @@
  *   <li>Other blocks: {@code CountWork}, {@code BlockCounter}, {@code OwnedPairs}
  *   <li>Records with many keys: {@code Probes}, {@code WideRecords}
  *   <li>Large records, whose keys go first: {@code KeptRecords}, {@code LateEntryWork}
+ *   <li>Change rounds: {@code ChangedKeyWork}, {@code PartScan}, {@code RetireWork}
  * </ul>
  */
 @NullMarked

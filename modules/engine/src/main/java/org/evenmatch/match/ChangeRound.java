@@ -14,6 +14,8 @@ import org.evenmatch.dataset.Snapshot;
 import org.evenmatch.dataset.SnapshotDiff;
 import org.evenmatch.dataset.SnapshotPart;
 import org.evenmatch.dataset.SnapshotParts;
+import org.evenmatch.files.FileRange;
+import org.evenmatch.files.FileRef;
 import org.evenmatch.job.JobSpec;
 import org.evenmatch.task.FlowContext;
 

@@ -94,7 +94,10 @@ public record MatchPass(
               }
             });
     Stage<MatchSummary> lightStage =
-        flow.submit(input.isOfChanges() ? PassInput.CHANGE_PREFIX + "light" : "light", MatchSummary.class, plan.light().tasks(plan.workers()));
+        flow.submit(
+            input.isOfChanges() ? PassInput.CHANGE_PREFIX + "light" : "light",
+            MatchSummary.class,
+            plan.light().tasks(plan.workers()));
 
     AnalysisReport found = findings.apply(plan);
     Stage<MatchSummary> early = earlyStages.get(plan.round().number());

@@ -1,4 +1,4 @@
-package org.evenmatch.analysis;
+package org.evenmatch.analysis.code;
 
 import java.util.Arrays;
 import org.evenmatch.base.ByteReader;
@@ -8,11 +8,11 @@ import org.evenmatch.base.ByteWriter;
  * Reads texts of a {@link PrefixCode}. Each look-up waits for the one before, so it works on
  * several lanes of texts at once, whose look-ups overlap.
  */
-final class PrefixDecoder {
-  static final int LANES = 4;
+public final class PrefixDecoder {
+  public static final int LANES = 4;
 
   /** The code needs this many bytes after it. */
-  static final int OVERRUN = Long.BYTES;
+  public static final int OVERRUN = Long.BYTES;
 
   /** So many look-ups never use more than one word's bits. */
   private static final int STEP = 56 / PrefixCode.MOST_BITS;
@@ -51,7 +51,7 @@ final class PrefixDecoder {
     }
   }
 
-  PrefixDecoder(PrefixCode code) {
+  public PrefixDecoder(PrefixCode code) {
     table = code.lookUp();
     Arrays.setAll(lanes, _ -> new Lane());
     for (int lane = 0; lane < LANES; lane++) {
@@ -60,7 +60,7 @@ final class PrefixDecoder {
   }
 
   /** Decodes one text that follows so many bits. Without an end, some stray bytes follow it. */
-  static byte[] decodeOne(PrefixCode code, byte[] bytes, int from, int to, int skippedBits) {
+  public static byte[] decodeOne(PrefixCode code, byte[] bytes, int from, int to, int skippedBits) {
     DecodingTable table = code.lookUp();
     ByteWriter text = new ByteWriter(64);
     int step = DecodingTable.FIRST_STEP;
@@ -75,7 +75,7 @@ final class PrefixDecoder {
   }
 
   /** Decodes the texts from each bound up to the next, as one lane each. */
-  void decode(byte[] code, int[] bounds) {
+  public void decode(byte[] code, int[] bounds) {
     for (int lane = 0; lane < LANES; lane++) {
       lanes[lane].position = 8L * bounds[lane];
       lanes[lane].end = 8L * bounds[lane + 1];
@@ -91,15 +91,15 @@ final class PrefixDecoder {
   }
 
   /** Holds each lane's texts end to end, and at least eight more bytes. */
-  byte[] text() {
+  public byte[] text() {
     return text;
   }
 
-  int start(int lane) {
+  public int start(int lane) {
     return lanes[lane].textStart;
   }
 
-  int end(int lane) {
+  public int end(int lane) {
     return lanes[lane].textEnd;
   }
 

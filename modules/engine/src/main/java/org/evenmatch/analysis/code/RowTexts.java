@@ -1,4 +1,4 @@
-package org.evenmatch.analysis;
+package org.evenmatch.analysis.code;
 
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
@@ -20,9 +20,9 @@ import org.jspecify.annotations.Nullable;
  * Only a field with one of the {@link References} has {@code shared}: the length of a prefix that
  * it leaves out.
  */
-final class RowTexts {
+public final class RowTexts {
   /** A value up to this length is copied as two words, whatever follows it. */
-  static final int SHORT = 2 * Long.BYTES;
+  public static final int SHORT = 2 * Long.BYTES;
 
   private static final int MOST_HEAD_BYTES = 10;
   private static final int SPARE = Math.max(SHORT, PairCode.PADDING) + Long.BYTES;
@@ -34,7 +34,7 @@ final class RowTexts {
   private int first;
 
   /** Makes the texts of the rows {@code from} up to {@code to}. */
-  RowTexts take(Column[] fields, int[] references, int from, int to) {
+  public RowTexts take(Column[] fields, int[] references, int from, int to) {
     first = from;
     int rows = to - from;
     starts = IntArrays.grow(starts, rows, 0);
@@ -66,20 +66,20 @@ final class RowTexts {
   }
 
   /** Holds the texts, each followed by spare bytes. */
-  byte[] array() {
+  public byte[] array() {
     return texts;
   }
 
-  int start(int row) {
+  public int start(int row) {
     return starts[row - first];
   }
 
-  int end(int row) {
+  public int end(int row) {
     return ends[row - first];
   }
 
   /** The bytes of a row's values, and one for each value and field. */
-  int weight(int row) {
+  public int weight(int row) {
     return weights[row - first];
   }
 

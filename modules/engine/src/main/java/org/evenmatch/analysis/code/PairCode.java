@@ -1,4 +1,4 @@
-package org.evenmatch.analysis;
+package org.evenmatch.analysis.code;
 
 import java.util.Arrays;
 import org.evenmatch.base.ByteReader;
@@ -18,7 +18,7 @@ import org.evenmatch.base.Huffman;
  * The text is padded with zeros to four equal quarters, which are decoded side by side. The starts
  * are those of the last three, in bits.
  */
-final class PairCode {
+public final class PairCode {
   /** A text needs so many spare bytes after it. */
   static final int PADDING = 16;
 
@@ -43,30 +43,30 @@ final class PairCode {
   private final int escapeBits;
 
   /** A packed model, and the bytes in which it writes the counted texts. */
-  record Trained(byte[] model, double bytes) {}
+  public record Trained(byte[] model, double bytes) {}
 
   /** Counts the pairs of sampled texts. */
-  static final class Counts {
+  public static final class Counts {
     private final long[] counts = new long[PAIRS];
 
-    void add(byte[] text, int from, int to) {
+    public void add(byte[] text, int from, int to) {
       for (int at = from; at + 1 < to; at += 2) {
         counts[(text[at] & 0xFF) | (text[at + 1] & 0xFF) << 8]++;
       }
     }
 
-    byte[] pack() {
+    public byte[] pack() {
       ByteWriter out = new ByteWriter();
       Arrays.stream(counts).forEach(out::writeVar);
       return Compression.compress(out);
     }
 
-    void addPacked(byte[] packed) {
+    public void addPacked(byte[] packed) {
       ByteReader in = new ByteReader(Compression.decompress(packed));
       Arrays.setAll(counts, pair -> counts[pair] + in.readVar());
     }
 
-    Trained train() {
+    public Trained train() {
       long[] seen = Arrays.stream(counts).filter(count -> count > 0).sorted().toArray();
       long rare = seen.length > MOST_CODES ? seen[seen.length - 1 - MOST_CODES] : 1;
       long[] weights = new long[PAIRS + 1];
@@ -83,7 +83,7 @@ final class PairCode {
     }
   }
 
-  PairCode(byte[] model) {
+  public PairCode(byte[] model) {
     byte[] lengths = Compression.decompress(model);
     int[] plain = Huffman.codes(lengths);
     escapeBits = lengths[ESCAPE];
@@ -106,7 +106,7 @@ final class PairCode {
   }
 
   /** Appends the code of a text. It writes zeros into the text's {@link #PADDING}. */
-  void write(byte[] text, int from, int to, ByteWriter scratch, ByteWriter out) {
+  public void write(byte[] text, int from, int to, ByteWriter scratch, ByteWriter out) {
     ByteWriter.setLong(text, to, 0);
     ByteWriter.setLong(text, to + Long.BYTES, 0);
     int words = Math.ceilDiv(to - from, PADDING);
@@ -138,7 +138,7 @@ final class PairCode {
   }
 
   /** Appends the text that is coded from a reader's position to its end, with its padding. */
-  void read(ByteReader in, ByteWriter text) {
+  public void read(ByteReader in, ByteWriter text) {
     int quarter = Integer.BYTES * in.readVarInt();
     long b = in.readVar();
     long c = in.readVar();

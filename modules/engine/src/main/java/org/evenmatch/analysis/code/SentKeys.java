@@ -1,4 +1,4 @@
-package org.evenmatch.analysis;
+package org.evenmatch.analysis.code;
 
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import org.evenmatch.base.ByteWriter;
@@ -9,17 +9,17 @@ import org.evenmatch.job.PreparedChunk;
  * Some records' keys, as {@link KeyCodec} writes them. It codes them rule by rule, which spares
  * branches.
  */
-final class SentKeys {
+public final class SentKeys {
   private final PrefixCode code;
   private final ByteWriter coded = new ByteWriter();
   private final ByteWriter scratch = new ByteWriter();
   private int[] starts = {};
 
-  SentKeys(PrefixCode code) {
+  public SentKeys(PrefixCode code) {
     this.code = code;
   }
 
-  void take(Keys keys) {
+  public void take(Keys keys) {
     coded.truncate(0);
     starts = IntArrays.grow(starts, keys.texts().size() + 1, 0);
     for (int text = 0; text < keys.texts().size(); text++) {
@@ -29,13 +29,13 @@ final class SentKeys {
   }
 
   /** Whether the key's text was kept, and its code is shorter than its hash. */
-  boolean isCoded(Keys keys, int key) {
+  public boolean isCoded(Keys keys, int key) {
     int text = keys.textNumbers()[key];
     return text < Keys.MOST_TEXTS && starts[text + 1] > starts[text];
   }
 
   /** Appends one of the keys that it took last, as one that another follows. */
-  void write(PreparedChunk prepared, int row, int key, ByteWriter out) {
+  public void write(PreparedChunk prepared, int row, int key, ByteWriter out) {
     Keys keys = prepared.keys();
     int text = keys.textNumbers()[key];
     if (isCoded(keys, key)) {

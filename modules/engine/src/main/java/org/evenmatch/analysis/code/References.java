@@ -1,4 +1,4 @@
-package org.evenmatch.analysis;
+package org.evenmatch.analysis.code;
 
 import java.util.Arrays;
 import java.util.Map;
@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
  * <em>reference</em>. If that has none, or the field is its own reference, the value before it
  * serves.
  */
-final class References {
-  static final int NONE = -1;
+public final class References {
+  public static final int NONE = -1;
 
   /** A reference must save so many bytes in the mean record. */
   private static final int LEAST_GAIN = 6;
@@ -53,11 +53,11 @@ final class References {
   }
 
   /** A field's reference, or null if it is its own. */
-  static @Nullable Column of(Column[] fields, int field, int reference) {
+  public static @Nullable Column of(Column[] fields, int field, int reference) {
     return reference == field ? null : fields[reference];
   }
 
-  void add(Column[] fields, int rows) {
+  public void add(Column[] fields, int rows) {
     records += Math.ceilDiv(rows, ROW_STEP);
     int[] candidates =
         IntStream.range(0, fields.length)
@@ -86,7 +86,7 @@ final class References {
   }
 
   /** For each of so many fields, its reference or {@link #NONE}. */
-  int[] choose(int fields) {
+  public int[] choose(int fields) {
     int[] references = new int[fields];
     long[] best = new long[fields];
     Arrays.fill(references, NONE);
@@ -102,7 +102,7 @@ final class References {
     return references;
   }
 
-  byte[] pack() {
+  public byte[] pack() {
     ByteWriter out = new ByteWriter();
     out.writeVar(records);
     gains.forEach(
@@ -115,7 +115,7 @@ final class References {
     return out.toArray();
   }
 
-  void addPacked(byte[] packed) {
+  public void addPacked(byte[] packed) {
     ByteReader in = new ByteReader(packed);
     records += in.readVar();
     while (in.hasMore()) {

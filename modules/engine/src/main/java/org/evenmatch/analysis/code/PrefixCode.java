@@ -1,4 +1,4 @@
-package org.evenmatch.analysis;
+package org.evenmatch.analysis.code;
 
 import java.util.Arrays;
 import org.evenmatch.base.ByteReader;
@@ -12,11 +12,11 @@ import org.jspecify.annotations.Nullable;
  * the two before it where that pays most. A byte without one follows an escape, so any text can be
  * written. Bits go lowest first.
  *
- * <p>The bytes from 0xF8 on never occur in UTF-8. This class uses three, and {@link BodyCodec}
+ * <p>The bytes from 0xF8 on never occur in UTF-8. This class uses three, and {@code BodyCodec}
  * three.
  */
-final class PrefixCode {
-  static final int LEAST_MARK = 0xF8;
+public final class PrefixCode {
+  public static final int LEAST_MARK = 0xF8;
 
   /** Stands before a text. After the text it is padding, and takes no bits. */
   static final int START = 0xFC;
@@ -24,7 +24,7 @@ final class PrefixCode {
   static final int ESCAPE = 0xFD;
 
   /** Ends a text. A decoder stops there. */
-  static final int END = 0xFF;
+  public static final int END = 0xFF;
 
   /** With more, texts get no shorter, and the decoder's table outgrows the processor's cache. */
   static final int MOST_BITS = 8;
@@ -32,7 +32,7 @@ final class PrefixCode {
   private static final long PADDING = 0xFCFCFCFCFCFCFCFCL;
 
   /** Where a text starts, after {@link #begin}. */
-  static final int TEXT = 2;
+  public static final int TEXT = 2;
 
   /** Four codes are joined in an int, above the five bits in which their lengths are left. */
   private static final int MOST_JOINED_BITS = 27;
@@ -48,15 +48,15 @@ final class PrefixCode {
    * @param pairs up to 256 {@link #pair}s of previous bytes that are contexts of their own
    * @param lengths by context and byte, the length of its code, or 0 if it has none
    */
-  record Model(int[] pairs, byte[] lengths) {
-    static Model unpack(byte[] packed) {
+  public record Model(int[] pairs, byte[] lengths) {
+    public static Model unpack(byte[] packed) {
       ByteReader in = new ByteReader(Compression.decompress(packed));
       int[] pairs = new int[in.readVarInt()];
       Arrays.setAll(pairs, _ -> in.readVarInt());
       return new Model(pairs, in.readSized());
     }
 
-    byte[] pack() {
+    public byte[] pack() {
       ByteWriter out = new ByteWriter();
       out.writeVar(pairs.length);
       Arrays.stream(pairs).forEach(out::writeVar);
@@ -68,7 +68,7 @@ final class PrefixCode {
       return 256 + pairs.length;
     }
 
-    int length(int context, int symbol) {
+    public int length(int context, int symbol) {
       return lengths[context << 8 | symbol];
     }
   }
@@ -88,7 +88,7 @@ final class PrefixCode {
 
   private volatile @Nullable DecodingTable lookUp;
 
-  PrefixCode(Model model) {
+  public PrefixCode(Model model) {
     this.model = model;
     Arrays.fill(moves, (char) PLACES);
     for (int context = 256; context < model.contexts(); context++) {
@@ -106,14 +106,14 @@ final class PrefixCode {
   }
 
   /** Starts a text for {@link #write}. */
-  static void begin(ByteWriter text) {
+  public static void begin(ByteWriter text) {
     text.truncate(0);
     text.writeLong(PADDING);
     text.truncate(TEXT);
   }
 
   /** Appends the code of a text, after so many zero bits, and fills its last byte with zeros. */
-  void write(ByteWriter text, int freeBits, ByteWriter out) {
+  public void write(ByteWriter text, int freeBits, ByteWriter out) {
     int end = text.size();
     byte[] symbols = text.room(2 * Long.BYTES);
     ByteWriter.setLong(symbols, end, PADDING);
@@ -204,7 +204,7 @@ final class PrefixCode {
     return table;
   }
 
-  Model model() {
+  public Model model() {
     return model;
   }
 

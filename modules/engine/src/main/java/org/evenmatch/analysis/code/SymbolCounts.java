@@ -1,4 +1,4 @@
-package org.evenmatch.analysis;
+package org.evenmatch.analysis.code;
 
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.ArrayList;
@@ -11,7 +11,7 @@ import org.evenmatch.base.Compression;
 import org.evenmatch.base.Huffman;
 
 /** Counts each byte of sampled texts by the two before it, and trains a {@link PrefixCode}. */
-final class SymbolCounts {
+public final class SymbolCounts {
   /** After a byte that is seen less often, all others are escaped, which then takes no bits. */
   private static final int LEAST_SEEN = 16;
 
@@ -28,12 +28,12 @@ final class SymbolCounts {
   private final Int2IntOpenHashMap counts = new Int2IntOpenHashMap();
 
   /** A code's model, and the bytes of code that a counted byte takes. */
-  record Trained(PrefixCode.Model model, double ratio) {}
+  public record Trained(PrefixCode.Model model, double ratio) {}
 
   /** Two bytes, as the sorted triples {@code from} up to {@code to}, and the bits they save. */
   private record Pair(int previous, int older, int from, int to, double gain) {}
 
-  void add(byte[] text, int from, int to) {
+  public void add(byte[] text, int from, int to) {
     int older = PrefixCode.START;
     int previous = PrefixCode.START;
     for (int at = from; at < to; at++) {
@@ -44,7 +44,7 @@ final class SymbolCounts {
     }
   }
 
-  byte[] pack() {
+  public byte[] pack() {
     ByteWriter out = new ByteWriter();
     int last = 0;
     for (int triple : triples()) {
@@ -55,7 +55,7 @@ final class SymbolCounts {
     return Compression.compress(out);
   }
 
-  void addPacked(byte[] packed) {
+  public void addPacked(byte[] packed) {
     ByteReader in = new ByteReader(Compression.decompress(packed));
     for (int triple = 0; in.hasMore(); ) {
       triple += in.readVarInt();
@@ -64,7 +64,7 @@ final class SymbolCounts {
   }
 
   /** Trains a code with up to so many contexts of two bytes. */
-  Trained train(int mostPairs) {
+  public Trained train(int mostPairs) {
     int[] triples = triples();
     long[][] afterByte = new long[256][256];
     for (int triple : triples) {

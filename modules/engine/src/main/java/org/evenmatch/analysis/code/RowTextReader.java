@@ -1,4 +1,4 @@
-package org.evenmatch.analysis;
+package org.evenmatch.analysis.code;
 
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import it.unimi.dsi.fastutil.ints.IntArrays;
@@ -6,7 +6,7 @@ import java.util.Arrays;
 import org.evenmatch.record.Column;
 
 /** Cuts {@link RowTexts} into columns, a column at a time. */
-final class RowTextReader {
+public final class RowTextReader {
   private final int[] references;
   private final Field[] fields;
   private int rows;
@@ -24,14 +24,14 @@ final class RowTextReader {
     }
   }
 
-  RowTextReader(int[] references) {
+  public RowTextReader(int[] references) {
     this.references = references;
     this.fields = new Field[references.length];
     Arrays.setAll(fields, _ -> new Field());
   }
 
   /** Adds the rows whose texts start at the first {@code count} cursors, and moves those. */
-  void add(byte[] texts, int[] cursors, int count) {
+  public void add(byte[] texts, int[] cursors, int count) {
     for (int number = 0; number < fields.length; number++) {
       Field field = fields[number];
       field.rowStarts = IntArrays.grow(field.rowStarts, rows + count + 1);
@@ -44,17 +44,17 @@ final class RowTextReader {
     rows += count;
   }
 
-  int size() {
+  public int size() {
     return fields.length;
   }
 
   /** The column shares this reader's arrays, so {@link #clear} spoils it. */
-  Column column(int number) {
+  public Column column(int number) {
     Field field = fields[number];
     return new Column(rows, field.rowStarts, field.valueStarts, field.bytes);
   }
 
-  void clear() {
+  public void clear() {
     rows = 0;
   }
 

@@ -1,7 +1,8 @@
-package org.evenmatch.analysis;
+package org.evenmatch.analysis.code;
 
 import com.dynatrace.hash4j.hashing.HashValue128;
 import it.unimi.dsi.fastutil.HashCommon;
+import org.evenmatch.analysis.Key;
 import org.evenmatch.base.ByteReader;
 import org.evenmatch.base.ByteWriter;
 import org.evenmatch.job.JobSpec;
@@ -19,7 +20,7 @@ import org.evenmatch.job.Keys;
  *
  * An instance is a cursor. It holds 128 bits that tell the last key read from all others.
  */
-final class KeyCodec {
+public final class KeyCodec {
   private static final int SIZE = 15;
   private static final int HAS_NEXT = 16;
   private static final int HEADER_BITS = 5;
@@ -39,7 +40,7 @@ final class KeyCodec {
   private long low;
 
   /** Whether a key's text was kept, and has no bytes of a late rule's number, which no code has. */
-  static boolean isCodable(Keys.Texts texts, int text) {
+  public static boolean isCodable(Keys.Texts texts, int text) {
     int[] starts = texts.starts();
     return text < texts.size()
         && starts[text + 1] > starts[text]
@@ -70,17 +71,17 @@ final class KeyCodec {
     out.writeLong(low);
   }
 
-  static int size(byte[] bytes, int at) {
+  public static int size(byte[] bytes, int at) {
     int size = bytes[at] & SIZE;
     return size == 0 ? HASHED_BYTES : size;
   }
 
-  static boolean hasNext(byte[] bytes, int at) {
+  public static boolean hasNext(byte[] bytes, int at) {
     return (bytes[at] & HAS_NEXT) != 0;
   }
 
   /** The end of the key at an offset and of all that follow it. */
-  static int skipAll(byte[] bytes, int first) {
+  public static int skipAll(byte[] bytes, int first) {
     int at = first;
     while (hasNext(bytes, at)) {
       at += size(bytes, at);
@@ -88,21 +89,21 @@ final class KeyCodec {
     return at + size(bytes, at);
   }
 
-  static void markLast(byte[] bytes, int at) {
+  public static void markLast(byte[] bytes, int at) {
     bytes[at] &= ~HAS_NEXT;
   }
 
-  static boolean isCoded(byte[] bytes, int at) {
+  public static boolean isCoded(byte[] bytes, int at) {
     return (bytes[at] & SIZE) != 0;
   }
 
   /** The text of a coded key, and some stray bytes. */
-  static byte[] text(PrefixCode code, byte[] bytes, int at) {
+  public static byte[] text(PrefixCode code, byte[] bytes, int at) {
     return PrefixDecoder.decodeOne(code, bytes, at, at + size(bytes, at), HEADER_BITS);
   }
 
   /** The hash of the key at an offset. */
-  static Key hash(PrefixCode code, JobSpec job, byte[] bytes, int at) {
+  public static Key hash(PrefixCode code, JobSpec job, byte[] bytes, int at) {
     if (!isCoded(bytes, at)) {
       return new Key(ByteReader.longAt(bytes, at + 1), ByteReader.longAt(bytes, at + 9));
     }
@@ -111,7 +112,7 @@ final class KeyCodec {
   }
 
   /** Reads the key at an offset, and returns its end. */
-  int read(byte[] bytes, int at) {
+  public int read(byte[] bytes, int at) {
     int size = bytes[at] & SIZE;
     if (size == 0) {
       // No code has this bit, so none can be crafted to read like a hash.
@@ -127,12 +128,12 @@ final class KeyCodec {
     return at + size;
   }
 
-  long high() {
+  public long high() {
     return high;
   }
 
   /** These bits are as good as a hash. */
-  long low() {
+  public long low() {
     return low;
   }
 }
