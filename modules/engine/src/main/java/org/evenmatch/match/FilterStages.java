@@ -17,7 +17,7 @@ final class FilterStages {
   private static final double NANOS_PER_RECORD = 1000;
   private static final double NANOS_PER_KEY = 100;
 
-  /** With a word for each key, about one other key in 20,000 passes. More words gain nothing. */
+  /** With a word for each key, about one other key in 10,000 passes. More words gain nothing. */
   private static final int LEAST_KEYS_PER_WORD = 1;
 
   /** With this many, about one in a hundred passes. */

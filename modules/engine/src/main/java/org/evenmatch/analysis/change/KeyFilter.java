@@ -46,7 +46,7 @@ public final class KeyFilter {
   private final long[] words;
   private final Int2IntOpenHashMap covers = new Int2IntOpenHashMap();
 
-  private KeyFilter(Stored stored, FileSource files) {
+  KeyFilter(Stored stored, FileSource files) {
     numbered = stored.numbered();
     covers.defaultReturnValue(NumberedKeys.NO_COVER);
     long[] all = {};
