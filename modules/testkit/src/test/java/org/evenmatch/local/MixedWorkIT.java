@@ -14,7 +14,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
-import org.evenmatch.format.read.RecordFiles;
+import org.evenmatch.format.Format;
 import org.evenmatch.rpc.FreePorts;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -102,7 +102,7 @@ class MixedWorkIT {
         scratch.resolve("job.yaml"),
         "{dataset: books, blocking: [[key]], compare: [{field: text, levels: [{exact: true, weight: 1}]}]}");
     for (String file : PARQUET) {
-      try (InputStream in = RecordFiles.class.getResourceAsStream(file)) {
+      try (InputStream in = Format.class.getResourceAsStream(file)) {
         Files.copy(in, scratch.resolve(file));
       }
     }
