@@ -8,6 +8,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.evenmatch.analysis.change.Mix;
+import org.evenmatch.analysis.code.KeyCodec;
 import org.evenmatch.base.ByteReader;
 import org.evenmatch.base.ByteWriter;
 import org.evenmatch.job.JobSpec;
@@ -94,7 +95,7 @@ final class BlockCounter {
     this.sorter = new EntrySorter(codes.bodies(), layout.markBytes());
     this.big = layout.big().new Index();
     this.bodies = bodies;
-    this.withFirstKeys = !layout.code().isForLargeRecords() && new KeyPrefixes(job).arePossible();
+    this.withFirstKeys = !layout.code().hasLargeRecords() && new KeyPrefixes(job).arePossible();
     this.mostTextBytes = EntryGroups.blockBytes(groupBytes);
     this.watched = watched;
     this.checksKeys = bodies != Bodies.COUNTED;

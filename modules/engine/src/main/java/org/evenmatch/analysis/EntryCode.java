@@ -2,6 +2,10 @@ package org.evenmatch.analysis;
 
 import java.util.List;
 import java.util.function.ToLongFunction;
+import org.evenmatch.analysis.code.PairCode;
+import org.evenmatch.analysis.code.PrefixCode;
+import org.evenmatch.analysis.code.References;
+import org.evenmatch.analysis.code.SymbolCounts;
 import org.evenmatch.task.FlowContext;
 import org.evenmatch.task.TaskContext;
 import org.jspecify.annotations.Nullable;
@@ -78,13 +82,13 @@ public record EntryCode(
     return bodyBytes / ratio;
   }
 
-  public boolean isForLargeRecords() {
+  public boolean hasLargeRecords() {
     return references != null;
   }
 
   /** Whether the copies of bodies that it saves outweigh a round trip: see {@link KeptRecords}. */
   public boolean paysToSendKeysFirst() {
-    return isForLargeRecords()
+    return hasLargeRecords()
         && (keysARecord - COPIES_WITH_KEYS_FIRST) * bodyBytes > keysARecord * BYTES_A_ROUND_TRIP;
   }
 

@@ -6,6 +6,8 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Objects;
 import org.evenmatch.analysis.change.ChangeKind;
+import org.evenmatch.analysis.code.KeyCodec;
+import org.evenmatch.analysis.code.SentKeys;
 import org.evenmatch.base.ByteReader;
 import org.evenmatch.base.ByteWriter;
 import org.evenmatch.job.JobSpec;
@@ -114,7 +116,7 @@ final class EntryWriter {
     takeKeys(prepared, row, hasTooManyKeys(count, count - bigNumbers.size()) ? 0 : count);
     // Members of big blocks and entries of wide records lack the first key.
     leftOut =
-        !layout.code().isForLargeRecords()
+        !layout.code().hasLargeRecords()
                 && bigNumbers.isEmpty()
                 && count <= FEW_KEYS
                 && sentKeys.isCoded(keys, order[0])
