@@ -67,7 +67,9 @@ final class Catalog {
   Batch batch(int number) {
     var random = new SplittableRandom(seed + 1 + number);
     int count =
-        number == 0 ? records : 1 + random.nextInt(records / (random.nextBoolean() && !nightly ? 4 : 100));
+        number == 0
+            ? records
+            : 1 + random.nextInt(records / (random.nextBoolean() && !nightly ? 4 : 100));
     if (number > 0 && random.nextInt(4) == 0) {
       List<String> ids = new ArrayList<>(Tags.ids(number));
       random.ints(count / 2, 0, records * 5 / 4).forEach(n -> ids.add(id(n)));
