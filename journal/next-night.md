@@ -42,7 +42,7 @@ So a flow now names a fallback. On any lasting failure, one log entry takes back
 A fallback gives the right answer, and so would hide a bug. The seeded histories therefore require a parent, and the fault harness counts any fallback but for a lost file as a violation.
 
 A commit only asks holders whether they have a file. Damage to all copies of an inherited file would then pass to up to 30 results, and the obvious remedy, running the job again, would not help.
-So each job reads one copy of every inherited file through. A job without changes does that and little else, and costs 1.3% to 1.4% of a full one.
+So each job reads one copy of every inherited file through. A job without changes does that and little else, and cost 1.3% to 2.9% of a full one.
 
 The design asked for a third check: that the masks newly take as many pairs as the old versions had. Masks go by id and read no result file, so they have no such count. `verify` makes that check.
 
