@@ -1,0 +1,49 @@
+# Publications and lasting ids
+
+## The problem
+
+`entities` names an entity after its first record, so one late library renamed 25,189 entities. Lasting ids depend on history.
+So the cluster must keep each record's id, pair old entities with new ones every night, and answer for one id without a scan.
+
+## The design, and what was weighed
+
+Only the chosen options were built. The others lost on paper.
+
+| question | chosen | not chosen, and why |
+| --- | --- | --- |
+| Order of rows | By the hash that already cuts a job's entities, so old and new records meet without an exchange | By id. It would serve `--source` from a range, but every night would sort all records across the cluster. |
+| Layers | A base and one overlay, which is rewritten each night | A layer a night. A look-up would read a page of each. |
+| Finding what differs | Each row keeps its entity's first record id. Only entities in which some record's first id changed are sent on. | A hash of that id, as XXH3 collides for crafted ids |
+| Pairing | Overlaps that are the best of both sides pair in parallel. One task takes the rest from an external sort. | Rounds until nothing is left. A chain of equal overlaps needs a round for each link. |
+| The id | The publishing run's number and a serial | A counter. It needs a global sort for the order of age, and would repeat after a backup is put back. Run numbers already skip ahead. |
+| Content | Digests before and after, only of versions that differ | A digest in every row, for which a first publication would read every original |
+| `revert` | One log entry. Each publication stores beforehand the successors that its own ids would get. | A flow, which could fail just when it is needed |
+| Fresh look-ups | One query to the leader for all look-ups that wait on a node | Leases, which make an answer depend on clocks |
+
+## What it costs
+
+Processor seconds of five nodes, from one run of `benchmarks/publish.py`. The nodes shared four cores with a build, on a machine whose load was about 100.
+The real set ran first, on new nodes, and its second night only deleted records. Entities were computed in full on both nights. The MARC night was not measured.
+
+| input | night | job | entities | `publish` | `publish` against the full job |
+| --- | --- | --- | --- | --- | --- |
+| 129,346 real records | first | 47.2 | 6.1 | 3.8 | 8% |
+| | 0.1% changed | 8.0 | 4.1 | 3.2 | 7% |
+| Five fields, scale 0.01 | first | 101.2 | 24.6 | 34.3 | 34% |
+| | 0.1% changed, without its deletions | 14.4 | 22.1 | 17.9 | 18% |
+
+A later night takes 2 µs a record, where the estimate was 0.6. It sorts the job's entities once, and reads the records twice and the entities once. Nothing has been profiled or tuned.
+
+## Look-ups miss their target
+
+The target is 5,000 a second with the slowest 1% within 20 ms. On the nine million records, five nodes and the client shared four cores.
+
+| asked a second | outcome |
+| --- | --- |
+| 5,000, keys drawn by record, client with the quick compiler only, beside a build | Stopped after more than four minutes |
+| 5,000, keys drawn by entity, beside a build | 250,000 were not done in 100 s |
+| 1,500, keys drawn by entity | 45,000 right answers in 48 s, so about 930 a second, and the queue grew to 18 s |
+
+The last run cost the nodes 135 processor seconds, or 3 ms a look-up. The leader took 43 s, and each other node 23 s. The guess had been well under 1 ms.
+The cause is not known. One suspect is that every query to the leader writes an empty log entry, so shared queries keep the log writing without a pause.
+The next steps are a profile, and a check of the voters' terms in place of that entry.
