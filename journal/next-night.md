@@ -70,3 +70,10 @@ Idle nodes use about 0.3 cores, which is charged too, and weighs most on the sho
 
 These are of the first working version. At these scales a job with changes has a fixed cost of about a sixth of a full job, and each percent of changes adds about a seventh.
 The line meets a full job near 6%, so the limit is 5%. It goes by records and not by pairs, which is wrong by up to a factor of two if the changes are one whole giant block.
+
+## Checks
+
+500 seeded histories of seven jobs each equalled full jobs in their pairs, scores, histograms, warnings and entities. The later 250 found the entities from changes too.
+
+Letting half of the fault harness's jobs build on others was not enough: only 1 of 42 jobs met a small change. A client that follows each small batch with a job raised that to 10 of 44.
+Neither run had a violation or a fallback.
