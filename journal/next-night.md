@@ -76,4 +76,4 @@ The line meets a full job near 6%, so the limit is 5%. It goes by records and no
 500 seeded histories of seven jobs each equalled full jobs in their pairs, scores, histograms, warnings and entities. The later 250 found the entities from changes too.
 
 Letting half of the fault harness's jobs build on others was not enough: only 1 of 42 jobs met a small change. A client that follows each small batch with a job raised that to 10 of 44.
-Neither run had a violation or a fallback.
+A third run, with kills and pauses, had 7 of 29. No run had a violation or a fallback, but only five of those jobs overlapped a fault.
