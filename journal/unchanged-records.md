@@ -26,7 +26,7 @@ Each choice below was made on paper, and the losing options were not built.
 
 ## Figures
 
-`benchmarks/dumps.py SCALE --load-only --nights 3`, with 0.1% changed each night. Five nodes shared four cores with a build, on a machine with a load of 50 to 80,
+`benchmarks/dumps.py SCALE --load-only --nights 3` of commit a24abfc7, which `next-night.py` has replaced, with 0.1% changed each night. Five nodes shared four cores with a build, on a machine with a load of 50 to 80,
 so the seconds are high and rough. Each row is one cluster.
 
 | night | first load, processor seconds | the three dumps | store at first | its growth a night |
@@ -36,6 +36,8 @@ so the seconds are high and rough. Each row is one cluster.
 
 So reuse alone gains the disk, and no processor time: decoding and hashing the old rows, and counting the dump against the old index, cost what compressing and storing did.
 Skipping the parse as well leaves a third of a MARC load.
+
+A profile of two unchanged five-field dumps is flat. Of 1,051 samples, the digests of both sides take 20%, parsing 14%, receiving the upload and its fingerprint 9%, and merging indexes 7%.
 
 ## Wrong guesses
 
