@@ -82,7 +82,9 @@ public final class ReusableRows implements KnownRecords, AutoCloseable {
       int[] indexed = largestFirst.get(number).segmentStarts();
       for (int i = 0; i < indexed.length; i++) {
         Segment segment = largestFirst.get(number).segments().get(i);
-        if (sound.test(segment.file()) && rows + segment.rows() <= Batch.MAX_ROWS) {
+        // An omitted row without an original would make the new batch seem to lack some.
+        boolean uniform = segment.originals() == null || segment.hasOriginals();
+        if (uniform && sound.test(segment.file()) && rows + segment.rows() <= Batch.MAX_ROWS) {
           offers.add(new Offer(segment, number == 0 ? indexed[i] : -1));
           rows += segment.rows();
         }

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.dataset.Batch;
@@ -134,6 +135,20 @@ class ReloadTest extends DatasetsFixture {
       assertThat(current()).isEqualTo(records);
     }
     assertThat(stored[2]).isLessThan(stored[0] / 20);
+  }
+
+  @Test
+  void aDumpOfMarcRecordsListsNoRowWithoutAnOriginal() throws IOException {
+    String marc =
+        IntStream.range(0, 30)
+            .mapToObj("=LDR  00000nam a2200000 a 4500\n=001  %d\n=245  10$aEmma\n\n"::formatted)
+            .collect(Collectors.joining());
+    ReadOptions options = ReadOptions.DEFAULT.withSource("s");
+    var mixed = List.of(file("a.mrk", marc), file("b.csv", "id,v\nx,y\n"));
+    datasets.load("d", caller("mixed"), options, 100.0, mixed.iterator(), null);
+    assertThat(snapshot().batches().getFirst().hasOriginals()).isFalse();
+    datasets.load("d", caller("marc"), options, 100.0, files("a.mrk", marc), null);
+    assertThat(snapshot().batches().getFirst().hasOriginals()).isTrue();
   }
 
   private void fill(int count) {
