@@ -329,7 +329,7 @@ class ApiIT {
       return call.with("source", "lib");
     }
     if (path.endsWith("/overrides") && operation.method().equals("POST")) {
-      String apart = "{\"action\": \"apart\", \"ids\": [\"a\", \"c\"]}";
+      String apart = "{\"action\": \"apart\", \"ids\": [\"s:a\", \"s:c\"]}";
       return call.sending("application/json", apart.getBytes(StandardCharsets.UTF_8));
     }
     if (path.endsWith("/bundles")) {
