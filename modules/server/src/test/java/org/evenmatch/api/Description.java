@@ -16,7 +16,7 @@ import tools.jackson.databind.json.JsonMapper;
 final class Description {
   /** The properties that are sometimes left out. */
   private static final Set<String> OPTIONAL =
-      Set.of(
+      Set.of("override", "publications[].sources", 
           "rejects",
           "unknown_ids",
           "added",
@@ -98,11 +98,15 @@ final class Description {
           .as(where)
           .containsExactlyInAnyOrderElementsOf(
               properties.propertyNames().stream()
-                  .filter(name -> value.has(name) || !OPTIONAL.contains(name))
+                  .filter(name -> value.has(name) || !isOptional(where + "." + name))
                   .toList());
       value.forEachEntry((name, part) -> check(properties.get(name), part, where + "." + name));
     }
   }
+
+  private static boolean isOptional(String place) {
+ return OPTIONAL.stream().anyMatch(end -> place.endsWith("." + end));
+}
 
   private JsonNode resolve(JsonNode node) {
     return node.has("$ref") ? root.requiredAt(node.get("$ref").asString().substring(1)) : node;

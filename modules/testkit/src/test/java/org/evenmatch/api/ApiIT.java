@@ -304,6 +304,10 @@ class ApiIT {
             .replace("{reader}", "me")
             .replace("{publication}", "1")
             .replace("{file}", "main.js");
+    if (path.contains("{export}")) {
+      ApiCall begin = ApiCall.get("datasets", "books", "records", "parts").with("reader", "me");
+      path = path.replace("{export}", client.json(begin).get("export").asString());
+    }
     ApiCall call = new ApiCall(operation.method(), path, List.of(), null, "");
     String position = client.json(ApiCall.get("position")).get("position").asString();
     Map<String, String> values =
