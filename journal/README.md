@@ -65,6 +65,7 @@ of its day, and the [manual](../README.md#documentation) describes today's. The 
 | [damaged-dumps](damaged-dumps.md) | A damaged dump removes nothing, and recurring rejects are excused | |
 | [oai-harvests](oai-harvests.md) | The caller states the OAI-PMH prefix, and pages must form a whole list | |
 | [continuations-by-the-stored-record](continuations-by-the-stored-record.md) | The stored title tells a MARC continuation | |
+| [marc-on-bytes](marc-on-bytes.md) | One record of bytes for all four MARC readers | |
 
 ## Loads and data sets
 
@@ -83,6 +84,23 @@ of its day, and the [manual](../README.md#documentation) describes today's. The 
 | [no-implied-position](no-implied-position.md) | A change without a position is older than all others | |
 | [one-request-table](one-request-table.md) | Six histories of request keys become one table that is bounded in bytes | |
 | [compaction](compaction.md) | Merging batches, packing files, and undo | When to merge and to give way, by [loads-on-many-machines](loads-on-many-machines.md) |
+
+## The next night
+
+| entry | decision | superseded |
+| --- | --- | --- |
+| [next-night](next-night.md) | Comparing snapshots, choosing the parent, and falling back to a full job | |
+| [masks-by-id](masks-by-id.md) | A mask lists ids by key, and applies on reading | |
+| [new-weights](new-weights.md) | New weights and an exact histogram without comparing | |
+| [unchanged-records](unchanged-records.md) | A dump lists its unchanged records again, with masks and a patched index | |
+
+## The catalogue
+
+| entry | decision | superseded |
+| --- | --- | --- |
+| [publications](publications.md) | How lasting ids are paired, stored and looked up | |
+| [originals](originals.md) | Whole MARC records in compressed pages behind a segment's columns | |
+| [merged-marc](merged-marc.md) | What goes into a merged MARC record | |
 
 ## Scheduling
 
