@@ -1,6 +1,7 @@
 package org.evenmatch.dataset;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -47,8 +48,14 @@ public record LiveRecordsFlow(Snapshot snapshot, @Nullable String source, Survey
             survey == Survey.LISTS ? surveyed(flow, pieces) : Set.of(),
             survey == Survey.ORIGINALS ? lackingOriginals(flow, chosen, byBatch) : List.of());
     LiveRecords records = LiveRecords.write(head, parts(pieces), flow.sink());
+    // The rows that a dump omits are in a file of its batch, which the snapshot keeps.
+    Set<String> ofBatches = new HashSet<>();
+    chosen.batches().forEach(batch -> batch.files().forEach(file -> ofBatches.add(file.name())));
     Stream<FileRef> dead =
-        pieces.stream().map(SnapshotPart.Piece::dead).filter(Objects::nonNull).map(DeadRows::file);
+        pieces.stream()
+            .flatMap(piece -> Stream.ofNullable(piece.dead()))
+            .map(DeadRows::file)
+            .filter(file -> !ofBatches.contains(file.name()));
     return new Commit(records, Stream.concat(Stream.of(records.file()), dead.distinct()).toList());
   }
 
