@@ -15,12 +15,17 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.dataset.Batch;
+import org.evenmatch.dataset.LiveRecordsFlow;
 import org.evenmatch.dataset.Snapshot;
+import org.evenmatch.files.FileNames;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.format.ReadOptions;
 import org.evenmatch.metadata.BatchReceipt;
 import org.evenmatch.metadata.CurrentSnapshot;
 import org.evenmatch.metadata.ReleaseBatches;
+import org.evenmatch.partition.PartitionStore;
+import org.evenmatch.runtime.LocalRunner;
+import org.evenmatch.task.Flow;
 import org.junit.jupiter.api.Test;
 
 /** Dumps that are sent again, with few changes. */
@@ -61,6 +66,25 @@ class ReloadTest extends DatasetsFixture {
     assertThat(written).isLessThan(365 * first / 10);
     assertThat(current()).isEqualTo(records);
     eventually(() -> collect() < 20);
+  }
+
+  @Test
+  void anExportLeavesTheOmittedRowsToTheirBatch() throws IOException {
+    fill(300);
+    dump(datasets);
+    change(3);
+    dump(datasets);
+    LocalRunner runner =
+        new LocalRunner(
+            new LocalRunner.Limits(1, 1, 64 << 20),
+            files,
+            files.sink("export-1"),
+            new PartitionStore("local", scratch.resolve("partitions"), 1L << 40));
+    Flow export = new LiveRecordsFlow(snapshot(), null, LiveRecordsFlow.Survey.NOTHING);
+    assertThat(runner.run(export, _ -> {}).commit().keep())
+        .as("the log refuses a run that keeps a batch's file")
+        .extracting(file -> FileNames.owner(file.name()))
+        .containsOnly("export-1");
   }
 
   @Test
