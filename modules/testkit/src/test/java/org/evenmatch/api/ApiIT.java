@@ -304,6 +304,10 @@ class ApiIT {
             .replace("{reader}", "me")
             .replace("{publication}", "1")
             .replace("{file}", "main.js");
+    if (path.contains("{export}")) {
+      ApiCall begin = ApiCall.get("datasets", "books", "records", "parts").with("reader", "me");
+      path = path.replace("{export}", client.json(begin).get("export").asString());
+    }
     ApiCall call = new ApiCall(operation.method(), path, List.of(), null, "");
     String position = client.json(ApiCall.get("position")).get("position").asString();
     Map<String, String> values =
@@ -329,7 +333,7 @@ class ApiIT {
       return call.with("source", "lib");
     }
     if (path.endsWith("/overrides") && operation.method().equals("POST")) {
-      String apart = "{\"action\": \"apart\", \"ids\": [\"a\", \"c\"]}";
+      String apart = "{\"action\": \"apart\", \"ids\": [\"s:a\", \"s:c\"]}";
       return call.sending("application/json", apart.getBytes(StandardCharsets.UTF_8));
     }
     if (path.endsWith("/bundles")) {

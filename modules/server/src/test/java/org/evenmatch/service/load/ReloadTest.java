@@ -11,15 +11,21 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.dataset.Batch;
+import org.evenmatch.dataset.LiveRecordsFlow;
 import org.evenmatch.dataset.Snapshot;
+import org.evenmatch.files.FileNames;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.format.ReadOptions;
 import org.evenmatch.metadata.BatchReceipt;
 import org.evenmatch.metadata.CurrentSnapshot;
 import org.evenmatch.metadata.ReleaseBatches;
+import org.evenmatch.partition.PartitionStore;
+import org.evenmatch.runtime.LocalRunner;
+import org.evenmatch.task.Flow;
 import org.junit.jupiter.api.Test;
 
 /** Dumps that are sent again, with few changes. */
@@ -60,6 +66,25 @@ class ReloadTest extends DatasetsFixture {
     assertThat(written).isLessThan(365 * first / 10);
     assertThat(current()).isEqualTo(records);
     eventually(() -> collect() < 20);
+  }
+
+  @Test
+  void anExportLeavesTheOmittedRowsToTheirBatch() throws IOException {
+    fill(300);
+    dump(datasets);
+    change(3);
+    dump(datasets);
+    LocalRunner runner =
+        new LocalRunner(
+            new LocalRunner.Limits(1, 1, 64 << 20),
+            files,
+            files.sink("export-1"),
+            new PartitionStore("local", scratch.resolve("partitions"), 1L << 40));
+    Flow export = new LiveRecordsFlow(snapshot(), null, LiveRecordsFlow.Survey.NOTHING);
+    assertThat(runner.run(export, _ -> {}).commit().keep())
+        .as("the log refuses a run that keeps a batch's file")
+        .extracting(file -> FileNames.owner(file.name()))
+        .containsOnly("export-1");
   }
 
   @Test
@@ -134,6 +159,20 @@ class ReloadTest extends DatasetsFixture {
       assertThat(current()).isEqualTo(records);
     }
     assertThat(stored[2]).isLessThan(stored[0] / 20);
+  }
+
+  @Test
+  void aDumpOfMarcRecordsListsNoRowWithoutAnOriginal() throws IOException {
+    String marc =
+        IntStream.range(0, 30)
+            .mapToObj("=LDR  00000nam a2200000 a 4500\n=001  %d\n=245  10$aEmma\n\n"::formatted)
+            .collect(Collectors.joining());
+    ReadOptions options = ReadOptions.DEFAULT.withSource("s");
+    var mixed = List.of(file("a.mrk", marc), file("b.csv", "id,v\nx,y\n"));
+    datasets.load("d", caller("mixed"), options, 100.0, mixed.iterator(), null);
+    assertThat(snapshot().batches().getFirst().hasOriginals()).isFalse();
+    datasets.load("d", caller("marc"), options, 100.0, files("a.mrk", marc), null);
+    assertThat(snapshot().batches().getFirst().hasOriginals()).isTrue();
   }
 
   private void fill(int count) {
