@@ -55,6 +55,10 @@ public final class OverrideTables {
             if (header.isEmpty()) {
               row.forEach(name -> header.add(FieldNames.canonical(name)));
               requireHeader(header);
+              if (row.stream().anyMatch(name -> name.startsWith(" "))) {
+                throw Failure.badInput(
+                    "remove the spaces after the separators, as they would be part of the ids");
+              }
             } else if (row.size() != header.size()) {
               throw Failure.badInput(
                   "the row has " + row.size() + " values but the header has " + header.size());
@@ -66,6 +70,9 @@ public final class OverrideTables {
                 failure.kind(), file + ", line " + line + ": " + failure.getMessage(), failure);
           }
         });
+    if (header.isEmpty()) {
+      throw Failure.badInput(file + " is empty");
+    }
   }
 
   private static void requireHeader(List<String> header) {
