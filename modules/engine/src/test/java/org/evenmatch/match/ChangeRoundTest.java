@@ -134,6 +134,20 @@ class ChangeRoundTest {
   }
 
   @Test
+  void findsRowsThatWereDeadWhenTheirSegmentGotItsHashes() {
+    Nights nights = new Nights(Shape.PLAIN, new Random(4), 100);
+    LocalFlows flows = new LocalFlows(2, files);
+    nights.change(60);
+    nights.first(flows, _ -> List.of());
+    nights.undo();
+    nights.next(flows);
+    Map<String, Version> before = nights.live;
+    nights.change(20);
+    assertThat(nights.read(nights.next(flows).manifest()))
+        .isEqualTo(nights.pairsOfOwnVersions(nights.live, before).pairs);
+  }
+
+  @Test
   void namesANewBatchWithoutKeys() {
     Nights nights = new Nights(Shape.PLAIN, new Random(3), 50);
     LocalFlows flows = new LocalFlows(2, files);
