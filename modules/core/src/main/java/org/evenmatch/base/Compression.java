@@ -98,19 +98,11 @@ public final class Compression {
   }
 
   public static byte[] decompress(byte[] source, int offset, int length) {
-    return decompress(source, offset, length, new byte[0]).array();
-  }
-
-  /** Decompresses into a spare array if that is long enough, and else into a new one that fits. */
-  public static ByteReader decompress(byte[] source, int offset, int length, byte[] spare) {
     int size = (int) Zstd.getFrameContentSize(source, offset, length);
     ZstdDecompressCtx kept = UNPACKERS.poll();
     ZstdDecompressCtx context = kept != null ? kept : new ZstdDecompressCtx();
     try {
-      return size > 0 && size <= spare.length
-          ? new ByteReader(
-              spare, 0, context.decompressByteArray(spare, 0, size, source, offset, length))
-          : new ByteReader(context.decompress(source, offset, length, size));
+      return context.decompress(source, offset, length, size);
     } finally {
       if (!UNPACKERS.offer(context)) {
         context.close();

@@ -8,7 +8,6 @@ import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import org.evenmatch.base.ByteReader;
 import org.evenmatch.base.ByteWriter;
@@ -137,19 +136,8 @@ public record Segment(
     return Chunks.select(read(files, wanted, needed), some);
   }
 
-  /** The same for a set of rows. If those are few, no other rows are copied. */
-  RecordChunk readOnly(FileSource files, Predicate<String> wanted, BitSet some) {
-    if (some.cardinality() == rows) {
-      return read(files, wanted, some);
-    }
-    int[] rising = some.stream().toArray();
-    return rising.length > rows / 4 || (originals != null && wanted.test(FieldNames.ORIGINAL))
-        ? read(files, wanted, rising)
-        : decode(openColumns(files), 0, headerBytes, wanted, in -> ColumnRows.read(in, rising));
-  }
-
   private RecordChunk read(FileSource files, Predicate<String> wanted, BitSet needed) {
-    RecordChunk chunk = decode(openColumns(files), 0, headerBytes, wanted, Column::readFrom);
+    RecordChunk chunk = decode(openColumns(files), 0, headerBytes, wanted);
     return originals == null || !wanted.test(FieldNames.ORIGINAL)
         ? chunk
         : chunk.with(originals.read(files, file, offset() + columnBytes(), needed));
@@ -166,23 +154,18 @@ public record Segment(
       end += header.readVarInt();
     }
     if (end == columnBytes()) {
-      return decode(source, 0, headerBytes, wanted, Column::readFrom);
+      return decode(source, 0, headerBytes, wanted);
     }
     byte[] sample = source.read(file, end, columnBytes() - end);
     return decode(
         (_, offset, length) -> Arrays.copyOfRange(sample, offset, offset + length),
         Integer.BYTES,
         new ByteReader(sample).readInt(),
-        wanted,
-        Column::readFrom);
+        wanted);
   }
 
   private RecordChunk decode(
-      FileSource source,
-      int start,
-      int headerLength,
-      Predicate<String> wanted,
-      Function<ByteReader, Column> reader) {
+      FileSource source, int start, int headerLength, Predicate<String> wanted) {
     ByteReader header = new ByteReader(source.read(file, start, headerLength));
     StoredFiles.checkVersion(file, header.readByte(), VERSION);
     List<Frame> frames = new ArrayList<>();
@@ -195,7 +178,7 @@ public record Segment(
       }
       offset = frame.end();
     }
-    List<Column> columns = readColumns(source, frames, reader);
+    List<Column> columns = readColumns(source, frames);
     Map<String, Column> fields = new LinkedHashMap<>();
     for (int at = 1; at < frames.size(); at++) {
       fields.put(frames.get(at).name(), columns.get(at));
@@ -204,10 +187,8 @@ public record Segment(
   }
 
   /** Frames that lie close are read together, since each read may be a call to another node. */
-  private List<Column> readColumns(
-      FileSource source, List<Frame> frames, Function<ByteReader, Column> reader) {
+  private List<Column> readColumns(FileSource source, List<Frame> frames) {
     List<Column> columns = new ArrayList<>();
-    byte[] spare = {};
     for (int first = 0, end = 1; first < frames.size(); first = end++) {
       int offset = frames.get(first).offset();
       while (end < frames.size()
@@ -217,10 +198,8 @@ public record Segment(
       }
       byte[] bytes = source.read(file, offset, frames.get(end - 1).end() - offset);
       for (Frame frame : frames.subList(first, end)) {
-        ByteReader column =
-            Compression.decompress(bytes, frame.offset() - offset, frame.length(), spare);
-        spare = column.array();
-        columns.add(reader.apply(column));
+        byte[] column = Compression.decompress(bytes, frame.offset() - offset, frame.length());
+        columns.add(Column.readFrom(new ByteReader(column)));
       }
     }
     return columns;
