@@ -24,12 +24,12 @@ record LightCosts(int fields) {
 
   /** Whether a rectangle with so many pairs and members repays the set-up of a tile. */
   boolean repayTile(long pairs, long members) {
-    return pairs >= members * (3 + fields / 6.0);
+    return pairs >= 4 * members + 20L * fields;
   }
 
   /** The nanoseconds to read and prepare a stored member, which only a thin tile notices. */
   double thinMemberNanos() {
-    return 300.0 * (1 + fields);
+    return 600 + 230.0 * fields;
   }
 
   /** The nanoseconds for some blocks. Their {@code listed} pairs are those outside tiles. */
