@@ -106,7 +106,7 @@ abstract class NightsFixture extends DatasetsFixture {
       var earlier =
           new IncrementalEntityFlow.Earlier(
               asParent(parent), overrides(parent), entities(parent), List.of(result(job)));
-      flow = new IncrementalEntityFlow(full, earlier, entityLimits)::run;
+      flow = context -> new IncrementalEntityFlow(full, earlier, entityLimits).run(context);
     }
     commit(id, flow);
     entityRuns.put(job, id);
