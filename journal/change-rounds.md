@@ -64,6 +64,8 @@ A full job that would not have needed the second round pays about 2% for that, b
 
 - **Copying only the wanted rows out of a column** (4b6747ec, reverted). Five fields took 5.8 to 6.7 s against 5.1 to 6.7, and MARC 8.6 to 9.5 against 9.5. Zstandard is four fifths of reading, and cannot skip rows.
 - **Probing without branches** was expected to cut 12 ns a key to 3. It went from 4.4% of the night's samples to 3.8% at 0.1%. It was kept for filters that outgrow the cache.
+- **Match files for thin tiles** (31f6afce, reverted). Every layer lists the ids of its giants again, and a reader of matches decodes them. In `benchmarks/layers.py 0.0003 --marc`, reading the matches of 30 layers took 1.8 to 2.4 s against 2.3 to 3.1, and 0.6 to 1.0 for a full job's result.
+  But each night cost about 0.5 s more, in one run of each. In both runs, the nights' cost did not grow with the layers.
 
 ## Where it stands
 

@@ -23,9 +23,6 @@ final class MatchFile {
   /** Fewer pairs take less time to decode than three copies of another file take to store. */
   private static final long LEAST_PAIRS = 250_000;
 
-  /** A byte of ids takes a reader as long as so many pairs. A layer's thin tiles are mostly ids. */
-  private static final int PAIRS_PER_ID_BYTE = 32;
-
   private static final int LEAST_PAIRS_PER_MATCH = 16;
 
   /** Keeps a match file below the size of its result file, however well that is compressed. */
@@ -77,9 +74,8 @@ final class MatchFile {
    * saved, or 0 if it has saved none.
    */
   long endFile(long pairs, int bytes, FileSink sink) {
-    long idBytes = sections.stream().mapToLong(section -> section.packedIds().length).sum();
     boolean repays =
-        pairs + PAIRS_PER_ID_BYTE * idBytes >= LEAST_PAIRS
+        pairs >= LEAST_PAIRS
             && layeredBytes <= bytes / BYTES_PER_LAYERED_BYTE
             && matches <= Math.min(pairs / LEAST_PAIRS_PER_MATCH, bytes / LEAST_BYTES_PER_MATCH);
     long kept = repays ? matches : 0;
