@@ -42,6 +42,7 @@ public record NodeJvm(int threads, long memory) {
   private static final List<String> BASELINE_COMPILED =
       List.of(
           "org.apache.ratis.",
+          "org.snakeyaml.",
           "org.evenmatch.membership.",
           "org.evenmatch.consensus.",
           "org.evenmatch.metadata.",

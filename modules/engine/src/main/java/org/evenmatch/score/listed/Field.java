@@ -1,7 +1,6 @@
 package org.evenmatch.score.listed;
 
 import java.util.Arrays;
-import java.util.stream.IntStream;
 import org.evenmatch.base.ByteReader;
 import org.evenmatch.record.Column;
 
@@ -20,7 +19,6 @@ final class Field {
   private static final int MOST_PAIRS = 40;
 
   private static final int UNNUMBERED = -1;
-  private static final int[] THEMSELVES = IntStream.range(0, PairWindow.MOST_ROWS).toArray();
 
   final int index;
 
@@ -181,7 +179,7 @@ final class Field {
       tags[place] = tag;
       all |= tag;
     }
-    System.arraycopy(THEMSELVES, tagged, twins, tagged, places - tagged);
+    System.arraycopy(PairWindow.THEMSELVES, tagged, twins, tagged, places - tagged);
     Arrays.fill(numbers, tagged, places, UNNUMBERED);
     flags = all;
     tagged = places;

@@ -3,6 +3,7 @@ package org.evenmatch.score.listed;
 import it.unimi.dsi.fastutil.ints.IntArraySet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import org.evenmatch.record.Column;
 
 /**
@@ -11,6 +12,7 @@ import org.evenmatch.record.Column;
  */
 public final class PairWindow {
   static final int MOST_ROWS = 512;
+  static final int[] THEMSELVES = IntStream.range(0, MOST_ROWS).toArray();
 
   // The most that the tables of all checks take for one field of a row, and for a byte of words.
   private static final int FIELD_BYTES = 256;
@@ -80,38 +82,54 @@ public final class PairWindow {
     countsBytes = all > mostBytes;
     holdsAll = !countsBytes && columns.length > 0 && columns[0].rows() + 2 <= mostRows;
     emptyWindow();
+    if (holdsAll) {
+      size = columns[0].rows();
+      System.arraycopy(THEMSELVES, 0, rows, 0, size);
+      markPresent(0);
+    }
   }
 
   /** Takes at least one of the pairs {@code from} up to {@code to}, and returns their number. */
   public int take(int[] leftRows, int[] rightRows, int from, int to) {
+    int count = Math.min(Long.SIZE, to - from);
+    if (holdsAll) {
+      System.arraycopy(leftRows, from, left, 0, count);
+      System.arraycopy(rightRows, from, right, 0, count);
+    } else {
+      count = admitRows(leftRows, rightRows, from, count);
+    }
+    for (Field field : fields) {
+      field.forgetPairs();
+    }
+    findPresent(count);
+    return count;
+  }
+
+  /** Gives places to the rows of as many pairs as fit, and returns their number. */
+  private int admitRows(int[] leftRows, int[] rightRows, int from, int most) {
     if (isFull()) {
       emptyWindow();
     }
     int known = size;
     int count = 0;
-    int most = Math.min(Long.SIZE, to - from);
-    if (holdsAll) {
-      System.arraycopy(leftRows, from, left, 0, most);
-      System.arraycopy(rightRows, from, right, 0, most);
-      count = most;
-      for (int pair = 0; pair < count; pair++) {
-        size = Math.max(size, 1 + Math.max(left[pair], right[pair]));
-      }
-      for (int place = known; place < size; place++) {
-        rows[place] = place;
-      }
-    }
     for (; count < most && !isFull(); count++) {
       left[count] = place(leftRows[from + count]);
       right[count] = place(rightRows[from + count]);
     }
+    markPresent(known);
+    return count;
+  }
+
+  private void markPresent(int firstPlace) {
     for (long[] ofPlace : presence) {
-      Arrays.fill(ofPlace, known, size, 0);
+      Arrays.fill(ofPlace, firstPlace, size, 0);
     }
     for (Field field : fields) {
-      field.forgetPairs();
-      field.markPresent(presence[field.index >> 6], known, size);
+      field.markPresent(presence[field.index >> 6], firstPlace, size);
     }
+  }
+
+  private void findPresent(int count) {
     for (int group = 0; group < presence.length; group++) {
       long[] ofPlace = presence[group];
       long[] both = present[group];
@@ -121,7 +139,6 @@ public final class PairWindow {
       Arrays.fill(both, count, Long.SIZE, 0);
       BitSquares.toPlanes(both, fields.length - group * Long.SIZE);
     }
-    return count;
   }
 
   /** The pairs that have a field on both sides. */
