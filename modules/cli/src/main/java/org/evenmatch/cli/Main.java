@@ -64,6 +64,7 @@ public final class Main {
     COMMANDS.put("delete", DeleteCommand.class);
     COMMANDS.put("undo", UndoCommand.class);
     COMMANDS.put("datasets", DatasetsCommand.class);
+    COMMANDS.put("records", RecordsCommand.class);
     COMMANDS.put("drop", DropCommand.class);
 
     // Jobs.
@@ -83,6 +84,15 @@ public final class Main {
     COMMANDS.put("overrides", OverridesCommand.class);
     COMMANDS.put("evaluate", EvaluateCommand.class);
     COMMANDS.put("verify", VerifyCommand.class);
+
+    // The catalogue.
+    COMMANDS.put("publish", PublishCommand.class);
+    COMMANDS.put("revert", RevertCommand.class);
+    COMMANDS.put("publications", PublicationsCommand.class);
+    COMMANDS.put("published", PublishedCommand.class);
+    COMMANDS.put("changes", ChangesCommand.class);
+    COMMANDS.put("entity", EntityCommand.class);
+    COMMANDS.put("trim", TrimCommand.class);
 
     // Tools.
     COMMANDS.put("dedupe", DedupeCommand.class);

@@ -1,0 +1,39 @@
+package org.evenmatch.cli;
+
+import java.io.IOException;
+import org.evenmatch.client.ApiCall;
+import org.evenmatch.client.Client;
+import org.evenmatch.client.Export;
+import org.evenmatch.format.output.TableFormat;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tools.jackson.databind.JsonNode;
+
+/** What the commands share that write a table of the latest publication. */
+final class PublishedTable {
+  @Parameters(index = "0", paramLabel = "DATASET")
+  private String dataset;
+
+  @Option(names = "--source", paramLabel = "NAME", description = "Only the records of this source.")
+  private @Nullable String source;
+
+  @Mixin private TableOutput output;
+  @Mixin private ConnectionOptions connection;
+
+  /** All parts are of one publication, even if another follows meanwhile. */
+  void write(String table, @Nullable Long since) throws IOException {
+    TableFormat format = output.format();
+    try (Client client = connection.client()) {
+      JsonNode layout =
+          client.json(ApiCall.get("datasets", dataset, table, "parts").with("since", since));
+      ApiCall call =
+          ApiCall.get("datasets", dataset, table)
+              .with("publication", layout.path("publication").asLong())
+              .with("since", since)
+              .with("source", source);
+      output.write(new Export(client, call, format, layout));
+    }
+  }
+}
