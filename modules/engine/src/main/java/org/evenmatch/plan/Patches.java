@@ -3,6 +3,7 @@ package org.evenmatch.plan;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -44,7 +45,7 @@ final class Patches {
     return tilesLeft == 0;
   }
 
-  /** Takes at least one tile, and as near to {@code room} pairs as it can, column by column. */
+  /** Takes at least one tile, and as near to {@code room} pairs as it can. */
   List<Planner.Tile> take(double room) {
     List<Planner.Tile> patch = new ArrayList<>();
     IntArrayList chosen = new IntArrayList();
@@ -71,8 +72,25 @@ final class Patches {
         gains[other] += gains[other] >= 0 && pairs(next, other) > 0 ? 2 : 0;
       }
     }
-    patch.sort(Comparator.comparingInt(Planner.Tile::column).thenComparingInt(Planner.Tile::row));
     return patch;
+  }
+
+  /**
+   * Orders a patch in bands of so many rows, and each band column by column. Its rows then stay in
+   * a worker's cache, and each column is prepared once for all of them. With several bands, every
+   * other column runs backwards, so that too small a cache still has the latest rows.
+   */
+  static List<Planner.Tile> inBands(List<Planner.Tile> patch, int bandRows) {
+    int[] rows = patch.stream().mapToInt(Planner.Tile::row).distinct().sorted().toArray();
+    int[] columns = patch.stream().mapToInt(Planner.Tile::column).distinct().sorted().toArray();
+    int turns = rows.length > bandRows ? 1 : 0;
+    return patch.stream()
+        .sorted(
+            Comparator.<Planner.Tile>comparingInt(tile -> Arrays.binarySearch(rows, tile.row()) / bandRows)
+                .thenComparingInt(Planner.Tile::column)
+                .thenComparingInt(
+                    tile -> (Arrays.binarySearch(columns, tile.column()) & turns) == 0 ? tile.row() : -tile.row()))
+        .toList();
   }
 
   /** The most gain wins, and then the fewest tiles left, which keeps the rest dense. */

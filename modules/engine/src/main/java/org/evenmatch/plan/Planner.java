@@ -26,14 +26,17 @@ public final class Planner {
   /** Blocks whose costs differ by less than this factor are not worth mixing. */
   private static final double COST_GAP = 1.5;
 
+  private static final int LEAST_BAND = 3;
+
   /**
    * A heavy block.
    *
    * @param tiles the owned pairs of each tile, at {@code OwnedPairs.tileIndex}
    * @param cost estimated nanoseconds a pair
    * @param home the worker that holds it already, or -1
+   * @param storedBytes of its largest sub-block
    */
-  public record HeavyBlock(int subBlocks, long[] tiles, double cost, int home) {
+  public record HeavyBlock(int subBlocks, long[] tiles, double cost, int home, long storedBytes) {
     long pairs() {
       return Arrays.stream(tiles).sum();
     }
@@ -253,7 +256,10 @@ public final class Planner {
     }
 
     /** Gives a worker a patch of tiles, cut into tasks. */
-    private void give(int block, List<Tile> patch, int worker) {
+    private void give(int block, List<Tile> tiles, int worker) {
+      // A node's cache holds about seven sub-blocks of the most bytes, which are stored in a tenth.
+      long cached = granularity.subBlockBytes() / (1 + 2 * blocks.get(block).storedBytes());
+      List<Tile> patch = Patches.inBands(tiles, Math.clamp(cached - 1, LEAST_BAND, Integer.MAX_VALUE));
       double cost = blocks.get(block).cost();
       double limit = Math.max(granularity.pairsOfTask(cost), leastNanos / cost);
       int from = 0;

@@ -277,7 +277,7 @@ class MatchFlowTest {
   @Test
   void refusesAPlanThatDoublesATile() {
     List<Planner.HeavyBlock> blocks =
-        List.of(new Planner.HeavyBlock(2, new long[] {4, 4, 4}, 1, 0));
+        List.of(new Planner.HeavyBlock(2, new long[] {4, 4, 4}, 1, 0, 0));
     List<Planner.Tile> tiles =
         List.of(new Planner.Tile(0, 0, 4), new Planner.Tile(0, 1, 4), new Planner.Tile(0, 1, 4));
 

@@ -40,7 +40,7 @@ class PlannerTest {
     Arrays.fill(tiles, 1000);
     List<Planner.HeavyBlock> blocks =
         List.of(
-            new Planner.HeavyBlock(40, tiles, 10, -1), new Planner.HeavyBlock(40, tiles, 1, -1));
+            new Planner.HeavyBlock(40, tiles, 10, -1, 0), new Planner.HeavyBlock(40, tiles, 1, -1, 0));
     double[] weights =
         Speeds.forCostlyPairs(Speeds.ratios(new double[] {0.5, 0.95, 1, 1, 1.05, 2, Double.NaN}));
     Planner planner = new Planner(weights.length);
@@ -71,7 +71,7 @@ class PlannerTest {
     long[] tiles = new long[1200 * 1201 / 2];
     Arrays.fill(tiles, 10_000);
     Granularity granularity = Granularity.of(10_000L * tiles.length, new int[0], 4, 64 << 20);
-    List<Planner.HeavyBlock> block = List.of(new Planner.HeavyBlock(1200, tiles, 1e6, -1));
+    List<Planner.HeavyBlock> block = List.of(new Planner.HeavyBlock(1200, tiles, 1e6, -1, 0));
     assertThat(new Planner(4).assignHeavy(block, granularity, new double[] {1, 1, 1, 1}).size())
         .isLessThan(250_000);
   }
