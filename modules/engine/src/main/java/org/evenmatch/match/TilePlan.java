@@ -5,8 +5,8 @@ import java.util.List;
 import java.util.TreeMap;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
-import org.evenmatch.plan.Bundles;
 import org.evenmatch.analysis.SubBlock;
+import org.evenmatch.plan.Bundles;
 import org.evenmatch.plan.Granularity;
 import org.evenmatch.plan.Planner;
 import org.evenmatch.task.Task;
@@ -37,7 +37,8 @@ record TilePlan(
                         block.subBlocks().size(),
                         block.tiles(),
                         block.costWith(costs.thinMemberNanos()),
-                        block.home().map(workers::numberOf).orElse(-1), block.subBlocks().stream().mapToLong(SubBlock::bytes).max().orElse(0)))
+                        block.home().map(workers::numberOf).orElse(-1),
+                        block.subBlocks().stream().mapToLong(SubBlock::bytes).max().orElse(0)))
             .toList();
     List<Planner.TileTask> tasks = planner.assignHeavy(toPlan, granularity, weights);
     CoverageCheck.checkPlan(toPlan, tasks);

@@ -86,10 +86,14 @@ final class Patches {
     int turns = rows.length > bandRows ? 1 : 0;
     return patch.stream()
         .sorted(
-            Comparator.<Planner.Tile>comparingInt(tile -> Arrays.binarySearch(rows, tile.row()) / bandRows)
+            Comparator.<Planner.Tile>comparingInt(
+                    tile -> Arrays.binarySearch(rows, tile.row()) / bandRows)
                 .thenComparingInt(Planner.Tile::column)
                 .thenComparingInt(
-                    tile -> (Arrays.binarySearch(columns, tile.column()) & turns) == 0 ? tile.row() : -tile.row()))
+                    tile ->
+                        (Arrays.binarySearch(columns, tile.column()) & turns) == 0
+                            ? tile.row()
+                            : -tile.row()))
         .toList();
   }
 

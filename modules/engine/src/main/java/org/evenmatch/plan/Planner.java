@@ -259,7 +259,8 @@ public final class Planner {
     private void give(int block, List<Tile> tiles, int worker) {
       // A node's cache holds about seven sub-blocks of the most bytes, which are stored in a tenth.
       long cached = granularity.subBlockBytes() / (1 + 2 * blocks.get(block).storedBytes());
-      List<Tile> patch = Patches.inBands(tiles, Math.clamp(cached - 1, LEAST_BAND, Integer.MAX_VALUE));
+      List<Tile> patch =
+          Patches.inBands(tiles, Math.clamp(cached - 1, LEAST_BAND, Integer.MAX_VALUE));
       double cost = blocks.get(block).cost();
       double limit = Math.max(granularity.pairsOfTask(cost), leastNanos / cost);
       int from = 0;

@@ -51,7 +51,8 @@ final class PlanLoad {
               Math.ceilDiv(size, subBlock),
               tiles,
               mixed ? matrix.cost(block) : 10,
-              matrix.home(block), 0));
+              matrix.home(block),
+              0));
       subBlockSizes.add(subBlock);
       load.copy(block, size);
     }

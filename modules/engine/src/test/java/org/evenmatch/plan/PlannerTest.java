@@ -40,7 +40,8 @@ class PlannerTest {
     Arrays.fill(tiles, 1000);
     List<Planner.HeavyBlock> blocks =
         List.of(
-            new Planner.HeavyBlock(40, tiles, 10, -1, 0), new Planner.HeavyBlock(40, tiles, 1, -1, 0));
+            new Planner.HeavyBlock(40, tiles, 10, -1, 0),
+            new Planner.HeavyBlock(40, tiles, 1, -1, 0));
     double[] weights =
         Speeds.forCostlyPairs(Speeds.ratios(new double[] {0.5, 0.95, 1, 1, 1.05, 2, Double.NaN}));
     Planner planner = new Planner(weights.length);

@@ -333,7 +333,8 @@ public final class TileStage implements Scheduler.Listener {
       long[] tiles = new long[parts * (parts + 1) / 2];
       Arrays.fill(tiles, side * side * parts / (parts + 1));
       blocks.add(
-          new Planner.HeavyBlock(parts, tiles, n % 2 == 1 ? DISTINCT_NANOS : REPETITIVE_NANOS, -1, 0));
+          new Planner.HeavyBlock(
+              parts, tiles, n % 2 == 1 ? DISTINCT_NANOS : REPETITIVE_NANOS, -1, 0));
     }
     double[] equal = new double[workers];
     Arrays.fill(equal, 1);
