@@ -2,7 +2,6 @@ package org.evenmatch.entity;
 
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import org.evenmatch.base.ByteReader;
 import org.evenmatch.base.ByteWriter;
@@ -11,6 +10,7 @@ import org.evenmatch.dataset.StoredFiles;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSink;
 import org.evenmatch.files.FileSource;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The records whose ids hash to one part. Each {@link Listing} has the same number of pages, and
@@ -43,13 +43,36 @@ final class EntityFile {
     }
   }
 
-  /** Collects the rows of one file. */
-  static final class Writer {
-    private final List<ByteWriter> pages;
-    private final int count;
+  /** Takes rows of any listing. */
+  interface Rows {
+    void add(Listing listing, IdView id, IdView group);
+  }
+
+  /** Counts rows that come, or that go. */
+  static final class Tally {
     private long records;
     private long entities;
     private long split;
+
+    void count(Listing listing, IdView id, IdView group, int sign) {
+      if (listing == Listing.ENTITIES) {
+        records += sign;
+        entities += group.same(id) ? sign : 0;
+      } else if (listing == Listing.SPLIT) {
+        split += sign;
+      }
+    }
+
+    SaveEntities.Counts counts(long patched) {
+      return new SaveEntities.Counts(records, entities, split, patched);
+    }
+  }
+
+  /** Collects the rows of one file. */
+  static final class Writer implements Rows {
+    private final List<ByteWriter> pages;
+    private final int count;
+    private final Tally tally = new Tally();
 
     Writer(int count, boolean withComponents) {
       this.count = count;
@@ -59,41 +82,17 @@ final class EntityFile {
               .toList();
     }
 
-    void add(IdView id, IdView entity) {
-      write(Listing.ENTITIES, id, entity);
-      records++;
-      entities += entity.same(id) ? 1 : 0;
-    }
-
-    /** Adds a record of a component that was split. */
-    void addSplit(IdView id, IdView entity, IdView component, boolean hasSource) {
-      add(id, entity);
-      write(Listing.SPLIT, id, component);
-      if (hasSource) {
-        write(Listing.SPLIT_WITH_SOURCE, id, component);
-      }
-      split++;
-    }
-
-    private void write(Listing listing, IdView id, IdView group) {
+    @Override
+    public void add(Listing listing, IdView id, IdView group) {
       ByteWriter page = pages.get(listing.firstPage(count) + pageOf(group, count));
       id.write(page);
       group.writeAfter(id, page);
+      tally.count(listing, id, group, 1);
     }
 
     SaveEntities.Counts save(FileSink sink) {
-      List<byte[]> frames = pages.stream().map(Compression::compress).toList();
-      ByteWriter out = new ByteWriter();
-      int offset = tableOffset(frames.size() + 1);
-      out.writeByte(VERSION);
-      out.writeInt(offset);
-      for (byte[] frame : frames) {
-        offset += frame.length;
-        out.writeInt(offset);
-      }
-      frames.forEach(out::write);
-      sink.save(out);
-      return new SaveEntities.Counts(records, entities, split);
+      EntityFile.save(pages, sink);
+      return tally.counts(0);
     }
   }
 
@@ -104,33 +103,58 @@ final class EntityFile {
     return IdView.partition(Long.rotateLeft(entity.hash(), Integer.SIZE), pages);
   }
 
-  /**
-   * Visits the id and entity of each row in a run of pages. Reads that share a visitor take turns,
-   * as a page of a large entity may be all of a file.
-   */
-  static void read(
-      FileSource files, FileRef file, int firstPage, int endPage, BiConsumer<IdView, IdView> rows) {
-    ByteReader table = new ByteReader(files.read(file, 0, tableOffset(endPage + 1)));
-    StoredFiles.checkVersion(file, table.readByte(), VERSION);
-    table.skip(firstPage * Integer.BYTES);
-    int[] offsets = new int[endPage - firstPage + 1];
-    Arrays.setAll(offsets, _ -> table.readInt());
-    int length = offsets[offsets.length - 1] - offsets[0];
-    byte[] early = length <= EARLY_BYTES ? files.read(file, offsets[0], length) : null;
-    synchronized (rows) {
-      visit(early == null ? files.read(file, offsets[0], length) : early, offsets, rows);
+  /** Stores pages, each compressed by itself. */
+  static void save(List<ByteWriter> pages, FileSink sink) {
+    List<byte[]> frames = pages.stream().map(Compression::compress).toList();
+    ByteWriter out = new ByteWriter();
+    int offset = tableOffset(frames.size() + 1);
+    out.writeByte(VERSION);
+    out.writeInt(offset);
+    for (byte[] frame : frames) {
+      offset += frame.length;
+      out.writeInt(offset);
     }
+    frames.forEach(out::write);
+    sink.save(out);
   }
 
-  private static void visit(byte[] frames, int[] offsets, BiConsumer<IdView, IdView> rows) {
-    IdView id = new IdView();
-    IdView entity = new IdView();
-    for (int page = 1; page < offsets.length; page++) {
-      byte[] frame =
-          Arrays.copyOfRange(frames, offsets[page - 1] - offsets[0], offsets[page] - offsets[0]);
-      for (ByteReader in = new ByteReader(Compression.decompress(frame)); in.hasMore(); ) {
-        rows.accept(id.read(in), entity.readAfter(id, in));
+  /** A run of stored pages. A long run is fetched only when the first of its pages is wanted. */
+  static final class Pages {
+    private final FileSource files;
+    private final @Nullable FileRef file;
+    private final int first;
+    private final int[] offsets;
+    private byte @Nullable [] frames;
+
+    /** Without a file, every page is empty. */
+    Pages(FileSource files, @Nullable FileRef file, int first, int end) {
+      this.files = files;
+      this.file = file;
+      this.first = first;
+      offsets = new int[end - first + 1];
+      if (file != null) {
+        ByteReader table = new ByteReader(files.read(file, 0, tableOffset(end + 1)));
+        StoredFiles.checkVersion(file, table.readByte(), VERSION);
+        table.skip(first * Integer.BYTES);
+        Arrays.setAll(offsets, _ -> table.readInt());
+        frames = length() <= EARLY_BYTES ? files.read(file, offsets[0], length()) : null;
       }
+    }
+
+    ByteReader get(int page) {
+      if (file == null) {
+        return new ByteReader(new byte[0]);
+      }
+      if (frames == null) {
+        frames = files.read(file, offsets[0], length());
+      }
+      int start = offsets[page - first];
+      return new ByteReader(
+          Compression.decompress(frames, start - offsets[0], offsets[page - first + 1] - start));
+    }
+
+    private int length() {
+      return offsets[offsets.length - 1] - offsets[0];
     }
   }
 

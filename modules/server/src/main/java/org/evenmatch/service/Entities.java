@@ -2,23 +2,29 @@ package org.evenmatch.service;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.Wire;
 import org.evenmatch.dataset.RecordLookup;
-import org.evenmatch.dataset.Snapshot;
 import org.evenmatch.dataset.override.Decision;
 import org.evenmatch.entity.EntityExplainer;
 import org.evenmatch.entity.EntityFlow;
 import org.evenmatch.entity.EntitySet;
+import org.evenmatch.entity.IncrementalEntityFlow;
+import org.evenmatch.execution.coordinator.FlowFactory;
 import org.evenmatch.execution.coordinator.RunClient;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSource;
 import org.evenmatch.files.FileWork;
+import org.evenmatch.job.JobFile;
+import org.evenmatch.match.MatchResult;
+import org.evenmatch.metadata.Run;
 import org.evenmatch.metadata.RunInfo;
 import org.evenmatch.record.Column;
 import org.evenmatch.task.Flow;
@@ -31,7 +37,24 @@ public final class Entities {
 
   private static final int FEW = 16;
 
-  record Request(double minScore) {}
+  /**
+   * A run's input.
+   *
+   * @param asked every limit from this up to {@code minScore} selects the same pairs; null before
+   *     format 6
+   */
+  record Request(double minScore, @Nullable Double asked) {
+    static Request of(CommittedJob job, @Nullable Double minScore) {
+      return new Request(
+          lowest(job, minScore), minScore == null ? job.spec().threshold() : minScore);
+    }
+
+    boolean serves(Request later) {
+      return asked != null
+          && later.asked != null
+          && Math.max(asked, later.asked) <= Math.min(minScore, later.minScore);
+    }
+  }
 
   private record Key(String job, @Nullable Double minScore) {}
 
@@ -50,14 +73,31 @@ public final class Entities {
   }
 
   /** The flow of a run of this {@link #KIND}, which has the snapshot of its job. */
-  public static Flow flow(CommittedJobs committed, RunInfo run, Snapshot snapshot) {
+  public static Flow flow(CommittedJobs committed, RunInfo run, FlowFactory.Pinned pinned) {
     CommittedJob job = committed.open(run.pin());
-    return new EntityFlow(
-        snapshot,
-        job.manifest(),
-        job.yaml(),
-        Wire.decode(run.input(), Request.class).minScore(),
-        job.snapshot().overrides(run.dataset(), null));
+    EntityFlow full =
+        new EntityFlow(
+            pinned.get(),
+            job.manifest(),
+            job.yaml(),
+            Wire.decode(run.input(), Request.class).minScore(),
+            pinned.overridesOf(run));
+    if (run.inputRuns().isEmpty()) {
+      return full;
+    }
+    RunInfo entities = pinned.read(run.inputRuns().getFirst(), Run::info);
+    RunInfo earlier = pinned.read(entities.pin(), Run::info);
+    List<MatchResult> since =
+        Stream.concat(run.inputRuns().stream().skip(1), Stream.of(job.id()))
+            .map(id -> resultOf(pinned.read(id, Run::info)))
+            .toList();
+    return new IncrementalEntityFlow(
+        full,
+        new IncrementalEntityFlow.Earlier(
+            Jobs.asParent(earlier, pinned),
+            pinned.overridesOf(earlier),
+            Wire.decode(CommittedJobs.result(entities), FileRef.class),
+            since));
   }
 
   /**
@@ -136,7 +176,8 @@ public final class Entities {
       double lowest = lowest(job, minScore);
       if (lowest != lowest(job, null)) {
         dropOutdated(job, lowest);
-        runs.startChildIfFew(key(job, lowest), KIND, jobId, Wire.encode(new Request(lowest)), FEW);
+        runs.startChildIfFew(
+            key(job, lowest), KIND, jobId, Wire.encode(Request.of(job, minScore)), FEW);
       }
     }
   }
@@ -145,25 +186,75 @@ public final class Entities {
     CommittedJob job = committed.open(jobId);
     double lowest = lowest(job, minScore);
     dropOutdated(job, lowest);
-    RunInfo run = runs.runChild(key(job, lowest), KIND, jobId, Wire.encode(new Request(lowest)));
+    Request request = Request.of(job, minScore);
+    if (job.result().origin().parent() != null && runs.idOf(key(job, lowest)) == null) {
+      startFromEarlier(job, request);
+    }
+    RunInfo run = runs.runChild(key(job, lowest), KIND, jobId, Wire.encode(request));
     FileRef directory = Wire.decode(CommittedJobs.result(run), FileRef.class);
     return new Opened(run, EntitySet.read(files, directory));
+  }
+
+  /**
+   * Starts the run on the entities of the job's nearest ancestor that has fitting ones, if any. The
+   * run's inputs are those entities, and then the jobs in between.
+   */
+  private void startFromEarlier(CommittedJob job, Request request) {
+    List<RunInfo> stored =
+        runs.list().stream()
+            .filter(run -> run.kind().equals(KIND) && run.state() == RunInfo.State.COMMITTED)
+            .toList();
+    List<String> inputs = new ArrayList<>();
+    try {
+      for (String id = job.result().origin().parent(); id != null; ) {
+        RunInfo ancestor = runs.info(id);
+        for (RunInfo earlier : stored) {
+          if (earlier.pin().equals(id) && fits(job, request, ancestor, runs.info(earlier.id()))) {
+            inputs.addFirst(earlier.id());
+            runs.startChild(
+                key(job, request.minScore()), KIND, job.id(), inputs, Wire.encode(request));
+            return;
+          }
+        }
+        inputs.add(id);
+        id = resultOf(ancestor).origin().parent();
+      }
+    } catch (Failure failure) {
+      // An ancestor has been dropped, so the caller starts a full run.
+      if (failure.kind() != Failure.Kind.NOT_FOUND) {
+        throw failure;
+      }
+    }
+  }
+
+  private static MatchResult resultOf(RunInfo job) {
+    return Wire.decode(CommittedJobs.result(job), MatchResult.class);
+  }
+
+  private boolean fits(CommittedJob job, Request request, RunInfo ancestor, RunInfo entities) {
+    Request earlier = Wire.decode(entities.input(), Request.class);
+    return earlier.serves(request)
+        && IncrementalEntityFlow.agree(job.spec(), JobFile.parse(Jobs.yaml(ancestor)))
+        && entities
+            .id()
+            .equals(
+                runs.idOf(key(ancestor.id(), earlier.minScore(), EntityFlow.revision(job.spec()))));
   }
 
   /** Frees what earlier revisions stored for this limit, which nothing reads any more. */
   private void dropOutdated(CommittedJob job, double lowest) {
     for (int revision = 1; revision < EntityFlow.revision(job.spec()); revision++) {
-      runs.discard(key(job, lowest, revision));
+      runs.discard(key(job.id(), lowest, revision));
     }
   }
 
   private static String key(CommittedJob job, double lowest) {
-    return key(job, lowest, EntityFlow.revision(job.spec()));
+    return key(job.id(), lowest, EntityFlow.revision(job.spec()));
   }
 
   /** Releases up to 0.5.0 named no revision. */
-  private static String key(CommittedJob job, double lowest, int revision) {
-    return KIND + " " + job.id() + " " + lowest + (revision == 1 ? "" : " r" + revision);
+  private static String key(String job, double lowest, int revision) {
+    return KIND + " " + job + " " + lowest + (revision == 1 ? "" : " r" + revision);
   }
 
   /** Limits that select the same pairs share one run. */

@@ -67,8 +67,8 @@ public final class JobSnapshot {
             i -> RecordLookup.visit(runner, around.get(i), List.of(ids.get(i)), fields, visitor));
   }
 
-  /** The job's overrides: all, or those that name one of some records. */
-  List<Decision> overrides(String dataset, @Nullable Set<String> ids) {
+  /** The job's overrides that name one of some records. */
+  List<Decision> overrides(String dataset, Set<String> ids) {
     return List.of(metadata.query(new ListOverrides(dataset, pin, ids)));
   }
 

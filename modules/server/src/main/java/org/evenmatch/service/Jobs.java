@@ -61,17 +61,19 @@ public final class Jobs {
       return asked ? full.because(Origin.ASKED) : full;
     }
     RunInfo parent = pinned.read(run.inputRuns().getFirst(), Run::info);
-    MatchResult result = Wire.decode(CommittedJobs.result(parent), MatchResult.class);
-    return new IncrementalFlow(
-        full,
-        new IncrementalFlow.Parent(parent.id(), yaml(parent), result, pinned.snapshotOf(parent)));
+    return new IncrementalFlow(full, asParent(parent, pinned));
+  }
+
+  static IncrementalFlow.Parent asParent(RunInfo job, FlowFactory.Pinned pinned) {
+    MatchResult result = Wire.decode(CommittedJobs.result(job), MatchResult.class);
+    return new IncrementalFlow.Parent(job.id(), yaml(job), result, pinned.snapshotOf(job));
   }
 
   public static Flow previewFlow(RunInfo run, Snapshot snapshot) {
     return new PreviewFlow(yaml(run), spec(run, snapshot), snapshot);
   }
 
-  private static String yaml(RunInfo run) {
+  static String yaml(RunInfo run) {
     return new String(run.input(), StandardCharsets.UTF_8);
   }
 

@@ -28,6 +28,7 @@ public final class Overrides {
   public enum Action {
     TOGETHER,
     APART,
+    SPLIT,
     FORGET
   }
 
@@ -38,10 +39,17 @@ public final class Overrides {
   /** {@code removed} counts the decisions that the change replaced or forgot. */
   public record Receipt(String dataset, int removed) {}
 
+  /** Reads the latest publication. */
+  public interface Published {
+    List<String> membersWith(String dataset, String recordId, int most);
+  }
+
+  private final Published published;
   private final Metadata metadata;
   private final FileSource files;
 
-  public Overrides(Metadata metadata, FileSource files) {
+  public Overrides(Metadata metadata, FileSource files, Published published) {
+    this.published = published;
     this.metadata = metadata;
     this.files = files;
   }
@@ -55,8 +63,8 @@ public final class Overrides {
   public Receipt change(String dataset, Caller caller, Request request) {
     NameRules.checkBatch(dataset, null);
     List<String> ids = request.ids();
-    if (ids.size() != 2) {
-      throw Failure.badInput("an override needs two different records");
+    if (request.action() == Action.SPLIT ? ids.isEmpty() : ids.size() != 2) {
+      throw Failure.badInput("an override needs two records, and --split at least one");
     }
     if (ids.stream()
         .anyMatch(id -> id.getBytes(StandardCharsets.UTF_8).length > InputLimits.ID_BYTES)) {
@@ -70,8 +78,7 @@ public final class Overrides {
       Decision.Note note =
           Decision.Note.of(kind, System.currentTimeMillis(), request.by(), request.reason());
       try {
-        ids.forEach(id -> requireLive(dataset, id));
-        decision = Decision.of(ids.getFirst(), ids.getLast(), note);
+        decision = decide(dataset, ids, note);
       } catch (Failure failure) {
         // The log decides between attempts under one key, of which some may find the records.
         if (!Refusals.isRefusal(failure)) {
@@ -91,6 +98,15 @@ public final class Overrides {
             refusal);
     return new Receipt(
         dataset, caller.submit(metadata, dataset, ChangeOverrides.SOURCE, change).orThrow());
+  }
+
+  private Decision decide(String dataset, List<String> ids, Decision.Note note) {
+    if (note.kind() == Decision.Kind.SPLIT) {
+      return Decision.split(
+          ids, published.membersWith(dataset, ids.getFirst(), Decision.MAX_RECORDS + 1), note);
+    }
+    ids.forEach(id -> requireLive(dataset, id));
+    return Decision.of(ids.getFirst(), ids.getLast(), note);
   }
 
   private void requireLive(String dataset, String id) {
