@@ -90,8 +90,10 @@ of its day, and the [manual](../README.md#documentation) describes today's. The 
 | entry | decision | superseded |
 | --- | --- | --- |
 | [next-night](next-night.md) | Comparing snapshots, choosing the parent, and falling back to a full job | |
+| [change-rounds](change-rounds.md) | One round for both kinds of change, with stored key hashes and giants | |
 | [masks-by-id](masks-by-id.md) | A mask lists ids by key, and applies on reading | |
 | [new-weights](new-weights.md) | New weights and an exact histogram without comparing | |
+| [entities-from-changes](entities-from-changes.md) | The usual stages run on dirty components, and patches hold the rows that differ | |
 | [unchanged-records](unchanged-records.md) | A dump lists its unchanged records again, with masks and a patched index | |
 
 ## The catalogue
@@ -99,6 +101,7 @@ of its day, and the [manual](../README.md#documentation) describes today's. The 
 | entry | decision | superseded |
 | --- | --- | --- |
 | [publications](publications.md) | How lasting ids are paired, stored and looked up | |
+| [overrides](overrides.md) | Decisions are kept by position in the replicated state, and act as the rules do | |
 | [originals](originals.md) | Whole MARC records in compressed pages behind a segment's columns | |
 | [merged-marc](merged-marc.md) | What goes into a merged MARC record | |
 
