@@ -44,6 +44,17 @@ The same five nodes ran the real records in 28.9 s after generated ones, and in 
 | A large patch is scored in bands that stay in the cache (0febd169) | On nodes of 512 MiB, preparing fell from 15.7 to 13.2 s and the collector from 24.9 to 19.3, while the yardstick rose by a sixth. Nothing on 2 GiB at scale 0.003, whose patches seem to fit. In a model of a cache for 7 of 30 sub-blocks, a tile prepares under 0.3 of them instead of over 0.9. |
 | A batch of small blocks enters the window at once (5bc95657) | The old method was the largest compilation, at 1.7 s on five nodes. The new one was not timed. |
 
+## Together
+
+`benchmarks/cost.py` ran a3954906 and 1d6cf55d at the same time on the same four cores, once. The later commit also stores key hashes for the next night. All checksums were equal.
+
+| job, in processor seconds | before | after | after, in another run with 3 GiB | aim |
+| --- | --- | --- | --- | --- |
+| A new cluster's first | 45.5 | 47.3 | 40.0 | |
+| The real records | 27.8 | 23.7 | 27.5 | 12 |
+| 40,000 varied titles | 29.4 | 20.0 | 24.3 | 13 |
+| 120,000 of one title | 38.9 | 35.9 | 33.4 | 34 |
+
 ## Options for the JVM: none was kept
 
 One node ran 27,000 generated records and then the real ones. With today's options, that second job took 9.7 to 11.8 s, of which the optimizing compiler had 2.3 to 2.8.

@@ -24,5 +24,5 @@ In 6b8eaeab, two workers count as equal unless one has over 5 s of work in the r
 
 So the slack costs at most 0.6% there. The two rules were not measured apart.
 
-`BalanceIT` now gives 1.067 to 1.076. On five nodes that shared four cores, the real records fell from 1.163 to 1.088. Other jobs on those cores ended between 1.03 and 1.18.
+`BalanceIT` now gives 1.067 to 1.076. On five nodes that shared four cores, the real records had 1.11 to 1.20 before and 1.07 to 1.14 after, in three jobs each. Other jobs on those cores ended between 1.03 and 1.18.
 Their nodes really differ in speed, and their jobs last over 5 s, so the wider limit still opens.
