@@ -109,7 +109,8 @@ of its day, and the [manual](../README.md#documentation) describes today's. The 
 
 | entry | decision | superseded |
 | --- | --- | --- |
-| [moving-work](moving-work.md) | Idle workers take tasks, up to a limit on comparisons | |
+| [moving-work](moving-work.md) | Idle workers take tasks, up to a limit on comparisons | Its limits, by [slack-in-the-balance](slack-in-the-balance.md) |
+| [slack-in-the-balance](slack-in-the-balance.md) | Moved work stops at 1.18 times the mean, and speeds count only after 5 s | |
 | [short-runs](short-runs.md) | Short runs pass long ones | |
 | [worker-protocol](worker-protocol.md) | Workers and the leader exchange whole states | |
 | [cancelling-tasks](cancelling-tasks.md) | Stopping a cancelled task, also within one long pair | |
@@ -189,6 +190,7 @@ of its day, and the [manual](../README.md#documentation) describes today's. The 
 | [the-night-on-real-machines](the-night-on-real-machines.md) | What broke on the way to 1,000 machines | |
 | [the-night-with-a-matrix](the-night-with-a-matrix.md) | What each step gave on real machines, and why the night took 31 s | By [the-night-in-20-seconds](the-night-in-20-seconds.md) |
 | [the-night-in-20-seconds](the-night-in-20-seconds.md) | From 31 s to 20, beside the last release on the same machines | |
+| [roofline-of-a-marc-job](roofline-of-a-marc-job.md) | Each stage of a whole job beside its limit, and the JVM options that did not help | |
 
 ## The code
 
