@@ -255,7 +255,10 @@ record Books(List<Book> books, EntityRules rules, double minScore, List<Decision
     if (ComponentMembers.isLarge(books.size())) {
       EntitySet searched = run(files, searching(flow), workers, memory);
       assertThat(rows(files, searched).equals(expected)).as("so are those of a search").isTrue();
-      assertThat(searched).usingRecursiveComparison().ignoringFields("parts").isEqualTo(set);
+      assertThat(searched)
+          .usingRecursiveComparison()
+          .ignoringFields("parts", "tiles")
+          .isEqualTo(set);
     }
     return set;
   }
@@ -295,6 +298,19 @@ record Books(List<Book> books, EntityRules rules, double minScore, List<Decision
 
   /** The same with another job file that gives the same scores. */
   EntityFlow flow(MemoryFiles files, Path scratch, int workers, String job) {
+    Snapshot snapshot = snapshot(files, scratch);
+    MatchResult result =
+        (MatchResult)
+            new LocalFlows(workers, files).run(new MatchFlow(job, snapshot)).commit().result();
+    return new EntityFlow(
+        snapshot,
+        Manifest.read(files, result.manifest(), JobFile.parse(job)),
+        job,
+        minScore,
+        overrides);
+  }
+
+  Snapshot snapshot(MemoryFiles files, Path scratch) {
     Map<Optional<String>, List<Book>> bySource =
         books.stream()
             .collect(
@@ -305,16 +321,7 @@ record Books(List<Book> books, EntityRules rules, double minScore, List<Decision
     List<Batch> batches = new ArrayList<>();
     bySource.forEach(
         (source, some) -> batches.add(batch(files, scratch, source.orElse(null), some)));
-    Snapshot snapshot = new Snapshot(batches);
-    MatchResult result =
-        (MatchResult)
-            new LocalFlows(workers, files).run(new MatchFlow(job, snapshot)).commit().result();
-    return new EntityFlow(
-        snapshot,
-        Manifest.read(files, result.manifest(), JobFile.parse(job)),
-        job,
-        minScore,
-        overrides);
+    return new Snapshot(batches);
   }
 
   /** The first chunk is repeated at the end, so that the batch has dead rows. */

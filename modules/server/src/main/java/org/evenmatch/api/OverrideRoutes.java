@@ -61,7 +61,7 @@ final class OverrideRoutes {
       // Refused below.
     }
     throw Failure.badInput(
-        "the body must be a JSON object with 'action' (together, apart or forget), 'ids' (a"
+        "the body must be a JSON object with 'action' (together, apart, split or forget), 'ids' (a"
             + " list of record ids), and perhaps the texts 'by' and 'reason'");
   }
 

@@ -1,8 +1,11 @@
 package org.evenmatch.execution.coordinator;
 
+import java.util.List;
 import java.util.function.Function;
 import org.evenmatch.dataset.Snapshot;
+import org.evenmatch.dataset.override.Decision;
 import org.evenmatch.membership.Leadership;
+import org.evenmatch.metadata.ListOverrides;
 import org.evenmatch.metadata.PinnedSnapshot;
 import org.evenmatch.metadata.Run;
 import org.evenmatch.metadata.RunInfo;
@@ -28,6 +31,11 @@ public interface FlowFactory {
     /** The snapshot of one of its input runs. */
     public Snapshot snapshotOf(RunInfo other) {
       return leadership.read(new PinnedSnapshot(other.pin())::read);
+    }
+
+    /** The overrides of the run or of one of its input runs. */
+    public List<Decision> overridesOf(RunInfo other) {
+      return List.of(leadership.read(new ListOverrides(other.dataset(), other.pin(), null)::read));
     }
 
     /** Reads the run or one of its input runs, which may have been dropped since. */

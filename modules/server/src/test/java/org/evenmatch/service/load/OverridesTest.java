@@ -34,7 +34,9 @@ class OverridesTest extends DatasetsFixture {
 
   @BeforeEach
   void loadRecords() throws IOException {
-    overrides = new Overrides(cluster.add("o").metadata(), files);
+    overrides =
+        new Overrides(
+            cluster.add("o").metadata(), files, (_, _, _) -> List.of("x:0", "x:1", "x:2", "x:3"));
     load("x", false, "0,v\n1,v\n2,v\n3,v\n4,v\n5,v\n");
   }
 
@@ -91,6 +93,23 @@ class OverridesTest extends DatasetsFixture {
     assertThatThrownBy(() -> change(Action.TOGETHER, 0, 4))
         .message()
         .containsSubsequence("x:0 x:1", "x:1 x:2", "--apart x:2 x:3", "x:4 x:3");
+  }
+
+  @Test
+  void aSplitIsOneDecisionWithinOneEntity() {
+    assertThatThrownBy(() -> change(Action.SPLIT, 0, 4))
+        .hasMessage("x:4 is not in the entity of x:0");
+    change(Action.TOGETHER, 1, 4);
+    change(Action.TOGETHER, 4, 2);
+    assertThatThrownBy(() -> change(Action.SPLIT, 0, 1)).hasMessageContaining("--together x:1 x:4");
+    change(Action.SPLIT, 1, 2);
+    assertThatThrownBy(() -> change(Action.TOGETHER, 0, 1))
+        .hasMessageContaining("--split x:1 x:2 from x:0 x:3");
+
+    assertThat(change(Action.SPLIT, 3, 0)).isOne();
+    assertThat(overrides.list("d")).hasSize(3);
+    assertThat(change(Action.FORGET, 2, 3)).isOne();
+    assertThat(overrides.list("d")).allMatch(Decision::joins);
   }
 
   @Test
