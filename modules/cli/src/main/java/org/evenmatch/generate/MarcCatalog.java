@@ -1,6 +1,6 @@
 package org.evenmatch.generate;
 
-import static org.evenmatch.generate.Phrases.capital;
+import static org.evenmatch.generate.InventedPhrases.capital;
 
 import java.io.BufferedOutputStream;
 import java.io.IOException;

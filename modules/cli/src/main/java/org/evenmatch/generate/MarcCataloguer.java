@@ -1,6 +1,6 @@
 package org.evenmatch.generate;
 
-import static org.evenmatch.generate.Phrases.capital;
+import static org.evenmatch.generate.InventedPhrases.capital;
 
 import java.util.Locale;
 import org.evenmatch.generate.Publication.Bond;
@@ -213,7 +213,7 @@ final class MarcCataloguer {
       if (!item.partName.isEmpty()) {
         marc.text(",").sub('p', item.partName);
       }
-      String credits = edition.chance(0.5) ? " ; " + Phrases.words(2, 9, 0.6, edition) : "";
+      String credits = edition.chance(0.5) ? " ; " + InventedPhrases.words(2, 9, 0.6, edition) : "";
       if (typing.chance(0.8)) {
         Name first = item.kind == Kind.REPETITIVE ? item.contributor : item.author;
         marc.text(" /").sub('c', spelled(first.statement())).text(map ? "" : credits);
@@ -235,7 +235,7 @@ final class MarcCataloguer {
         marc.sub('b', "conic projection").sub('c', "(W ").number(edition.below(180));
         marc.text("°07ʹ30ʺ/N ").number(edition.below(90)).text("°52ʹ30ʺ).");
       } else if (edition.chance(0.15)) {
-        String named = Phrases.NAMES.pick(edition) + " ed.";
+        String named = InventedPhrases.NAMES.pick(edition) + " ed.";
         marc.field("250", "  ").sub('a', edition.chance(0.3) ? named : edition.pick(EDITIONS));
       }
       marc.field(rda ? "264" : "260", rda ? " 1" : "  ");
@@ -288,7 +288,7 @@ final class MarcCataloguer {
       if (map || !edition.chance(0.5)) {
         return "";
       }
-      String series = Phrases.SERIES.pick(edition) + " ;";
+      String series = InventedPhrases.SERIES.pick(edition) + " ;";
       String number = Integer.toString(1 + edition.below(8 << edition.below(10)));
       marc.field("490", "1 ").sub('a', series).sub('v', typing.chance(0.3) ? "no. " : "");
       marc.text(number);

@@ -10,7 +10,7 @@ final class MarcNotes {
   /** Copies of an edition share these fields, but each may leave some out. */
   static void add(MarcBuffer marc, SplitMix64 edition, SplitMix64 typing, boolean linked) {
     for (int left = edition.between(1, 5); left > 0; left--) {
-      String note = Phrases.NOTES.pick(edition);
+      String note = InventedPhrases.NOTES.pick(edition);
       if (typing.chance(0.9)) {
         marc.field("500", "  ").sub('a', note).text(".");
       }
@@ -22,11 +22,12 @@ final class MarcNotes {
       marc.field("504", "  ").sub('a', "Includes bibliographical references and index.");
     }
     if (edition.chance(0.05)) {
-      marc.field("520", "  ").sub('a', Phrases.capital(Phrases.words(15, 60, 0.1, edition)));
+      marc.field("520", "  ")
+          .sub('a', InventedPhrases.capital(InventedPhrases.words(15, 60, 0.1, edition)));
     }
-    String region = Phrases.REGIONS.pick(edition);
+    String region = InventedPhrases.REGIONS.pick(edition);
     for (int left = edition.between(1, 5); left > 0; left--) {
-      String topic = Phrases.TOPICS.pick(edition);
+      String topic = InventedPhrases.TOPICS.pick(edition);
       marc.field("650", " 0").sub('a', topic).sub('z', region).text(".");
       if (linked && left == 1) {
         addAuthority(marc, "subjects/t", topic.hashCode());
@@ -36,7 +37,7 @@ final class MarcNotes {
       marc.field("651", " 0").sub('a', region).sub('x', "History.");
     }
     if (edition.chance(0.5)) {
-      String genre = Phrases.TOPICS.get(edition.below(8));
+      String genre = InventedPhrases.TOPICS.get(edition.below(8));
       marc.field("655", " 7").sub('a', genre).text(".").sub('2', "local");
       addAuthority(marc, "genres/g", genre.hashCode());
     }

@@ -1,6 +1,6 @@
 package org.evenmatch.generate;
 
-import static org.evenmatch.generate.Phrases.capital;
+import static org.evenmatch.generate.InventedPhrases.capital;
 
 /**
  * An edition as it was published, which all its copies describe.
@@ -94,7 +94,7 @@ final class Publication {
         };
 
     opening = stems.word(kind == Kind.AGENCY ? role.entity() : role.block());
-    String region = Phrases.REGIONS.pick(edition);
+    String region = InventedPhrases.REGIONS.pick(edition);
     title =
         switch (kind) {
           case SMALL -> wording(block);
@@ -102,7 +102,10 @@ final class Publication {
           case REPETITIVE -> "";
           case SERIES ->
               "%s series (%s), [%s]"
-                  .formatted(Phrases.words(1, 1, 0, block), Phrases.words(1, 1, 0, block), region);
+                  .formatted(
+                      InventedPhrases.words(1, 1, 0, block),
+                      InventedPhrases.words(1, 1, 0, block),
+                      region);
         };
     SplitMix64 subtitles = small && edition.chance(0.7) ? block : edition;
     subtitle =
@@ -112,17 +115,24 @@ final class Publication {
 
     if (kind == Kind.SERIES) {
       partNumber = sheetNumber(block, edition);
-      String area = edition.chance(0.7) ? "--" + Phrases.NAMES.pick(edition) + " Co." : "";
-      partName = Phrases.name(edition) + " " + Phrases.words(1, 1, 0, block) + ", " + region + area;
+      String area = edition.chance(0.7) ? "--" + InventedPhrases.NAMES.pick(edition) + " Co." : "";
+      partName =
+          InventedPhrases.name(edition)
+              + " "
+              + InventedPhrases.words(1, 1, 0, block)
+              + ", "
+              + region
+              + area;
     } else {
       partNumber = inParts ? block.pick(CAPTIONS) + " " + (1 + place) : "";
-      partName = inParts && block.chance(0.5) ? capital(Phrases.words(1, 4, 0.3, edition)) : "";
+      partName =
+          inParts && block.chance(0.5) ? capital(InventedPhrases.words(1, 4, 0.3, edition)) : "";
     }
     boolean oneHouse = kind == Kind.SERIES || kind == Kind.AGENCY || (small && edition.chance(0.7));
     SplitMix64 house =
         oneHouse ? new SplitMix64(seed, SplitMix64.Topic.STOCK, role.block()) : edition;
-    this.place = Phrases.PLACES.pick(house);
-    publisher = Phrases.PUBLISHERS.pick(house);
+    this.place = InventedPhrases.PLACES.pick(house);
+    publisher = InventedPhrases.PUBLISHERS.pick(house);
   }
 
   private static Bond bond(Kind kind, SplitMix64 block) {
@@ -138,7 +148,7 @@ final class Publication {
     String stem = capital(stems.word(number)) + random.pick(NAME_ENDINGS);
     return person
         ? new Name(stem, capital(Stems.forename(random)), "")
-        : new Name(stem, "", Phrases.UNITS.pick(random));
+        : new Name(stem, "", InventedPhrases.UNITS.pick(random));
   }
 
   /** More than any count of preliminary pages, and mostly few. */
@@ -147,7 +157,7 @@ final class Publication {
   }
 
   private static String wording(SplitMix64 random) {
-    String words = Phrases.words(2, random.chance(0.8) ? 10 : 22, 0.4, random);
+    String words = InventedPhrases.words(2, random.chance(0.8) ? 10 : 22, 0.4, random);
     return random.chance(0.3) ? words + ", " + random.between(1900, 2025) : words;
   }
 

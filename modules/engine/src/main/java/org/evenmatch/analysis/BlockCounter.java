@@ -123,7 +123,7 @@ final class BlockCounter {
   }
 
   void tooLarge(byte[] sentKey) {
-    tooLarge.add(KeyCodec.hash(codes.keys(), job, sentKey, 0));
+    tooLarge.add(Key.of(KeyCodec.hash(codes.keys(), job, sentKey, 0)));
   }
 
   ShardCounts finish() {
@@ -229,7 +229,7 @@ final class BlockCounter {
 
   private Key keyOf(int block) {
     int entry = sorter.entry(block, 0);
-    return KeyCodec.hash(codes.keys(), job, sorter.chunk(entry), sorter.key(entry));
+    return Key.of(KeyCodec.hash(codes.keys(), job, sorter.chunk(entry), sorter.key(entry)));
   }
 
   private boolean hasProbe(int block, int size) {

@@ -66,7 +66,7 @@ class KeyCodecTest {
         assertThat(sent.high() >= 0)
             .as("no hash reads like a code")
             .isEqualTo(KeyCodec.isCoded(bytes, 0));
-        assertThat(KeyCodec.hash(code, JOB, bytes, 0)).isEqualTo(hash);
+        assertThat(Key.of(KeyCodec.hash(code, JOB, bytes, 0))).isEqualTo(hash);
         assertThat(hashOfSent.computeIfAbsent(sent, _ -> hash)).isEqualTo(hash);
         assertThat(sentOfHash.computeIfAbsent(hash, _ -> sent)).isEqualTo(sent);
         sizes.set(size);

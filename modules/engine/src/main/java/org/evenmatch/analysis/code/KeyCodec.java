@@ -2,7 +2,6 @@ package org.evenmatch.analysis.code;
 
 import com.dynatrace.hash4j.hashing.HashValue128;
 import it.unimi.dsi.fastutil.HashCommon;
-import org.evenmatch.analysis.Key;
 import org.evenmatch.base.ByteReader;
 import org.evenmatch.base.ByteWriter;
 import org.evenmatch.job.JobSpec;
@@ -103,12 +102,11 @@ public final class KeyCodec {
   }
 
   /** The hash of the key at an offset. */
-  public static Key hash(PrefixCode code, JobSpec job, byte[] bytes, int at) {
+  public static HashValue128 hash(PrefixCode code, JobSpec job, byte[] bytes, int at) {
     if (!isCoded(bytes, at)) {
-      return new Key(ByteReader.longAt(bytes, at + 1), ByteReader.longAt(bytes, at + 9));
+      return new HashValue128(ByteReader.longAt(bytes, at + 1), ByteReader.longAt(bytes, at + 9));
     }
-    HashValue128 hash = KeyMaker.hash(job, text(code, bytes, at));
-    return new Key(hash.getMostSignificantBits(), hash.getLeastSignificantBits());
+    return KeyMaker.hash(job, text(code, bytes, at));
   }
 
   /** Reads the key at an offset, and returns its end. */

@@ -4,23 +4,24 @@ import java.util.Arrays;
 import java.util.function.Function;
 
 /** A stock of made-up phrases. As in real catalogues, the k-th is drawn in proportion to 1/k. */
-final class Phrases {
+final class InventedPhrases {
   private static final String[] GLUE = {"of", "the", "and", "in", "for", "of the", "to", "on"};
   private static final String[] BODIES = {
     "Department of", "Office of", "Committee on", "Bureau of", "Institute for", "Council for"
   };
 
   /** The commonest words of real titles are less common than those of other stocks. */
-  private static final Phrases WORDS = new Phrases(0, 3, 15, RandomWords::word);
+  private static final InventedPhrases WORDS = new InventedPhrases(0, 3, 15, RandomWords::word);
 
-  static final Phrases NAMES = new Phrases(1, 2, 13, random -> capital(RandomWords.word(random)));
-  static final Phrases REGIONS = new Phrases(2, 3, 7, random -> name(random));
-  static final Phrases PLACES =
-      new Phrases(3, 0, 11, random -> NAMES.pick(random) + ", " + REGIONS.pick(random));
-  static final Phrases UNITS =
-      new Phrases(4, 0, 12, random -> random.pick(BODIES) + " " + name(random));
-  static final Phrases PUBLISHERS =
-      new Phrases(
+  static final InventedPhrases NAMES =
+      new InventedPhrases(1, 2, 13, random -> capital(RandomWords.word(random)));
+  static final InventedPhrases REGIONS = new InventedPhrases(2, 3, 7, random -> name(random));
+  static final InventedPhrases PLACES =
+      new InventedPhrases(3, 0, 11, random -> NAMES.pick(random) + ", " + REGIONS.pick(random));
+  static final InventedPhrases UNITS =
+      new InventedPhrases(4, 0, 12, random -> random.pick(BODIES) + " " + name(random));
+  static final InventedPhrases PUBLISHERS =
+      new InventedPhrases(
           5,
           0,
           14,
@@ -28,16 +29,19 @@ final class Phrases {
               random.chance(0.5)
                   ? capital(RandomWords.publisher(random))
                   : name(random) + " " + UNITS.pick(random));
-  static final Phrases SERIES = new Phrases(6, 0, 12, random -> capital(words(2, 6, 0.3, random)));
-  static final Phrases TOPICS = new Phrases(7, 0, 13, random -> capital(words(1, 3, 0, random)));
-  static final Phrases NOTES = new Phrases(8, 0, 8, random -> capital(words(3, 10, 0.1, random)));
+  static final InventedPhrases SERIES =
+      new InventedPhrases(6, 0, 12, random -> capital(words(2, 6, 0.3, random)));
+  static final InventedPhrases TOPICS =
+      new InventedPhrases(7, 0, 13, random -> capital(words(1, 3, 0, random)));
+  static final InventedPhrases NOTES =
+      new InventedPhrases(8, 0, 8, random -> capital(words(3, 10, 0.1, random)));
 
   private final int flat;
   private final int bits;
   private final String[] phrases;
 
   /** The stock has about 2^bits phrases, of which the first 2^flat are equally common. */
-  private Phrases(int number, int flat, int bits, Function<SplitMix64, String> make) {
+  private InventedPhrases(int number, int flat, int bits, Function<SplitMix64, String> make) {
     this.flat = flat;
     this.bits = bits;
     SplitMix64 random = new SplitMix64(0, SplitMix64.Topic.VOCABULARY, 1 + number);
