@@ -65,6 +65,12 @@ public record PublishedChanges(List<Step> steps, LayeredTable all) {
         LayeredTable.EMPTY);
   }
 
+  /** Only the files that may hold changes of a span. */
+  public PublishedChanges within(HashSpan span) {
+    return new PublishedChanges(
+        steps.stream().map(step -> new Step(step.rows().within(span), step.reversed())).toList(), all.within(span));
+  }
+
   /** The rows that reading all changes takes. */
   public long storedRows() {
     return all.base().rows()

@@ -91,6 +91,7 @@ public final class Main {
     COMMANDS.put("publications", PublicationsCommand.class);
     COMMANDS.put("published", PublishedCommand.class);
     COMMANDS.put("changes", ChangesCommand.class);
+    COMMANDS.put("merged", MergedCommand.class);
     COMMANDS.put("entity", EntityCommand.class);
     COMMANDS.put("trim", TrimCommand.class);
 

@@ -1,5 +1,6 @@
 package org.evenmatch.cli;
 
+import org.evenmatch.client.ApiCall;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import org.evenmatch.client.Client;
@@ -35,8 +36,9 @@ final class RecordsCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     OutputFormat format = output.recordFormat();
+    ApiCall records = ApiCall.get("datasets", dataset, "records", "parts").with("source", source);
     try (Client client = connection.client();
-        RecordsRead read = new RecordsRead(client, dataset, source, format)) {
+        RecordsRead read = new RecordsRead(client, records, format)) {
       output.write(read.export());
     }
     return 0;

@@ -5,19 +5,17 @@ import org.evenmatch.format.output.OutputFormat;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
-/** One read of a data set's live records. The cluster keeps their snapshot until it is closed. */
+/** One read of live or merged records. The cluster keeps them until it is closed. */
 public final class RecordsRead implements AutoCloseable {
   private final Export export;
   private final ReadHold hold;
 
-  /** Fixes the snapshot. A null source stands for all. */
-  public RecordsRead(Client client, String dataset, @Nullable String source, OutputFormat format) {
+  /** Begins the export with the call that lists its parts. */
+  public RecordsRead(Client client, ApiCall parts, OutputFormat format) {
     String reader = UUID.randomUUID().toString();
     JsonNode layout =
         client.json(
-            ApiCall.get("datasets", dataset, "records", "parts")
-                .with("source", source)
-                .with("format", format.label())
+            parts.with("format", format.label())
                 .with("reader", reader));
     String id = layout.path("export").asString();
     export = new Export(client, ApiCall.get("exports", id).with("reader", reader), format, layout);

@@ -18,8 +18,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The live records of a snapshot, in parts that any node can read, always in the same order.
  *
- * <p>The file lists them, so that a reader of one part need not hold the snapshot. It starts with
- * the offsets of its entries, which are the {@link Head} and then each part.
+ * <p>The file lists them, so that a reader of one part need not hold the snapshot. Its {@link IndexedEntries} are the {@link Head} and then each part.
  */
 public record LiveRecords(FileRef file, int parts) {
   /**
@@ -39,39 +38,23 @@ public record LiveRecords(FileRef file, int parts) {
       List<String> lackingOriginals) {}
 
   static LiveRecords write(Head head, List<SnapshotPart> parts, FileSink sink) {
-    List<byte[]> entries =
-        Stream.concat(Stream.of(head), parts.stream()).map(Wire::compress).toList();
-    ByteWriter out = new ByteWriter();
-    int offset = Integer.BYTES * (entries.size() + 1);
-    out.writeInt(offset);
-    for (byte[] entry : entries) {
-      offset += entry.length;
-      out.writeInt(offset);
-    }
-    entries.forEach(out::write);
-    return new LiveRecords(sink.save(out), parts.size());
+    List<?> entries = Stream.concat(Stream.of(head), parts.stream()).toList();
+    return new LiveRecords(IndexedEntries.write(entries, sink), parts.size());
   }
 
   public Head head(FileSource files) {
-    return entry(files, 0, Head.class);
+    return IndexedEntries.read(files, file, 0, Head.class);
   }
 
   /** Gives one part's records with the asked fields, a segment at a time. */
   public void read(
       FileSource files, Head head, int part, Set<String> fields, Consumer<RecordChunk> chunks) {
-    SnapshotPart segments = entry(files, 1 + part, SnapshotPart.class);
+    SnapshotPart segments = IndexedEntries.read(files, file, 1 + part, SnapshotPart.class);
     FileSource shared = new SharedFiles(files, segments.files());
     for (SnapshotPart.Piece piece : segments.pieces()) {
       Waits.checkInterrupt();
       chunks.accept(ofSource(piece.read(shared, fields::contains), head.source()));
     }
-  }
-
-  private <T> T entry(FileSource files, int number, Class<T> type) {
-    ByteReader offsets =
-        new ByteReader(files.read(file, number * Integer.BYTES, 2 * Integer.BYTES));
-    int start = offsets.readInt();
-    return Wire.decode(files.read(file, start, offsets.readInt() - start), type);
   }
 
   /** A batch without a source may have records of any, by their ids. */

@@ -29,14 +29,11 @@ public record LiveRecordsFlow(Snapshot snapshot, @Nullable String source, Survey
     ORIGINALS
   }
 
-  private static final int USUAL_PARTS = 64;
-  private static final long LEAST_PART_BYTES = 8 << 20;
-  private static final long MOST_PART_BYTES = 128 << 20;
   private static final double NANOS_PER_ROW = 1000;
 
   @Override
   public Commit run(FlowContext flow) {
-    Snapshot chosen = source == null ? snapshot : ofSource(IdRange.ofSource(source));
+    Snapshot chosen = source == null ? snapshot : snapshot.ofSource(source);
     List<List<SnapshotPart.Piece>> byBatch = DeadRowResolver.byBatch(flow, chosen);
     List<SnapshotPart.Piece> pieces = byBatch.stream().flatMap(List::stream).toList();
     LiveRecords.Head head =
@@ -50,13 +47,6 @@ public record LiveRecordsFlow(Snapshot snapshot, @Nullable String source, Survey
     Stream<FileRef> dead =
         pieces.stream().map(SnapshotPart.Piece::dead).filter(Objects::nonNull).map(DeadRows::file);
     return new Commit(records, Stream.concat(Stream.of(records.file()), dead.distinct()).toList());
-  }
-
-  private Snapshot ofSource(IdRange ids) {
-    return new Snapshot(
-        snapshot.batches().stream()
-            .filter(batch -> batch.affects(ids) || Objects.equals(batch.source(), source))
-            .toList());
   }
 
   /** Only a segment whose description leaves the question open is read. */
@@ -103,11 +93,6 @@ public record LiveRecordsFlow(Snapshot snapshot, @Nullable String source, Survey
   private static List<SnapshotPart> parts(List<SnapshotPart.Piece> pieces) {
     ToLongFunction<SnapshotPart.Piece> bytes =
         piece -> (long) piece.segment().part().size() + piece.rows();
-    long each =
-        Math.clamp(
-            pieces.stream().mapToLong(bytes).sum() / USUAL_PARTS,
-            LEAST_PART_BYTES,
-            MOST_PART_BYTES);
-    return CompactionFlow.cut(pieces, bytes, each).stream().map(SnapshotPart::new).toList();
+    return IndexedEntries.cut(pieces, bytes).stream().map(SnapshotPart::new).toList();
   }
 }

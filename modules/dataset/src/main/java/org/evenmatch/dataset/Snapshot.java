@@ -17,6 +17,12 @@ public record Snapshot(List<Batch> batches) {
     return fields;
   }
 
+  /** The batches that are of a source, or have ids of it. */
+  public Snapshot ofSource(String source) {
+    IdRange ids = IdRange.ofSource(source);
+    return new Snapshot(batches.stream().filter(batch -> batch.affects(ids) || source.equals(batch.source())).toList());
+  }
+
   /** The sources that have MARC records, by the version of the reader that made those. */
   public Map<Integer, Set<String>> marcSources() {
     Map<Integer, Set<String>> byReader = new TreeMap<>();

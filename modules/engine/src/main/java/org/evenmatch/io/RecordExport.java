@@ -28,7 +28,7 @@ import org.evenmatch.task.Flow;
 import org.jspecify.annotations.Nullable;
 
 /** Writes {@link LiveRecords} as a table of their fields, or as their MARC originals. */
-public final class RecordExport {
+public final class RecordExport implements PartedExport {
   private static final int SOURCES_NAMED = 100;
   private static final int BUFFER_BYTES = 64 << 10;
 
@@ -77,15 +77,17 @@ public final class RecordExport {
             + " from MARC files gives them originals; or choose a table format");
   }
 
+  @Override
   public int parts() {
     return records.parts();
   }
 
+  @Override
   public OutputFormat format() {
     return format;
   }
 
-  /** Writes the parts from {@code first} up to {@code end} as one file. The stream stays open. */
+  @Override
   public void write(int first, int end, OutputStream out) throws IOException {
     switch (format) {
       case TableFormat table -> writeTable(table, first, end, out);
@@ -95,24 +97,13 @@ public final class RecordExport {
 
   private void writeTable(TableFormat table, int first, int end, OutputStream out) {
     List<FieldColumn> columns =
-        head.fields().stream()
-            .map(name -> new FieldColumn(heading(name), head.lists().contains(name)))
-            .toList();
+FieldColumn.after(List.of("id"), head.fields(), head.lists());
     RowWriter rows = table.openWithFields(List.of("id"), columns, out);
     Set<String> fields = Set.copyOf(head.fields());
     for (int part = first; part < end; part++) {
       records.read(files, head, part, fields, chunk -> writeRows(chunk, rows));
     }
     rows.finish();
-  }
-
-  /** A load that takes its ids from another column may have a field named id. */
-  private String heading(String field) {
-    String name = field;
-    while (field.equals("id") && head.fields().contains(name)) {
-      name = "_" + name;
-    }
-    return name;
   }
 
   private void writeRows(RecordChunk chunk, RowWriter rows) {

@@ -224,7 +224,7 @@ final class CatalogueRoutes {
     return request.variable("dataset");
   }
 
-  private static long number(String name, String text) {
+  static long number(String name, String text) {
     if (!text.matches("[0-9]{1,18}")) {
       throw Failure.badInput(name + " must be the number of a publication, not '" + text + "'");
     }

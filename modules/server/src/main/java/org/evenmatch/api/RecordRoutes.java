@@ -1,5 +1,7 @@
 package org.evenmatch.api;
 
+import org.evenmatch.service.catalogue.MergedExports;
+import org.evenmatch.io.PartedExport;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import java.util.List;
 import java.util.Objects;
@@ -10,52 +12,68 @@ import org.evenmatch.io.RecordExport;
 import org.evenmatch.metadata.RunInfo;
 import org.evenmatch.service.RecordExports;
 
-/** Reading a data set's live records. */
+/** Reading a data set's live records, and its merged ones. */
 final class RecordRoutes {
   private record Begun(String export, @JsonUnwrapped PartedTables.Layout layout) {}
 
   private final Api.Services services;
   private final RecordExports exports;
+  private final MergedExports merged;
   private final JobHolds holds;
 
   RecordRoutes(Api.Services services) {
     this.services = services;
     exports = new RecordExports(services.runs(), services.leases(), services.store());
+    merged = new MergedExports(services.runs(), exports, services.publications(), services.store());
     holds = new JobHolds(services.leases(), RecordRoutes::export, true);
   }
 
   List<Route> routes() {
     String reader = "/v1/exports/{export}/readers/{reader}";
     return List.of(
-        Route.get("/v1/datasets/{dataset}/records", this::records)
+        Route.get("/v1/datasets/{dataset}/records", request -> whole(request, begin(request)))
             .taking("source", "format", "resume"),
-        Route.get("/v1/datasets/{dataset}/records/parts", this::parts)
+        Route.get("/v1/datasets/{dataset}/records/parts", request -> parts(begin(request)))
             .taking("source", "format", "reader"),
+        Route.get("/v1/datasets/{dataset}/merged", request -> whole(request, merge(request))).taking("prefer", "since", "source", "format", "resume"),
+        Route.get("/v1/datasets/{dataset}/merged/parts", request -> parts(merge(request))).taking("prefer", "since", "source", "format", "reader"),
         Route.get("/v1/exports/{export}", request -> holds.during(request, this::download))
             .taking("reader", "format", "part", "resume"),
         new Route("POST", reader, false, true, Set.of(), holds::renew),
         new Route("DELETE", reader, false, true, Set.of(), holds::release));
   }
 
-  private Object records(ApiRequest request) {
-    return holds.during(request, begin(request), this::download);
+  private Object whole(ApiRequest request, RunInfo run) {
+    return holds.during(request, run, this::download);
   }
 
-  private Begun parts(ApiRequest request) {
-    RunInfo run = begin(request);
-    return new Begun(run.id(), PartedTables.layout(services.cluster(), exports.open(run).parts()));
+  private Begun parts(RunInfo run) {
+    return new Begun(run.id(), PartedTables.layout(services.cluster(), open(run).parts()));
   }
 
   private RunInfo begin(ApiRequest request) {
-    return exports.begin(
+    return exports.begin(request.variable("dataset"), request.optional("source"), format(request), request.optional("reader"));
+  }
+
+  private RunInfo merge(ApiRequest request) {
+    String since = request.optional("since");
+    return merged.begin(
         request.variable("dataset"),
-        request.optional("source"),
-        OutputFormat.named(Objects.requireNonNullElse(request.optional("format"), "csv")),
+        new MergedExports.Wanted(
+            since == null ? null : CatalogueRoutes.number("since", since), request.optional("source"), request.all("prefer"), format(request).label()),
         request.optional("reader"));
   }
 
+  private static OutputFormat format(ApiRequest request) {
+    return OutputFormat.named(Objects.requireNonNullElse(request.optional("format"), "csv"));
+  }
+
+  private PartedExport open(RunInfo run) {
+    return run.kind().equals(RecordExports.MERGED) ? merged.open(run) : exports.open(run);
+  }
+
   private Download download(ApiRequest request, RunInfo run) {
-    RecordExport export = exports.open(run);
+    PartedExport export = open(run);
     String format = request.optional("format");
     if (format != null && !OutputFormat.named(format).equals(export.format())) {
       throw Failure.badInput(run.id() + " was begun for the format " + export.format().label());
@@ -65,7 +83,7 @@ final class RecordRoutes {
 
   private static String export(ApiRequest request) {
     String export = request.variable("export");
-    if (!export.startsWith(RecordExports.KIND + "-")) {
+    if (!export.startsWith(RecordExports.KIND + "-") && !export.startsWith(RecordExports.MERGED + "-")) {
       throw Failure.notFound("there is no export " + export);
     }
     return export;

@@ -1,5 +1,6 @@
 package org.evenmatch.node;
 
+import org.evenmatch.service.catalogue.MergedExports;
 import java.util.ArrayDeque;
 import java.util.Map;
 import org.evenmatch.api.Api;
@@ -53,6 +54,8 @@ public final class Node implements AutoCloseable {
             (run, snapshot) -> Entities.flow(committed, run, snapshot.get()),
             RecordExports.KIND,
             (run, snapshot) -> RecordExports.flow(run, snapshot.get()),
+            RecordExports.MERGED,
+            (run, snapshot) -> MergedExports.flow(run, snapshot.get()),
             Publisher.KIND,
             (run, snapshot) -> Publisher.flow(cluster.metadata(), committed, run, snapshot.get()),
             Compaction.KIND,

@@ -25,6 +25,9 @@ public final class RecordExports {
   /** The kind of the runs that {@link #flow} drives. */
   public static final String KIND = "export";
 
+  /** The kind of the exports of merged records. */
+  public static final String MERGED = "merged";
+
   private static final Duration WAIT = Duration.ofSeconds(20);
 
   record Request(@Nullable String source, String format) {}
@@ -48,12 +51,16 @@ public final class RecordExports {
   public RunInfo begin(
       String dataset, @Nullable String source, OutputFormat format, @Nullable String reader) {
     NameRules.checkBatch(dataset, source);
-    RunInfo run =
-        runs.start(
+    return hold(runs.start(
             KIND + " " + UUID.randomUUID(),
             KIND,
             dataset,
-            Wire.encode(new Request(source, format.label())));
+            Wire.encode(new Request(source, format.label()))), reader);
+  }
+
+  /** Waits for an export that has started, and leaves it to the reader's hold. */
+  public RunInfo hold(RunInfo started, @Nullable String reader) {
+    RunInfo run = started;
     try {
       while (!run.state().ended()) {
         run = runs.await(run.id(), WAIT);

@@ -1,5 +1,6 @@
 package org.evenmatch.local;
 
+import org.evenmatch.client.ApiCall;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -48,7 +49,7 @@ final class RecordsIT {
       assertThat(refused.err()).contains("lack: south.", "reload");
 
       try (Client client = cluster.connect("cluster.yaml");
-          RecordsRead read = new RecordsRead(client, "d", "north", OutputFormat.named("marc"))) {
+          RecordsRead read = new RecordsRead(client, ApiCall.get("datasets", "d", "records", "parts").with("source", "north"), OutputFormat.named("marc"))) {
         cluster.run("drop", "dataset", "d").ok();
         ByteArrayOutputStream out =
             new ByteArrayOutputStream() {

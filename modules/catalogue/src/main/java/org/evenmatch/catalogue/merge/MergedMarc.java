@@ -26,6 +26,7 @@ public final class MergedMarc {
   private final LinkNumbers links = new LinkNumbers();
   private final Set<String> identifiers = new HashSet<>();
   private String lastChange = "";
+  private long copiedBytes;
 
   public MergedMarc(MarcMember base) {
     leader = base.original().leader();
@@ -35,6 +36,16 @@ public final class MergedMarc {
   /** Adds a member other than the base. Holdings are written in the order of these calls. */
   public void add(MarcMember member) {
     take(member, member.original().fields(), false);
+  }
+
+  /** About the number of the record's fields so far. */
+  public long fields() {
+    return (long) description.size() + holdings.size() + numbers.count();
+  }
+
+  /** About the bytes of their content. */
+  public long bytes() {
+    return copiedBytes + numbers.length();
   }
 
   /**
@@ -68,7 +79,7 @@ public final class MergedMarc {
 
   private static List<WholeField> control(String catalogue, String entityId) {
     return new ArrayList<>(
-        List.of(WholeField.of("001", entityId), WholeField.of("003", catalogue)));
+        List.of(WholeField.of("001", WholeField.quote(entityId)), WholeField.of("003", catalogue)));
   }
 
   private void take(MarcMember member, List<WholeField> fields, boolean base) {
@@ -81,6 +92,7 @@ public final class MergedMarc {
     links.renumber(kept);
     Subfield holder = new Subfield('5', member.holder());
     for (WholeField field : kept) {
+ copiedBytes += field.length();
       if (role(field) == FieldRole.HOLDING) {
         holdings.add(field.plus(holder));
       } else {

@@ -27,14 +27,25 @@ final class SystemNumbers {
   /** The first 010 with each LCCN. */
   private final Map<String, WholeField> lccns = new LinkedHashMap<>();
 
+  private long length;
+
+  int count() {
+    return current.size() + retired.size() + lccns.size();
+  }
+
+  /** The characters of all numbers. */
+  long length() {
+    return length;
+  }
+
   /** Takes the member's id, and its 001 if the id came from elsewhere. */
   void addOwn(MarcMember member) {
     String owner = member.source() == null ? "" : "(" + member.source() + ")";
-    current.add(spelling(WholeField.quote(owner + member.localId())));
-    member.oclc().forEach(number -> current.add(spelling(OCLC + number)));
+    note(current, spelling(WholeField.quote(owner + member.localId())));
+    member.oclc().forEach(number -> note(current, spelling(OCLC + number)));
     String control = member.original().control("001").strip();
     if (!control.isEmpty() && !member.oclc().contains(control)) {
-      current.add(spelling(WholeField.quote(owner + control)));
+      note(current, spelling(WholeField.quote(owner + control)));
     }
   }
 
@@ -46,9 +57,9 @@ final class SystemNumbers {
         continue;
       }
       if (subfield.code() == 'z' || field.tag().equals("019")) {
-        retired.add(number);
+        note(retired, number);
       } else {
-        current.add(number);
+        note(current, number);
         if (field.tag().equals("010")) {
           lccns.computeIfAbsent(number, _ -> field.detached());
         }
@@ -77,6 +88,10 @@ final class SystemNumbers {
       }
     }
     return fields;
+  }
+
+  private void note(Set<String> numbers, String number) {
+    length += numbers.add(number) ? number.length() : 0;
   }
 
   private static WholeField field(char code, String number) {

@@ -10,7 +10,7 @@ import org.evenmatch.files.FileRef;
 import org.evenmatch.task.TaskContext;
 
 /** One part of a job's entities: the records of a span of hashes, in no order. */
-record EntityPart(FileRef directory, int part, int parts) {
+public record EntityPart(FileRef directory, int part, int parts) {
   private static final int HEAP_BYTES_PER_BYTE = 4;
 
   HashSpan span() {
@@ -18,7 +18,7 @@ record EntityPart(FileRef directory, int part, int parts) {
   }
 
   /** Gives a row for each record, whose value is the first record id of its entity. */
-  void read(TaskContext context, Consumer<KeyedRow> rows) {
+  public void read(TaskContext context, Consumer<KeyedRow> rows) {
     HashSpan span = span();
     EntitySet set =
         context.cached(

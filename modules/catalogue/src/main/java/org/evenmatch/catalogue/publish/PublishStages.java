@@ -1,5 +1,6 @@
 package org.evenmatch.catalogue.publish;
 
+import org.evenmatch.catalogue.table.HashSpan;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiFunction;
@@ -14,8 +15,8 @@ import org.evenmatch.task.Stage;
 import org.evenmatch.task.Task;
 import org.evenmatch.task.Work;
 
-/** Sizes and submits the stages of a publication. All sorts spill, so sizes affect only speed. */
-final class PublishStages {
+/** Sizes and submits the stages that make or read a publication. All sorts spill, so sizes affect only speed. */
+public final class PublishStages {
   private static final long LEAST_ROWS = 50_000;
   private static final long MOST_ROWS = 500_000;
   private static final long MEMORY_PER_ROW = 128;
@@ -25,8 +26,8 @@ final class PublishStages {
   record Resources(int threads, long memory) {}
 
   /** Some shards of a stage's output. */
-  record Sent(Stage<?> stage, ShardRange shards) {
-    Input input(int shard) {
+  public record Sent(Stage<?> stage, ShardRange shards) {
+    public Input input(int shard) {
       return new Input(
           stage.name(), 0, stage.size(), shards.first() + shard, shards.first() + shard + 1);
     }
@@ -35,7 +36,7 @@ final class PublishStages {
   private final FlowContext flow;
   private final Resources resources;
 
-  PublishStages(FlowContext flow) {
+  public PublishStages(FlowContext flow) {
     this.flow = flow;
     resources =
         flow.decide(
@@ -53,16 +54,16 @@ final class PublishStages {
     return stage.await().stream().mapToLong(Stage.Accepted::summary).sum();
   }
 
-  static <S> Task<S> task(Work<S> work, List<Input> inputs, String worker, long rows) {
+  public static <S> Task<S> task(Work<S> work, List<Input> inputs, String worker, long rows) {
     return new Task<>(work, inputs, worker, 0, rows * NANOS_PER_ROW);
   }
 
-  long memory() {
+  public long memory() {
     return resources.memory();
   }
 
   /** The number of tasks for so many rows. */
-  int shards(long rows) {
+  public int shards(long rows) {
     int threads = resources.threads();
     long most = Math.clamp(resources.memory() / MEMORY_PER_ROW, 1, MOST_ROWS);
     long rounds = Math.ceilDiv(rows, most * threads);
@@ -72,7 +73,7 @@ final class PublishStages {
   }
 
   /** Submits a task for each shard, whose inputs are that shard of each of the sent. */
-  <S> Stage<S> receive(String name, Class<S> summary, List<Sent> sent, IntFunction<Work<S>> work) {
+  public <S> Stage<S> receive(String name, Class<S> summary, List<Sent> sent, IntFunction<Work<S>> work) {
     int shards = sent.getFirst().shards().count();
     long rows = shards > resources.threads() ? MOST_ROWS : LEAST_ROWS;
     List<FlowContext.Route> routes = flow.exchange(sent.getFirst().stage(), shards, 1);
@@ -98,19 +99,32 @@ final class PublishStages {
       LayeredTable table,
       BiFunction<EntityPart, LayeredTable, Work<Long>> work,
       IntFunction<List<Input>> inputs) {
-    Placement placement = new Placement(flow.workers(), parts.size());
-    List<Task<Long>> tasks = new ArrayList<>();
-    for (EntityPart part : parts) {
-      LayeredTable rows = table.within(part.span());
+    return scanSpans(name, Long.class, parts.size(), records, table, (part, rows) -> work.apply(parts.get(part), rows), inputs);
+  }
+
+  /** Submits one task, whose input is all shards of the sent. */
+  <S> Stage<S> receiveAll(String name, Class<S> summary, Sent sent, Work<S> work) {
+    FlowContext.Route route =
+        flow.exchange(sent.stage(), sent.shards().first(), sent.shards().count(), List.of(flow.workers().getFirst().id())).getFirst();
+    return flow.submit(name, summary, List.of(task(work, List.of(route.input()), route.worker(), LEAST_ROWS)));
+  }
+
+  /** Like {@link #scan}, for so many equal spans of hashes. */
+  public <S> Stage<S> scanSpans(String name, Class<S> summary, int parts, long records, LayeredTable table,
+      BiFunction<Integer, LayeredTable, Work<S>> work, IntFunction<List<Input>> inputs) {
+    Placement placement = new Placement(flow.workers(), parts);
+    List<Task<S>> tasks = new ArrayList<>();
+    for (int part = 0; part < parts; part++) {
+      LayeredTable rows = table.within(HashSpan.part(part, parts));
       List<String> holders =
           rows.files().stream().limit(1).flatMap(file -> file.holders().stream()).toList();
       tasks.add(
           task(
               work.apply(part, rows),
-              inputs.apply(part.part()),
+              inputs.apply(part),
               placement.assign(holders, 1).id(),
-              records / parts.size()));
+              records / parts));
     }
-    return flow.submit(name, Long.class, tasks);
+    return flow.submit(name, summary, tasks);
   }
 }

@@ -69,7 +69,7 @@ record TouchedEntities(
       digests = Optional.of(digest(flow, diff, new ShardRange(0, parts.size())));
     }
     long regrouped = PublishStages.sum(compared);
-    TouchedFilter filter = filter(stages, compared, regrouped);
+    TouchedFilter filter = TouchedFilter.of(stages, new PublishStages.Sent(compared, FindRegrouped.TOUCHED), 2 * regrouped);
     flow.decide(SendTouchedMembers.FILTER, TouchedFilter.class, () -> filter);
     ShardRange members =
         SourceTally.PARTITION.then(
@@ -115,20 +115,5 @@ record TouchedEntities(
       }
     }
     return new PublishStages.Sent(flow.submit("digests", Boolean.class, tasks), parts);
-  }
-
-  private static TouchedFilter filter(PublishStages stages, Stage<Long> compared, long regrouped) {
-    int words = TouchedFilter.words(2 * regrouped, stages.memory());
-    if (words == 0) {
-      return TouchedFilter.EVERYTHING;
-    }
-    List<PublishStages.Sent> keys =
-        List.of(new PublishStages.Sent(compared, FindRegrouped.TOUCHED));
-    return new TouchedFilter(
-        stages
-            .receive("filter", Boolean.class, keys, _ -> new TouchedFilter.Build(words))
-            .await()
-            .getFirst()
-            .files());
   }
 }

@@ -1,5 +1,6 @@
 package org.evenmatch.catalogue.publish;
 
+import org.evenmatch.catalogue.table.ShardRange;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
@@ -14,13 +15,12 @@ import org.evenmatch.task.TaskContext;
 import org.evenmatch.task.Work;
 
 /**
- * A Bloom filter of the touched first records. A false hit has an unchanged entity paired with
- * itself, which costs only time.
+ * A Bloom filter of the ids that a flow must look at. A false hit costs only time.
  *
  * @param slices the files of its words; without any, it holds everything
  */
-record TouchedFilter(List<FileRef> slices) {
-  static final TouchedFilter EVERYTHING = new TouchedFilter(List.of());
+public record TouchedFilter(List<FileRef> slices) {
+  public static final TouchedFilter EVERYTHING = new TouchedFilter(List.of());
 
   private static final int SLICE_BYTES = 256 << 10;
   private static final int BITS_PER_KEY = 5;
@@ -29,26 +29,35 @@ record TouchedFilter(List<FileRef> slices) {
   private static final long FEW_KEYS = 1 << 20;
 
   /** The words for so many keys, or zero if a filter in this memory would hold nearly anything. */
-  static int words(long keys, long memory) {
+  private static int words(long keys, long memory) {
     long most = Math.min(memory / 8, 64 << 20) / Long.BYTES;
     return keys > 8 * most
         ? 0
         : Math.clamp(Math.max(Math.min(keys, FEW_KEYS), keys / 4), 1, (int) most);
   }
 
-  /** Saves the filter of the keys that {@link FindRegrouped} sent. */
-  record Build(int words) implements Work<Boolean> {
+  /** Builds the filter of the sent keys, of which there are at most so many. */
+  public static TouchedFilter of(PublishStages stages, PublishStages.Sent sent, long keys) {
+    int words = words(keys, stages.memory());
+    return words == 0
+        ? EVERYTHING
+        : new TouchedFilter(stages.receiveAll("filter", Boolean.class, sent, new Build(words, sent.shards())).await().getFirst().files());
+  }
+
+  /** Saves the filter of the keys that were sent to some shards. */
+  record Build(int words, ShardRange keys) implements Work<Boolean> {
     @Override
     public Boolean run(TaskContext context) {
       byte[] bits = new byte[words * Long.BYTES];
+for (int partition = keys.first(); partition < keys.end(); partition++) {
       RowSender.receive(
           context,
           0,
-          FindRegrouped.TOUCHED.first(),
+          partition,
           row -> {
             int at = offset(row.hash(), bits);
             ByteWriter.setLong(bits, at, ByteReader.longAt(bits, at) | mask(row.hash()));
-          });
+          });}
       for (int from = 0; from < bits.length; from += SLICE_BYTES) {
         byte[] slice = Arrays.copyOfRange(bits, from, Math.min(bits.length, from + SLICE_BYTES));
         context.spreadingSink().save(slice, slice.length);
@@ -57,7 +66,7 @@ record TouchedFilter(List<FileRef> slices) {
     }
   }
 
-  Predicate<ByteSlice> open(TaskContext context) {
+  public Predicate<ByteSlice> open(TaskContext context) {
     if (slices.isEmpty()) {
       return _ -> true;
     }

@@ -1,5 +1,6 @@
 package org.evenmatch.catalogue.table;
 
+import org.evenmatch.record.ColumnBuilder;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.nio.charset.StandardCharsets;
@@ -68,6 +69,10 @@ public final class ByteSlice implements Comparable<ByteSlice> {
 
   public void write(RowWriter out) {
     out.text(array, start, length());
+  }
+
+  public void write(ColumnBuilder out) {
+    out.add(array, start, length());
   }
 
   /** Writes a slice that is not empty, in one byte if it is the usual one. */

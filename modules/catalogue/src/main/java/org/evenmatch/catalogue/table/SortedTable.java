@@ -45,7 +45,7 @@ public record SortedTable(List<Piece> pieces) {
   }
 
   /** Only the files that may hold rows of a span. */
-  SortedTable within(HashSpan span) {
+  public SortedTable within(HashSpan span) {
     int first =
         firstWhere(pieces.size(), at -> pieces.get(at).outline().hashes().last() >= span.first());
     int end =

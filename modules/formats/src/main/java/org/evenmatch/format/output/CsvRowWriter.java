@@ -1,5 +1,6 @@
 package org.evenmatch.format.output;
 
+import java.util.stream.IntStream;
 import de.siegmar.fastcsv.writer.CsvWriter;
 import de.siegmar.fastcsv.writer.LineDelimiter;
 import java.io.BufferedOutputStream;
@@ -57,12 +58,17 @@ final class CsvRowWriter implements RowWriter {
 
   @Override
   public void field(Column values, int number) {
-    cell(
-        switch (values.count(number)) {
-          case 0 -> "";
-          case 1 -> values.text(values.rowStarts()[number]);
-          default -> JsonMapper.shared().writeValueAsString(values.texts(number));
-        });
+    switch (values.count(number)) {
+      case 0 -> cell("");
+      case 1 -> cell(values.text(values.rowStarts()[number]));
+      default -> list(values, number);
+    }
+  }
+
+  @Override
+  public void list(Column values, int number) {
+    cell(JsonMapper.shared().writeValueAsString(
+        IntStream.range(values.rowStarts()[number], values.rowStarts()[number + 1]).mapToObj(values::text).iterator()));
   }
 
   private void cell(String value) {

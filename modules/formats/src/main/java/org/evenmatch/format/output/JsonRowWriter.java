@@ -42,14 +42,17 @@ final class JsonRowWriter implements RowWriter {
     switch (values.count(row)) {
       case 0 -> column++;
       case 1 -> text(values.bytes(), values.start(first), values.length(first));
-      default -> {
-        name().writeStartArray();
-        for (int value = first; value < first + values.count(row); value++) {
-          json.writeUTF8String(values.bytes(), values.start(value), values.length(value));
-        }
-        json.writeEndArray();
-      }
+      default -> list(values, row);
     }
+  }
+
+  @Override
+  public void list(Column values, int row) {
+    name().writeStartArray();
+    for (int value = values.rowStarts()[row]; value < values.rowStarts()[row + 1]; value++) {
+      json.writeUTF8String(values.bytes(), values.start(value), values.length(value));
+    }
+    json.writeEndArray();
   }
 
   @Override

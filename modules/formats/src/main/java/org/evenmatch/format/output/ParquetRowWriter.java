@@ -84,6 +84,11 @@ final class ParquetRowWriter implements RowWriter {
   }
 
   @Override
+  public void list(Column values, int row) {
+    field(values, row);
+  }
+
+  @Override
   public void number(double value) {
     numbers[rows] = value;
   }

@@ -18,6 +18,9 @@ public interface RowWriter {
   /** Writes the values of a column's row. One is written bare, and several as a list. */
   void field(Column values, int row);
 
+  /** Like {@link #field}, but any number of values is a list. */
+  void list(Column values, int row);
+
   void number(double value);
 
   void endRow();

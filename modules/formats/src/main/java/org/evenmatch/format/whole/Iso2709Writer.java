@@ -22,7 +22,7 @@ final class Iso2709Writer {
 
   private Iso2709Writer() {}
 
-  static void write(WholeRecord record, String name, ByteWriter out) {
+  static void write(WholeRecord record, String name, ByteWriter out, Runnable drain) {
     List<WholeField> fields = new ArrayList<>(record.fields());
     fields.replaceAll(field -> writable(field, name));
     if (size(fields) <= ROOM) {
@@ -36,6 +36,7 @@ final class Iso2709Writer {
     for (WholeField field : descriptionFirst(fields)) {
       if (used + size(field) > ROOM) {
         writeOne(record, part, out);
+        drain.run();
         part = new ArrayList<>(id);
         used = size(id);
       }

@@ -56,9 +56,14 @@ public enum MarcFormat {
    * @param name what a refusal calls the record, such as "entity 17"
    */
   public void write(WholeRecord record, String name, ByteWriter out) {
+    write(record, name, out, () -> {});
+  }
+
+  /** The same. Between the pieces of a long record, {@code drain} may empty {@code out}. */
+  public void write(WholeRecord record, String name, ByteWriter out, Runnable drain) {
     switch (this) {
-      case MARC -> Iso2709Writer.write(record, name, out);
-      case MARCXML -> MarcXmlEncoder.write(record, out);
+      case MARC -> Iso2709Writer.write(record, name, out, drain);
+      case MARCXML -> MarcXmlEncoder.write(record, out, drain);
     }
   }
 

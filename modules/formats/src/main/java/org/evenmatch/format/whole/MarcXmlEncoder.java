@@ -16,7 +16,7 @@ final class MarcXmlEncoder {
 
   private MarcXmlEncoder() {}
 
-  static void write(WholeRecord record, ByteWriter out) {
+  static void write(WholeRecord record, ByteWriter out, Runnable drain) {
     markup("<record><leader>", out);
     text(record.writtenLeader(), 0, WholeRecord.LEADER_BYTES, out);
     markup("</leader>", out);
@@ -32,6 +32,7 @@ final class MarcXmlEncoder {
         data(field, out);
       }
       markup(control ? "</controlfield>" : "</datafield>", out);
+drain.run();
     }
     markup("</record>\n", out);
   }

@@ -68,6 +68,11 @@ record StoredCatalogue(Catalogue catalogue, @Nullable String cluster, long seen)
     return Reference.pin(name(dataset, edition.file()));
   }
 
+  /** The references that keep a catalogue's files. The latest edition's comes first. */
+  static List<String> references(Catalogue catalogue) {
+    return catalogue.files().stream().map(file -> name(catalogue.dataset(), file)).toList();
+  }
+
   /** The swap that replaces this catalogue, unless another has. */
   SwapReferences swapFor(Next next, String cluster) {
     String dataset = catalogue.dataset();

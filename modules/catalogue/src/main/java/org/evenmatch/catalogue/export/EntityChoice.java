@@ -1,0 +1,27 @@
+package org.evenmatch.catalogue.export;
+
+import org.evenmatch.catalogue.table.ShardRange;
+import org.evenmatch.task.FlowContext;
+import org.jspecify.annotations.Nullable;
+import org.evenmatch.task.Stage;
+import org.evenmatch.catalogue.publish.PublishStages;
+/** The entities that a {@link MergeFlow} writes. */
+abstract sealed class EntityChoice permits JobChoice, PublishedChoice {
+  /**
+   * What one task chose.
+   *
+   * @param alone those of the members that need not travel
+   */
+  record Counts(long members, long alone) {}
+
+  /**
+   * Submits a stage that sends a {@link ChosenMember} under each member's id. The files that the
+   * stage saves hold the deletions.
+   */
+  abstract Stage<Counts> send(FlowContext flow, PublishStages stages, ShardRange ids);
+
+  /** The source whose entities are chosen, or null for all. */
+  abstract @Nullable String source();
+
+  abstract boolean hasDeletions();
+}

@@ -1,0 +1,166 @@
+package org.evenmatch.catalogue.export;
+
+import org.evenmatch.format.output.OutputFormat;
+import org.evenmatch.catalogue.publish.TouchedFilter;
+import org.evenmatch.task.FlowContext;
+import java.util.stream.IntStream;
+import org.evenmatch.catalogue.Catalogue;
+import org.evenmatch.dataset.SnapshotParts;
+import org.jspecify.annotations.Nullable;
+import org.evenmatch.task.Flow;
+import java.util.List;
+import org.evenmatch.catalogue.publish.PublishStages;
+import org.evenmatch.files.FileRef;
+import org.evenmatch.dataset.Snapshot;
+import org.evenmatch.catalogue.table.ShardRange;
+import org.evenmatch.task.Input;
+import org.evenmatch.dataset.SnapshotPart;
+import java.util.function.BiFunction;
+import org.evenmatch.task.Work;
+import org.evenmatch.task.Task;
+import java.util.stream.Collectors;
+import org.evenmatch.task.Stage;
+import java.util.function.IntFunction;
+import java.util.stream.Stream;
+/**
+ * Merges entities, and commits their records as a {@link MergedExport.Stored}.
+ *
+ * <p>The ids of the chosen entities' members are joined with the places of the snapshot's records.
+ * Each part of the snapshot then reads only its chosen records, and sends them to their entities.
+ * All records are stored before the first is read, so a refusal comes before any output.
+ */
+public final class MergeFlow implements Flow {
+  /** A guess at the bytes of a member with its original, which sizes the tasks. */
+  private static final long MARC_BYTES = 2000;
+
+  /** What {@link PublishStages#shards} takes a row to be. */
+  private static final long ROW_BYTES = 100;
+
+  /** Up to so many tasks are made only so that each sorts in memory. */
+  private static final long CHEAP_TASKS = 256;
+
+  private static final long MOST_SORTED_BYTES = 24 << 20;
+
+  private final String dataset;
+  private final EntityChoice choice;
+  private final Snapshot snapshot;
+  private final List<String> prefer;
+  private final OutputFormat format;
+
+  private MergeFlow(String dataset, EntityChoice choice, Snapshot snapshot, List<String> prefer, OutputFormat format) {
+    this.dataset = dataset;
+    this.choice = choice;
+    this.snapshot = snapshot;
+    this.prefer = prefer;
+    this.format = format;
+  }
+
+  /**
+   * Merges entities of the latest publication.
+   *
+   * @param snapshot that of the published job
+   * @param since if not null, only what differs from this publication is written
+   * @param source if not null, only the entities that it holds are written
+   */
+  public static MergeFlow ofPublished(
+      Catalogue catalogue, Snapshot snapshot, @Nullable Long since, @Nullable String source, List<String> prefer, OutputFormat format) {
+    return new MergeFlow(catalogue.dataset(), new PublishedChoice(catalogue, since, source), snapshot, prefer, format);
+  }
+
+  /** Merges the entities in the result of a job's {@code EntityFlow}. */
+  public static MergeFlow ofJob(String dataset, FileRef entities, Snapshot snapshot, List<String> prefer, OutputFormat format) {
+    return new MergeFlow(dataset, new JobChoice(entities), snapshot, prefer, format);
+  }
+
+  @Override
+  public Commit run(FlowContext flow) {
+    MergePlan plan = flow.decide(MergePlan.DECISION, MergePlan.class, this::plan);
+    MergedOutput output = new MergedOutput(plan);
+    prefer.forEach(source -> requireKnown(source, output));
+    if (output.isRefused()) {
+      return output.commit(flow, 0);
+    }
+    flow.phase("choose");
+    PublishStages stages = new PublishStages(flow);
+    ShardRange ids = new ShardRange(0, stages.shards(snapshot.rows()));
+    Stage<EntityChoice.Counts> chosen = choice.send(flow, stages, ids);
+    long members = chosen.await().stream().mapToLong(task -> task.summary().members()).sum();
+    long alone = chosen.await().stream().mapToLong(task -> task.summary().alone()).sum();
+    if (members > 0) {
+      List<SnapshotParts.Placed> parts = SnapshotParts.plan(flow, snapshot, snapshot.fields());
+      Stage<?> located = locate(flow, stages, new PublishStages.Sent(chosen, ids), members, parts);
+      flow.phase("merge");
+      merge(flow, stages, located, parts, members - alone, output);
+    }
+    // Deletions come last, so that a system which loads the file has their successors by then.
+    chosen.await().forEach(task -> output.addFiles(task.files()));
+    String source = choice.source();
+    if (source != null && output.isEmpty()) {
+      requireKnown(source, output);
+    }
+    return output.commit(flow, members);
+  }
+
+  private MergePlan plan() {
+    return new MergePlan(
+        dataset,
+        format.label(),
+        prefer,
+        snapshot.batches().stream().flatMap(batch -> Stream.ofNullable(batch.source())).collect(Collectors.toSet()),
+        format instanceof OutputFormat.Marc ? MarcMerger.FIELDS : List.copyOf(snapshot.fields()),
+        choice.hasDeletions());
+  }
+
+  private void requireKnown(String source, MergedOutput output) {
+    if (snapshot.ofSource(source).batches().isEmpty()) {
+      output.refuse("the job's records have no source " + source);
+    }
+  }
+
+  private Stage<?> locate(
+      FlowContext flow, PublishStages stages, PublishStages.Sent chosen, long members, List<SnapshotParts.Placed> parts) {
+    TouchedFilter filter =
+        members > snapshot.rows() / 2 ? TouchedFilter.EVERYTHING : TouchedFilter.of(stages, chosen, members);
+    flow.decide(LocateChosen.FILTER, TouchedFilter.class, () -> filter);
+    ShardRange ids = chosen.shards();
+    Stage<Boolean> places =
+        flow.submit("places", Boolean.class,
+            tasks(parts, 1, (records, part) -> new LocateChosen.SendPlaces(records, part, ids), _ -> List.of()));
+    return stages.receive(
+        "locate", Boolean.class, List.of(chosen, new PublishStages.Sent(places, ids)),
+        shard -> new LocateChosen(ids, shard, parts.size()));
+  }
+
+  private void merge(
+      FlowContext flow, PublishStages stages, Stage<?> located, List<SnapshotParts.Placed> parts, long travelling, MergedOutput output) {
+    long recordBytes =
+        format instanceof OutputFormat.Marc ? MARC_BYTES : ROW_BYTES + snapshot.rawBytes(snapshot.fields()) / snapshot.rows();
+    long bytes = travelling * recordBytes;
+    long inMemory = Math.ceilDiv(bytes, Math.min(MOST_SORTED_BYTES, stages.memory() / 10));
+    long wished = Math.min(CHEAP_TASKS, Math.max(inMemory, stages.shards(bytes / ROW_BYTES)));
+    ShardRange entities = new ShardRange(0, (int) Math.max(wished, stages.shards(travelling)));
+
+    List<FlowContext.Route> routes =
+        flow.exchange(located, 0, 1, parts.stream().map(SnapshotParts.Placed::worker).toList());
+    Stage<MergeSummary> read =
+        flow.submit("members", MergeSummary.class,
+            tasks(parts, recordBytes / ROW_BYTES, (records, part) -> new ReadMembers(records, part, entities),
+                part -> List.of(routes.get(part).input())));
+    output.add(read);
+    if (travelling > 0 && !output.isRefused()) {
+      output.add(stages.receive("merge", MergeSummary.class, List.of(new PublishStages.Sent(read, entities)), ReadMembers.Merge::new));
+    }
+  }
+
+  /** A task for each part, in which a record costs as much as {@code weight} small rows. */
+  private static <S> List<Task<S>> tasks(
+      List<SnapshotParts.Placed> parts, long weight, BiFunction<SnapshotPart, Integer, Work<S>> work, IntFunction<List<Input>> inputs) {
+    return IntStream.range(0, parts.size())
+        .mapToObj(
+            number -> {
+              SnapshotPart part = parts.get(number).part();
+              return PublishStages.task(work.apply(part, number), inputs.apply(number), parts.get(number).worker(), weight * part.rows());
+            })
+        .toList();
+  }
+}

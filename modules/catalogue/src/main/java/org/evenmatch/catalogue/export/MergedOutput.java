@@ -1,0 +1,85 @@
+package org.evenmatch.catalogue.export;
+
+import org.evenmatch.io.RecordExport;
+import org.evenmatch.task.FlowContext;
+import org.evenmatch.dataset.IndexedEntries;
+import java.util.function.ToLongFunction;
+import java.util.TreeSet;
+import java.util.Set;
+import org.evenmatch.files.FileRef;
+import org.evenmatch.base.Failure;
+import org.jspecify.annotations.Nullable;
+import org.evenmatch.task.Flow;
+import org.evenmatch.task.Stage;
+import java.util.List;
+import java.util.ArrayList;
+import java.util.stream.Stream;
+/** Collects what the tasks of a {@link MergeFlow} have stored, and cuts it into parts. */
+final class MergedOutput {
+
+  private final MergePlan plan;
+
+  /** The files of each task. A record may go on in the task's next file, so they stay together. */
+  private final List<List<FileRef>> files = new ArrayList<>();
+
+  private final Set<String> lists = new TreeSet<>();
+  private final Set<String> lackingOriginals = new TreeSet<>();
+  private long members;
+  private @Nullable String refusal;
+
+  MergedOutput(MergePlan plan) {
+    this.plan = plan;
+  }
+
+  void add(Stage<MergeSummary> stage) {
+    for (Stage.Accepted<MergeSummary> task : stage.await()) {
+      MergeSummary summary = task.summary();
+      addFiles(task.files());
+      members += summary.members();
+      lists.addAll(summary.lists());
+      lackingOriginals.addAll(summary.lackingOriginals());
+      refuse(summary.refusal());
+    }
+    if (!lackingOriginals.isEmpty()) {
+      refusal = RecordExport.noOriginals(List.copyOf(lackingOriginals)).getMessage();
+    }
+  }
+
+  void addFiles(List<FileRef> ofTask) {
+    if (!ofTask.isEmpty()) {
+      files.add(ofTask);
+    }
+  }
+
+  /** Only the first reason is kept. */
+  void refuse(@Nullable String reason) {
+    refusal = refusal == null ? reason : refusal;
+  }
+
+  boolean isRefused() {
+    return refusal != null;
+  }
+
+  boolean isEmpty() {
+    return files.isEmpty();
+  }
+
+  /** Commits the refusal, or else the records, which must have exactly the chosen members. */
+  Flow.Commit commit(FlowContext flow, long chosen) {
+    if (isRefused()) {
+      files.clear();
+    } else if (members != chosen) {
+      throw new Failure(Failure.Kind.INTERNAL, "%d of %d members were merged".formatted(members, chosen));
+    }
+    List<Object> entries = new ArrayList<>();
+    entries.add(new MergedExport.Head(plan.fields(), lists, plan.deletions(), refusal));
+    ToLongFunction<List<FileRef>> bytes = some -> some.stream().mapToLong(FileRef::size).sum();
+    for (List<List<FileRef>> part : IndexedEntries.cut(files, bytes)) {
+      entries.add(new MergedExport.PartFiles(part.stream().flatMap(List::stream).toList()));
+    }
+    FileRef list = IndexedEntries.write(entries, flow.sink());
+    return new Flow.Commit(
+        new MergedExport.Stored(list, entries.size() - 1),
+        Stream.concat(Stream.of(list), files.stream().flatMap(List::stream)).toList());
+  }
+}

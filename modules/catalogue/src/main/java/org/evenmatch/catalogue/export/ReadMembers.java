@@ -1,0 +1,74 @@
+package org.evenmatch.catalogue.export;
+
+import org.evenmatch.catalogue.table.ShardRange;
+import org.evenmatch.base.ByteWriter;
+import org.evenmatch.catalogue.table.RowSorter;
+import java.util.BitSet;
+import org.evenmatch.dataset.SnapshotPart;
+import java.util.Set;
+import org.evenmatch.task.TaskContext;
+import org.evenmatch.base.ByteReader;
+import org.evenmatch.task.Work;
+import org.evenmatch.catalogue.table.RowSender;
+import org.jspecify.annotations.Nullable;
+import org.evenmatch.catalogue.table.ByteSlice;
+import java.util.function.IntFunction;
+import java.util.PrimitiveIterator;
+
+/**
+ * Reads the chosen records of one part of the snapshot, and sends them to their entities. A record
+ * that is alone in its entity is merged and stored here.
+ */
+record ReadMembers(SnapshotPart records, int part, ShardRange entities) implements Work<MergeSummary> {
+  /** Merges and stores the entities that were sent to a partition. */
+  record Merge(int partition) implements Work<MergeSummary> {
+    @Override
+    public MergeSummary run(TaskContext context) {
+      EntityMerger merger = MergePlan.of(context).merger(context);
+      try (RowSorter members = new RowSorter(context)) {
+        merger.writeAll(members.addInput(0, partition).sorted());
+      }
+      return merger.finish();
+    }
+  }
+
+  @Override
+  public MergeSummary run(TaskContext context) {
+    BitSet wanted = new BitSet();
+    int[] offsets = new int[records.rows()];
+    ByteWriter chosen = new ByteWriter();
+    RowSender.receive(
+        context, 0, part,
+        row -> {
+          int number = LocateChosen.number(row);
+          wanted.set(number);
+          offsets[number] = chosen.size();
+          row.value().write(chosen);
+        });
+
+    MergePlan plan = MergePlan.of(context);
+    EntityMerger merger = plan.merger(context);
+    RowSender out = new RowSender(context, entities.end());
+    PrimitiveIterator.OfInt numbers = wanted.stream().iterator();
+    records.read(
+        context,
+        Set.copyOf(plan.fields()),
+        wanted,
+        chunk -> {
+          IntFunction<@Nullable ByteSlice> contents = merger.contents(chunk);
+          for (int row = 0; row < chunk.rows(); row++) {
+            ByteReader in = new ByteReader(chosen.array());
+            in.skip(offsets[numbers.nextInt()]);
+            ChosenMember member = ChosenMember.read(ByteSlice.read(in).reader());
+            ByteSlice id = ByteSlice.of(chunk.ids(), row);
+            ByteSlice content = contents.apply(row);
+            if (content != null && member.alone()) {
+              merger.writeAlone(member.entity(), id, content);
+            } else if (content != null) {
+              out.send(entities, merger.row(member.entity(), id, content));
+            }
+          }
+        });
+    return merger.finish();
+  }
+}

@@ -1,0 +1,172 @@
+package org.evenmatch.catalogue.export;
+
+import org.evenmatch.base.ByteWriter;
+import java.util.stream.IntStream;
+import org.evenmatch.record.Column;
+import org.evenmatch.task.TaskContext;
+import org.evenmatch.format.output.RowWriter;
+import org.evenmatch.base.ByteReader;
+import org.jspecify.annotations.Nullable;
+import org.evenmatch.record.ColumnBuilder;
+import org.evenmatch.catalogue.table.ByteSlice;
+import org.evenmatch.record.RecordChunk;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.Collections;
+import java.util.ArrayList;
+import java.util.Arrays;
+/**
+ * Merges the fields of records: each field comes whole from the first member that has it. A page is
+ * one {@link Column} that holds the cells of some rows, one row after another.
+ */
+final class TableMerger extends EntityMerger {
+  private static final List<String> OWN_COLUMNS = List.of("entity_id", "members", "deleted", "successor");
+  private static final int HEAP_BYTES_PER_MEMBER = 96;
+
+  private final byte[] @Nullable [] cells;
+  private final List<ByteSlice> ids = new ArrayList<>();
+  private final ColumnBuilder page = new ColumnBuilder();
+  private long idBytes;
+
+  TableMerger(TaskContext context, MergePlan plan) {
+    super(context, plan);
+    cells = new byte[plan.fields().size()][];
+  }
+
+  /** The columns before those of the fields. */
+  static List<String> ownColumns(boolean deletions) {
+    return deletions ? OWN_COLUMNS : OWN_COLUMNS.subList(0, 2);
+  }
+
+  /** Writes the rows of a page, which have so many cells each. */
+  static void writePage(byte[] page, int columns, RowWriter rows) {
+    Column cells = Column.readFrom(new ByteReader(page));
+    for (int first = 0; first < cells.rows(); first += columns) {
+      ByteSlice.of(cells, cells.rowStarts()[first]).write(rows);
+      rows.list(cells, first + 1);
+      for (int cell = first + 2; cell < first + columns; cell++) {
+        rows.field(cells, cell);
+      }
+      rows.endRow();
+    }
+  }
+
+  /** For each field that the row has, the field's number and its values. */
+  @Override
+  IntFunction<@Nullable ByteSlice> contents(RecordChunk chunk) {
+    int[] present =
+        IntStream.range(0, cells.length).filter(field -> chunk.fields().containsKey(plan.fields().get(field))).toArray();
+    List<Column> columns = Arrays.stream(present).mapToObj(plan.fields()::get).map(chunk::field).toList();
+    ByteWriter cell = new ByteWriter();
+    return row -> {
+      ByteWriter content = new ByteWriter();
+      for (int at = 0; at < present.length; at++) {
+        Column column = columns.get(at);
+        cell.truncate(0);
+        for (int value = column.rowStarts()[row]; value < column.rowStarts()[row + 1]; value++) {
+          ByteSlice.of(column, value).write(cell);
+        }
+        if (cell.size() > 0) {
+          content.writeVar(present[at]);
+          content.writeSized(cell.array(), 0, cell.size());
+        }
+      }
+      return ByteSlice.of(content);
+    };
+  }
+
+  @Override
+  long fullness(ByteSlice id, ByteSlice content) {
+    int fields = 0;
+    for (ByteReader in = content.reader(); in.hasMore(); fields++) {
+      var _ = in.readVar();
+      in.skip(in.readVarInt());
+    }
+    return fields;
+  }
+
+  @Override
+  void add(ByteSlice id, ByteSlice content) {
+    ids.add(id);
+    idBytes += id.length();
+    for (ByteReader in = content.reader(); in.hasMore(); ) {
+      int field = in.readVarInt();
+      if (cells[field] == null) {
+        cells[field] = in.readSized();
+      } else {
+        in.skip(in.readVarInt());
+      }
+    }
+  }
+
+  @Override
+  long bytes() {
+    return idBytes;
+  }
+
+  @Override
+  long heapBytes() {
+    return 5 * idBytes + (long) HEAP_BYTES_PER_MEMBER * ids.size();
+  }
+
+  @Override
+  void write(String entity) {
+    writeRow(entity, null, null);
+  }
+
+  @Override
+  void writeDeletion(String entity, @Nullable String successor) {
+    writeRow(entity, "true", successor);
+  }
+
+  private void writeRow(String entity, @Nullable String deleted, @Nullable String successor) {
+    writeCell(entity);
+    Collections.sort(ids);
+    ids.forEach(id -> id.write(page));
+    page.endRow();
+    ids.clear();
+    idBytes = 0;
+    if (plan.deletions()) {
+      writeCell(deleted);
+      writeCell(successor);
+    }
+    for (int field = 0; field < cells.length; field++) {
+      writeField(field);
+    }
+    if (page.byteSize() + page.rows() >= MergedPages.PAGE_BYTES) {
+      endPage();
+    }
+  }
+
+  private void writeField(int field) {
+    byte[] cell = cells[field];
+    cells[field] = null;
+    if (cell != null) {
+      for (ByteReader in = new ByteReader(cell); in.hasMore(); ) {
+        ByteSlice.read(in).write(page);
+      }
+      if (page.openValues() > 1) {
+        lists.add(plan.fields().get(field));
+      }
+    }
+    page.endRow();
+  }
+
+  private void writeCell(@Nullable String text) {
+    if (text != null) {
+      page.add(text);
+    }
+    page.endRow();
+  }
+
+  @Override
+  void endPage() {
+    if (page.rows() > 0) {
+      Column column = page.build();
+      ByteWriter bytes = new ByteWriter((int) column.writtenBytes());
+      column.writeTo(bytes);
+      pages.add(bytes);
+      page.clear();
+    }
+  }
+}

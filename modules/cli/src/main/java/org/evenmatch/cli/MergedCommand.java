@@ -1,0 +1,60 @@
+package org.evenmatch.cli;
+
+import org.evenmatch.format.output.OutputFormat;
+import org.evenmatch.client.Client;
+import org.evenmatch.client.ApiCall;
+import org.evenmatch.client.RecordsRead;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import java.util.List;
+import java.util.ArrayList;
+import java.io.IOException;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    description = {
+      "Write one record for each published entity: entity_id, members and the fields.",
+      "With --format marc or marcxml, write the best member with the numbers and holdings of all."
+    },
+    footer = {
+      "%nExamples:",
+      "  evenmatch merged catalog --prefer lib1 --out catalog.mrc",
+      "  evenmatch merged catalog --since 7 --source lib2 --out lib2.xml",
+      "  evenmatch merged customers --out customers.csv"
+    })
+final class MergedCommand implements Callable<Integer> {
+  @Parameters(paramLabel = "DATASET")
+  private String dataset;
+
+  @Option(
+      names = "--prefer",
+      paramLabel = "SOURCE",
+      description = "Base each record on this source's member, if it has one. Repeat it for next choices. Default: the fullest member.")
+  private List<String> prefer = new ArrayList<>();
+
+  @Option(
+      names = "--since",
+      paramLabel = "N",
+      description = "Only the entities that differ from publication N, and a deletion for each retired id.")
+  private @Nullable Long since;
+
+  @Option(names = "--source", paramLabel = "NAME", description = "Only the entities that this source holds.")
+  private @Nullable String source;
+
+  @Mixin private TableOutput output;
+  @Mixin private ConnectionOptions connection;
+
+  @Override
+  public Integer call() throws IOException {
+    OutputFormat format = output.recordFormat();
+    ApiCall merged = ApiCall.get("datasets", dataset, "merged", "parts").with("since", since).with("source", source).with("prefer", prefer);
+    try (Client client = connection.client();
+        RecordsRead read = new RecordsRead(client, merged, format)) {
+      output.write(read.export());
+    }
+    return 0;
+  }
+}
