@@ -1,13 +1,20 @@
 package org.evenmatch.entity;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.evenmatch.base.Parallel;
 import org.evenmatch.base.Wire;
 import org.evenmatch.dataset.StoredFiles;
@@ -17,6 +24,7 @@ import org.evenmatch.files.FileSink;
 import org.evenmatch.files.FileSource;
 import org.evenmatch.record.Column;
 import org.evenmatch.record.ColumnBuilder;
+import org.evenmatch.task.Flow;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +33,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param pages the number of pages in every part
  * @param splitRecords the records in components that the rules split; null before format 4
+ * @param parts the files of the last full run
+ * @param patches what has changed since that run; null if nothing has
+ * @param tiles what that run has listed for later ones, if anything
  */
 public record EntitySet(
     int version,
@@ -32,7 +43,9 @@ public record EntitySet(
     long entities,
     int pages,
     List<FileRef> parts,
-    @Nullable Long splitRecords) {
+    @Nullable Long splitRecords,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Patches patches,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable TileMatches tiles) {
   static final int VERSION = 1;
 
   /** A lookup stops counting an entity's records once it has passed this many. */
@@ -53,9 +66,71 @@ public record EntitySet(
    */
   public record Entity(String id, long size, List<String> members) {}
 
-  FileRef save(FileSink sink) {
+  /**
+   * The patches of some parts.
+   *
+   * @param rows the dead and the added rows that they hold
+   * @param overSplit whether the parts' own files list split components
+   */
+  public record Patches(Map<Integer, FileRef> files, long rows, boolean overSplit) {}
+
+  static EntitySet of(
+      SaveEntities.Counts counts, int pages, List<FileRef> parts, @Nullable TileMatches tiles) {
+    return new EntitySet(
+        VERSION, counts.records(), counts.entities(), pages, parts, counts.split(), null, tiles);
+  }
+
+  /** The set in which some parts have new patches. */
+  EntitySet patched(SaveEntities.Counts counts, Map<Integer, FileRef> newer) {
+    Map<Integer, FileRef> all = new TreeMap<>(patchFiles());
+    all.putAll(newer);
+    return new EntitySet(
+        VERSION,
+        counts.records(),
+        counts.entities(),
+        pages,
+        parts,
+        counts.split(),
+        new Patches(all, counts.patched(), partsListSplit()),
+        tiles);
+  }
+
+  SaveEntities.Counts counts() {
+    return new SaveEntities.Counts(
+        records,
+        entities,
+        Objects.requireNonNullElse(splitRecords, 0L),
+        patches == null ? 0 : patches.rows());
+  }
+
+  /** All reads go through this, so that none overlooks a patch. */
+  PatchedPart part(int number) {
+    return new PatchedPart(
+        parts.get(number),
+        partsListSplit() ? Listing.values().length * pages : pages,
+        patchFiles().get(number));
+  }
+
+  /** All files that the set keeps. */
+  public List<FileRef> files() {
+    Stream<FileRef> rows = Stream.concat(parts.stream(), patchFiles().values().stream());
+    return (tiles == null ? rows : Stream.concat(rows, tiles.files())).toList();
+  }
+
+  private Map<Integer, FileRef> patchFiles() {
+    return patches == null ? Map.of() : patches.files();
+  }
+
+  private boolean partsListSplit() {
+    return patches == null ? counts().split() > 0 : patches.overSplit();
+  }
+
+  /** Saves this, and makes it a run's result. */
+  Flow.Commit commit(FileSink sink) {
     byte[] encoded = Wire.encode(this);
-    return sink.save(encoded, encoded.length);
+    FileRef directory = sink.save(encoded, encoded.length);
+    return new Flow.Commit(
+        directory, Stream.concat(files().stream(), Stream.of(directory)).toList());
   }
 
   /** Reads the file that an {@link EntityFlow} gives as its result. */
@@ -69,22 +144,22 @@ public record EntitySet(
   public void readPart(FileSource files, int part, BiConsumer<Column, Column> rows) {
     ColumnBuilder ids = new ColumnBuilder();
     ColumnBuilder entityIds = new ColumnBuilder();
-    EntityFile.read(
-        files,
-        parts.get(part),
-        0,
-        pages,
-        (id, entity) -> {
-          if (ids.rows() == ROWS_AT_ONCE) {
-            rows.accept(ids.build(), entityIds.build());
-            ids.clear();
-            entityIds.clear();
-          }
-          ids.add(id.bytes, id.start, id.length);
-          ids.endRow();
-          entityIds.add(entity.bytes, entity.start, entity.length);
-          entityIds.endRow();
-        });
+    part(part)
+        .read(
+            files,
+            0,
+            pages,
+            row -> {
+              if (ids.rows() == ROWS_AT_ONCE) {
+                rows.accept(ids.build(), entityIds.build());
+                ids.clear();
+                entityIds.clear();
+              }
+              ids.add(row.id.bytes, row.id.start, row.id.length);
+              ids.endRow();
+              entityIds.add(row.group.bytes, row.group.start, row.group.length);
+              entityIds.endRow();
+            });
     rows.accept(ids.build(), entityIds.build());
   }
 
@@ -108,16 +183,16 @@ public record EntitySet(
   private Optional<Entity> groupOf(FileSource files, Listing listing, String recordId, int limit) {
     IdView wanted = IdView.of(recordId);
     List<String> found = new ArrayList<>();
-    EntityFile.read(
-        files,
-        parts.get(IdView.partition(wanted.hash(), parts.size())),
-        listing.firstPage(pages),
-        listing.firstPage(pages) + pages,
-        (id, entity) -> {
-          if (id.same(wanted)) {
-            found.add(entity.text());
-          }
-        });
+    part(IdView.partition(wanted.hash(), parts.size()))
+        .read(
+            files,
+            listing.firstPage(pages),
+            listing.firstPage(pages) + pages,
+            row -> {
+              if (row.id.same(wanted)) {
+                found.add(row.group.text());
+              }
+            });
     return found.stream().findAny().map(entity -> describe(files, listing, entity, limit));
   }
 
@@ -126,19 +201,20 @@ public record EntitySet(
     int page = listing.firstPage(pages) + EntityFile.pageOf(wanted, pages);
     AtomicLong size = new AtomicLong();
     FirstIds members = new FirstIds(limit);
-    BiConsumer<IdView, IdView> rows =
-        (id, entity) -> {
-          if (entity.same(wanted)) {
+    Consumer<PatchedPart.Row> rows =
+        row -> {
+          if (row.group.same(wanted)) {
+            IdView id = row.id;
             size.incrementAndGet();
             members.add(Arrays.copyOfRange(id.bytes, id.start, id.start + id.length));
           }
         };
     Parallel.map(
-        parts,
+        IntStream.range(0, parts.size()).boxed().toList(),
         READS_AT_ONCE,
         part -> {
           if (size.get() <= MAX_COUNTED) {
-            EntityFile.read(files, part, page, page + 1, rows);
+            part(part).read(files, page, page + 1, rows);
           }
           return part;
         });

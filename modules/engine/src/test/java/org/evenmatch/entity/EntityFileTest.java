@@ -8,7 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSource;
 import org.evenmatch.files.MemoryFiles;
@@ -24,7 +24,9 @@ class EntityFileTest {
     MemoryFiles files = new MemoryFiles();
     AtomicReference<FileRef> file = new AtomicReference<>();
     EntityFile.Writer writer = new EntityFile.Writer(1, false);
-    new Random(1).longs(ROWS).forEach(id -> writer.add(IdView.of("" + id), IdView.of("e")));
+    new Random(1)
+        .longs(ROWS)
+        .forEach(id -> writer.add(EntityFile.Listing.ENTITIES, IdView.of("" + id), IdView.of("e")));
     writer.save((content, length) -> file.updateAndGet(_ -> files.save(content, length)));
     AtomicInteger pages = new AtomicInteger();
     FileSource counting =
@@ -35,13 +37,13 @@ class EntityFileTest {
     CountDownLatch visiting = new CountDownLatch(1);
     CompletableFuture<Object> goOn = new CompletableFuture<>();
     AtomicInteger rows = new AtomicInteger();
-    BiConsumer<IdView, IdView> visitor =
-        (_, _) -> {
+    Consumer<PatchedPart.Row> visitor =
+        _ -> {
           rows.incrementAndGet();
           visiting.countDown();
           goOn.join();
         };
-    Runnable read = () -> EntityFile.read(counting, file.get(), 0, 1, visitor);
+    Runnable read = () -> new PatchedPart(file.get(), 1, null).read(counting, 0, 1, visitor);
 
     Thread first = Thread.ofPlatform().start(read);
     visiting.await();

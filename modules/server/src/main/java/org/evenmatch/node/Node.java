@@ -51,7 +51,7 @@ public final class Node implements AutoCloseable {
             Jobs.PREVIEW,
             (run, snapshot) -> Jobs.previewFlow(run, snapshot.get()),
             Entities.KIND,
-            (run, snapshot) -> Entities.flow(committed, run, snapshot.get()),
+            (run, pinned) -> Entities.flow(committed, run, pinned),
             RecordExports.KIND,
             (run, snapshot) -> RecordExports.flow(run, snapshot.get()),
             RecordExports.MERGED,

@@ -318,8 +318,8 @@ paths:
               type: object
               required: [action, ids]
               properties:
-                action: {enum: [together, apart, forget]}
-                ids: {type: array, items: {type: string}, description: Two records.}
+                action: {enum: [together, apart, split, forget]}
+                ids: {type: array, items: {type: string}, description: "Two records, or for split some members of one published entity."}
                 by: {type: [string, "null"], maxLength: 200}
                 reason: {type: [string, "null"], maxLength: 2000}
       responses:

@@ -19,6 +19,7 @@ import org.evenmatch.metadata.StartOnce;
 import org.evenmatch.metadata.StartRun;
 import org.evenmatch.metadata.UnlessKeyUsed;
 import org.evenmatch.rpc.Operation;
+import org.jspecify.annotations.Nullable;
 
 /** Starts, watches and ends runs, from any node. An unknown id is a NOT_FOUND failure. */
 public final class RunClient {
@@ -73,7 +74,20 @@ public final class RunClient {
 
   /** Queues a run that reads a committed run's snapshot and is dropped with it. */
   public RunInfo startChild(String requestKey, String kind, String parent, byte[] input) {
-    return cluster.metadata().submit(new StartRun(requestKey, kind, parent, true, input, now()));
+    return startChild(requestKey, kind, parent, List.of(), input);
+  }
+
+  /** The same, for a run that also reads other committed runs, and may keep their files. */
+  public RunInfo startChild(
+      String requestKey, String kind, String parent, List<String> inputRuns, byte[] input) {
+    return cluster
+        .metadata()
+        .submit(new StartRun(requestKey, kind, parent, true, inputRuns, input, now()));
+  }
+
+  /** The run that a key started, if there is one. */
+  public @Nullable String idOf(String requestKey) {
+    return cluster.metadata().query(new FindRun(requestKey)).id();
   }
 
   /**
@@ -161,7 +175,7 @@ public final class RunClient {
 
   /** Cancels and drops the run that a key started, if there is one. */
   public void discard(String requestKey) {
-    String id = cluster.metadata().query(new FindRun(requestKey)).id();
+    String id = idOf(requestKey);
     if (id != null) {
       try {
         cancel(id);
