@@ -1,5 +1,6 @@
 package org.evenmatch.catalogue;
 
+import org.evenmatch.task.Flow;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -88,12 +89,18 @@ final class TestCatalogue {
     snapshots.put(job.id(), snapshot);
     PreparedEdition next =
         (PreparedEdition)
-            new LocalFlows(3, taskMemory, files)
-                .run(new PublishFlow(issue, JOB, snapshot, entities, previous))
-                .commit()
-                .result();
+run(new PublishFlow(issue, JOB, snapshot, entities, previous));
     listed.putAll(next.files(files));
     become(catalogue.publish(job, next, maxChurn, 0, files));
+  }
+
+  /** Runs a flow in this catalogue's task memory, and returns its result. */
+  Object run(Flow flow) {
+    return new LocalFlows(3, taskMemory, files).run(flow).commit().result();
+  }
+
+  Snapshot publishedSnapshot() {
+    return snapshots.get(catalogue.editions().getFirst().job().id());
   }
 
   /** Loses all files that the next catalogue does not keep. */

@@ -24,7 +24,7 @@ final class RecordRoutes {
   RecordRoutes(Api.Services services) {
     this.services = services;
     exports = new RecordExports(services.runs(), services.leases(), services.store());
-    merged = new MergedExports(services.runs(), exports, services.publications(), services.store());
+    merged = new MergedExports(services.cluster().metadata(), exports, services.publications(), services.store());
     holds = new JobHolds(services.leases(), RecordRoutes::export, true);
   }
 

@@ -1,0 +1,74 @@
+package org.evenmatch.service;
+
+import java.nio.file.Path;
+import java.io.ByteArrayOutputStream;
+import org.evenmatch.metadata.ListRuns;
+import java.io.IOException;
+import org.evenmatch.client.Client;
+import org.evenmatch.format.output.OutputFormat;
+import java.nio.file.Files;
+import org.evenmatch.client.RecordsRead;
+import org.evenmatch.local.TestCluster;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.Test;
+import org.evenmatch.client.ApiCall;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+/** Reads merged records from a cluster. */
+final class MergedIT {
+  private static final String JOB =
+      """
+      dataset: d
+      blocking: [[title]]
+      threshold: 1
+      compare: [{field: title, levels: [{exact: true, weight: 5}]}]
+      """;
+  private static final String BOOK = "=LDR  00000nam a2200000 a 4500\n=001  %d\n=245  10$a%s\n=852  0\\$bStacks\n\n";
+
+  @TempDir private Path scratch;
+
+  @Test
+  void aReadOutlastsItsJobItsPublicationAndTheLeaderAndLeavesNoRun() throws IOException {
+    try (TestCluster cluster = TestCluster.start(scratch, 3)) {
+      load(cluster, "north", BOOK.formatted(1, "Emma") + BOOK.formatted(2, "Dune"));
+      assertThat(cluster.run("merged", "d").exit()).isEqualTo(2);
+      publish(cluster);
+      load(cluster, "north", BOOK.formatted(2, "Emma"));
+      load(cluster, "south", BOOK.formatted(1, "Emma") + BOOK.formatted(2, "Salt"));
+      publish(cluster);
+      cluster.run("drop", "dataset", "d").ok();
+
+      assertThat(cluster.run("merged", "d", "--since", "3").exit()).isEqualTo(2);
+      assertThat(cluster.run("merged", "d", "--prefer", "east").exit()).isEqualTo(2);
+      assertThat(cluster.run("merged", "d", "--since", "1", "--source", "north", "--format", "jsonl").ok())
+          .matches("\\{\"entity_id\":(\"[^\"]+\"),\"members\":\\[\"north:1\",\"north:2\",\"south:1\"].*\n"
+              + ".*\"deleted\":\"true\",\"successor\":\\1}\n");
+      String marc = cluster.run("merged", "d", "--format", "marc").ok();
+      assertThat(marc.split("\u001D", -1)).hasSize(3);
+      assertThat(marc).contains("Stacks\u001F5north", "Stacks\u001F5south", "(south)2");
+
+      try (Client client = cluster.connect("cluster.yaml");
+          RecordsRead read = new RecordsRead(client, ApiCall.get("datasets", "d", "merged", "parts"), OutputFormat.named("marc"))) {
+        cluster.run("drop", "publications", "d").ok();
+        cluster.kill(cluster.awaitLeader());
+        ByteArrayOutputStream out = new ByteArrayOutputStream();
+        read.export().writeTo(out);
+        assertThat(out.toString(UTF_8)).isEqualTo(marc);
+      }
+      assertThat(cluster.metadataAt(cluster.awaitLeader()).query(new ListRuns())).noneMatch(run -> run.kind().equals(RecordExports.MERGED));
+    }
+  }
+
+  private void load(TestCluster cluster, String source, String books) throws IOException {
+    Files.writeString(scratch.resolve("books.mrk"), books);
+    cluster.run("load", "d", "books.mrk", "--source", source).ok();
+  }
+
+  private void publish(TestCluster cluster) throws IOException {
+    Files.writeString(scratch.resolve("job.yaml"), JOB);
+    String job = cluster.run("run", "job.yaml").ok().strip();
+    cluster.run("publish", job).ok();
+    cluster.run("drop", "job", job).ok();
+  }
+}
