@@ -1,5 +1,7 @@
 package org.evenmatch.metadata;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -56,6 +58,38 @@ final class ReferencesTest {
     assertThat(apply(swap(List.of(), "night/1"))).isTrue();
     fixture.tidy();
     assertThat(fixture.files.names()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aRunOnAReferenceKeepsItsFilesAndSnapshotUntilTheRunEnds(boolean commits) {
+    Job job = commitJob(2);
+    put(new Reference("night", new byte[0], job.files(), job.id()));
+    drop(job);
+    new DropDatasetOnce(CompactionFixture.DATASET, "key").apply(fixture.state);
+    String run = startOn("night", "first");
+    apply(swap(List.of(), "night"));
+    fixture.restart();
+    fixture.tidy();
+
+    assertThat(startOn("night", "first")).isEqualTo(run);
+    assertThatThrownBy(() -> startOn("night", "second")).hasMessageContaining("read again");
+    assertThat(living(job.files())).isEqualTo(job.files());
+    assertThat(fixture.read(fixture.of(run))).isEqualTo(Map.of("a", "first"));
+
+    Command<RunInfo> end = commits
+        ? new CommitRun(run, 0, Map.of(), List.of(), List.of(), new byte[0], RunFigures.NONE, 0)
+        : new AbortRun(run, null, RunFigures.NONE, 0);
+    end.apply(fixture.state);
+    assertThat(living(job.files())).isEmpty();
+    drop(new Job(run, List.of()));
+    fixture.tidy();
+    assertThat(fixture.files.names()).isEmpty();
+  }
+
+  private String startOn(String reference, String key) {
+    StartRun start = new StartRun(key, "merged", CompactionFixture.DATASET, false, new byte[0], 0);
+    return new StartOnReferences(start, List.of(reference)).apply(fixture.state).id();
   }
 
   @Test
