@@ -20,7 +20,7 @@ import org.evenmatch.catalogue.table.RowSender;
 import org.evenmatch.catalogue.LastingId;
 import java.util.Objects;
 /**
- * Sends the members of one shard's wanted entities, and stores the deletions of its retired ids.
+ * Sends the members of one shard's wanted entities, and passes on the deletions of its retired ids.
  *
  * @param table the shard's part of the table of entities
  * @param onlyChanged whether only the entities that {@link SendChanged} has sent are wanted
@@ -66,7 +66,7 @@ record ChooseEntities(
         chooser.choose(entity);
       }
     }
-    return new EntityChoice.Counts(chooser.out.sent(), chooser.alone);
+    return new EntityChoice.Counts(chooser.out.sent(), chooser.alone, chooser.deleted);
   }
 
   private static final class Chooser {
@@ -82,18 +82,19 @@ record ChooseEntities(
     private final RowCursor scout;
 
     private long alone;
+ private long deleted;
 
     Chooser(ChooseEntities task, TaskContext context) {
       this.task = task;
       this.context = context;
       wanted = CatalogueTables.ofSource(task.source);
-      out = new RowSender(context, task.ids.end());
+      out = new RowSender(context, task.ids.end() + 1);
       rows = task.table.read(context.files(), task.entities.span(task.shard));
       scout = task.table.read(context.files(), task.entities.span(task.shard));
     }
 
     void chooseAmong(RowCursor changed) {
-      EntityMerger deletions = MergePlan.of(context).merger(context);
+      EntityMerger deletions = MergePlan.of(context).merger(context, MergedPages.passOn(out, task.ids.end()));
       for (KeyedRow entity; (entity = changed.peek()) != null; ) {
         boolean wasHeld = takeAny(changed, entity, WAS_HELD::equals);
         skipTo(rows, entity);
@@ -101,6 +102,7 @@ record ChooseEntities(
           choose(entity);
         } else if (wasHeld) {
           LastingId id = LastingId.ofKey(entity.key());
+deleted++;
           deletions.writeDeletion(id.toString(), rows.isAt(entity) ? successor(id) : null);
         }
       }

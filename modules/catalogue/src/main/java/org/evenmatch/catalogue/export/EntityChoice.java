@@ -12,11 +12,10 @@ abstract sealed class EntityChoice permits JobChoice, PublishedChoice {
    *
    * @param alone those of the members that need not travel
    */
-  record Counts(long members, long alone) {}
+  record Counts(long members, long alone, long deletions) {}
 
   /**
-   * Submits a stage that sends a {@link ChosenMember} under each member's id. The files that the
-   * stage saves hold the deletions.
+   * Submits a stage that sends a {@link ChosenMember} under each member's id. It passes on the deletions in the partition after the ids.
    */
   abstract Stage<Counts> send(FlowContext flow, PublishStages stages, ShardRange ids);
 

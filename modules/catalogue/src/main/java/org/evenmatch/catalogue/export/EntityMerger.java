@@ -1,5 +1,7 @@
 package org.evenmatch.catalogue.export;
 
+import org.evenmatch.base.Compression;
+import java.util.function.Consumer;
 import org.evenmatch.catalogue.table.KeyedRow;
 import org.evenmatch.base.ByteWriter;
 import java.util.TreeSet;
@@ -13,7 +15,7 @@ import org.evenmatch.catalogue.table.ByteSlice;
 import java.util.function.IntFunction;
 import org.evenmatch.record.RecordChunk;
 /**
- * Merges and stores one task's entities.
+ * Merges one task's entities into the frames of {@link MergedPages}.
  *
  * <p>A member travels as a row under its entity's id. The row's value starts with the member's
  * rank and id, so sorting brings the base first and the others in an order that depends only on the
@@ -27,18 +29,18 @@ abstract sealed class EntityMerger permits MarcMerger, TableMerger {
   private static final int MEMBERS_PER_CHECK = 1024;
 
   final MergePlan plan;
-  final MergedPages pages;
   final Set<String> lists = new TreeSet<>();
   final Set<String> lackingOriginals = new TreeSet<>();
   private final TaskContext context;
+  private final Consumer<ByteSlice> frames;
   private long announced;
   private long members;
   private @Nullable String refusal;
 
-  EntityMerger(TaskContext context, MergePlan plan) {
+  EntityMerger(TaskContext context, MergePlan plan, Consumer<ByteSlice> frames) {
     this.context = context;
     this.plan = plan;
-    pages = new MergedPages(context);
+    this.frames = frames;
     announced = context.memory() / 2;
   }
 
@@ -103,8 +105,16 @@ abstract sealed class EntityMerger permits MarcMerger, TableMerger {
 
   final MergeSummary finish() {
     endPage();
-    pages.save();
     return new MergeSummary(members, lists, lackingOriginals, refusal);
+  }
+
+  /** Takes a page's bytes, and empties it. */
+  final void addPage(ByteWriter page) {
+    if (page.size() > 0) {
+      context.progress(0);
+      frames.accept(ByteSlice.of(Compression.compress(page)));
+      page.truncate(0);
+    }
   }
 
   private void reserve() {

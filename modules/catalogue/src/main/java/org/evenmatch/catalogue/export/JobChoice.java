@@ -20,7 +20,7 @@ final class JobChoice extends EntityChoice {
     public Counts run(TaskContext context) {
       RowSender out = new RowSender(context, ids.end());
       part.read(context, row -> out.send(ids, new ChosenMember(row.value(), false).row(row.key())));
-      return new Counts(out.sent(), 0);
+      return new Counts(out.sent(), 0, 0);
     }
   }
 

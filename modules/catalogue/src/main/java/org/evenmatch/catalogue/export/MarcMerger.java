@@ -1,5 +1,6 @@
 package org.evenmatch.catalogue.export;
 
+import java.util.function.Consumer;
 import org.evenmatch.base.ByteWriter;
 import org.evenmatch.format.whole.WholeRecord;
 import org.evenmatch.record.Column;
@@ -30,8 +31,8 @@ final class MarcMerger extends EntityMerger {
   private final ByteWriter page = new ByteWriter();
   private @Nullable MergedMarc open;
 
-  MarcMerger(TaskContext context, MergePlan plan, MarcFormat form) {
-    super(context, plan);
+  MarcMerger(TaskContext context, MergePlan plan, MarcFormat form, Consumer<ByteSlice> frames) {
+    super(context, plan, frames);
     this.form = form;
   }
 
@@ -112,6 +113,6 @@ final class MarcMerger extends EntityMerger {
 
   @Override
   void endPage() {
-    pages.add(page);
+    addPage(page);
   }
 }

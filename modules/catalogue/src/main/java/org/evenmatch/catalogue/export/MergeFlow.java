@@ -93,7 +93,9 @@ public final class MergeFlow implements Flow {
       merge(flow, stages, located, parts, members - alone, output);
     }
     // Deletions come last, so that a system which loads the file has their successors by then.
-    chosen.await().forEach(task -> output.addFiles(task.files()));
+    if (!output.isRefused()) {
+      output.addFiles(MergedPages.savePassed(flow, chosen, ids.end(), EntityChoice.Counts::deletions));
+    }
     String source = choice.source();
     if (source != null && output.isEmpty()) {
       requireKnown(source, output);
@@ -147,9 +149,14 @@ public final class MergeFlow implements Flow {
             tasks(parts, recordBytes / ROW_BYTES, (records, part) -> new ReadMembers(records, part, entities),
                 part -> List.of(routes.get(part).input())));
     output.add(read);
-    if (travelling > 0 && !output.isRefused()) {
-      output.add(stages.receive("merge", MergeSummary.class, List.of(new PublishStages.Sent(read, entities)), ReadMembers.Merge::new));
+    if (output.isRefused()) {
+      return;
     }
+    Stage<?> saved = MergedPages.savePassed(flow, read, entities.end(), MergeSummary::members);
+    Stage<MergeSummary> merged = stages.receive("merge", MergeSummary.class, List.of(new PublishStages.Sent(read, entities)), ReadMembers.Merge::new);
+    output.add(merged);
+    output.addFiles(saved);
+    output.addFiles(merged);
   }
 
   /** A task for each part, in which a record costs as much as {@code weight} small rows. */

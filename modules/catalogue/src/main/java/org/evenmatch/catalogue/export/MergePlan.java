@@ -1,5 +1,6 @@
 package org.evenmatch.catalogue.export;
 
+import java.util.function.Consumer;
 import org.evenmatch.format.output.OutputFormat;
 import org.jspecify.annotations.Nullable;
 import org.evenmatch.catalogue.table.ByteSlice;
@@ -23,10 +24,10 @@ record MergePlan(
     return context.decision(DECISION, MergePlan.class);
   }
 
-  EntityMerger merger(TaskContext context) {
+  EntityMerger merger(TaskContext context, Consumer<ByteSlice> frames) {
     return OutputFormat.named(format) instanceof OutputFormat.Marc(MarcFormat form)
-        ? new MarcMerger(context, this, form)
-        : new TableMerger(context, this);
+        ? new MarcMerger(context, this, form, frames)
+        : new TableMerger(context, this, frames);
   }
 
   /** Null for a record without a source. */

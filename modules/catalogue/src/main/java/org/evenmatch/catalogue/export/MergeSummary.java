@@ -4,7 +4,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.evenmatch.base.Packed;
 /**
- * What a task has stored.
+ * What a task has merged.
  *
  * @param members those of its merged records
  * @param lists the fields in which a merged record has several values

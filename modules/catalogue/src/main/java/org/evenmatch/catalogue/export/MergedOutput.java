@@ -34,7 +34,6 @@ final class MergedOutput {
   void add(Stage<MergeSummary> stage) {
     for (Stage.Accepted<MergeSummary> task : stage.await()) {
       MergeSummary summary = task.summary();
-      addFiles(task.files());
       members += summary.members();
       lists.addAll(summary.lists());
       lackingOriginals.addAll(summary.lackingOriginals());
@@ -45,10 +44,8 @@ final class MergedOutput {
     }
   }
 
-  void addFiles(List<FileRef> ofTask) {
-    if (!ofTask.isEmpty()) {
-      files.add(ofTask);
-    }
+  void addFiles(Stage<?> stage) {
+    stage.await().stream().map(Stage.Accepted::files).filter(some -> !some.isEmpty()).forEach(files::add);
   }
 
   /** Only the first reason is kept. */

@@ -1,5 +1,18 @@
 package org.evenmatch.catalogue.export;
 
+import org.evenmatch.task.Work;
+import org.evenmatch.task.Task;
+import org.evenmatch.catalogue.publish.PublishStages;
+import java.util.function.Consumer;
+import org.evenmatch.catalogue.table.ByteSlice;
+import java.util.function.ToLongFunction;
+import org.evenmatch.task.Stage;
+import java.util.ArrayList;
+import org.evenmatch.task.FlowContext;
+import java.util.List;
+import org.evenmatch.catalogue.table.ShardRange;
+import org.evenmatch.catalogue.table.KeyedRow;
+import org.evenmatch.catalogue.table.RowSender;
 import org.evenmatch.base.Waits;
 import org.evenmatch.base.ByteWriter;
 import org.evenmatch.base.ByteReader;
@@ -33,18 +46,39 @@ final class MergedPages {
     }
   }
 
-  /** Takes the page's bytes, and empties it. */
-  void add(ByteWriter page) {
-    if (page.size() == 0) {
-      return;
+  /** Passes frames on to a {@link Save} task, as a task may write partitions or files but not both. */
+  static Consumer<ByteSlice> passOn(RowSender out, int partition) {
+    return frame -> out.send(new ShardRange(partition, 1), new KeyedRow(ByteSlice.EMPTY, frame));
+  }
+
+  /** Saves the frames that a stage's tasks have passed on, each on its own worker. */
+  static <S> Stage<Boolean> savePassed(FlowContext flow, Stage<S> stage, int partition, ToLongFunction<S> records) {
+    List<Stage.Accepted<S>> done = stage.await();
+    List<Task<Boolean>> tasks = new ArrayList<>();
+    for (int task = 0; task < done.size(); task++) {
+      long count = records.applyAsLong(done.get(task).summary());
+      if (count > 0) {
+        tasks.add(PublishStages.task(new Save(partition), List.of(stage.partitions(task, partition, partition + 1)), done.get(task).worker(), count));
+      }
     }
-    context.progress(0);
-    byte[] frame = Compression.compress(page);
-    page.truncate(0);
-    if (file.size() + frame.length >= Math.min(FILE_BYTES, context.memory() / 8)) {
+    return flow.submit("save-" + stage.name(), Boolean.class, tasks);
+  }
+
+  record Save(int partition) implements Work<Boolean> {
+    @Override
+    public Boolean run(TaskContext context) {
+      MergedPages pages = new MergedPages(context);
+      RowSender.receive(context, 0, partition, row -> pages.add(row.value()));
+      pages.save();
+      return true;
+    }
+  }
+
+  void add(ByteSlice frame) {
+    if (file.size() + frame.length() >= Math.min(FILE_BYTES, context.memory() / 8)) {
       save();
     }
-    file.writeSized(frame, 0, frame.length);
+    frame.write(file);
   }
 
   void save() {

@@ -17,18 +17,21 @@ import java.util.PrimitiveIterator;
 
 /**
  * Reads the chosen records of one part of the snapshot, and sends them to their entities. A record
- * that is alone in its entity is merged and stored here.
+ * that is alone in its entity is merged here, and passed on in the partition after the entities.
  */
 record ReadMembers(SnapshotPart records, int part, ShardRange entities) implements Work<MergeSummary> {
   /** Merges and stores the entities that were sent to a partition. */
   record Merge(int partition) implements Work<MergeSummary> {
     @Override
     public MergeSummary run(TaskContext context) {
-      EntityMerger merger = MergePlan.of(context).merger(context);
+      MergedPages pages = new MergedPages(context);
+      EntityMerger merger = MergePlan.of(context).merger(context, pages::add);
       try (RowSorter members = new RowSorter(context)) {
         merger.writeAll(members.addInput(0, partition).sorted());
       }
-      return merger.finish();
+      MergeSummary summary = merger.finish();
+pages.save();
+return summary;
     }
   }
 
@@ -47,8 +50,8 @@ record ReadMembers(SnapshotPart records, int part, ShardRange entities) implemen
         });
 
     MergePlan plan = MergePlan.of(context);
-    EntityMerger merger = plan.merger(context);
-    RowSender out = new RowSender(context, entities.end());
+    RowSender out = new RowSender(context, entities.end() + 1);
+    EntityMerger merger = plan.merger(context, MergedPages.passOn(out, entities.end()));
     PrimitiveIterator.OfInt numbers = wanted.stream().iterator();
     records.read(
         context,

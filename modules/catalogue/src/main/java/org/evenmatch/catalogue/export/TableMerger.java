@@ -1,5 +1,6 @@
 package org.evenmatch.catalogue.export;
 
+import java.util.function.Consumer;
 import org.evenmatch.base.ByteWriter;
 import java.util.stream.IntStream;
 import org.evenmatch.record.Column;
@@ -28,8 +29,8 @@ final class TableMerger extends EntityMerger {
   private final ColumnBuilder page = new ColumnBuilder();
   private long idBytes;
 
-  TableMerger(TaskContext context, MergePlan plan) {
-    super(context, plan);
+  TableMerger(TaskContext context, MergePlan plan, Consumer<ByteSlice> frames) {
+    super(context, plan, frames);
     cells = new byte[plan.fields().size()][];
   }
 
@@ -165,7 +166,7 @@ final class TableMerger extends EntityMerger {
       Column column = page.build();
       ByteWriter bytes = new ByteWriter((int) column.writtenBytes());
       column.writeTo(bytes);
-      pages.add(bytes);
+      addPage(bytes);
       page.clear();
     }
   }

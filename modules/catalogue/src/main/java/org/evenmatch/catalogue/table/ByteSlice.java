@@ -32,6 +32,10 @@ public final class ByteSlice implements Comparable<ByteSlice> {
     return new ByteSlice(utf8, 0, utf8.length);
   }
 
+  public static ByteSlice of(byte[] bytes) {
+    return new ByteSlice(bytes, 0, bytes.length);
+  }
+
   /** All that a writer holds. The writer must not be used again. */
   public static ByteSlice of(ByteWriter written) {
     return new ByteSlice(written.array(), 0, written.size());
