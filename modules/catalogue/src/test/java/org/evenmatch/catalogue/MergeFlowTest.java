@@ -66,8 +66,8 @@ class MergeFlowTest {
 
   @Test
   void anEntityNeedNotFitInATasksSorter() throws IOException {
-    TestCatalogue test = new TestCatalogue(scratch, 1 << 20);
-    test.load("a", IntStream.range(0, 60_000).mapToObj(id -> row("a:" + id, id % 4 == 0 ? 0 : id, id)).toList());
+    TestCatalogue test = new TestCatalogue(scratch, 128 << 10);
+    test.load("a", IntStream.range(0, 8_000).mapToObj(id -> row("a:" + id, id % 4 == 0 ? 0 : id, id)).toList());
     test.publish(100);
 
     assertThat(merged(test, null, null, List.of()).stream().sorted().toList())
@@ -76,7 +76,7 @@ class MergeFlowTest {
 
   @Test
   void anUnknownSourceIsRefused() {
-    TestCatalogue test = new TestCatalogue(scratch, 1 << 20);
+    TestCatalogue test = new TestCatalogue(scratch, 128 << 10);
     test.load("a", List.of(row("a:1", 1, 1)));
     test.publish(100);
 
