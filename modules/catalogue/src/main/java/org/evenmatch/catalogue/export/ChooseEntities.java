@@ -66,7 +66,7 @@ record ChooseEntities(
         chooser.choose(entity);
       }
     }
-    return new EntityChoice.Counts(chooser.out.sent(), chooser.alone, chooser.deleted);
+    return new EntityChoice.Counts(chooser.members, chooser.alone, chooser.deleted);
   }
 
   private static final class Chooser {
@@ -81,6 +81,7 @@ record ChooseEntities(
     /** Reads an entity ahead of {@link #rows} for the source, so that no member is held. */
     private final RowCursor scout;
 
+    private long members;
     private long alone;
  private long deleted;
 
@@ -119,8 +120,13 @@ deleted++;
       ChosenMember member =
           new ChosenMember(ByteSlice.of(LastingId.ofKey(entity.key()).toString()), !rows.isAt(entity));
       alone += member.alone() ? 1 : 0;
-      out.send(task.ids, member.row(first));
-      rows.forEachAt(entity, row -> out.send(task.ids, member.row(row.value())));
+      send(member, first);
+      rows.forEachAt(entity, row -> send(member, row.value()));
+    }
+
+    private void send(ChosenMember member, ByteSlice id) {
+      members++;
+      out.send(task.ids, member.row(id));
     }
 
     private boolean isLive(KeyedRow entity) {
