@@ -68,7 +68,8 @@ public record PublishedChanges(List<Step> steps, LayeredTable all) {
   /** Only the files that may hold changes of a span. */
   public PublishedChanges within(HashSpan span) {
     return new PublishedChanges(
-        steps.stream().map(step -> new Step(step.rows().within(span), step.reversed())).toList(), all.within(span));
+        steps.stream().map(step -> new Step(step.rows().within(span), step.reversed())).toList(),
+        all.within(span));
   }
 
   /** The rows that reading all changes takes. */

@@ -1,32 +1,33 @@
 package org.evenmatch.catalogue;
 
-import java.nio.file.Path;
-import java.io.ByteArrayOutputStream;
-import java.io.IOException;
-import org.jspecify.annotations.Nullable;
-import org.evenmatch.catalogue.table.HashSpan;
-import org.junit.jupiter.params.provider.MethodSource;
-import java.util.function.Predicate;
-import org.evenmatch.format.output.TableFormat;
-import java.util.HashMap;
-import org.evenmatch.dataset.TestSnapshots;
-import org.evenmatch.catalogue.export.MergedExport;
-import java.util.Map;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.evenmatch.catalogue.export.MergeFlow;
-import org.junit.jupiter.api.Test;
-import java.util.List;
-import java.util.SortedMap;
-import java.util.stream.IntStream;
-import java.util.SplittableRandom;
-import java.util.ArrayList;
-import java.util.stream.Stream;
-import java.util.TreeMap;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.evenmatch.catalogue.TestCatalogue.row;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.evenmatch.catalogue.export.MergeFlow;
+import org.evenmatch.catalogue.export.MergedExport;
+import org.evenmatch.catalogue.table.HashSpan;
+import org.evenmatch.dataset.TestSnapshots;
+import org.evenmatch.format.output.TableFormat;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 class MergeFlowTest {
   private static final List<String> SOURCES = List.of("a", "b", "c");
@@ -67,11 +68,16 @@ class MergeFlowTest {
   @Test
   void anEntityNeedNotFitInATasksSorter() throws IOException {
     TestCatalogue test = new TestCatalogue(scratch, 128 << 10);
-    test.load("a", IntStream.range(0, 8_000).mapToObj(id -> row("a:" + id, id % 4 == 0 ? 0 : id, id)).toList());
+    test.load(
+        "a",
+        IntStream.range(0, 8_000)
+            .mapToObj(id -> row("a:" + id, id % 4 == 0 ? 0 : id, id))
+            .toList());
     test.publish(100);
 
     assertThat(merged(test, null, null, List.of()).stream().sorted().toList())
-        .isEqualTo(expected(test, Map.of(), entities(test), null, List.of()).stream().sorted().toList());
+        .isEqualTo(
+            expected(test, Map.of(), entities(test), null, List.of()).stream().sorted().toList());
   }
 
   @Test
@@ -80,56 +86,92 @@ class MergeFlowTest {
     test.load("a", List.of(row("a:1", 1, 1)));
     test.publish(100);
 
-    assertThatThrownBy(() -> merged(test, null, "x", List.of())).hasMessageEndingWith("no source x");
-    assertThatThrownBy(() -> merged(test, null, null, List.of("a", "y"))).hasMessageEndingWith("no source y");
+    assertThatThrownBy(() -> merged(test, null, "x", List.of()))
+        .hasMessageEndingWith("no source x");
+    assertThatThrownBy(() -> merged(test, null, null, List.of("a", "y")))
+        .hasMessageEndingWith("no source y");
   }
 
-  private static List<TestSnapshots.Row> randomRows(String source, int count, SplittableRandom random) {
+  private static List<TestSnapshots.Row> randomRows(
+      String source, int count, SplittableRandom random) {
     return Stream.generate(() -> source + ":" + random.nextInt(40))
         .limit(count)
-        .map(id -> random.nextInt(5) == 0 ? new TestSnapshots.Row(id, null)
-            : row(id, random.nextBoolean() ? id.hashCode() % 50 : random.nextInt(50), random.nextInt(2)))
+        .map(
+            id ->
+                random.nextInt(5) == 0
+                    ? new TestSnapshots.Row(id, null)
+                    : row(
+                        id,
+                        random.nextBoolean() ? id.hashCode() % 50 : random.nextInt(50),
+                        random.nextInt(2)))
         .toList();
   }
 
   /** Each entity's members with their values. */
   private static Map<String, SortedMap<String, String>> entities(TestCatalogue test) {
     Map<String, SortedMap<String, String>> entities = new HashMap<>();
-    test.latest().forEachRecord(
-        HashSpan.ALL,
-        (id, entity) -> entities.computeIfAbsent(entity.toString(), _ -> new TreeMap<>()).put(id.toString(), test.live.get(id.toString())));
+    test.latest()
+        .forEachRecord(
+            HashSpan.ALL,
+            (id, entity) ->
+                entities
+                    .computeIfAbsent(entity.toString(), _ -> new TreeMap<>())
+                    .put(id.toString(), test.live.get(id.toString())));
     return entities;
   }
 
   private static List<String> expected(
-      TestCatalogue test, Map<String, SortedMap<String, String>> before, Map<String, SortedMap<String, String>> after,
-      @Nullable String source, List<String> prefer) {
-    Predicate<Map<String, String>> held = members -> source == null || members.keySet().stream().anyMatch(id -> id.startsWith(source));
+      TestCatalogue test,
+      Map<String, SortedMap<String, String>> before,
+      Map<String, SortedMap<String, String>> after,
+      @Nullable String source,
+      List<String> prefer) {
+    Predicate<Map<String, String>> held =
+        members ->
+            source == null || members.keySet().stream().anyMatch(id -> id.startsWith(source));
     List<String> rows = new ArrayList<>();
     after.forEach(
         (entity, members) -> {
           if (held.test(members) && !members.equals(before.get(entity))) {
-            String base = prefer.stream().flatMap(each -> members.keySet().stream().filter(id -> id.startsWith(each)))
-                .findFirst().orElse(members.firstKey());
-            rows.add("{\"entity_id\":\"%s\",\"members\":[\"%s\"],\"v\":\"%s\"}"
-                .formatted(entity, String.join("\",\"", members.keySet()), members.get(base)));
+            String base =
+                prefer.stream()
+                    .flatMap(each -> members.keySet().stream().filter(id -> id.startsWith(each)))
+                    .findFirst()
+                    .orElse(members.firstKey());
+            rows.add(
+                "{\"entity_id\":\"%s\",\"members\":[\"%s\"],\"v\":\"%s\"}"
+                    .formatted(entity, String.join("\",\"", members.keySet()), members.get(base)));
           }
         });
     before.forEach(
         (entity, members) -> {
           if (held.test(members) && !after.containsKey(entity)) {
-            String successor = LastingId.parse(entity).flatMap(test.latest()::entity)
-                .map(found -> ",\"successor\":\"" + found.id() + "\"").orElse("");
-            rows.add("{\"entity_id\":\"%s\",\"members\":[],\"deleted\":\"true\"%s}".formatted(entity, successor));
+            String successor =
+                LastingId.parse(entity)
+                    .flatMap(test.latest()::entity)
+                    .map(found -> ",\"successor\":\"" + found.id() + "\"")
+                    .orElse("");
+            rows.add(
+                "{\"entity_id\":\"%s\",\"members\":[],\"deleted\":\"true\"%s}"
+                    .formatted(entity, successor));
           }
         });
     return rows;
   }
 
-  private static List<String> merged(TestCatalogue test, @Nullable Long since, @Nullable String source, List<String> prefer)
+  private static List<String> merged(
+      TestCatalogue test, @Nullable Long since, @Nullable String source, List<String> prefer)
       throws IOException {
-    MergedExport.Stored stored = (MergedExport.Stored)
-        test.run(MergeFlow.ofPublished(test.catalogue, test.publishedSnapshot(), since, source, prefer, TableFormat.JSONL));
+    MergedExport.Stored stored =
+        (MergedExport.Stored)
+            test.run(
+                MergeFlow.ofPublished(
+                    test.catalogue,
+                    test.publishedSnapshot(),
+                    since,
+                    source,
+                    prefer,
+                    TableFormat.JSONL));
     ByteArrayOutputStream out = new ByteArrayOutputStream();
     new MergedExport(test.files, stored, TableFormat.JSONL).write(0, stored.parts(), out);
     return out.toString(UTF_8).lines().toList();

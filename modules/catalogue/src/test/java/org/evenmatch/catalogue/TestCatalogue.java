@@ -1,6 +1,5 @@
 package org.evenmatch.catalogue;
 
-import org.evenmatch.task.Flow;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -26,6 +25,7 @@ import org.evenmatch.match.MatchResult;
 import org.evenmatch.match.StoredResult;
 import org.evenmatch.result.Manifest;
 import org.evenmatch.runtime.LocalFlows;
+import org.evenmatch.task.Flow;
 
 /** A catalogue in memory. Records whose values start with the same six characters are an entity. */
 final class TestCatalogue {
@@ -88,8 +88,7 @@ final class TestCatalogue {
     PublishedJob job = new PublishedJob("job-" + issue, batches.size(), batches.size());
     snapshots.put(job.id(), snapshot);
     PreparedEdition next =
-        (PreparedEdition)
-run(new PublishFlow(issue, JOB, snapshot, entities, previous));
+        (PreparedEdition) run(new PublishFlow(issue, JOB, snapshot, entities, previous));
     listed.putAll(next.files(files));
     become(catalogue.publish(job, next, maxChurn, 0, files));
   }

@@ -44,7 +44,7 @@ import picocli.CommandLine.Parameters;
 @Command(
     description = {
       "Find the duplicates in some files, in this process and without a cluster.",
-      "Leaves matches.csv, entities.csv, report.json and job.yaml in the output folder."
+      "Leaves matches.csv, entities.csv, the merged records, report.json and job.yaml in the output folder."
     },
     footer = {
       "%nExamples:",
@@ -86,6 +86,7 @@ final class DedupeCommand implements Callable<Integer> {
   private boolean spreadsheet;
 
   @Mixin private InputOptions input;
+  @Mixin private MergedFile merged;
 
   @Override
   public Integer call() throws IOException {
@@ -103,6 +104,7 @@ final class DedupeCommand implements Callable<Integer> {
       }
     }
     String yaml = jobText(formats);
+    merged.check(sourceNames(files));
     Files.createDirectories(out.toAbsolutePath().resolve("..").normalize());
     try (AtomicOutput folder = AtomicOutput.folder(out);
         Engine engine = Engine.open()) {
@@ -116,6 +118,7 @@ final class DedupeCommand implements Callable<Integer> {
       Files.writeString(folder.path().resolve("job.yaml"), yaml);
       JobResult result = run(engine, yaml);
       save(result, folder.path());
+      merged.write(result, tableFormat(), folder.path());
       folder.publish();
       Report report = result.report();
       report.warnings().forEach(Display::warn);
@@ -222,8 +225,12 @@ final class DedupeCommand implements Callable<Integer> {
     }
   }
 
+  private TableFormat tableFormat() {
+    return spreadsheet ? TableFormat.SPREADSHEET : TableFormat.CSV;
+  }
+
   private void save(JobResult result, Path folder) throws IOException {
-    TableFormat format = spreadsheet ? TableFormat.SPREADSHEET : TableFormat.CSV;
+    TableFormat format = tableFormat();
     try (OutputStream matches = Files.newOutputStream(folder.resolve("matches.csv"));
         OutputStream entities = Files.newOutputStream(folder.resolve("entities.csv"))) {
       result.writePairs(result.threshold(), format, matches);

@@ -1,14 +1,14 @@
 package org.evenmatch.cli;
 
-import org.evenmatch.format.output.OutputFormat;
-import org.evenmatch.client.Client;
-import org.evenmatch.client.ApiCall;
-import org.evenmatch.client.RecordsRead;
-import java.util.concurrent.Callable;
-import org.jspecify.annotations.Nullable;
-import java.util.List;
-import java.util.ArrayList;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.evenmatch.client.ApiCall;
+import org.evenmatch.client.Client;
+import org.evenmatch.client.RecordsRead;
+import org.evenmatch.format.output.OutputFormat;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -26,22 +26,26 @@ import picocli.CommandLine.Parameters;
       "  evenmatch merged customers --out customers.csv"
     })
 final class MergedCommand implements Callable<Integer> {
+  static final String PREFER =
+      "Base each record on this source's member, if it has one. Repeat it for next choices. Default: the fullest member.";
+
   @Parameters(paramLabel = "DATASET")
   private String dataset;
 
-  @Option(
-      names = "--prefer",
-      paramLabel = "SOURCE",
-      description = "Base each record on this source's member, if it has one. Repeat it for next choices. Default: the fullest member.")
+  @Option(names = "--prefer", paramLabel = "SOURCE", description = PREFER)
   private List<String> prefer = new ArrayList<>();
 
   @Option(
       names = "--since",
       paramLabel = "N",
-      description = "Only the entities that differ from publication N, and a deletion for each retired id.")
+      description =
+          "Only the entities that differ from publication N, and a deletion for each retired id.")
   private @Nullable Long since;
 
-  @Option(names = "--source", paramLabel = "NAME", description = "Only the entities that this source holds.")
+  @Option(
+      names = "--source",
+      paramLabel = "NAME",
+      description = "Only the entities that this source holds.")
   private @Nullable String source;
 
   @Mixin private TableOutput output;
@@ -50,7 +54,11 @@ final class MergedCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     OutputFormat format = output.recordFormat();
-    ApiCall merged = ApiCall.get("datasets", dataset, "merged", "parts").with("since", since).with("source", source).with("prefer", prefer);
+    ApiCall merged =
+        ApiCall.get("datasets", dataset, "merged", "parts")
+            .with("since", since)
+            .with("source", source)
+            .with("prefer", prefer);
     try (Client client = connection.client();
         RecordsRead read = new RecordsRead(client, merged, format)) {
       output.write(read.export());

@@ -1,8 +1,8 @@
 package org.evenmatch.cli;
 
-import org.evenmatch.client.ApiCall;
 import java.io.IOException;
 import java.util.concurrent.Callable;
+import org.evenmatch.client.ApiCall;
 import org.evenmatch.client.Client;
 import org.evenmatch.client.RecordsRead;
 import org.evenmatch.format.output.OutputFormat;

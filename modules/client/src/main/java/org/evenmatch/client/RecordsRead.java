@@ -2,7 +2,6 @@ package org.evenmatch.client;
 
 import java.util.UUID;
 import org.evenmatch.format.output.OutputFormat;
-import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /** One read of live or merged records. The cluster keeps them until it is closed. */
@@ -13,10 +12,7 @@ public final class RecordsRead implements AutoCloseable {
   /** Begins the export with the call that lists its parts. */
   public RecordsRead(Client client, ApiCall parts, OutputFormat format) {
     String reader = UUID.randomUUID().toString();
-    JsonNode layout =
-        client.json(
-            parts.with("format", format.label())
-                .with("reader", reader));
+    JsonNode layout = client.json(parts.with("format", format.label()).with("reader", reader));
     String id = layout.path("export").asString();
     export = new Export(client, ApiCall.get("exports", id).with("reader", reader), format, layout);
     hold = new ReadHold(client, "exports", id, "readers", reader);

@@ -145,8 +145,11 @@ public final class FileTable {
       }
     }
     end(owner, keep);
-    references.replace(
-        Map.of(owner, keep.stream().filter(name -> !FileNames.owner(name).equals(owner)).toList())).forEach(this::remove);
+    references
+        .replace(
+            Map.of(
+                owner, keep.stream().filter(name -> !FileNames.owner(name).equals(owner)).toList()))
+        .forEach(this::remove);
   }
 
   /** Whether a known file is an owner's own, or kept by it. */
@@ -178,9 +181,9 @@ public final class FileTable {
   }
 
   /**
-   * Gives named references, or a run that reads them, new sets of live files. What they let go is held for a checkpoint, also
-   * if it is no garbage yet: the last checkpoint may list it under these references, and its other
-   * keepers may go at any moment.
+   * Gives named references, or a run that reads them, new sets of live files. What they let go is
+   * held for a checkpoint, also if it is no garbage yet: the last checkpoint may list it under
+   * these references, and its other keepers may go at any moment.
    */
   void replaceReferences(Map<String, List<String>> kept) {
     retention.startHolding();

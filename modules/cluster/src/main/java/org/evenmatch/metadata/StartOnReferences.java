@@ -1,8 +1,9 @@
 package org.evenmatch.metadata;
 
-import org.evenmatch.base.Failure;
-import java.util.Map;
 import java.util.List;
+import java.util.Map;
+import org.evenmatch.base.Failure;
+
 /**
  * Starts a run that reads what {@link Reference references} keep. The run keeps their files until
  * it ends, whatever becomes of the references. Its data set may have been dropped.
@@ -22,7 +23,11 @@ public record StartOnReferences(StartRun start, List<String> names) implements C
     String id = state.runs().nextId(start.kind());
     state.datasets().pin(id, state.datasets().requirePin(Reference.pin(names.getFirst())));
     files.replaceReferences(
-        Map.of(id, names.stream().flatMap(name -> files.referredToBy(Reference.pin(name)).stream()).toList()));
+        Map.of(
+            id,
+            names.stream()
+                .flatMap(name -> files.referredToBy(Reference.pin(name)).stream())
+                .toList()));
     return start.apply(state);
   }
 

@@ -1,7 +1,5 @@
 package org.evenmatch.metadata;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -21,6 +19,8 @@ import org.evenmatch.files.FileRef;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class ReferencesTest {
   private CompactionFixture fixture;
@@ -77,9 +77,10 @@ final class ReferencesTest {
     assertThat(living(job.files())).isEqualTo(job.files());
     assertThat(fixture.read(fixture.of(run))).isEqualTo(Map.of("a", "first"));
 
-    Command<RunInfo> end = commits
-        ? new CommitRun(run, 0, Map.of(), List.of(), List.of(), new byte[0], RunFigures.NONE, 0)
-        : new AbortRun(run, null, RunFigures.NONE, 0);
+    Command<RunInfo> end =
+        commits
+            ? new CommitRun(run, 0, Map.of(), List.of(), List.of(), new byte[0], RunFigures.NONE, 0)
+            : new AbortRun(run, null, RunFigures.NONE, 0);
     end.apply(fixture.state);
     assertThat(living(job.files())).isEmpty();
     drop(new Job(run, List.of()));

@@ -1,13 +1,14 @@
 package org.evenmatch.dataset;
 
+import java.util.List;
+import java.util.function.ToLongFunction;
+import org.evenmatch.base.ByteReader;
 import org.evenmatch.base.ByteWriter;
 import org.evenmatch.base.Wire;
-import java.util.function.ToLongFunction;
-import org.evenmatch.files.FileSource;
-import org.evenmatch.base.ByteReader;
-import org.evenmatch.files.FileSink;
-import java.util.List;
 import org.evenmatch.files.FileRef;
+import org.evenmatch.files.FileSink;
+import org.evenmatch.files.FileSource;
+
 /**
  * The file that lists an export's parts. It starts with the offsets of its entries, so that a
  * reader fetches only the entry that it needs.
@@ -22,7 +23,8 @@ public final class IndexedEntries {
   /** Groups stored items into the parts of an export. */
   public static <T> List<List<T>> cut(List<T> items, ToLongFunction<T> bytes) {
     long each =
-        Math.clamp(items.stream().mapToLong(bytes).sum() / USUAL_PARTS, LEAST_PART_BYTES, MOST_PART_BYTES);
+        Math.clamp(
+            items.stream().mapToLong(bytes).sum() / USUAL_PARTS, LEAST_PART_BYTES, MOST_PART_BYTES);
     return CompactionFlow.cut(items, bytes, each);
   }
 
@@ -40,7 +42,8 @@ public final class IndexedEntries {
   }
 
   public static <T> T read(FileSource files, FileRef file, int number, Class<T> type) {
-    ByteReader offsets = new ByteReader(files.read(file, number * Integer.BYTES, 2 * Integer.BYTES));
+    ByteReader offsets =
+        new ByteReader(files.read(file, number * Integer.BYTES, 2 * Integer.BYTES));
     int start = offsets.readInt();
     return Wire.decode(files.read(file, start, offsets.readInt() - start), type);
   }

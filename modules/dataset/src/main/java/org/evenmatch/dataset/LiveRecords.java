@@ -5,10 +5,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.evenmatch.base.ByteReader;
-import org.evenmatch.base.ByteWriter;
 import org.evenmatch.base.Waits;
-import org.evenmatch.base.Wire;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSink;
 import org.evenmatch.files.FileSource;
@@ -18,7 +15,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The live records of a snapshot, in parts that any node can read, always in the same order.
  *
- * <p>The file lists them, so that a reader of one part need not hold the snapshot. Its {@link IndexedEntries} are the {@link Head} and then each part.
+ * <p>The file lists them, so that a reader of one part need not hold the snapshot. Its {@link
+ * IndexedEntries} are the {@link Head} and then each part.
  */
 public record LiveRecords(FileRef file, int parts) {
   /**

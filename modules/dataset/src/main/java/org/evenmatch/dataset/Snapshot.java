@@ -20,7 +20,10 @@ public record Snapshot(List<Batch> batches) {
   /** The batches that are of a source, or have ids of it. */
   public Snapshot ofSource(String source) {
     IdRange ids = IdRange.ofSource(source);
-    return new Snapshot(batches.stream().filter(batch -> batch.affects(ids) || source.equals(batch.source())).toList());
+    return new Snapshot(
+        batches.stream()
+            .filter(batch -> batch.affects(ids) || source.equals(batch.source()))
+            .toList());
   }
 
   /** The sources that have MARC records, by the version of the reader that made those. */

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.function.ObjDoubleConsumer;
+import org.apache.commons.io.function.IOConsumer;
 import org.evenmatch.base.Compression;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.MemoryBudget;
@@ -66,6 +67,15 @@ final class EngineResources implements AutoCloseable {
   /** Runs one flow at a time, and keeps the files of its commit. */
   synchronized LocalRunner.Finished run(
       Flow flow, Snapshot input, ObjDoubleConsumer<String> progress) {
+    try (LocalFiles.Owner sink = files().newOwner()) {
+      LocalRunner.Finished finished = run(flow, input, progress, sink);
+      sink.keep(finished.commit().keep());
+      return finished;
+    }
+  }
+
+  private synchronized LocalRunner.Finished run(
+      Flow flow, Snapshot input, ObjDoubleConsumer<String> progress, LocalFiles.Owner sink) {
     LocalRunner.Listener listener =
         new LocalRunner.Listener() {
           @Override
@@ -78,11 +88,8 @@ final class EngineResources implements AutoCloseable {
             progress.accept(phase, share);
           }
         };
-    try (LocalFiles.Owner sink = files().newOwner()) {
-      LocalRunner.Finished finished =
-          new LocalRunner(limits(input), files, sink, partitions, budget).run(flow, listener);
-      sink.keep(finished.commit().keep());
-      return finished;
+    try {
+      return new LocalRunner(limits(input), files, sink, partitions, budget).run(flow, listener);
     } catch (ScratchDiskFull e) {
       throw new Failure(Failure.Kind.DISK_FULL, temporary.path() + ": " + e.getMessage(), e);
     } catch (Failure e) {
@@ -91,6 +98,13 @@ final class EngineResources implements AutoCloseable {
           : e;
     } finally {
       noteNewFiles();
+    }
+  }
+
+  /** Runs a flow whose files last only until a reader of its result returns. */
+  void runBriefly(Flow flow, Snapshot input, IOConsumer<Object> reader) throws IOException {
+    try (LocalFiles.Owner sink = files().newOwner()) {
+      reader.accept(run(flow, input, (_, _) -> {}, sink).commit().result());
     }
   }
 

@@ -1,5 +1,6 @@
 package org.evenmatch.embedded;
 
+import java.io.IOException;
 import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -8,6 +9,10 @@ import java.util.Map;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.evenmatch.catalogue.export.MergeFlow;
+import org.evenmatch.catalogue.export.MergedExport;
+import org.evenmatch.dataset.Batch;
+import org.evenmatch.dataset.NameRules;
 import org.evenmatch.dataset.Snapshot;
 import org.evenmatch.dataset.override.Decision;
 import org.evenmatch.entity.EntityFlow;
@@ -15,6 +20,7 @@ import org.evenmatch.entity.EntitySet;
 import org.evenmatch.entity.IncrementalEntityFlow;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSource;
+import org.evenmatch.format.output.OutputFormat;
 import org.evenmatch.format.output.RowWriter;
 import org.evenmatch.format.output.TableFormat;
 import org.evenmatch.io.ResultTables;
@@ -133,6 +139,33 @@ public final class JobResult {
     rows.finish();
   }
 
+  /** Whether all records have their MARC originals, so that they can be merged as MARC. */
+  public boolean hasOriginals() {
+    return snapshot.batches().stream().allMatch(Batch::hasOriginals);
+  }
+
+  /**
+   * Writes one merged record for each of those entities, under the same ids. The stream stays open.
+   *
+   * @param prefer the sources whose members become the base of a record, best first
+   */
+  public void writeMerged(
+      double minScore, List<String> prefer, OutputFormat format, OutputStream out)
+      throws IOException {
+    prefer.forEach(NameRules::checkSource);
+    Flow flow =
+        MergeFlow.ofJob(
+            stored.spec().dataset(), entityDirectory(minScore), snapshot, prefer, format);
+    workspace.runBriefly(
+        flow,
+        snapshot,
+        result -> {
+          MergedExport merged =
+              new MergedExport(workspace.files(), (MergedExport.Stored) result, format);
+          merged.write(0, merged.parts(), out);
+        });
+  }
+
   private void readPairs(double minScore, Consumer<PairBatch> batches) {
     FileSource files = workspace.files();
     double lowest = stored.lowestScore(minScore);
@@ -154,14 +187,16 @@ public final class JobResult {
     return new IncrementalFlow.Parent(id, stored.yaml(), stored.result(), snapshot);
   }
 
-  private synchronized EntitySet entities(double minScore) {
-    FileRef directory =
-        entities.computeIfAbsent(
-            stored.lowestScore(minScore),
-            _ ->
-                (FileRef)
-                    workspace.run(entityFlow(minScore), snapshot, (_, _) -> {}).commit().result());
-    return EntitySet.read(workspace.files(), directory);
+  private EntitySet entities(double minScore) {
+    return EntitySet.read(workspace.files(), entityDirectory(minScore));
+  }
+
+  private synchronized FileRef entityDirectory(double minScore) {
+    return entities.computeIfAbsent(
+        stored.lowestScore(minScore),
+        _ ->
+            (FileRef)
+                workspace.run(entityFlow(minScore), snapshot, (_, _) -> {}).commit().result());
   }
 
   private Flow entityFlow(double minScore) {

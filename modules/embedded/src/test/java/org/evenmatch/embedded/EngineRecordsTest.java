@@ -8,6 +8,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.evenmatch.format.ReadOptions;
@@ -78,6 +79,61 @@ class EngineRecordsTest {
     assertThat(text("s", "marcxml").split(">Stacks<", -1)).hasSize(3);
     assertThatThrownBy(() -> text(null, "marc")).hasMessageContaining("lack: (no source).");
     assertThatThrownBy(() -> text("z", "csv")).hasMessageContaining("no source z");
+  }
+
+  @Test
+  void theFullestOrPreferredMemberIsTheBaseAndOthersFillItsGaps() throws IOException {
+    load(
+        "a.jsonl",
+        "{\"id\":1,\"title\":\"Emma\",\"year\":1815}\n{\"id\":2,\"title\":\"Dune\"}",
+        "a");
+    load("b.jsonl", "{\"id\":1,\"title\":\"Emma\",\"year\":1816,\"members\":[3,4]}", "b");
+    String emma =
+        "{\"entity_id\":\"a:1\",\"members\":[\"a:1\",\"b:1\"],\"title\":\"Emma\",\"year\":\"%d\",\"_members\":[\"3\",\"4\"]}";
+
+    assertThat(merged("jsonl").lines()).contains(emma.formatted(1816)).hasSize(2);
+    assertThat(merged("jsonl", "a", "b").lines()).contains(emma.formatted(1815));
+    assertThat(merged("csv").lines())
+        .startsWith("entity_id,members,title,year,_members")
+        .contains("a:2,\"[\"\"a:2\"\"]\",Dune,,");
+    assertThatThrownBy(() -> merged("marc")).hasMessageContaining("lack: a, b.");
+  }
+
+  @Test
+  void aMergedRecordWithThousandsOfHoldersLoadsBack() throws IOException {
+    String book =
+        "=LDR  00000nam a2200000 a 4500\n=001  %1$d\n=035  \\\\$a(OCoLC)%1$d\n=035  \\\\$a(Old)%1$d\n=245  10$aEmma\n=852  0\\$bStacks\n=856  40$uhttp://example.org/%1$d\n\n";
+    load(
+        "a.mrk",
+        IntStream.rangeClosed(1, 3649).mapToObj(book::formatted).collect(Collectors.joining()),
+        "s");
+    load("merged.mrc", merged("marc"), "back");
+
+    String back = text("back", "marcxml");
+    assertThat(back.split("<record>", -1)).hasSize(2);
+    assertThat(back.split(">Stacks<", -1)).hasSize(1 + 3649);
+    assertThat(back.split("tag=\"035\"", -1)).hasSize(1 + 3 * 3649);
+  }
+
+  @Test
+  void aFieldTooLongForIso2709IsRefusedWithItsEntity() throws IOException {
+    String note = "x".repeat(10_000);
+    load(
+        "a.mrk",
+        "=LDR  00000nam a2200000 a 4500\n=001  1\n=245  10$aEmma\n=505  00$a" + note + "\n",
+        "s");
+
+    assertThatThrownBy(() -> merged("marc")).hasMessageContainingAll("entity s:1", "marcxml");
+    assertThat(merged("marcxml")).contains(note);
+  }
+
+  private String merged(String format, String... prefer) throws IOException {
+    ByteArrayOutputStream out = new ByteArrayOutputStream();
+    engine
+        .run(
+            "{dataset: d, blocking: [[title]], threshold: 1, compare: [{field: title, levels: [{exact: true, weight: 5}]}]}")
+        .writeMerged(1, List.of(prefer), OutputFormat.named(format), out);
+    return out.toString(UTF_8);
   }
 
   private void load(String name, String text, @Nullable String source) throws IOException {

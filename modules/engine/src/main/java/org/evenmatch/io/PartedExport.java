@@ -3,6 +3,7 @@ package org.evenmatch.io;
 import java.io.IOException;
 import java.io.OutputStream;
 import org.evenmatch.format.output.OutputFormat;
+
 /** Records in parts that any node can write, always as the same bytes. */
 public interface PartedExport {
   int parts();

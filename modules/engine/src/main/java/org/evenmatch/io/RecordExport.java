@@ -96,8 +96,7 @@ public final class RecordExport implements PartedExport {
   }
 
   private void writeTable(TableFormat table, int first, int end, OutputStream out) {
-    List<FieldColumn> columns =
-FieldColumn.after(List.of("id"), head.fields(), head.lists());
+    List<FieldColumn> columns = FieldColumn.after(List.of("id"), head.fields(), head.lists());
     RowWriter rows = table.openWithFields(List.of("id"), columns, out);
     Set<String> fields = Set.copyOf(head.fields());
     for (int part = first; part < end; part++) {

@@ -1,16 +1,15 @@
 package org.evenmatch.api;
 
-import org.evenmatch.service.catalogue.MergedExports;
-import org.evenmatch.io.PartedExport;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import org.evenmatch.base.Failure;
 import org.evenmatch.format.output.OutputFormat;
-import org.evenmatch.io.RecordExport;
+import org.evenmatch.io.PartedExport;
 import org.evenmatch.metadata.RunInfo;
 import org.evenmatch.service.RecordExports;
+import org.evenmatch.service.catalogue.MergedExports;
 
 /** Reading a data set's live records, and its merged ones. */
 final class RecordRoutes {
@@ -24,7 +23,9 @@ final class RecordRoutes {
   RecordRoutes(Api.Services services) {
     this.services = services;
     exports = new RecordExports(services.runs(), services.leases(), services.store());
-    merged = new MergedExports(services.cluster().metadata(), exports, services.publications(), services.store());
+    merged =
+        new MergedExports(
+            services.cluster().metadata(), exports, services.publications(), services.store());
     holds = new JobHolds(services.leases(), RecordRoutes::export, true);
   }
 
@@ -35,8 +36,10 @@ final class RecordRoutes {
             .taking("source", "format", "resume"),
         Route.get("/v1/datasets/{dataset}/records/parts", request -> parts(begin(request)))
             .taking("source", "format", "reader"),
-        Route.get("/v1/datasets/{dataset}/merged", request -> whole(request, merge(request))).taking("prefer", "since", "source", "format", "resume"),
-        Route.get("/v1/datasets/{dataset}/merged/parts", request -> parts(merge(request))).taking("prefer", "since", "source", "format", "reader"),
+        Route.get("/v1/datasets/{dataset}/merged", request -> whole(request, merge(request)))
+            .taking("prefer", "since", "source", "format", "resume"),
+        Route.get("/v1/datasets/{dataset}/merged/parts", request -> parts(merge(request)))
+            .taking("prefer", "since", "source", "format", "reader"),
         Route.get("/v1/exports/{export}", request -> holds.during(request, this::download))
             .taking("reader", "format", "part", "resume"),
         new Route("POST", reader, false, true, Set.of(), holds::renew),
@@ -52,7 +55,11 @@ final class RecordRoutes {
   }
 
   private RunInfo begin(ApiRequest request) {
-    return exports.begin(request.variable("dataset"), request.optional("source"), format(request), request.optional("reader"));
+    return exports.begin(
+        request.variable("dataset"),
+        request.optional("source"),
+        format(request),
+        request.optional("reader"));
   }
 
   private RunInfo merge(ApiRequest request) {
@@ -60,7 +67,10 @@ final class RecordRoutes {
     return merged.begin(
         request.variable("dataset"),
         new MergedExports.Wanted(
-            since == null ? null : CatalogueRoutes.number("since", since), request.optional("source"), request.all("prefer"), format(request).label()),
+            since == null ? null : CatalogueRoutes.number("since", since),
+            request.optional("source"),
+            request.all("prefer"),
+            format(request).label()),
         request.optional("reader"));
   }
 
@@ -83,7 +93,8 @@ final class RecordRoutes {
 
   private static String export(ApiRequest request) {
     String export = request.variable("export");
-    if (!export.startsWith(RecordExports.KIND + "-") && !export.startsWith(RecordExports.MERGED + "-")) {
+    if (!export.startsWith(RecordExports.KIND + "-")
+        && !export.startsWith(RecordExports.MERGED + "-")) {
       throw Failure.notFound("there is no export " + export);
     }
     return export;

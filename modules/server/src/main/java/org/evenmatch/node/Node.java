@@ -1,6 +1,5 @@
 package org.evenmatch.node;
 
-import org.evenmatch.service.catalogue.MergedExports;
 import java.util.ArrayDeque;
 import java.util.Map;
 import org.evenmatch.api.Api;
@@ -23,6 +22,7 @@ import org.evenmatch.service.RecordExports;
 import org.evenmatch.service.ResultCalls;
 import org.evenmatch.service.Results;
 import org.evenmatch.service.Verifier;
+import org.evenmatch.service.catalogue.MergedExports;
 import org.evenmatch.service.catalogue.Publications;
 import org.evenmatch.service.catalogue.Publisher;
 import org.evenmatch.service.load.Compactor;

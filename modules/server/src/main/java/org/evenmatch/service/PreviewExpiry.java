@@ -12,7 +12,8 @@ import org.evenmatch.metadata.RunInfo;
  * data sets. A caller that comes later still has its preview run again.
  */
 final class PreviewExpiry {
-  private static final Set<String> KINDS = Set.of(Jobs.PREVIEW, RecordExports.KIND, RecordExports.MERGED);
+  private static final Set<String> KINDS =
+      Set.of(Jobs.PREVIEW, RecordExports.KIND, RecordExports.MERGED);
   private static final Duration ROUND = Duration.ofSeconds(20);
 
   private final Leadership leadership;

@@ -51,11 +51,13 @@ public final class RecordExports {
   public RunInfo begin(
       String dataset, @Nullable String source, OutputFormat format, @Nullable String reader) {
     NameRules.checkBatch(dataset, source);
-    return hold(runs.start(
+    return hold(
+        runs.start(
             KIND + " " + UUID.randomUUID(),
             KIND,
             dataset,
-            Wire.encode(new Request(source, format.label()))), reader);
+            Wire.encode(new Request(source, format.label()))),
+        reader);
   }
 
   /** Waits for an export that has started, and leaves it to the reader's hold. */

@@ -204,17 +204,35 @@ paths:
         - $ref: "#/components/parameters/record_format"
         - $ref: "#/components/parameters/reader"
       responses:
-        "200":
-          description: OK
-          content:
-            application/json:
-              schema:
-                type: object
-                required: [export, threads, parts]
-                properties:
-                  export: {type: string}
-                  threads: {type: integer, description: The parts to fetch at once}
-                  parts: {type: array, items: {type: object, properties: {nodes: {type: array, items: {type: string}}}}}
+        "200": {$ref: "#/components/responses/Export"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/datasets/{dataset}/merged:
+    get:
+      operationId: merged
+      summary: One record for each entity of the latest publication, as a table or as MARC
+      parameters:
+        - $ref: "#/components/parameters/dataset"
+        - $ref: "#/components/parameters/prefer"
+        - $ref: "#/components/parameters/merged_since"
+        - $ref: "#/components/parameters/holder"
+        - $ref: "#/components/parameters/record_format"
+        - $ref: "#/components/parameters/resume"
+      responses:
+        "200": {$ref: "#/components/responses/Records"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/datasets/{dataset}/merged/parts:
+    get:
+      operationId: beginMerged
+      summary: Begin an export of merged records. The answer comes once all are merged.
+      parameters:
+        - $ref: "#/components/parameters/dataset"
+        - $ref: "#/components/parameters/prefer"
+        - $ref: "#/components/parameters/merged_since"
+        - $ref: "#/components/parameters/holder"
+        - $ref: "#/components/parameters/record_format"
+        - $ref: "#/components/parameters/reader"
+      responses:
+        "200": {$ref: "#/components/responses/Export"}
         default: {$ref: "#/components/responses/Error"}
   /v1/exports/{export}:
     get:
@@ -906,6 +924,9 @@ components:
       description: One of the parts listed for the same min_score, from 0. Each is a whole table.
       schema: {type: integer, minimum: 0}
     export: {name: export, in: path, required: true, schema: {type: string}}
+    prefer: {name: prefer, in: query, description: "The sources whose members become the base, best first", schema: {type: array, items: {type: string}}}
+    merged_since: {name: since, in: query, description: "Only the entities that differ from this publication, and a deletion for each retired id", schema: {type: integer, minimum: 0}}
+    holder: {name: source, in: query, description: Only the entities that this source holds, schema: {type: string}}
     record_format:
       name: format
       in: query
@@ -936,6 +957,17 @@ components:
     Table:
       description: The same bytes from every node.
       content: {text/csv: {}, text/tab-separated-values: {}, application/jsonl: {}, application/json: {}, application/vnd.apache.parquet: {}}
+    Export:
+      description: OK
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [export, threads, parts]
+            properties:
+              export: {type: string}
+              threads: {type: integer, description: The parts to fetch at once}
+              parts: {type: array, items: {type: object, properties: {nodes: {type: array, items: {type: string}}}}}
     Records:
       description: The same bytes from every node.
       content: {text/csv: {}, text/tab-separated-values: {}, application/jsonl: {}, application/json: {}, application/vnd.apache.parquet: {}, application/marc: {}, application/marcxml+xml: {}}

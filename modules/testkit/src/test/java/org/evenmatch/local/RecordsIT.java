@@ -1,6 +1,5 @@
 package org.evenmatch.local;
 
-import org.evenmatch.client.ApiCall;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,6 +12,7 @@ import java.util.Base64;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.evenmatch.base.ByteWriter;
+import org.evenmatch.client.ApiCall;
 import org.evenmatch.client.Client;
 import org.evenmatch.client.RecordsRead;
 import org.evenmatch.format.output.OutputFormat;
@@ -49,7 +49,11 @@ final class RecordsIT {
       assertThat(refused.err()).contains("lack: south.", "reload");
 
       try (Client client = cluster.connect("cluster.yaml");
-          RecordsRead read = new RecordsRead(client, ApiCall.get("datasets", "d", "records", "parts").with("source", "north"), OutputFormat.named("marc"))) {
+          RecordsRead read =
+              new RecordsRead(
+                  client,
+                  ApiCall.get("datasets", "d", "records", "parts").with("source", "north"),
+                  OutputFormat.named("marc"))) {
         cluster.run("drop", "dataset", "d").ok();
         ByteArrayOutputStream out =
             new ByteArrayOutputStream() {

@@ -1,19 +1,20 @@
 package org.evenmatch.service;
 
-import java.nio.file.Path;
-import java.io.ByteArrayOutputStream;
-import org.evenmatch.metadata.ListRuns;
-import java.io.IOException;
-import org.evenmatch.client.Client;
-import org.evenmatch.format.output.OutputFormat;
-import java.nio.file.Files;
-import org.evenmatch.client.RecordsRead;
-import org.evenmatch.local.TestCluster;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import org.evenmatch.client.ApiCall;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.evenmatch.client.ApiCall;
+import org.evenmatch.client.Client;
+import org.evenmatch.client.RecordsRead;
+import org.evenmatch.format.output.OutputFormat;
+import org.evenmatch.local.TestCluster;
+import org.evenmatch.metadata.ListRuns;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Reads merged records from a cluster. */
 final class MergedIT {
@@ -24,7 +25,8 @@ final class MergedIT {
       threshold: 1
       compare: [{field: title, levels: [{exact: true, weight: 5}]}]
       """;
-  private static final String BOOK = "=LDR  00000nam a2200000 a 4500\n=001  %d\n=245  10$a%s\n=852  0\\$bStacks\n\n";
+  private static final String BOOK =
+      "=LDR  00000nam a2200000 a 4500\n=001  %d\n=245  10$a%s\n=852  0\\$bStacks\n\n";
 
   @TempDir private Path scratch;
 
@@ -41,22 +43,31 @@ final class MergedIT {
 
       assertThat(cluster.run("merged", "d", "--since", "3").exit()).isEqualTo(2);
       assertThat(cluster.run("merged", "d", "--prefer", "east").exit()).isEqualTo(2);
-      assertThat(cluster.run("merged", "d", "--since", "1", "--source", "north", "--format", "jsonl").ok())
-          .matches("\\{\"entity_id\":(\"[^\"]+\"),\"members\":\\[\"north:1\",\"north:2\",\"south:1\"].*\n"
-              + ".*\"deleted\":\"true\",\"successor\":\\1}\n");
+      assertThat(
+              cluster
+                  .run("merged", "d", "--since", "1", "--source", "north", "--format", "jsonl")
+                  .ok())
+          .matches(
+              "\\{\"entity_id\":(\"[^\"]+\"),\"members\":\\[\"north:1\",\"north:2\",\"south:1\"].*\n"
+                  + ".*\"deleted\":\"true\",\"successor\":\\1}\n");
       String marc = cluster.run("merged", "d", "--format", "marc").ok();
       assertThat(marc.split("\u001D", -1)).hasSize(3);
       assertThat(marc).contains("Stacks\u001F5north", "Stacks\u001F5south", "(south)2");
 
       try (Client client = cluster.connect("cluster.yaml");
-          RecordsRead read = new RecordsRead(client, ApiCall.get("datasets", "d", "merged", "parts"), OutputFormat.named("marc"))) {
+          RecordsRead read =
+              new RecordsRead(
+                  client,
+                  ApiCall.get("datasets", "d", "merged", "parts"),
+                  OutputFormat.named("marc"))) {
         cluster.run("drop", "publications", "d").ok();
         cluster.kill(cluster.awaitLeader());
         ByteArrayOutputStream out = new ByteArrayOutputStream();
         read.export().writeTo(out);
         assertThat(out.toString(UTF_8)).isEqualTo(marc);
       }
-      assertThat(cluster.metadataAt(cluster.awaitLeader()).query(new ListRuns())).noneMatch(run -> run.kind().equals(RecordExports.MERGED));
+      assertThat(cluster.metadataAt(cluster.awaitLeader()).query(new ListRuns()))
+          .noneMatch(run -> run.kind().equals(RecordExports.MERGED));
     }
   }
 

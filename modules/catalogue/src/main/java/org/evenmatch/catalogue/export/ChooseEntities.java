@@ -1,24 +1,25 @@
 package org.evenmatch.catalogue.export;
 
-import org.evenmatch.catalogue.table.LayeredTable;
-import org.evenmatch.catalogue.table.RowSorter;
-import org.evenmatch.catalogue.Catalogue;
-import org.evenmatch.catalogue.table.RowCursor;
-import org.jspecify.annotations.Nullable;
-import org.evenmatch.catalogue.table.ByteSlice;
-import org.evenmatch.catalogue.CatalogueTables;
-import org.evenmatch.catalogue.PublishedEntities;
-import java.util.function.Predicate;
-import org.evenmatch.catalogue.table.KeyedRow;
-import org.evenmatch.catalogue.table.ShardRange;
-import org.evenmatch.catalogue.EntityEntries;
-import org.evenmatch.catalogue.PublishedChanges;
-import org.evenmatch.task.TaskContext;
-import org.evenmatch.catalogue.table.HashSpan;
-import org.evenmatch.task.Work;
-import org.evenmatch.catalogue.table.RowSender;
-import org.evenmatch.catalogue.LastingId;
 import java.util.Objects;
+import java.util.function.Predicate;
+import org.evenmatch.catalogue.Catalogue;
+import org.evenmatch.catalogue.CatalogueTables;
+import org.evenmatch.catalogue.EntityEntries;
+import org.evenmatch.catalogue.LastingId;
+import org.evenmatch.catalogue.PublishedChanges;
+import org.evenmatch.catalogue.PublishedEntities;
+import org.evenmatch.catalogue.table.ByteSlice;
+import org.evenmatch.catalogue.table.HashSpan;
+import org.evenmatch.catalogue.table.KeyedRow;
+import org.evenmatch.catalogue.table.LayeredTable;
+import org.evenmatch.catalogue.table.RowCursor;
+import org.evenmatch.catalogue.table.RowSender;
+import org.evenmatch.catalogue.table.RowSorter;
+import org.evenmatch.catalogue.table.ShardRange;
+import org.evenmatch.task.TaskContext;
+import org.evenmatch.task.Work;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Sends the members of one shard's wanted entities, and passes on the deletions of its retired ids.
  *
@@ -26,13 +27,19 @@ import java.util.Objects;
  * @param onlyChanged whether only the entities that {@link SendChanged} has sent are wanted
  */
 record ChooseEntities(
-    LayeredTable table, ShardRange entities, int shard, boolean onlyChanged, @Nullable String source, ShardRange ids)
+    LayeredTable table,
+    ShardRange entities,
+    int shard,
+    boolean onlyChanged,
+    @Nullable String source,
+    ShardRange ids)
     implements Work<EntityChoice.Counts> {
   /** Says that a record of the wanted source was in the entity before. */
   private static final ByteSlice WAS_HELD = ByteSlice.of("h");
 
   /** Sends the entities that the changed records of a span were in, or are in. */
-  record SendChanged(PublishedChanges changes, HashSpan span, @Nullable String source, ShardRange entities)
+  record SendChanged(
+      PublishedChanges changes, HashSpan span, @Nullable String source, ShardRange entities)
       implements Work<Boolean> {
     @Override
     public Boolean run(TaskContext context) {
@@ -83,7 +90,7 @@ record ChooseEntities(
 
     private long members;
     private long alone;
- private long deleted;
+    private long deleted;
 
     Chooser(ChooseEntities task, TaskContext context) {
       this.task = task;
@@ -95,7 +102,8 @@ record ChooseEntities(
     }
 
     void chooseAmong(RowCursor changed) {
-      EntityMerger deletions = MergePlan.of(context).merger(context, MergedPages.passOn(out, task.ids.end()));
+      EntityMerger deletions =
+          MergePlan.of(context).merger(context, MergedPages.passOn(out, task.ids.end()));
       for (KeyedRow entity; (entity = changed.peek()) != null; ) {
         boolean wasHeld = takeAny(changed, entity, WAS_HELD::equals);
         skipTo(rows, entity);
@@ -103,7 +111,7 @@ record ChooseEntities(
           choose(entity);
         } else if (wasHeld) {
           LastingId id = LastingId.ofKey(entity.key());
-deleted++;
+          deleted++;
           deletions.writeDeletion(id.toString(), rows.isAt(entity) ? successor(id) : null);
         }
       }
@@ -118,7 +126,8 @@ deleted++;
       }
       ByteSlice first = Objects.requireNonNull(rows.take()).value();
       ChosenMember member =
-          new ChosenMember(ByteSlice.of(LastingId.ofKey(entity.key()).toString()), !rows.isAt(entity));
+          new ChosenMember(
+              ByteSlice.of(LastingId.ofKey(entity.key()).toString()), !rows.isAt(entity));
       alone += member.alone() ? 1 : 0;
       send(member, first);
       rows.forEachAt(entity, row -> send(member, row.value()));
@@ -130,7 +139,8 @@ deleted++;
     }
 
     private boolean isLive(KeyedRow entity) {
-      return rows.isAt(entity) && EntityEntries.isMember(Objects.requireNonNull(rows.peek()).value());
+      return rows.isAt(entity)
+          && EntityEntries.isMember(Objects.requireNonNull(rows.peek()).value());
     }
 
     private boolean isHeld(KeyedRow entity) {
@@ -142,7 +152,8 @@ deleted++;
     }
 
     private @Nullable String successor(LastingId id) {
-      Catalogue.Kept edition = context.decision(PublishedChoice.CATALOGUE, Catalogue.class).editions().getFirst();
+      Catalogue.Kept edition =
+          context.decision(PublishedChoice.CATALOGUE, Catalogue.class).editions().getFirst();
       return context
           .cached(
               "published",

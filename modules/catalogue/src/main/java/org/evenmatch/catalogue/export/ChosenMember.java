@@ -1,9 +1,10 @@
 package org.evenmatch.catalogue.export;
 
-import org.evenmatch.catalogue.table.KeyedRow;
 import org.evenmatch.base.ByteReader;
 import org.evenmatch.base.ByteWriter;
 import org.evenmatch.catalogue.table.ByteSlice;
+import org.evenmatch.catalogue.table.KeyedRow;
+
 /**
  * What a record that is to be merged is told.
  *

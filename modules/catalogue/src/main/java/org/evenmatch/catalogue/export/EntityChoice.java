@@ -1,10 +1,11 @@
 package org.evenmatch.catalogue.export;
 
+import org.evenmatch.catalogue.publish.PublishStages;
 import org.evenmatch.catalogue.table.ShardRange;
 import org.evenmatch.task.FlowContext;
-import org.jspecify.annotations.Nullable;
 import org.evenmatch.task.Stage;
-import org.evenmatch.catalogue.publish.PublishStages;
+import org.jspecify.annotations.Nullable;
+
 /** The entities that a {@link MergeFlow} writes. */
 abstract sealed class EntityChoice permits JobChoice, PublishedChoice {
   /**
@@ -15,7 +16,8 @@ abstract sealed class EntityChoice permits JobChoice, PublishedChoice {
   record Counts(long members, long alone, long deletions) {}
 
   /**
-   * Submits a stage that sends a {@link ChosenMember} under each member's id. It passes on the deletions in the partition after the ids.
+   * Submits a stage that sends a {@link ChosenMember} under each member's id. It passes on the
+   * deletions in the partition after the ids.
    */
   abstract Stage<Counts> send(FlowContext flow, PublishStages stages, ShardRange ids);
 

@@ -1,24 +1,25 @@
 package org.evenmatch.catalogue.export;
 
-import org.evenmatch.base.Compression;
-import java.util.function.Consumer;
-import org.evenmatch.catalogue.table.KeyedRow;
-import org.evenmatch.base.ByteWriter;
-import java.util.TreeSet;
-import org.evenmatch.catalogue.table.RowCursor;
 import java.util.Set;
-import org.evenmatch.task.TaskContext;
-import org.evenmatch.base.ByteReader;
-import org.evenmatch.base.Failure;
-import org.jspecify.annotations.Nullable;
-import org.evenmatch.catalogue.table.ByteSlice;
+import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import org.evenmatch.base.ByteReader;
+import org.evenmatch.base.ByteWriter;
+import org.evenmatch.base.Compression;
+import org.evenmatch.base.Failure;
+import org.evenmatch.catalogue.table.ByteSlice;
+import org.evenmatch.catalogue.table.KeyedRow;
+import org.evenmatch.catalogue.table.RowCursor;
 import org.evenmatch.record.RecordChunk;
+import org.evenmatch.task.TaskContext;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Merges one task's entities into the frames of {@link MergedPages}.
  *
- * <p>A member travels as a row under its entity's id. The row's value starts with the member's
- * rank and id, so sorting brings the base first and the others in an order that depends only on the
+ * <p>A member travels as a row under its entity's id. The row's value starts with the member's rank
+ * and id, so sorting brings the base first and the others in an order that depends only on the
  * members.
  */
 abstract sealed class EntityMerger permits MarcMerger, TableMerger {

@@ -1,18 +1,19 @@
 package org.evenmatch.catalogue.export;
 
-import org.evenmatch.catalogue.table.ShardRange;
+import java.util.List;
+import org.evenmatch.catalogue.publish.EntityPart;
+import org.evenmatch.catalogue.publish.PublishStages;
 import org.evenmatch.catalogue.table.LayeredTable;
-import org.evenmatch.task.FlowContext;
+import org.evenmatch.catalogue.table.RowSender;
+import org.evenmatch.catalogue.table.ShardRange;
+import org.evenmatch.entity.EntitySet;
 import org.evenmatch.files.FileRef;
+import org.evenmatch.task.FlowContext;
+import org.evenmatch.task.Stage;
 import org.evenmatch.task.TaskContext;
 import org.evenmatch.task.Work;
-import org.evenmatch.catalogue.table.RowSender;
 import org.jspecify.annotations.Nullable;
-import org.evenmatch.task.Stage;
-import java.util.List;
-import org.evenmatch.catalogue.publish.PublishStages;
-import org.evenmatch.catalogue.publish.EntityPart;
-import org.evenmatch.entity.EntitySet;
+
 /** All entities of a job, each named after its first record. */
 final class JobChoice extends EntityChoice {
   record Send(EntityPart part, ShardRange ids) implements Work<Counts> {
@@ -35,8 +36,13 @@ final class JobChoice extends EntityChoice {
     EntitySet set = EntitySet.read(flow.files(), entities);
     int parts = set.parts().size();
     return stages.scanSpans(
-        "choose", Counts.class, parts, set.records(), LayeredTable.EMPTY,
-        (part, _) -> new Send(new EntityPart(entities, part, parts), ids), _ -> List.of());
+        "choose",
+        Counts.class,
+        parts,
+        set.records(),
+        LayeredTable.EMPTY,
+        (part, _) -> new Send(new EntityPart(entities, part, parts), ids),
+        _ -> List.of());
   }
 
   @Override

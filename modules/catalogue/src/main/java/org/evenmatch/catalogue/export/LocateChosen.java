@@ -1,21 +1,22 @@
 package org.evenmatch.catalogue.export;
 
-import org.evenmatch.catalogue.table.KeyedRow;
-import org.evenmatch.catalogue.table.ShardRange;
-import org.evenmatch.catalogue.publish.TouchedFilter;
-import org.evenmatch.base.ByteWriter;
-import org.evenmatch.catalogue.table.RowSorter;
-import java.util.concurrent.atomic.AtomicInteger;
-import org.evenmatch.dataset.SnapshotPart;
-import org.evenmatch.catalogue.table.RowCursor;
 import java.util.Set;
-import org.evenmatch.task.TaskContext;
-import org.evenmatch.base.ByteReader;
-import org.evenmatch.task.Work;
-import org.evenmatch.catalogue.table.RowSender;
-import org.evenmatch.base.Failure;
-import org.evenmatch.catalogue.table.ByteSlice;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
+import org.evenmatch.base.ByteReader;
+import org.evenmatch.base.ByteWriter;
+import org.evenmatch.base.Failure;
+import org.evenmatch.catalogue.publish.TouchedFilter;
+import org.evenmatch.catalogue.table.ByteSlice;
+import org.evenmatch.catalogue.table.KeyedRow;
+import org.evenmatch.catalogue.table.RowCursor;
+import org.evenmatch.catalogue.table.RowSender;
+import org.evenmatch.catalogue.table.RowSorter;
+import org.evenmatch.catalogue.table.ShardRange;
+import org.evenmatch.dataset.SnapshotPart;
+import org.evenmatch.task.TaskContext;
+import org.evenmatch.task.Work;
+
 /**
  * Joins one shard's chosen members, its first input, with the places of the records, its second.
  * Each {@link ChosenMember} goes on to the snapshot's part that has the record, under the record's
@@ -64,17 +65,21 @@ record LocateChosen(ShardRange ids, int shard, int parts) implements Work<Boolea
     try (RowSorter members = new RowSorter(context);
         RowSorter places = new RowSorter(context)) {
       RowCursor chosen = members.addInput(0, ids.first() + shard).sorted();
-      places.addInput(1, ids.first() + shard).sorted().forEach(
-          place -> {
-            KeyedRow member = chosen.takeAt(place);
-            if (member != null) {
-              ShardRange part = new ShardRange(place.value().reader().readInt(), 1);
-              out.send(part, new KeyedRow(place.value(), member.value()));
-            }
-          });
+      places
+          .addInput(1, ids.first() + shard)
+          .sorted()
+          .forEach(
+              place -> {
+                KeyedRow member = chosen.takeAt(place);
+                if (member != null) {
+                  ShardRange part = new ShardRange(place.value().reader().readInt(), 1);
+                  out.send(part, new KeyedRow(place.value(), member.value()));
+                }
+              });
       KeyedRow lost = chosen.peek();
       if (lost != null) {
-        throw new Failure(Failure.Kind.INTERNAL, "the job's snapshot lacks the member " + lost.key());
+        throw new Failure(
+            Failure.Kind.INTERNAL, "the job's snapshot lacks the member " + lost.key());
       }
     }
     return true;

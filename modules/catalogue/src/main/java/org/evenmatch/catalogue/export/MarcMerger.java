@@ -1,23 +1,24 @@
 package org.evenmatch.catalogue.export;
 
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import org.evenmatch.base.ByteReader;
 import org.evenmatch.base.ByteWriter;
+import org.evenmatch.catalogue.merge.MarcMember;
+import org.evenmatch.catalogue.merge.MergedMarc;
+import org.evenmatch.catalogue.table.ByteSlice;
+import org.evenmatch.format.marc.MarcOriginal;
+import org.evenmatch.format.whole.MarcFormat;
 import org.evenmatch.format.whole.WholeRecord;
 import org.evenmatch.record.Column;
-import org.evenmatch.task.TaskContext;
-import org.evenmatch.base.ByteReader;
-import org.jspecify.annotations.Nullable;
-import org.evenmatch.catalogue.table.ByteSlice;
 import org.evenmatch.record.FieldNames;
-import org.evenmatch.format.whole.MarcFormat;
-import org.evenmatch.catalogue.merge.MergedMarc;
-import java.util.List;
-import org.evenmatch.format.marc.MarcOriginal;
-import java.util.function.IntFunction;
 import org.evenmatch.record.RecordChunk;
-import java.util.ArrayList;
-import org.evenmatch.catalogue.merge.MarcMember;
-import java.util.Objects;
+import org.evenmatch.task.TaskContext;
+import org.jspecify.annotations.Nullable;
+
 /** Stores {@link MergedMarc} records as the bytes of their file. A page may end in a record. */
 final class MarcMerger extends EntityMerger {
   private static final String OCLC = "oclc";
@@ -42,7 +43,8 @@ final class MarcMerger extends EntityMerger {
     return row -> {
       byte[] original = chunk.originals().get(row);
       if (original == null) {
-        lackingOriginals.add(Objects.requireNonNullElse(plan.sourceOf(ByteSlice.of(chunk.ids(), row)), ""));
+        lackingOriginals.add(
+            Objects.requireNonNullElse(plan.sourceOf(ByteSlice.of(chunk.ids(), row)), ""));
         return null;
       }
       ByteWriter content = new ByteWriter(original.length + 48);

@@ -1,27 +1,28 @@
 package org.evenmatch.catalogue.export;
 
-import org.evenmatch.format.output.OutputFormat;
-import org.evenmatch.catalogue.publish.TouchedFilter;
-import org.evenmatch.task.FlowContext;
-import java.util.stream.IntStream;
-import org.evenmatch.catalogue.Catalogue;
-import org.evenmatch.dataset.SnapshotParts;
-import org.jspecify.annotations.Nullable;
-import org.evenmatch.task.Flow;
 import java.util.List;
-import org.evenmatch.catalogue.publish.PublishStages;
-import org.evenmatch.files.FileRef;
-import org.evenmatch.dataset.Snapshot;
-import org.evenmatch.catalogue.table.ShardRange;
-import org.evenmatch.task.Input;
-import org.evenmatch.dataset.SnapshotPart;
 import java.util.function.BiFunction;
-import org.evenmatch.task.Work;
-import org.evenmatch.task.Task;
-import java.util.stream.Collectors;
-import org.evenmatch.task.Stage;
 import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.evenmatch.catalogue.Catalogue;
+import org.evenmatch.catalogue.publish.PublishStages;
+import org.evenmatch.catalogue.publish.TouchedFilter;
+import org.evenmatch.catalogue.table.ShardRange;
+import org.evenmatch.dataset.Snapshot;
+import org.evenmatch.dataset.SnapshotPart;
+import org.evenmatch.dataset.SnapshotParts;
+import org.evenmatch.files.FileRef;
+import org.evenmatch.format.output.OutputFormat;
+import org.evenmatch.task.Flow;
+import org.evenmatch.task.FlowContext;
+import org.evenmatch.task.Input;
+import org.evenmatch.task.Stage;
+import org.evenmatch.task.Task;
+import org.evenmatch.task.Work;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Merges entities, and commits their records as a {@link MergedExport.Stored}.
  *
@@ -47,7 +48,12 @@ public final class MergeFlow implements Flow {
   private final List<String> prefer;
   private final OutputFormat format;
 
-  private MergeFlow(String dataset, EntityChoice choice, Snapshot snapshot, List<String> prefer, OutputFormat format) {
+  private MergeFlow(
+      String dataset,
+      EntityChoice choice,
+      Snapshot snapshot,
+      List<String> prefer,
+      OutputFormat format) {
     this.dataset = dataset;
     this.choice = choice;
     this.snapshot = snapshot;
@@ -63,12 +69,27 @@ public final class MergeFlow implements Flow {
    * @param source if not null, only the entities that it holds are written
    */
   public static MergeFlow ofPublished(
-      Catalogue catalogue, Snapshot snapshot, @Nullable Long since, @Nullable String source, List<String> prefer, OutputFormat format) {
-    return new MergeFlow(catalogue.dataset(), new PublishedChoice(catalogue, since, source), snapshot, prefer, format);
+      Catalogue catalogue,
+      Snapshot snapshot,
+      @Nullable Long since,
+      @Nullable String source,
+      List<String> prefer,
+      OutputFormat format) {
+    return new MergeFlow(
+        catalogue.dataset(),
+        new PublishedChoice(catalogue, since, source),
+        snapshot,
+        prefer,
+        format);
   }
 
   /** Merges the entities in the result of a job's {@code EntityFlow}. */
-  public static MergeFlow ofJob(String dataset, FileRef entities, Snapshot snapshot, List<String> prefer, OutputFormat format) {
+  public static MergeFlow ofJob(
+      String dataset,
+      FileRef entities,
+      Snapshot snapshot,
+      List<String> prefer,
+      OutputFormat format) {
     return new MergeFlow(dataset, new JobChoice(entities), snapshot, prefer, format);
   }
 
@@ -94,7 +115,8 @@ public final class MergeFlow implements Flow {
     }
     // Deletions come last, so that a system which loads the file has their successors by then.
     if (!output.isRefused()) {
-      output.addFiles(MergedPages.savePassed(flow, chosen, ids.end(), EntityChoice.Counts::deletions));
+      output.addFiles(
+          MergedPages.savePassed(flow, chosen, ids.end(), EntityChoice.Counts::deletions));
     }
     String source = choice.source();
     if (source != null && output.isEmpty()) {
@@ -108,7 +130,9 @@ public final class MergeFlow implements Flow {
         dataset,
         format.label(),
         prefer,
-        snapshot.batches().stream().flatMap(batch -> Stream.ofNullable(batch.source())).collect(Collectors.toSet()),
+        snapshot.batches().stream()
+            .flatMap(batch -> Stream.ofNullable(batch.source()))
+            .collect(Collectors.toSet()),
         format instanceof OutputFormat.Marc ? MarcMerger.FIELDS : List.copyOf(snapshot.fields()),
         choice.hasDeletions());
   }
@@ -120,23 +144,44 @@ public final class MergeFlow implements Flow {
   }
 
   private Stage<?> locate(
-      FlowContext flow, PublishStages stages, PublishStages.Sent chosen, long members, List<SnapshotParts.Placed> parts) {
+      FlowContext flow,
+      PublishStages stages,
+      PublishStages.Sent chosen,
+      long members,
+      List<SnapshotParts.Placed> parts) {
     TouchedFilter filter =
-        members > snapshot.rows() / 2 ? TouchedFilter.EVERYTHING : TouchedFilter.of(stages, chosen, members);
+        members > snapshot.rows() / 2
+            ? TouchedFilter.EVERYTHING
+            : TouchedFilter.of(stages, chosen, members);
     flow.decide(LocateChosen.FILTER, TouchedFilter.class, () -> filter);
     ShardRange ids = chosen.shards();
     Stage<Boolean> places =
-        flow.submit("places", Boolean.class,
-            tasks(parts, 1, (records, part) -> new LocateChosen.SendPlaces(records, part, ids), _ -> List.of()));
+        flow.submit(
+            "places",
+            Boolean.class,
+            tasks(
+                parts,
+                1,
+                (records, part) -> new LocateChosen.SendPlaces(records, part, ids),
+                _ -> List.of()));
     return stages.receive(
-        "locate", Boolean.class, List.of(chosen, new PublishStages.Sent(places, ids)),
+        "locate",
+        Boolean.class,
+        List.of(chosen, new PublishStages.Sent(places, ids)),
         shard -> new LocateChosen(ids, shard, parts.size()));
   }
 
   private void merge(
-      FlowContext flow, PublishStages stages, Stage<?> located, List<SnapshotParts.Placed> parts, long travelling, MergedOutput output) {
+      FlowContext flow,
+      PublishStages stages,
+      Stage<?> located,
+      List<SnapshotParts.Placed> parts,
+      long travelling,
+      MergedOutput output) {
     long recordBytes =
-        format instanceof OutputFormat.Marc ? MARC_BYTES : ROW_BYTES + snapshot.rawBytes(snapshot.fields()) / snapshot.rows();
+        format instanceof OutputFormat.Marc
+            ? MARC_BYTES
+            : ROW_BYTES + snapshot.rawBytes(snapshot.fields()) / snapshot.rows();
     long bytes = travelling * recordBytes;
     long inMemory = Math.ceilDiv(bytes, Math.min(MOST_SORTED_BYTES, stages.memory() / 10));
     long wished = Math.min(CHEAP_TASKS, Math.max(inMemory, stages.shards(bytes / ROW_BYTES)));
@@ -145,15 +190,25 @@ public final class MergeFlow implements Flow {
     List<FlowContext.Route> routes =
         flow.exchange(located, 0, 1, parts.stream().map(SnapshotParts.Placed::worker).toList());
     Stage<MergeSummary> read =
-        flow.submit("members", MergeSummary.class,
-            tasks(parts, recordBytes / ROW_BYTES, (records, part) -> new ReadMembers(records, part, entities),
+        flow.submit(
+            "members",
+            MergeSummary.class,
+            tasks(
+                parts,
+                recordBytes / ROW_BYTES,
+                (records, part) -> new ReadMembers(records, part, entities),
                 part -> List.of(routes.get(part).input())));
     output.add(read);
     if (output.isRefused()) {
       return;
     }
     Stage<?> saved = MergedPages.savePassed(flow, read, entities.end(), MergeSummary::members);
-    Stage<MergeSummary> merged = stages.receive("merge", MergeSummary.class, List.of(new PublishStages.Sent(read, entities)), ReadMembers.Merge::new);
+    Stage<MergeSummary> merged =
+        stages.receive(
+            "merge",
+            MergeSummary.class,
+            List.of(new PublishStages.Sent(read, entities)),
+            ReadMembers.Merge::new);
     output.add(merged);
     output.addFiles(saved);
     output.addFiles(merged);
@@ -161,12 +216,19 @@ public final class MergeFlow implements Flow {
 
   /** A task for each part, in which a record costs as much as {@code weight} small rows. */
   private static <S> List<Task<S>> tasks(
-      List<SnapshotParts.Placed> parts, long weight, BiFunction<SnapshotPart, Integer, Work<S>> work, IntFunction<List<Input>> inputs) {
+      List<SnapshotParts.Placed> parts,
+      long weight,
+      BiFunction<SnapshotPart, Integer, Work<S>> work,
+      IntFunction<List<Input>> inputs) {
     return IntStream.range(0, parts.size())
         .mapToObj(
             number -> {
               SnapshotPart part = parts.get(number).part();
-              return PublishStages.task(work.apply(part, number), inputs.apply(number), parts.get(number).worker(), weight * part.rows());
+              return PublishStages.task(
+                  work.apply(part, number),
+                  inputs.apply(number),
+                  parts.get(number).worker(),
+                  weight * part.rows());
             })
         .toList();
   }

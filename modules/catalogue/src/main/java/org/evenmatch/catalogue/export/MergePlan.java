@@ -1,13 +1,14 @@
 package org.evenmatch.catalogue.export;
 
-import java.util.function.Consumer;
-import org.evenmatch.format.output.OutputFormat;
-import org.jspecify.annotations.Nullable;
-import org.evenmatch.catalogue.table.ByteSlice;
-import org.evenmatch.format.whole.MarcFormat;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
+import org.evenmatch.catalogue.table.ByteSlice;
+import org.evenmatch.format.output.OutputFormat;
+import org.evenmatch.format.whole.MarcFormat;
 import org.evenmatch.task.TaskContext;
+import org.jspecify.annotations.Nullable;
+
 /**
  * What all tasks of a {@link MergeFlow} share.
  *
@@ -17,7 +18,12 @@ import org.evenmatch.task.TaskContext;
  * @param deletions whether a table has the columns for them
  */
 record MergePlan(
-    String dataset, String format, List<String> prefer, Set<String> sources, List<String> fields, boolean deletions) {
+    String dataset,
+    String format,
+    List<String> prefer,
+    Set<String> sources,
+    List<String> fields,
+    boolean deletions) {
   static final String DECISION = "merge";
 
   static MergePlan of(TaskContext context) {

@@ -1,8 +1,9 @@
 package org.evenmatch.catalogue.export;
 
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 import org.evenmatch.base.Packed;
+import org.jspecify.annotations.Nullable;
+
 /**
  * What a task has merged.
  *
@@ -11,5 +12,6 @@ import org.evenmatch.base.Packed;
  * @param lackingOriginals the sources of members that have none; "" stands for no source
  * @param refusal why some entity cannot be written
  */
-record MergeSummary(long members, Set<String> lists, Set<String> lackingOriginals, @Nullable String refusal)
+record MergeSummary(
+    long members, Set<String> lists, Set<String> lackingOriginals, @Nullable String refusal)
     implements Packed {}

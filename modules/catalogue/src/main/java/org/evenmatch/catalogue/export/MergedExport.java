@@ -1,28 +1,30 @@
 package org.evenmatch.catalogue.export;
 
-import org.evenmatch.format.output.OutputFormat;
-import org.evenmatch.dataset.IndexedEntries;
-import java.util.ArrayList;
-import org.evenmatch.files.FileSource;
-import java.util.Set;
-import org.evenmatch.format.output.TableFormat;
-import org.evenmatch.format.output.RowWriter;
-import java.io.OutputStream;
-import org.evenmatch.format.output.FieldColumn;
-import org.evenmatch.base.Failure;
-import org.jspecify.annotations.Nullable;
-import org.evenmatch.io.PartedExport;
-import org.evenmatch.format.whole.MarcFormat;
-import java.util.List;
-import org.evenmatch.files.FileRef;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.evenmatch.base.Failure;
+import org.evenmatch.dataset.IndexedEntries;
+import org.evenmatch.files.FileRef;
+import org.evenmatch.files.FileSource;
+import org.evenmatch.format.output.FieldColumn;
+import org.evenmatch.format.output.OutputFormat;
+import org.evenmatch.format.output.RowWriter;
+import org.evenmatch.format.output.TableFormat;
+import org.evenmatch.format.whole.MarcFormat;
+import org.evenmatch.io.PartedExport;
+import org.jspecify.annotations.Nullable;
+
 /** Writes the records that a {@link MergeFlow} has stored. */
 public final class MergedExport implements PartedExport {
   /** The flow's result. The file has {@link IndexedEntries}: the head, and then each part. */
   public record Stored(FileRef file, int parts) {}
 
   /** What holds for all parts. */
-  record Head(List<String> fields, Set<String> lists, boolean deletions, @Nullable String refusal) {}
+  record Head(
+      List<String> fields, Set<String> lists, boolean deletions, @Nullable String refusal) {}
 
   record PartFiles(List<FileRef> files) {}
 
@@ -82,7 +84,8 @@ public final class MergedExport implements PartedExport {
 
   private void read(int first, int end, MergedPages.Reader pages) throws IOException {
     for (int part = first; part < end; part++) {
-      for (FileRef file : IndexedEntries.read(files, stored.file(), 1 + part, PartFiles.class).files()) {
+      for (FileRef file :
+          IndexedEntries.read(files, stored.file(), 1 + part, PartFiles.class).files()) {
         MergedPages.read(files.read(file), pages);
       }
     }

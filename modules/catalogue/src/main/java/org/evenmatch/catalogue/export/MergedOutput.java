@@ -1,19 +1,20 @@
 package org.evenmatch.catalogue.export;
 
-import org.evenmatch.io.RecordExport;
-import org.evenmatch.task.FlowContext;
-import org.evenmatch.dataset.IndexedEntries;
-import java.util.function.ToLongFunction;
-import java.util.TreeSet;
-import java.util.Set;
-import org.evenmatch.files.FileRef;
-import org.evenmatch.base.Failure;
-import org.jspecify.annotations.Nullable;
-import org.evenmatch.task.Flow;
-import org.evenmatch.task.Stage;
-import java.util.List;
 import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
+import org.evenmatch.base.Failure;
+import org.evenmatch.dataset.IndexedEntries;
+import org.evenmatch.files.FileRef;
+import org.evenmatch.io.RecordExport;
+import org.evenmatch.task.Flow;
+import org.evenmatch.task.FlowContext;
+import org.evenmatch.task.Stage;
+import org.jspecify.annotations.Nullable;
+
 /** Collects what the tasks of a {@link MergeFlow} have stored, and cuts it into parts. */
 final class MergedOutput {
 
@@ -45,7 +46,10 @@ final class MergedOutput {
   }
 
   void addFiles(Stage<?> stage) {
-    stage.await().stream().map(Stage.Accepted::files).filter(some -> !some.isEmpty()).forEach(files::add);
+    stage.await().stream()
+        .map(Stage.Accepted::files)
+        .filter(some -> !some.isEmpty())
+        .forEach(files::add);
   }
 
   /** Only the first reason is kept. */
@@ -66,7 +70,8 @@ final class MergedOutput {
     if (isRefused()) {
       files.clear();
     } else if (members != chosen) {
-      throw new Failure(Failure.Kind.INTERNAL, "%d of %d members were merged".formatted(members, chosen));
+      throw new Failure(
+          Failure.Kind.INTERNAL, "%d of %d members were merged".formatted(members, chosen));
     }
     List<Object> entries = new ArrayList<>();
     entries.add(new MergedExport.Head(plan.fields(), lists, plan.deletions(), refusal));

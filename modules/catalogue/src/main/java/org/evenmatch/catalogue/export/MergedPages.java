@@ -1,24 +1,25 @@
 package org.evenmatch.catalogue.export;
 
-import org.evenmatch.task.Work;
-import org.evenmatch.task.Task;
-import org.evenmatch.catalogue.publish.PublishStages;
-import java.util.function.Consumer;
-import org.evenmatch.catalogue.table.ByteSlice;
-import java.util.function.ToLongFunction;
-import org.evenmatch.task.Stage;
+import java.io.IOException;
 import java.util.ArrayList;
-import org.evenmatch.task.FlowContext;
 import java.util.List;
-import org.evenmatch.catalogue.table.ShardRange;
+import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
+import org.evenmatch.base.ByteReader;
+import org.evenmatch.base.ByteWriter;
+import org.evenmatch.base.Compression;
+import org.evenmatch.base.Waits;
+import org.evenmatch.catalogue.publish.PublishStages;
+import org.evenmatch.catalogue.table.ByteSlice;
 import org.evenmatch.catalogue.table.KeyedRow;
 import org.evenmatch.catalogue.table.RowSender;
-import org.evenmatch.base.Waits;
-import org.evenmatch.base.ByteWriter;
-import org.evenmatch.base.ByteReader;
-import org.evenmatch.base.Compression;
-import java.io.IOException;
+import org.evenmatch.catalogue.table.ShardRange;
+import org.evenmatch.task.FlowContext;
+import org.evenmatch.task.Stage;
+import org.evenmatch.task.Task;
 import org.evenmatch.task.TaskContext;
+import org.evenmatch.task.Work;
+
 /** Saves a task's output as files of Zstandard frames, each after its length. */
 final class MergedPages {
   /** Before compression. Above 256 KiB the library picks slower parameters. */
@@ -46,19 +47,27 @@ final class MergedPages {
     }
   }
 
-  /** Passes frames on to a {@link Save} task, as a task may write partitions or files but not both. */
+  /**
+   * Passes frames on to a {@link Save} task, as a task may write partitions or files but not both.
+   */
   static Consumer<ByteSlice> passOn(RowSender out, int partition) {
     return frame -> out.send(new ShardRange(partition, 1), new KeyedRow(ByteSlice.EMPTY, frame));
   }
 
   /** Saves the frames that a stage's tasks have passed on, each on its own worker. */
-  static <S> Stage<Boolean> savePassed(FlowContext flow, Stage<S> stage, int partition, ToLongFunction<S> records) {
+  static <S> Stage<Boolean> savePassed(
+      FlowContext flow, Stage<S> stage, int partition, ToLongFunction<S> records) {
     List<Stage.Accepted<S>> done = stage.await();
     List<Task<Boolean>> tasks = new ArrayList<>();
     for (int task = 0; task < done.size(); task++) {
       long count = records.applyAsLong(done.get(task).summary());
       if (count > 0) {
-        tasks.add(PublishStages.task(new Save(partition), List.of(stage.partitions(task, partition, partition + 1)), done.get(task).worker(), count));
+        tasks.add(
+            PublishStages.task(
+                new Save(partition),
+                List.of(stage.partitions(task, partition, partition + 1)),
+                done.get(task).worker(),
+                count));
       }
     }
     return flow.submit("save-" + stage.name(), Boolean.class, tasks);

@@ -1,16 +1,17 @@
 package org.evenmatch.catalogue.export;
 
-import org.evenmatch.catalogue.table.ShardRange;
-import org.evenmatch.catalogue.table.LayeredTable;
-import org.evenmatch.task.FlowContext;
+import java.util.List;
 import org.evenmatch.catalogue.Catalogue;
 import org.evenmatch.catalogue.PublishedChanges;
-import org.evenmatch.catalogue.table.HashSpan;
-import org.jspecify.annotations.Nullable;
-import org.evenmatch.task.Stage;
-import java.util.List;
-import org.evenmatch.catalogue.publish.PublishStages;
 import org.evenmatch.catalogue.PublishedEntities;
+import org.evenmatch.catalogue.publish.PublishStages;
+import org.evenmatch.catalogue.table.HashSpan;
+import org.evenmatch.catalogue.table.LayeredTable;
+import org.evenmatch.catalogue.table.ShardRange;
+import org.evenmatch.task.FlowContext;
+import org.evenmatch.task.Stage;
+import org.jspecify.annotations.Nullable;
+
 /** Entities of the latest publication: all, those that have changed, or those of a source. */
 final class PublishedChoice extends EntityChoice {
   static final String CATALOGUE = "catalogue";
@@ -31,21 +32,31 @@ final class PublishedChoice extends EntityChoice {
     long records = catalogue.latest().records();
     ShardRange entities = new ShardRange(0, stages.shards(records));
     List<PublishStages.Sent> changed =
-        since == null || since == 0 ? List.of() : List.of(sendChanged(flow, stages, since, entities));
+        since == null || since == 0
+            ? List.of()
+            : List.of(sendChanged(flow, stages, since, entities));
     return stages.scanSpans(
-        "choose", Counts.class, entities.count(), records,
+        "choose",
+        Counts.class,
+        entities.count(),
+        records,
         PublishedEntities.open(flow.files(), catalogue.editions().getFirst()).entities(),
         (shard, rows) -> new ChooseEntities(rows, entities, shard, !changed.isEmpty(), source, ids),
         shard -> changed.stream().map(sent -> sent.input(shard)).toList());
   }
 
-  private PublishStages.Sent sendChanged(FlowContext flow, PublishStages stages, long earlier, ShardRange entities) {
+  private PublishStages.Sent sendChanged(
+      FlowContext flow, PublishStages stages, long earlier, ShardRange entities) {
     PublishedChanges changes =
         PublishedChanges.between(flow.files(), catalogue, earlier, catalogue.latest().number());
     int parts = stages.shards(changes.storedRows());
     return new PublishStages.Sent(
         stages.scanSpans(
-            "changed", Boolean.class, parts, changes.storedRows(), LayeredTable.EMPTY,
+            "changed",
+            Boolean.class,
+            parts,
+            changes.storedRows(),
+            LayeredTable.EMPTY,
             (part, _) -> {
               HashSpan span = HashSpan.part(part, parts);
               return new ChooseEntities.SendChanged(changes.within(span), span, source, entities);

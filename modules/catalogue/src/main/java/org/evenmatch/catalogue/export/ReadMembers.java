@@ -1,25 +1,26 @@
 package org.evenmatch.catalogue.export;
 
-import org.evenmatch.catalogue.table.ShardRange;
-import org.evenmatch.base.ByteWriter;
-import org.evenmatch.catalogue.table.RowSorter;
 import java.util.BitSet;
-import org.evenmatch.dataset.SnapshotPart;
-import java.util.Set;
-import org.evenmatch.task.TaskContext;
-import org.evenmatch.base.ByteReader;
-import org.evenmatch.task.Work;
-import org.evenmatch.catalogue.table.RowSender;
-import org.jspecify.annotations.Nullable;
-import org.evenmatch.catalogue.table.ByteSlice;
-import java.util.function.IntFunction;
 import java.util.PrimitiveIterator;
+import java.util.Set;
+import java.util.function.IntFunction;
+import org.evenmatch.base.ByteReader;
+import org.evenmatch.base.ByteWriter;
+import org.evenmatch.catalogue.table.ByteSlice;
+import org.evenmatch.catalogue.table.RowSender;
+import org.evenmatch.catalogue.table.RowSorter;
+import org.evenmatch.catalogue.table.ShardRange;
+import org.evenmatch.dataset.SnapshotPart;
+import org.evenmatch.task.TaskContext;
+import org.evenmatch.task.Work;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the chosen records of one part of the snapshot, and sends them to their entities. A record
  * that is alone in its entity is merged here, and passed on in the partition after the entities.
  */
-record ReadMembers(SnapshotPart records, int part, ShardRange entities) implements Work<MergeSummary> {
+record ReadMembers(SnapshotPart records, int part, ShardRange entities)
+    implements Work<MergeSummary> {
   /** Merges and stores the entities that were sent to a partition. */
   record Merge(int partition) implements Work<MergeSummary> {
     @Override
@@ -30,8 +31,8 @@ record ReadMembers(SnapshotPart records, int part, ShardRange entities) implemen
         merger.writeAll(members.addInput(0, partition).sorted());
       }
       MergeSummary summary = merger.finish();
-pages.save();
-return summary;
+      pages.save();
+      return summary;
     }
   }
 
@@ -41,7 +42,9 @@ return summary;
     int[] offsets = new int[records.rows()];
     ByteWriter chosen = new ByteWriter();
     RowSender.receive(
-        context, 0, part,
+        context,
+        0,
+        part,
         row -> {
           int number = LocateChosen.number(row);
           wanted.set(number);

@@ -1,27 +1,29 @@
 package org.evenmatch.catalogue.export;
 
-import java.util.function.Consumer;
-import org.evenmatch.base.ByteWriter;
-import java.util.stream.IntStream;
-import org.evenmatch.record.Column;
-import org.evenmatch.task.TaskContext;
-import org.evenmatch.format.output.RowWriter;
-import org.evenmatch.base.ByteReader;
-import org.jspecify.annotations.Nullable;
-import org.evenmatch.record.ColumnBuilder;
-import org.evenmatch.catalogue.table.ByteSlice;
-import org.evenmatch.record.RecordChunk;
-import java.util.List;
-import java.util.function.IntFunction;
-import java.util.Collections;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.evenmatch.base.ByteReader;
+import org.evenmatch.base.ByteWriter;
+import org.evenmatch.catalogue.table.ByteSlice;
+import org.evenmatch.format.output.RowWriter;
+import org.evenmatch.record.Column;
+import org.evenmatch.record.ColumnBuilder;
+import org.evenmatch.record.RecordChunk;
+import org.evenmatch.task.TaskContext;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Merges the fields of records: each field comes whole from the first member that has it. A page is
  * one {@link Column} that holds the cells of some rows, one row after another.
  */
 final class TableMerger extends EntityMerger {
-  private static final List<String> OWN_COLUMNS = List.of("entity_id", "members", "deleted", "successor");
+  private static final List<String> OWN_COLUMNS =
+      List.of("entity_id", "members", "deleted", "successor");
   private static final int HEAP_BYTES_PER_MEMBER = 96;
 
   private final byte[] @Nullable [] cells;
@@ -56,8 +58,11 @@ final class TableMerger extends EntityMerger {
   @Override
   IntFunction<@Nullable ByteSlice> contents(RecordChunk chunk) {
     int[] present =
-        IntStream.range(0, cells.length).filter(field -> chunk.fields().containsKey(plan.fields().get(field))).toArray();
-    List<Column> columns = Arrays.stream(present).mapToObj(plan.fields()::get).map(chunk::field).toList();
+        IntStream.range(0, cells.length)
+            .filter(field -> chunk.fields().containsKey(plan.fields().get(field)))
+            .toArray();
+    List<Column> columns =
+        Arrays.stream(present).mapToObj(plan.fields()::get).map(chunk::field).toList();
     ByteWriter cell = new ByteWriter();
     return row -> {
       ByteWriter content = new ByteWriter();

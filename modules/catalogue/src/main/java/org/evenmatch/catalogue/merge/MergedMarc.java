@@ -92,7 +92,7 @@ public final class MergedMarc {
     links.renumber(kept);
     Subfield holder = new Subfield('5', member.holder());
     for (WholeField field : kept) {
- copiedBytes += field.length();
+      copiedBytes += field.length();
       if (role(field) == FieldRole.HOLDING) {
         holdings.add(field.plus(holder));
       } else {

@@ -1,11 +1,11 @@
 package org.evenmatch.catalogue.publish;
 
-import org.evenmatch.catalogue.table.HashSpan;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import org.evenmatch.catalogue.table.HashSpan;
 import org.evenmatch.catalogue.table.LayeredTable;
 import org.evenmatch.catalogue.table.ShardRange;
 import org.evenmatch.dataset.Placement;
@@ -15,7 +15,10 @@ import org.evenmatch.task.Stage;
 import org.evenmatch.task.Task;
 import org.evenmatch.task.Work;
 
-/** Sizes and submits the stages that make or read a publication. All sorts spill, so sizes affect only speed. */
+/**
+ * Sizes and submits the stages that make or read a publication. All sorts spill, so sizes affect
+ * only speed.
+ */
 public final class PublishStages {
   private static final long LEAST_ROWS = 50_000;
   private static final long MOST_ROWS = 500_000;
@@ -73,7 +76,8 @@ public final class PublishStages {
   }
 
   /** Submits a task for each shard, whose inputs are that shard of each of the sent. */
-  public <S> Stage<S> receive(String name, Class<S> summary, List<Sent> sent, IntFunction<Work<S>> work) {
+  public <S> Stage<S> receive(
+      String name, Class<S> summary, List<Sent> sent, IntFunction<Work<S>> work) {
     int shards = sent.getFirst().shards().count();
     long rows = shards > resources.threads() ? MOST_ROWS : LEAST_ROWS;
     List<FlowContext.Route> routes = flow.exchange(sent.getFirst().stage(), shards, 1);
@@ -99,19 +103,38 @@ public final class PublishStages {
       LayeredTable table,
       BiFunction<EntityPart, LayeredTable, Work<Long>> work,
       IntFunction<List<Input>> inputs) {
-    return scanSpans(name, Long.class, parts.size(), records, table, (part, rows) -> work.apply(parts.get(part), rows), inputs);
+    return scanSpans(
+        name,
+        Long.class,
+        parts.size(),
+        records,
+        table,
+        (part, rows) -> work.apply(parts.get(part), rows),
+        inputs);
   }
 
   /** Submits one task, whose input is all shards of the sent. */
   <S> Stage<S> receiveAll(String name, Class<S> summary, Sent sent, Work<S> work) {
     FlowContext.Route route =
-        flow.exchange(sent.stage(), sent.shards().first(), sent.shards().count(), List.of(flow.workers().getFirst().id())).getFirst();
-    return flow.submit(name, summary, List.of(task(work, List.of(route.input()), route.worker(), LEAST_ROWS)));
+        flow.exchange(
+                sent.stage(),
+                sent.shards().first(),
+                sent.shards().count(),
+                List.of(flow.workers().getFirst().id()))
+            .getFirst();
+    return flow.submit(
+        name, summary, List.of(task(work, List.of(route.input()), route.worker(), LEAST_ROWS)));
   }
 
   /** Like {@link #scan}, for so many equal spans of hashes. */
-  public <S> Stage<S> scanSpans(String name, Class<S> summary, int parts, long records, LayeredTable table,
-      BiFunction<Integer, LayeredTable, Work<S>> work, IntFunction<List<Input>> inputs) {
+  public <S> Stage<S> scanSpans(
+      String name,
+      Class<S> summary,
+      int parts,
+      long records,
+      LayeredTable table,
+      BiFunction<Integer, LayeredTable, Work<S>> work,
+      IntFunction<List<Input>> inputs) {
     Placement placement = new Placement(flow.workers(), parts);
     List<Task<S>> tasks = new ArrayList<>();
     for (int part = 0; part < parts; part++) {

@@ -69,7 +69,9 @@ record TouchedEntities(
       digests = Optional.of(digest(flow, diff, new ShardRange(0, parts.size())));
     }
     long regrouped = PublishStages.sum(compared);
-    TouchedFilter filter = TouchedFilter.of(stages, new PublishStages.Sent(compared, FindRegrouped.TOUCHED), 2 * regrouped);
+    TouchedFilter filter =
+        TouchedFilter.of(
+            stages, new PublishStages.Sent(compared, FindRegrouped.TOUCHED), 2 * regrouped);
     flow.decide(SendTouchedMembers.FILTER, TouchedFilter.class, () -> filter);
     ShardRange members =
         SourceTally.PARTITION.then(

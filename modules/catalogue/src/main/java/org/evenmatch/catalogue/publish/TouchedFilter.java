@@ -1,6 +1,5 @@
 package org.evenmatch.catalogue.publish;
 
-import org.evenmatch.catalogue.table.ShardRange;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
@@ -9,6 +8,7 @@ import org.evenmatch.base.ByteWriter;
 import org.evenmatch.catalogue.table.ByteSlice;
 import org.evenmatch.catalogue.table.HashSpan;
 import org.evenmatch.catalogue.table.RowSender;
+import org.evenmatch.catalogue.table.ShardRange;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSource;
 import org.evenmatch.task.TaskContext;
@@ -41,7 +41,12 @@ public record TouchedFilter(List<FileRef> slices) {
     int words = words(keys, stages.memory());
     return words == 0
         ? EVERYTHING
-        : new TouchedFilter(stages.receiveAll("filter", Boolean.class, sent, new Build(words, sent.shards())).await().getFirst().files());
+        : new TouchedFilter(
+            stages
+                .receiveAll("filter", Boolean.class, sent, new Build(words, sent.shards()))
+                .await()
+                .getFirst()
+                .files());
   }
 
   /** Saves the filter of the keys that were sent to some shards. */
@@ -49,15 +54,16 @@ public record TouchedFilter(List<FileRef> slices) {
     @Override
     public Boolean run(TaskContext context) {
       byte[] bits = new byte[words * Long.BYTES];
-for (int partition = keys.first(); partition < keys.end(); partition++) {
-      RowSender.receive(
-          context,
-          0,
-          partition,
-          row -> {
-            int at = offset(row.hash(), bits);
-            ByteWriter.setLong(bits, at, ByteReader.longAt(bits, at) | mask(row.hash()));
-          });}
+      for (int partition = keys.first(); partition < keys.end(); partition++) {
+        RowSender.receive(
+            context,
+            0,
+            partition,
+            row -> {
+              int at = offset(row.hash(), bits);
+              ByteWriter.setLong(bits, at, ByteReader.longAt(bits, at) | mask(row.hash()));
+            });
+      }
       for (int from = 0; from < bits.length; from += SLICE_BYTES) {
         byte[] slice = Arrays.copyOfRange(bits, from, Math.min(bits.length, from + SLICE_BYTES));
         context.spreadingSink().save(slice, slice.length);

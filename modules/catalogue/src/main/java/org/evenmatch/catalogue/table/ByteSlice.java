@@ -1,6 +1,5 @@
 package org.evenmatch.catalogue.table;
 
-import org.evenmatch.record.ColumnBuilder;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.nio.charset.StandardCharsets;
@@ -9,6 +8,7 @@ import org.evenmatch.base.ByteReader;
 import org.evenmatch.base.ByteWriter;
 import org.evenmatch.format.output.RowWriter;
 import org.evenmatch.record.Column;
+import org.evenmatch.record.ColumnBuilder;
 import org.jspecify.annotations.Nullable;
 
 /** Some bytes of an array that nobody changes. Slices compare by their unsigned bytes. */

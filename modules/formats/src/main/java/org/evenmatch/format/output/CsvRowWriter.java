@@ -1,6 +1,5 @@
 package org.evenmatch.format.output;
 
-import java.util.stream.IntStream;
 import de.siegmar.fastcsv.writer.CsvWriter;
 import de.siegmar.fastcsv.writer.LineDelimiter;
 import java.io.BufferedOutputStream;
@@ -11,6 +10,7 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.evenmatch.record.Column;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -67,8 +67,12 @@ final class CsvRowWriter implements RowWriter {
 
   @Override
   public void list(Column values, int number) {
-    cell(JsonMapper.shared().writeValueAsString(
-        IntStream.range(values.rowStarts()[number], values.rowStarts()[number + 1]).mapToObj(values::text).iterator()));
+    cell(
+        JsonMapper.shared()
+            .writeValueAsString(
+                IntStream.range(values.rowStarts()[number], values.rowStarts()[number + 1])
+                    .mapToObj(values::text)
+                    .iterator()));
   }
 
   private void cell(String value) {

@@ -1,8 +1,9 @@
 package org.evenmatch.format.output;
 
-import java.util.Set;
-import java.util.List;
 import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+
 /**
  * A column of a table in which a row has any number of values.
  *

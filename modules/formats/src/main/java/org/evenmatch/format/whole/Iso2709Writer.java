@@ -65,13 +65,13 @@ final class Iso2709Writer {
     WholeField safe = hasTerminator(field) ? withoutTerminators(field) : field;
     if (safe.length() + 1 > MOST_FIELD_BYTES) {
       throw Failure.badInput(
-          "%s has a field %s of %d bytes, and ISO 2709 holds at most 9,999; write MARCXML, with --format marcxml"
+          "%s has a field %s of %d bytes, and ISO 2709 holds at most 9,999; write MARCXML, which is the format marcxml"
               .formatted(name, field.tag(), safe.length() + 1));
     }
     String tag = field.tag();
     if (tag.length() != 3 || !isPrintable(tag)) {
       throw Failure.badInput(
-          "%s has the tag '%s', which ISO 2709 cannot hold; write MARCXML, with --format marcxml"
+          "%s has the tag '%s', which ISO 2709 cannot hold; write MARCXML, which is the format marcxml"
               .formatted(name, tag));
     }
     return safe;

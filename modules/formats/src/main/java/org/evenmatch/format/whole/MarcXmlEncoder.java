@@ -32,7 +32,7 @@ final class MarcXmlEncoder {
         data(field, out);
       }
       markup(control ? "</controlfield>" : "</datafield>", out);
-drain.run();
+      drain.run();
     }
     markup("</record>\n", out);
   }

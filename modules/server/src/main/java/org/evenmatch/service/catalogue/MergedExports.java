@@ -1,33 +1,34 @@
 package org.evenmatch.service.catalogue;
 
-import org.evenmatch.metadata.StartOnReferences;
-import org.evenmatch.metadata.Metadata;
-import org.evenmatch.metadata.StartRun;
 import java.time.InstantSource;
-import org.evenmatch.execution.coordinator.RunClient;
-import org.evenmatch.format.output.OutputFormat;
-import org.evenmatch.service.RecordExports;
-import org.evenmatch.catalogue.export.MergeFlow;
-import org.evenmatch.catalogue.export.MergedExport;
+import java.util.List;
+import java.util.UUID;
 import org.evenmatch.base.Wire;
 import org.evenmatch.catalogue.Catalogue;
-import org.evenmatch.files.FileSource;
+import org.evenmatch.catalogue.export.MergeFlow;
+import org.evenmatch.catalogue.export.MergedExport;
 import org.evenmatch.dataset.NameRules;
-import org.jspecify.annotations.Nullable;
-import org.evenmatch.task.Flow;
-import org.evenmatch.io.PartedExport;
-import java.util.List;
-import org.evenmatch.service.CommittedJobs;
-import java.util.UUID;
-import org.evenmatch.metadata.RunInfo;
 import org.evenmatch.dataset.Snapshot;
+import org.evenmatch.files.FileSource;
+import org.evenmatch.format.output.OutputFormat;
+import org.evenmatch.io.PartedExport;
+import org.evenmatch.metadata.Metadata;
+import org.evenmatch.metadata.RunInfo;
+import org.evenmatch.metadata.StartOnReferences;
+import org.evenmatch.metadata.StartRun;
+import org.evenmatch.service.CommittedJobs;
+import org.evenmatch.service.RecordExports;
+import org.evenmatch.task.Flow;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Merges published entities for a reader. Like one of {@link RecordExports}, the run is dropped as
  * soon as its reader holds it, so the merged records are stored only as long as that hold.
  */
 public final class MergedExports {
   /** What a reader asks for. See {@link MergeFlow#ofPublished}. */
-  public record Wanted(@Nullable Long since, @Nullable String source, List<String> prefer, String format) {}
+  public record Wanted(
+      @Nullable Long since, @Nullable String source, List<String> prefer, String format) {}
 
   record Request(Catalogue catalogue, Wanted wanted) {}
 
@@ -36,7 +37,8 @@ public final class MergedExports {
   private final Publications publications;
   private final FileSource files;
 
-  public MergedExports(Metadata metadata, RecordExports exports, Publications publications, FileSource files) {
+  public MergedExports(
+      Metadata metadata, RecordExports exports, Publications publications, FileSource files) {
     this.metadata = metadata;
     this.exports = exports;
     this.publications = publications;
@@ -48,7 +50,12 @@ public final class MergedExports {
     Request request = Wire.decode(run.input(), Request.class);
     Wanted wanted = request.wanted();
     return MergeFlow.ofPublished(
-        request.catalogue(), snapshot, wanted.since(), wanted.source(), wanted.prefer(), OutputFormat.named(wanted.format()));
+        request.catalogue(),
+        snapshot,
+        wanted.since(),
+        wanted.source(),
+        wanted.prefer(),
+        OutputFormat.named(wanted.format()));
   }
 
   /** Waits for a new export of the latest publication, which the reader then holds. */
@@ -57,14 +64,18 @@ public final class MergedExports {
     wanted.prefer().forEach(NameRules::checkSource);
     Catalogue catalogue = publications.catalogue(dataset);
     Long since = wanted.since();
-    Catalogue needed = catalogue.trimBefore(since == null || since == 0 ? catalogue.latest().number() : since);
-    StartRun start = new StartRun(
+    Catalogue needed =
+        catalogue.trimBefore(since == null || since == 0 ? catalogue.latest().number() : since);
+    StartRun start =
+        new StartRun(
             RecordExports.MERGED + " " + UUID.randomUUID(),
             RecordExports.MERGED,
             dataset,
             false,
-            Wire.encode(new Request(needed, wanted)), InstantSource.system().millis());
-    return exports.hold(metadata.submit(new StartOnReferences(start, StoredCatalogue.references(needed))), reader);
+            Wire.encode(new Request(needed, wanted)),
+            InstantSource.system().millis());
+    return exports.hold(
+        metadata.submit(new StartOnReferences(start, StoredCatalogue.references(needed))), reader);
   }
 
   public PartedExport open(RunInfo run) {

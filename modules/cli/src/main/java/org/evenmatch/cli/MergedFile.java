@@ -1,0 +1,71 @@
+package org.evenmatch.cli;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.evenmatch.base.Failure;
+import org.evenmatch.cli.output.Display;
+import org.evenmatch.embedded.JobResult;
+import org.evenmatch.format.output.OutputFormat;
+import org.evenmatch.format.output.TableFormat;
+import org.evenmatch.format.whole.MarcFormat;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options for the merged records of {@code dedupe}, and the writing of them. */
+final class MergedFile {
+  private static final String NONE = "none";
+
+  @Option(
+      names = "--merged",
+      paramLabel = "FORMAT",
+      description =
+          "The format of the merged records: marc, marcxml, a table's, or none. Default: marc for MARC files, else csv.")
+  private @Nullable String format;
+
+  @Option(names = "--prefer", paramLabel = "SOURCE", description = MergedCommand.PREFER)
+  private List<String> prefer = new ArrayList<>();
+
+  /** Refuses bad options before any work. */
+  void check(List<String> sources) {
+    if (format != null && !NONE.equalsIgnoreCase(format)) {
+      var _ = OutputFormat.named(format);
+    }
+    for (String source : prefer) {
+      if (!sources.contains(source)) {
+        throw Failure.badInput(
+            "there is no source "
+                + source
+                + " to prefer; the files give "
+                + String.join(", ", sources));
+      }
+    }
+  }
+
+  /**
+   * A file that nobody asked for must not cost the user the other results, so its refusal is a
+   * warning.
+   */
+  void write(JobResult result, TableFormat usual, Path folder) throws IOException {
+    if (NONE.equalsIgnoreCase(format)) {
+      return;
+    }
+    OutputFormat chosen =
+        format != null
+            ? OutputFormat.named(format)
+            : result.hasOriginals() ? new OutputFormat.Marc(MarcFormat.MARC) : usual;
+    Path file = folder.resolve("merged" + chosen.extension());
+    try (OutputStream out = Files.newOutputStream(file)) {
+      result.writeMerged(result.threshold(), prefer, chosen, out);
+    } catch (Failure failure) {
+      if (format != null || !prefer.isEmpty() || failure.kind() != Failure.Kind.BAD_INPUT) {
+        throw failure;
+      }
+      Files.delete(file);
+      Display.warn(file.getFileName() + " is left out: " + failure.getMessage());
+    }
+  }
+}
