@@ -48,8 +48,10 @@ final class MergedIT {
                   .run("merged", "d", "--since", "1", "--source", "north", "--format", "jsonl")
                   .ok())
           .matches(
-              "\\{\"entity_id\":(\"[^\"]+\"),\"members\":\\[\"north:1\",\"north:2\",\"south:1\"].*\n"
-                  + ".*\"deleted\":\"true\",\"successor\":\\1}\n");
+"""
+\\{"entity_id":("[^"]+"),"members":\\["north:1","north:2","south:1"].*
+.*"deleted":"true","successor":\\1}
+""");
       String marc = cluster.run("merged", "d", "--format", "marc").ok();
       assertThat(marc.split("\u001D", -1)).hasSize(3);
       assertThat(marc).contains("Stacks\u001F5north", "Stacks\u001F5south", "(south)2");
