@@ -206,34 +206,6 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Export"}
         default: {$ref: "#/components/responses/Error"}
-  /v1/datasets/{dataset}/merged:
-    get:
-      operationId: merged
-      summary: One record for each entity of the latest publication, as a table or as MARC
-      parameters:
-        - $ref: "#/components/parameters/dataset"
-        - $ref: "#/components/parameters/prefer"
-        - $ref: "#/components/parameters/merged_since"
-        - $ref: "#/components/parameters/holder"
-        - $ref: "#/components/parameters/record_format"
-        - $ref: "#/components/parameters/resume"
-      responses:
-        "200": {$ref: "#/components/responses/Records"}
-        default: {$ref: "#/components/responses/Error"}
-  /v1/datasets/{dataset}/merged/parts:
-    get:
-      operationId: beginMerged
-      summary: Begin an export of merged records. The answer comes once all are merged.
-      parameters:
-        - $ref: "#/components/parameters/dataset"
-        - $ref: "#/components/parameters/prefer"
-        - $ref: "#/components/parameters/merged_since"
-        - $ref: "#/components/parameters/holder"
-        - $ref: "#/components/parameters/record_format"
-        - $ref: "#/components/parameters/reader"
-      responses:
-        "200": {$ref: "#/components/responses/Export"}
-        default: {$ref: "#/components/responses/Error"}
   /v1/exports/{export}:
     get:
       operationId: export
@@ -756,6 +728,34 @@ paths:
         "200":
           description: OK
           content: {application/json: {schema: {$ref: "#/components/schemas/PublishedLayout"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/datasets/{dataset}/merged:
+    get:
+      operationId: merged
+      summary: One record for each entity of the latest publication, as a table or as MARC
+      parameters:
+        - $ref: "#/components/parameters/dataset"
+        - $ref: "#/components/parameters/prefer"
+        - $ref: "#/components/parameters/merged_since"
+        - $ref: "#/components/parameters/holder"
+        - $ref: "#/components/parameters/record_format"
+        - $ref: "#/components/parameters/resume"
+      responses:
+        "200": {$ref: "#/components/responses/Records"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/datasets/{dataset}/merged/parts:
+    get:
+      operationId: beginMerged
+      summary: Begin an export of merged records. The answer comes once all are merged.
+      parameters:
+        - $ref: "#/components/parameters/dataset"
+        - $ref: "#/components/parameters/prefer"
+        - $ref: "#/components/parameters/merged_since"
+        - $ref: "#/components/parameters/holder"
+        - $ref: "#/components/parameters/record_format"
+        - $ref: "#/components/parameters/reader"
+      responses:
+        "200": {$ref: "#/components/responses/Export"}
         default: {$ref: "#/components/responses/Error"}
   /v1/datasets/{dataset}/entity:
     get:
