@@ -102,7 +102,7 @@ class EngineRecordsTest {
   @Test
   void aMergedRecordWithThousandsOfHoldersLoadsBack() throws IOException {
     String book =
-        "=LDR  00000nam a2200000 a 4500\n=001  %1$d\n=035  \\\\$a(OCoLC)%1$d\n=245  10$aEmma\n=852  0\\$bStacks\n=856  40$uhttp://example.org/%1$d\n\n";
+        "=LDR  00000nam a2200000 a 4500\n=001  %1$d\n=035  \\\\$a(OCoLC)%1$d\n=245  10$aEmma\n=852  0\\$bStacks\n\n";
     load(
         "a.mrk",
         IntStream.rangeClosed(1, 3649).mapToObj(book::formatted).collect(Collectors.joining()),
