@@ -12,6 +12,7 @@ import java.util.Base64;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.evenmatch.base.ByteWriter;
+import org.evenmatch.client.ApiCall;
 import org.evenmatch.client.Client;
 import org.evenmatch.client.RecordsRead;
 import org.evenmatch.format.output.OutputFormat;
@@ -48,7 +49,11 @@ final class RecordsIT {
       assertThat(refused.err()).contains("lack: south.", "reload");
 
       try (Client client = cluster.connect("cluster.yaml");
-          RecordsRead read = new RecordsRead(client, "d", "north", OutputFormat.named("marc"))) {
+          RecordsRead read =
+              new RecordsRead(
+                  client,
+                  ApiCall.get("datasets", "d", "records", "parts").with("source", "north"),
+                  OutputFormat.named("marc"))) {
         cluster.run("drop", "dataset", "d").ok();
         ByteArrayOutputStream out =
             new ByteArrayOutputStream() {
