@@ -1,10 +1,11 @@
 #!/usr/bin/env bash
 # Loads each source's full dump, matches, writes the entities, and drops its own old jobs.
+# With EXPORTS=FOLDER it also publishes, and writes merged MARC records and each source's changes.
 # Needs evenmatch on the PATH, and EVENMATCH_CLUSTER. See docs/operations.md.
 set -euo pipefail
 
 if (($# < 4)); then
-  echo "usage: [KEEP=7] $0 DATASET JOB.yaml ENTITIES_FILE DUMP..." >&2
+  echo "usage: [KEEP=7] [EXPORTS=FOLDER] $0 DATASET JOB.yaml ENTITIES_FILE DUMP..." >&2
   exit 2
 fi
 dataset=$1 job_file=$2 entities=$3 keep=${KEEP:-7}
@@ -13,6 +14,20 @@ if [[ ! $keep =~ ^[1-9][0-9]*$ ]]; then
   echo "KEEP is the number of committed jobs to keep, and must be 1 or more" >&2
   exit 2
 fi
+
+# Writes each row of a CSV table to SOURCE.csv. A row goes on while one of its quotes is open.
+split_by_source() {
+  ulimit -n hard
+  awk '
+    NR == 1 { header = $0; next }
+    quotes % 2 == 0 {
+      file = substr($0, 1, index($0, ":") - 1) ".csv"
+      sub(/^"/, "", file); gsub(/""/, "\"", file); gsub(/%/, "%25", file); gsub(/\//, "%2F", file)
+      if (!(file in begun)) { begun[file]; print header >file }
+    }
+    { print >file; quotes += gsub(/"/, "") }
+  '
+}
 
 # Otherwise a night that runs late could put its dumps and entities on top of the next one's.
 exec 9>"$entities.lock"
@@ -35,6 +50,20 @@ if [[ $job ]]; then
 fi
 ((ran == 0)) || exit "$ran"
 evenmatch entities "$job" --out "$entities"
+
+# A folder appears whole, and reaches back to the one before it, so a failed night leaves no gap.
+if [[ ${EXPORTS:-} ]]; then
+  number=$(evenmatch publish "$job")
+  draft=$EXPORTS/.unfinished
+  rm -rf -- "$draft"
+  if [[ ! -d $EXPORTS/$number ]]; then
+    mkdir -p -- "$draft/changes"
+    since=$(cd -- "$EXPORTS" && printf '%s\n' 0 * | grep -xE '[0-9]+' | sort -n | tail -n 1)
+    evenmatch merged "$dataset" --since "$since" --out "$draft/merged.mrc"
+    evenmatch changes "$dataset" --since "$since" | (cd -- "$draft/changes" && split_by_source)
+    mv -- "$draft" "$EXPORTS/$number"
+  fi
+fi
 
 # The list has the oldest job first. Unfinished jobs stay, and so do those that others started.
 evenmatch jobs | RECORDED=$entities.jobs awk -v dataset="$dataset" -v keep="$keep" '

@@ -42,6 +42,11 @@ class OperationsIT {
     List<String> first = Files.readAllLines(temp.resolve("first-night.csv"));
     assertThat(first).hasSameSizeAs(Files.readAllLines(temp.resolve("sample/truth.csv")));
     assertThat(temp.resolve("overlapping-night.exit")).hasContent("3");
+    assertThat(Files.readAllLines(temp.resolve("exports/1/changes/library2.csv")))
+        .hasSize(1 + (int) first.stream().filter(row -> row.startsWith("library2:")).count());
+    assertThat(temp.resolve("exports/1/merged.mrc")).isNotEmptyFile();
+    assertThat(temp.resolve("exports/2/merged.mrc")).isEmptyFile();
+    assertThat(temp.resolve("exports/2/changes")).isEmptyDirectory();
     // The second night's dump is refused, its source stays, and the first night's job is dropped.
     assertThat(temp.resolve("second-night.exit")).hasContent("1");
     assertThat(Files.readAllLines(temp.resolve("entities.csv")))

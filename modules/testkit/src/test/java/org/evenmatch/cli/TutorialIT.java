@@ -24,7 +24,16 @@ class TutorialIT {
         .isEqualTo(sorted(temp.resolve("matches.csv")));
     assertThat(sorted(temp.resolve("merged/entities.csv")))
         .isEqualTo(sorted(temp.resolve("entities.csv")));
-    assertThat(sorted(temp.resolve("entities-2.csv"))).hasSize(entities.size() - 3);
+    assertThat(marcRecords(temp.resolve("union.mrc")))
+        .isEqualTo(entities.stream().skip(1).map(row -> row.replaceFirst(".*,", "")).distinct().count());
+    assertThat(marcRecords(temp.resolve("update.mrc"))).isEqualTo(2);
+    assertThat(sorted(temp.resolve("library1-changes.csv")))
+        .map(row -> row.replaceFirst(",e[0-9-]+,", ",OLD,"))
+        .containsExactly("library1:1,OLD,", "library1:2,OLD,");
+  }
+
+  private static long marcRecords(Path file) throws IOException {
+    return Files.readString(file).chars().filter(c -> c == 0x1D).count();
   }
 
   private static double figure(String output, String name) {
