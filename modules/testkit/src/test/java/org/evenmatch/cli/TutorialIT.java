@@ -25,7 +25,8 @@ class TutorialIT {
     assertThat(sorted(temp.resolve("merged/entities.csv")))
         .isEqualTo(sorted(temp.resolve("entities.csv")));
     assertThat(marcRecords(temp.resolve("union.mrc")))
-        .isEqualTo(entities.stream().skip(1).map(row -> row.replaceFirst(".*,", "")).distinct().count());
+        .isEqualTo(
+            entities.stream().skip(1).map(row -> row.replaceFirst(".*,", "")).distinct().count());
     assertThat(marcRecords(temp.resolve("update.mrc"))).isEqualTo(2);
     assertThat(sorted(temp.resolve("library1-changes.csv")))
         .map(row -> row.replaceFirst(",e[0-9-]+,", ",OLD,"))
