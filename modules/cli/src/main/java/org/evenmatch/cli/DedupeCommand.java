@@ -26,7 +26,6 @@ import org.evenmatch.cli.output.Display;
 import org.evenmatch.embedded.Engine;
 import org.evenmatch.embedded.JobResult;
 import org.evenmatch.format.Format;
-import org.evenmatch.format.ReadOptions;
 import org.evenmatch.format.Reject;
 import org.evenmatch.format.input.InputFolders;
 import org.evenmatch.format.output.TableFormat;
@@ -188,22 +187,23 @@ final class DedupeCommand implements Callable<Integer> {
 
   private void load(Engine engine, Path rejectsFile) throws IOException {
     List<String> sources = sourceNames(files);
-    List<Reject> rejects = new ArrayList<>();
+    List<Engine.Input> inputs = new ArrayList<>();
     for (int i = 0; i < files.size(); i++) {
-      ReadOptions options = input.forSource(sources.get(i));
-      Engine.Loaded loaded =
-          skipUnreadable
-              ? engine.loadReadable(files.get(i), options)
-              : engine.load(files.get(i), options);
-      Display.note(
-          "%s: Read %s%s."
-              .formatted(
-                  sources.get(i),
-                  Display.count(loaded.records(), "record"),
-                  LoadCommand.remarks(
-                      loaded.displaced(), loaded.deletions(), loaded.rejects().size())));
-      rejects.addAll(loaded.rejects());
+      inputs.add(new Engine.Input(files.get(i), input.forSource(sources.get(i)), skipUnreadable));
     }
+    List<Reject> rejects = new ArrayList<>();
+    engine.loadAll(
+        inputs,
+        (read, loaded) -> {
+          Display.note(
+              "%s: Read %s%s."
+                  .formatted(
+                      read.options().source(),
+                      Display.count(loaded.records(), "record"),
+                      LoadCommand.remarks(
+                          loaded.displaced(), loaded.deletions(), loaded.rejects().size())));
+          rejects.addAll(loaded.rejects());
+        });
     if (skipUnreadable) {
       try (SideTable list = new SideTable(rejectsFile, List.of())) {
         list.publish(

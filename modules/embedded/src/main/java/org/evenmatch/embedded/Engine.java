@@ -3,9 +3,7 @@ package org.evenmatch.embedded;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -13,11 +11,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.ObjDoubleConsumer;
-import org.apache.commons.io.function.IOConsumer;
 import org.evenmatch.base.Failure;
-import org.evenmatch.dataset.Batch;
-import org.evenmatch.dataset.BatchWriter;
 import org.evenmatch.dataset.LiveRecords;
 import org.evenmatch.dataset.NameRules;
 import org.evenmatch.dataset.RecordLookup;
@@ -28,22 +24,16 @@ import org.evenmatch.files.FileWork;
 import org.evenmatch.format.Format;
 import org.evenmatch.format.ReadOptions;
 import org.evenmatch.format.Reject;
-import org.evenmatch.format.input.InputFolders;
-import org.evenmatch.format.input.WatchedFile;
 import org.evenmatch.format.output.OutputFormat;
-import org.evenmatch.format.parquet.ParquetFooter;
 import org.evenmatch.format.read.RecordFiles;
-import org.evenmatch.io.LoadSink;
 import org.evenmatch.io.RecordExport;
-import org.evenmatch.io.RejectList;
-import org.evenmatch.io.StoredTitles;
 import org.evenmatch.job.JobFamily;
 import org.evenmatch.job.JobFile;
 import org.evenmatch.match.IncrementalFlow;
 import org.evenmatch.match.MatchFlow;
 import org.evenmatch.match.Origin;
-import org.evenmatch.runtime.LocalFiles;
 import org.evenmatch.runtime.LocalRunner;
+import org.evenmatch.runtime.MemoryPlan;
 import org.evenmatch.task.Flow;
 import org.jspecify.annotations.Nullable;
 
@@ -79,6 +69,9 @@ public final class Engine implements AutoCloseable {
     }
   }
 
+  /** A file, an archive or a folder, and how to read it. */
+  public record Input(Path path, ReadOptions options, boolean skipUnreadable) {}
+
   /**
    * What a load read.
    *
@@ -89,14 +82,17 @@ public final class Engine implements AutoCloseable {
   public record Loaded(long records, long displaced, long deletions, List<Reject> rejects) {}
 
   private final EngineResources workspace;
-  private final List<Batch> batches = new ArrayList<>();
+  private final LocalBatches batches;
   private final SequencedSet<Decision> overrides = new LinkedHashSet<>();
   private final DecisionGraph decided = new DecisionGraph();
   private final Map<JobFamily, JobResult> latest = new HashMap<>();
   private int jobs;
 
-  private Engine(EngineResources workspace) {
-    this.workspace = workspace;
+  private Engine(Settings settings) throws IOException {
+    workspace = new EngineResources(settings);
+    batches =
+        new LocalBatches(
+            workspace, MemoryPlan.streamsAtOnce(settings.memory(), settings.threads()));
   }
 
   public static Engine open() throws IOException {
@@ -104,17 +100,28 @@ public final class Engine implements AutoCloseable {
   }
 
   public static Engine open(Settings settings) throws IOException {
-    return new Engine(new EngineResources(settings));
+    return new Engine(settings);
   }
 
   /** Adds a file, an archive or a folder. A record replaces an earlier one with its id. */
-  public Loaded load(Path path, ReadOptions options) throws IOException {
-    return store(options, null, sink -> readAll(path, options, sink));
+  public synchronized Loaded load(Path path, ReadOptions options) throws IOException {
+    return batches.load(new Input(path, options, false));
   }
 
   /** Like {@link #load}, but goes on without the records that cannot be read. */
-  public Loaded loadReadable(Path path, ReadOptions options) throws IOException {
-    return store(options, new ArrayList<>(), sink -> readAll(path, options, sink));
+  public synchronized Loaded loadReadable(Path path, ReadOptions options) throws IOException {
+    return batches.load(new Input(path, options, true));
+  }
+
+  /**
+   * Has the effect of loading the inputs in order, up to the first that fails, but reads several at
+   * once.
+   *
+   * @param done hears of each load, in order and on the calling thread
+   */
+  public synchronized void loadAll(List<Input> inputs, BiConsumer<Input, Loaded> done)
+      throws IOException {
+    batches.loadAll(inputs, done);
   }
 
   /**
@@ -124,13 +131,13 @@ public final class Engine implements AutoCloseable {
    * @param records each has an {@code id}, and fields that are texts, numbers, lists of them or
    *     null
    */
-  public Loaded add(@Nullable String source, Iterable<? extends Map<String, ?>> records)
-      throws IOException {
+  public synchronized Loaded add(
+      @Nullable String source, Iterable<? extends Map<String, ?>> records) throws IOException {
     ReadOptions options = new ReadOptions(Format.JSONL, null, source, null, null, 0);
     InputStream lines = new JsonLinesStream(records.iterator());
-    return store(
+    return batches.load(
         options,
-        null,
+        false,
         sink -> RecordFiles.read("records", lines, options, workspace.scratch(), sink));
   }
 
@@ -203,7 +210,7 @@ public final class Engine implements AutoCloseable {
   private synchronized JobResult start(
       String jobFile, boolean full, ObjDoubleConsumer<String> progress) {
     long start = System.currentTimeMillis();
-    Snapshot snapshot = new Snapshot(List.copyOf(batches));
+    Snapshot snapshot = batches.snapshot();
     MatchFlow flow = new MatchFlow(jobFile, JobFile.parse(jobFile, snapshot.fields()), snapshot);
     JobFamily family = JobFamily.of(flow.job());
     JobResult parent = latest.get(family);
@@ -225,7 +232,7 @@ public final class Engine implements AutoCloseable {
   public synchronized void writeRecords(
       @Nullable String source, OutputFormat format, OutputStream out) throws IOException {
     NameRules.checkSource(source);
-    Snapshot snapshot = new Snapshot(List.copyOf(batches));
+    Snapshot snapshot = batches.snapshot();
     Flow flow = RecordExport.flow(snapshot, source, format);
     LiveRecords records =
         (LiveRecords) workspace.run(flow, snapshot, (_, _) -> {}).commit().result();
@@ -253,52 +260,12 @@ public final class Engine implements AutoCloseable {
 
   private List<String> absent(List<String> ids) {
     Set<String> live =
-        RecordLookup.liveIds(FileWork.Runner.here(workspace.files()), new Snapshot(batches), ids);
+        RecordLookup.liveIds(FileWork.Runner.here(workspace.files()), batches.snapshot(), ids);
     return ids.stream().filter(id -> !live.contains(id)).toList();
   }
 
   private void remove(Decision decision) {
     decided.remove(decision);
     overrides.remove(decision);
-  }
-
-  private synchronized Loaded store(
-      ReadOptions options, @Nullable List<Reject> rejects, IOConsumer<LoadSink> input)
-      throws IOException {
-    NameRules.checkSource(options.source());
-    try (LocalFiles.Owner files = workspace.files().newOwner();
-        BatchWriter writer = new BatchWriter(files, workspace.scratch(), workspace.slots());
-        LocalPieceReaders readers = new LocalPieceReaders(workspace, files, writer::append)) {
-      LoadSink sink =
-          new LoadSink(
-              writer,
-              readers,
-              rejects == null ? null : reject -> RejectList.add(reject, rejects),
-              null,
-              id -> StoredTitles.has(workspace.files(), new Snapshot(List.copyOf(batches)), id),
-              workspace.budget());
-      input.accept(sink);
-      Batch batch = writer.finish(options.source(), false);
-      sink.checkOrder(writer);
-      files.keep(batch.files());
-      batches.add(batch);
-      return new Loaded(
-          batch.rows(),
-          batch.displaced(),
-          batch.deletions(),
-          rejects == null ? List.of() : List.copyOf(rejects));
-    } finally {
-      workspace.noteNewFiles();
-    }
-  }
-
-  private void readAll(Path path, ReadOptions options, LoadSink sink) throws IOException {
-    for (Path file : InputFolders.files(path)) {
-      InputFolders.requireReadable(file);
-      try (InputStream in = new WatchedFile(file).open()) {
-        byte[] footer = Files.isRegularFile(file) ? ParquetFooter.of(file) : new byte[0];
-        RecordFiles.read(file.toString(), in, footer, options, workspace.scratch(), sink);
-      }
-    }
   }
 }

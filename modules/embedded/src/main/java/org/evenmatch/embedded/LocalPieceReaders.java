@@ -22,9 +22,12 @@ final class LocalPieceReaders implements PieceReaders, AutoCloseable {
   private final FileSink sink;
   private final Consumer<StoredChunk> batch;
   private final MemoryBudget.Reservation readAhead;
+  private final long mostReadAhead;
   private final ExecutorService threads = ComputeThreads.executor();
 
-  LocalPieceReaders(EngineResources workspace, FileSink sink, Consumer<StoredChunk> batch) {
+  LocalPieceReaders(
+      EngineResources workspace, FileSink sink, Consumer<StoredChunk> batch, int loads) {
+    this.mostReadAhead = workspace.budget().quota(MemoryUse.READ_AHEAD).limit() / loads;
     this.workspace = workspace;
     this.sink = sink;
     this.batch = batch;
@@ -58,6 +61,6 @@ final class LocalPieceReaders implements PieceReaders, AutoCloseable {
   }
 
   private long memoryShare() {
-    return readAhead.resize(0, Long.MAX_VALUE);
+    return readAhead.resize(0, mostReadAhead);
   }
 }

@@ -46,6 +46,11 @@ public record MemoryPlan(long memory, long partitions, long cache, long tasks, l
     return Math.clamp(memory / (96 << 20), 2, 64);
   }
 
+  /** How many files a process without a node reads or writes at once, outside its budget. */
+  public static int streamsAtOnce(long memory, int threads) {
+    return Math.clamp(memory / (1 << 30), 1, threads);
+  }
+
   /** A new budget for a node, which loads, computes and answers requests at the same time. */
   public MemoryBudget nodeBudget(int threads) {
     Map<MemoryUse, Quota> quotas = loadQuotas(threads);
