@@ -20,6 +20,7 @@ import org.evenmatch.base.Compression;
 import org.evenmatch.base.ComputeThreads;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.Json;
+import org.evenmatch.base.Parallel;
 import org.evenmatch.base.Waits;
 import org.evenmatch.cli.output.AtomicOutput;
 import org.evenmatch.cli.output.Display;
@@ -33,6 +34,7 @@ import org.evenmatch.io.OverrideTables;
 import org.evenmatch.job.JobFile;
 import org.evenmatch.job.Presets;
 import org.evenmatch.match.Report;
+import org.evenmatch.runtime.MemoryPlan;
 import org.evenmatch.runtime.TaskMemory;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -233,8 +235,12 @@ final class DedupeCommand implements Callable<Integer> {
     TableFormat format = tableFormat();
     try (OutputStream matches = Files.newOutputStream(folder.resolve("matches.csv"));
         OutputStream entities = Files.newOutputStream(folder.resolve("entities.csv"))) {
-      result.writePairs(result.threshold(), format, matches);
-      result.writeEntities(result.threshold(), format, entities);
+      // One thread writes the pairs, and would leave the other cores idle.
+      List<Runnable> tables =
+          List.of(
+              () -> result.writePairs(result.threshold(), format, matches),
+              () -> result.writeEntities(result.threshold(), format, entities));
+      Parallel.run(tables, MemoryPlan.streamsAtOnce(Runtime.getRuntime().maxMemory(), tables.size()));
     }
     Files.writeString(folder.resolve("report.json"), Json.pretty(result.report()));
   }

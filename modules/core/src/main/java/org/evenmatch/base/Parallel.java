@@ -25,6 +25,18 @@ public final class Parallel {
     return map(items, atOnce, ComputeThreads::executor, function);
   }
 
+  /** The same for long computations without a result. */
+  public static void run(List<Runnable> steps, int atOnce) {
+    var _ =
+        compute(
+            steps,
+            atOnce,
+            step -> {
+              step.run();
+              return step;
+            });
+  }
+
   private static <T, R> List<R> map(
       List<T> items, int atOnce, Supplier<ExecutorService> executor, Function<T, R> function) {
     if (items.size() <= 1 || atOnce == 1) {
