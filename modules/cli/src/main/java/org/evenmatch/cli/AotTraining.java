@@ -18,6 +18,7 @@ import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLParameters;
 import javax.net.ssl.TrustManager;
 import org.evenmatch.client.ConnectionFile;
+import org.evenmatch.node.NodeJvm;
 import org.evenmatch.score.Scorers;
 import org.evenmatch.security.Credentials;
 import org.evenmatch.security.Role;
@@ -48,7 +49,9 @@ final class AotTraining {
    */
   public static void main(String[] args) throws IOException, GeneralSecurityException {
     Path folder = Path.of(args[0]);
-    Files.write(folder.resolve("options"), Scorers.JVM_OPTIONS);
+    Files.write(
+        folder.resolve("options"),
+        Stream.concat(NodeJvm.SMALL_UNITS.stream(), Scorers.JVM_OPTIONS.stream()).toList());
     Path keys = folder.resolve("credentials");
     HttpsServer server = serve(Credentials.load(keys, Role.NODE));
     Path cluster = folder.resolve("cluster.yaml");

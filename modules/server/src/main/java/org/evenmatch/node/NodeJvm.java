@@ -28,6 +28,10 @@ public record NodeJvm(int threads, long memory) {
   public static final long MIB = 1 << 20;
   public static final long LEAST_MEMORY = 384 * MIB;
 
+  /** Small compiled units are ready sooner, and cheap to redo when new data surprises them. */
+  public static final List<String> SMALL_UNITS =
+      List.of("-XX:FreqInlineSize=100", "-XX:InlineSmallCode=1000", "-XX:MaxInlineLevel=9");
+
   private static final String TUNED = "evenmatch.tuned";
   private static final String MAIN = "org.evenmatch.cli.Main";
   private static final Pattern SIZE =
@@ -134,17 +138,13 @@ public record NodeJvm(int threads, long memory) {
                 + "m",
             "-XX:MetaspaceSize=160m",
             "-XX:ActiveProcessorCount=" + Math.min(threads, memory / MEMORY_PER_PROCESSOR),
-            // Small compiled units are ready sooner, and cheap to redo when new data surprises
-            // them.
-            "-XX:FreqInlineSize=100",
-            "-XX:InlineSmallCode=1000",
-            "-XX:MaxInlineLevel=9",
             // Only a full heap may take the runtime/HeapReserve.
             "-XX:SoftRefLRUPolicyMSPerMB=1000000",
             // That limit fails any thread, and not the one that fills the heap.
             "-XX:-UseGCOverheadLimit",
             "-XX:-UsePerfData",
             "-Dorg.apache.ratis.thirdparty.io.netty.allocator.useCacheForAllThreads=false"));
+    command.addAll(SMALL_UNITS);
     command.add("-XX:CompileCommand=quiet");
     command.addAll(optimizerThresholds());
     command.addAll(Scorers.JVM_OPTIONS);
