@@ -240,7 +240,8 @@ final class DedupeCommand implements Callable<Integer> {
           List.of(
               () -> result.writePairs(result.threshold(), format, matches),
               () -> result.writeEntities(result.threshold(), format, entities));
-      Parallel.run(tables, MemoryPlan.streamsAtOnce(Runtime.getRuntime().maxMemory(), tables.size()));
+      Parallel.run(
+          tables, MemoryPlan.streamsAtOnce(Runtime.getRuntime().maxMemory(), tables.size()));
     }
     Files.writeString(folder.resolve("report.json"), Json.pretty(result.report()));
   }

@@ -33,7 +33,6 @@ import org.evenmatch.match.IncrementalFlow;
 import org.evenmatch.match.MatchFlow;
 import org.evenmatch.match.Origin;
 import org.evenmatch.runtime.LocalRunner;
-import org.evenmatch.runtime.MemoryPlan;
 import org.evenmatch.task.Flow;
 import org.jspecify.annotations.Nullable;
 
@@ -90,9 +89,7 @@ public final class Engine implements AutoCloseable {
 
   private Engine(Settings settings) throws IOException {
     workspace = new EngineResources(settings);
-    batches =
-        new LocalBatches(
-            workspace, MemoryPlan.streamsAtOnce(settings.memory(), settings.threads()));
+    batches = new LocalBatches(workspace, workspace.streams());
   }
 
   public static Engine open() throws IOException {

@@ -33,11 +33,13 @@ final class EngineResources implements AutoCloseable {
   private final PartitionStore partitions;
   private final ChunkSlots slots;
   private final MemoryPlan plan;
+  private final int streams;
 
   EngineResources(Engine.Settings settings) throws IOException {
     VectorModule.require();
     Compression.load();
     plan = MemoryPlan.of(settings.memory(), settings.threads());
+    streams = MemoryPlan.streamsAtOnce(settings.memory(), settings.threads());
     budget = plan.libraryBudget(settings.threads());
     slots = new ChunkSlots(budget);
     temporary = new TemporaryFolder(settings.folder());
@@ -49,6 +51,11 @@ final class EngineResources implements AutoCloseable {
 
   MemoryBudget budget() {
     return budget;
+  }
+
+  /** See {@link MemoryPlan#streamsAtOnce}. */
+  int streams() {
+    return streams;
   }
 
   Path scratch() {

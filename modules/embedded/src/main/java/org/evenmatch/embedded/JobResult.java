@@ -21,7 +21,7 @@ import org.evenmatch.entity.IncrementalEntityFlow;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSource;
 import org.evenmatch.format.output.OutputFormat;
-import org.evenmatch.format.output.RowWriter;
+import org.evenmatch.format.output.ParallelRows;
 import org.evenmatch.format.output.TableFormat;
 import org.evenmatch.io.ResultTables;
 import org.evenmatch.match.IncrementalFlow;
@@ -30,6 +30,7 @@ import org.evenmatch.match.MatchResult;
 import org.evenmatch.match.Report;
 import org.evenmatch.match.StoredResult;
 import org.evenmatch.record.Column;
+import org.evenmatch.record.ColumnBuilder;
 import org.evenmatch.result.PairBatch;
 import org.evenmatch.result.PairScans;
 import org.evenmatch.runtime.LocalRunner;
@@ -112,9 +113,13 @@ public final class JobResult {
 
   /** Writes them as a table of {@code id_l}, {@code id_r} and {@code score}. */
   public void writePairs(double minScore, TableFormat format, OutputStream out) {
-    RowWriter rows = ResultTables.openPairs(format, stored.idsRecur(minScore), out);
-    readPairs(minScore, batch -> ResultTables.writePairs(batch, rows));
-    rows.finish();
+    boolean idsRecur = stored.idsRecur(minScore);
+    try (ParallelRows rows =
+        new ParallelRows(
+            format, workspace.streams(), out, to -> ResultTables.openPairs(format, idsRecur, to))) {
+      readPairs(minScore, batch -> ResultTables.writePairs(batch, rows));
+      rows.finish();
+    }
   }
 
   /**
@@ -134,9 +139,24 @@ public final class JobResult {
   /** Writes the same as a table of {@code id} and {@code entity_id}. */
   public void writeEntities(double minScore, TableFormat format, OutputStream out) {
     EntitySet set = entities(minScore);
-    RowWriter rows = ResultTables.openEntities(format, out);
-    readEntities(set, (ids, entityIds) -> ResultTables.writeEntities(ids, entityIds, rows));
-    rows.finish();
+    try (ParallelRows rows =
+        new ParallelRows(
+            format, workspace.streams(), out, to -> ResultTables.openEntities(format, to))) {
+      readEntities(
+          set,
+          (lentIds, lentEntityIds) -> {
+            Column ids = copy(lentIds);
+            Column entityIds = copy(lentEntityIds);
+            rows.add(ids.rows(), to -> ResultTables.writeEntities(ids, entityIds, to));
+          });
+      rows.finish();
+    }
+  }
+
+  private static Column copy(Column column) {
+    ColumnBuilder copy = new ColumnBuilder(column.rows(), column.values(), column.byteSize());
+    copy.addAll(column);
+    return copy.build();
   }
 
   /** Whether all records have their MARC originals, so that they can be merged as MARC. */
@@ -162,7 +182,7 @@ public final class JobResult {
         result -> {
           MergedExport merged =
               new MergedExport(workspace.files(), (MergedExport.Stored) result, format);
-          merged.write(0, merged.parts(), out);
+          merged.write(0, merged.parts(), workspace.streams(), out);
         });
   }
 

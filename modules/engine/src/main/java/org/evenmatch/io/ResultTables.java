@@ -2,6 +2,7 @@ package org.evenmatch.io;
 
 import java.io.OutputStream;
 import java.util.List;
+import org.evenmatch.format.output.ParallelRows;
 import org.evenmatch.format.output.RowWriter;
 import org.evenmatch.format.output.TableFormat;
 import org.evenmatch.record.Column;
@@ -21,7 +22,19 @@ public final class ResultTables {
   }
 
   public static void writePairs(PairBatch batch, RowWriter rows) {
-    for (int i = 0; i < batch.size(); i++) {
+    writePairs(batch, 0, batch.size(), rows);
+  }
+
+  public static void writePairs(PairBatch batch, ParallelRows rows) {
+    for (int at = 0; at < batch.size(); at += ParallelRows.PAGE_ROWS) {
+      int first = at;
+      int end = Math.min(batch.size(), first + ParallelRows.PAGE_ROWS);
+      rows.add(end - first, to -> writePairs(batch, first, end, to));
+    }
+  }
+
+  private static void writePairs(PairBatch batch, int first, int end, RowWriter rows) {
+    for (int i = first; i < end; i++) {
       write(batch.ids(), batch.left()[i], rows);
       write(batch.ids(), batch.right()[i], rows);
       rows.number(batch.scores()[i]);

@@ -46,7 +46,7 @@ public record MemoryPlan(long memory, long partitions, long cache, long tasks, l
     return Math.clamp(memory / (96 << 20), 2, 64);
   }
 
-  /** How many files a process without a node reads or writes at once, outside its budget. */
+  /** How many inputs, or pages of output, the library handles at once. No budget counts them. */
   public static int streamsAtOnce(long memory, int threads) {
     return Math.clamp(memory / (1 << 30), 1, threads);
   }

@@ -11,7 +11,7 @@ import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSource;
 import org.evenmatch.format.output.FieldColumn;
 import org.evenmatch.format.output.OutputFormat;
-import org.evenmatch.format.output.RowWriter;
+import org.evenmatch.format.output.ParallelRows;
 import org.evenmatch.format.output.TableFormat;
 import org.evenmatch.format.whole.MarcFormat;
 import org.evenmatch.io.PartedExport;
@@ -56,13 +56,27 @@ public final class MergedExport implements PartedExport {
 
   @Override
   public void write(int first, int end, OutputStream out) throws IOException {
+    write(first, end, 1, out);
+  }
+
+  /** The same, with so many threads to format a table's rows. */
+  public void write(int first, int end, int threads, OutputStream out) throws IOException {
     switch (format) {
       case TableFormat table -> {
         List<String> own = TableMerger.ownColumns(head.deletions());
         List<FieldColumn> columns = columnsAfterId(own);
-        RowWriter rows = table.openWithFields(own.subList(0, 1), columns, out);
-        read(first, end, page -> TableMerger.writePage(page, 1 + columns.size(), rows));
-        rows.finish();
+        try (ParallelRows rows =
+            new ParallelRows(
+                table, threads, out, to -> table.openWithFields(own.subList(0, 1), columns, to))) {
+          read(
+              first,
+              end,
+              page ->
+                  rows.add(
+                      ParallelRows.PAGE_ROWS,
+                      to -> TableMerger.writePage(page, 1 + columns.size(), to)));
+          rows.finish();
+        }
       }
       case OutputFormat.Marc(MarcFormat form) -> {
         out.write(form.header());
