@@ -48,7 +48,7 @@ class LocalBatchesTest {
     Input second = input("b.csv", "id,v\n1,y\n");
     loadAll(first, second);
     assertThat(heard).containsExactly(first, second);
-    assertThat(batches.snapshot().batches()).map(Batch::rows).containsExactly((long) LONG, 1L);
+    assertThat(batches.snapshot().batches()).map(Batch::rows).containsExactly(LONG, 1);
   }
 
   @Test
