@@ -50,10 +50,11 @@ final class Checker {
         .distinct()
         .forEach(dataset -> found.addAll(new LibraryChecker(history, dataset).checkUndos()));
     checkKeys();
-    // Running again in full gives the right answer, and must not hide a fault in the program.
+    // Running again in full gives the right answer, and must hide neither a fault in the program
+    // nor the loss of every copy of a file.
     ops.stream()
-        .filter(
-            op -> op.fullBecause.contains(" failed: ") && !op.fullBecause.contains("copy of file"))
+        .filter(op -> op.fullBecause.contains(" failed: "))
+        .filter(op -> !op.fullBecause.contains(" is within reach"))
         .forEach(op -> report(Rule.JOB_FAILED, op.job + ": " + op.fullBecause));
     ops.stream()
         .filter(op -> op.kind == Op.Kind.LIST && op.ok())
