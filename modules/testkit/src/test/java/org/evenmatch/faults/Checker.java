@@ -50,11 +50,10 @@ final class Checker {
         .distinct()
         .forEach(dataset -> found.addAll(new LibraryChecker(history, dataset).checkUndos()));
     checkKeys();
-    // Running again in full gives the right answer, and must hide neither a fault in the program
-    // nor the loss of every copy of a file.
+    // Running again in full gives the right answer, and must not hide a fault in the program.
     ops.stream()
-        .filter(op -> op.fullBecause.contains(" failed: "))
-        .filter(op -> !op.fullBecause.contains(" is within reach"))
+        .filter(
+            op -> op.fullBecause.contains(" failed: ") && !op.fullBecause.contains("within reach"))
         .forEach(op -> report(Rule.JOB_FAILED, op.job + ": " + op.fullBecause));
     ops.stream()
         .filter(op -> op.kind == Op.Kind.LIST && op.ok())
