@@ -2,6 +2,7 @@ package org.evenmatch.cli;
 
 import java.io.IOException;
 import java.util.concurrent.Callable;
+import org.evenmatch.client.ApiCall;
 import org.evenmatch.client.Client;
 import org.evenmatch.client.RecordsRead;
 import org.evenmatch.format.output.OutputFormat;
@@ -35,8 +36,9 @@ final class RecordsCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     OutputFormat format = output.recordFormat();
+    ApiCall records = ApiCall.get("datasets", dataset, "records", "parts").with("source", source);
     try (Client client = connection.client();
-        RecordsRead read = new RecordsRead(client, dataset, source, format)) {
+        RecordsRead read = new RecordsRead(client, records, format)) {
       output.write(read.export());
     }
     return 0;

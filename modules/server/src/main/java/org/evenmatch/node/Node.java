@@ -22,6 +22,7 @@ import org.evenmatch.service.RecordExports;
 import org.evenmatch.service.ResultCalls;
 import org.evenmatch.service.Results;
 import org.evenmatch.service.Verifier;
+import org.evenmatch.service.catalogue.MergedExports;
 import org.evenmatch.service.catalogue.Publications;
 import org.evenmatch.service.catalogue.Publisher;
 import org.evenmatch.service.load.Compactor;
@@ -53,6 +54,8 @@ public final class Node implements AutoCloseable {
             (run, pinned) -> Entities.flow(committed, run, pinned),
             RecordExports.KIND,
             (run, snapshot) -> RecordExports.flow(run, snapshot.get()),
+            RecordExports.MERGED,
+            (run, snapshot) -> MergedExports.flow(run, snapshot.get()),
             Publisher.KIND,
             (run, snapshot) -> Publisher.flow(cluster.metadata(), committed, run, snapshot.get()),
             Compaction.KIND,

@@ -8,6 +8,7 @@ import org.evenmatch.base.ByteReader;
 import org.evenmatch.base.ByteWriter;
 import org.evenmatch.format.output.RowWriter;
 import org.evenmatch.record.Column;
+import org.evenmatch.record.ColumnBuilder;
 import org.jspecify.annotations.Nullable;
 
 /** Some bytes of an array that nobody changes. Slices compare by their unsigned bytes. */
@@ -29,6 +30,10 @@ public final class ByteSlice implements Comparable<ByteSlice> {
   public static ByteSlice of(String text) {
     byte[] utf8 = text.getBytes(StandardCharsets.UTF_8);
     return new ByteSlice(utf8, 0, utf8.length);
+  }
+
+  public static ByteSlice of(byte[] bytes) {
+    return new ByteSlice(bytes, 0, bytes.length);
   }
 
   /** All that a writer holds. The writer must not be used again. */
@@ -68,6 +73,10 @@ public final class ByteSlice implements Comparable<ByteSlice> {
 
   public void write(RowWriter out) {
     out.text(array, start, length());
+  }
+
+  public void write(ColumnBuilder out) {
+    out.add(array, start, length());
   }
 
   /** Writes a slice that is not empty, in one byte if it is the usual one. */
