@@ -39,7 +39,7 @@ The first plan was to catch a failed check inside the flow, and to log the fallb
 A task that fails four times fails the whole schedule, a commit waits for ever for a file without a live holder, and a rewind forgets decisions.
 So a flow now names a fallback. On any lasting failure, one log entry takes back all steps and stores the reason, and the run plays the fallback.
 
-A fallback gives the right answer, and so would hide a bug. The seeded histories therefore require a parent, and the fault harness counts any fallback but for a lost file as a violation.
+A fallback gives the right answer, and so would hide a bug. The seeded histories therefore require a parent, and the fault harness counts any fallback as a violation, unless a file's copies were out of reach.
 
 A commit only asks holders whether they have a file. Damage to all copies of an inherited file would then pass to up to 30 results, and the obvious remedy, running the job again, would not help.
 So each job reads one copy of every inherited file through. A job without changes does that and little else, and cost 1.3% to 2.9% of a full one.
@@ -54,6 +54,19 @@ With 2,000 inherited files, a commit takes under 500 bytes, and each further job
 Over 365 nights of 0.1% on 12,000 records, 12 jobs ran in full, no file was older than 30 layers, and seven kept results stayed under three full ones.
 That bound failed on 2,000 and 6,000 records, whose results take 16 and 64 KB: a layer costs about 1 KB and a job's manifest, mask and analysis 5 KB, however few the changes.
 Very small segments are also packed again every few nights, and then get new key hashes.
+
+The bound is also missed, narrowly, on the generated night at scale 0.0005, which has 450,000 records. The table gives the files of seven kept jobs on five nodes, as a multiple of the first job's 18.9 MB.
+
+| changed each night | a layer adds to the result's 11 MB | before the fold | at the fold | last night measured, still rising |
+| --- | --- | --- | --- | --- |
+| 0.1% | 0.5 MB | 1.95 | 2.96, in night 30 | 3.01, in night 33 |
+| 1% | 1.2 MB | 2.00 | 3.07, in night 11 | 3.12, in night 13 |
+
+The peak comes five nights after the fold, at an estimated 3.1 and 3.5. A limit on the layers' bytes would have to fold about every sixth night at 1%, and so nearly double the full jobs. It was not built.
+
+Five real nodes then played 365 nights of dumps, deltas and deletions on 10,000 records, with entities and seven kept jobs. The jobs of 14 nights took 8 to 31 s, as the machine's other load varied, without a trend.
+The batches took 0.57 MB at first and 0.71 MB at last, and no job's file was older than the oldest kept job's full ancestor. The checkpoint grew from 24 to 80 KB, probably by the remembered request keys, which have a limit.
+After the jobs and the data set were dropped, no file was left.
 
 ## Costs
 
