@@ -1,5 +1,8 @@
 package org.evenmatch.catalogue.merge;
 
+import org.evenmatch.format.whole.WholeField;
+import java.util.List;
+import java.util.stream.IntStream;
 /** What a merged record does with a member's field. */
 enum FieldRole {
   /** The merged record has its own. */
@@ -12,6 +15,13 @@ enum FieldRole {
   HOLDING,
   /** Only the base's is kept. */
   DESCRIPTION;
+
+  private static final List<FieldRole> BY_NUMBER =
+      IntStream.range(1000, 2000).mapToObj(number -> of(Integer.toString(number).substring(1))).toList();
+
+  static FieldRole of(WholeField field) {
+    return field.number() < 0 ? of(field.tag()) : BY_NUMBER.get(field.number());
+  }
 
   static FieldRole of(String tag) {
     return switch (tag) {

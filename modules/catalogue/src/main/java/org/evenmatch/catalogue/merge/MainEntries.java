@@ -18,6 +18,9 @@ final class MainEntries {
 
   /** Drops a second 008. Further main entries and titles become added ones, with their 880s. */
   static List<WholeField> once(List<WholeField> fields) {
+    if (!hasRepeats(fields)) {
+      return fields;
+    }
     List<WholeField> kept = new ArrayList<>(fields.size());
     Set<Character> seen = new HashSet<>();
     Map<Integer, String> movedLinks = new HashMap<>();
@@ -38,6 +41,19 @@ final class MainEntries {
       kept.replaceAll(field -> follow(field, movedLinks));
     }
     return kept;
+  }
+
+  private static boolean hasRepeats(List<WholeField> fields) {
+    int seen = 0;
+    for (WholeField field : fields) {
+      int number = field.number();
+      int kind = number == 8 || number / 100 == 1 || number == 245 ? 1 << (number / 100) : 0;
+      if ((seen & kind) != 0) {
+        return true;
+      }
+      seen |= kind;
+    }
+    return false;
   }
 
   private static WholeField follow(WholeField field, Map<Integer, String> movedLinks) {

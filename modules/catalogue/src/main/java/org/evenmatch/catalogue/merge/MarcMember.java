@@ -23,8 +23,8 @@ public record MarcMember(
     long fields = 0;
     long bytes = 0;
     for (WholeField field : original.fields()) {
-      essentials |= field.tag().equals("245") ? 2 : field.tag().equals("008") ? 1 : 0;
-      if (FieldRole.of(field.tag()) != FieldRole.HOLDING) {
+      essentials |= field.number() == 245 ? 2 : field.number() == 8 ? 1 : 0;
+      if (FieldRole.of(field) != FieldRole.HOLDING) {
         fields++;
         bytes += field.length();
       }

@@ -61,7 +61,7 @@ public final class MergedMarc {
     fields.addAll(numbers.fields());
     fields.addAll(description);
     // Cataloguers order notes and subjects by importance, not by tag, and the sort is stable.
-    fields.sort(Comparator.comparing(field -> field.tag().startsWith("0") ? field.tag() : "1"));
+    fields.sort((one, other) -> place(one) - place(other));
     fields.addAll(holdings);
     return new WholeRecord(leader, fields);
   }
@@ -75,6 +75,10 @@ public final class MergedMarc {
       fields.add(WholeField.of("787", "08", List.of(new Subfield('i', "Replaced by:"), target)));
     }
     return new WholeRecord(DELETION_LEADER, fields);
+  }
+
+  private static int place(WholeField field) {
+    return field.number() < 0 ? 100 : Math.min(100, field.number());
   }
 
   private static List<WholeField> control(String catalogue, String entityId) {
@@ -144,12 +148,12 @@ public final class MergedMarc {
 
   /** The link of an 880 to the field that it repeats. */
   private static @Nullable ScriptLink repeated(WholeField field) {
-    return field.tag().equals(ScriptLink.OTHER_SCRIPT) ? ScriptLink.of(field) : null;
+    return field.number() == 880 ? ScriptLink.of(field) : null;
   }
 
   private static FieldRole role(WholeField field) {
     ScriptLink link = repeated(field);
-    return FieldRole.of(link == null ? field.tag() : link.tag());
+    return link == null ? FieldRole.of(field) : FieldRole.of(link.tag());
   }
 
   /** Equal for fields that state the same numbers, whatever their qualifiers and prices. */

@@ -115,8 +115,20 @@ final class SystemNumbers {
     };
   }
 
+  /** Most are spelled so already, which spares them the patterns. */
+  private static boolean isPlainOclc(String number) {
+    boolean plain = number.startsWith(OCLC);
+    for (int at = OCLC.length(); plain && at < number.length(); at++) {
+      plain = number.charAt(at) >= (at == OCLC.length() ? '1' : '0') && number.charAt(at) <= '9';
+    }
+    return plain;
+  }
+
   /** Gives the many spellings of an OCLC number one form, and leaves other numbers as they are. */
   private static String spelling(String number) {
+    if (isPlainOclc(number)) {
+ return number;
+}
     boolean oclc =
         number.regionMatches(true, 0, OCLC, 0, OCLC.length())
             || (number.startsWith("o") && PREFIXED_OCLC.matcher(number).matches());

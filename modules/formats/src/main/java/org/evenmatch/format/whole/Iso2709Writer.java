@@ -69,7 +69,7 @@ final class Iso2709Writer {
               .formatted(name, field.tag(), safe.length() + 1));
     }
     String tag = field.tag();
-    if (tag.length() != 3 || !isPrintable(tag)) {
+    if (field.number() < 0 && (tag.length() != 3 || !isPrintable(tag))) {
       throw Failure.badInput(
           "%s has the tag '%s', which ISO 2709 cannot hold; write MARCXML, which is the format marcxml"
               .formatted(name, tag));
@@ -87,12 +87,7 @@ final class Iso2709Writer {
   }
 
   private static boolean hasTerminator(WholeField field) {
-    for (int at = field.from; at < field.to; at++) {
-      if ((char) (field.bytes[at] - RECORD_END) < 2) {
-        return true;
-      }
-    }
-    return false;
+    return field.next(RECORD_END, FIELD_END, field.from) < field.to;
   }
 
   private static WholeField withoutTerminators(WholeField field) {

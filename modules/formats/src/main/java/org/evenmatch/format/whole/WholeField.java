@@ -1,5 +1,6 @@
 package org.evenmatch.format.whole;
 
+import org.evenmatch.base.ByteReader;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;
@@ -17,7 +18,10 @@ public final class WholeField {
   /** A subfield. A code beyond the Basic Multilingual Plane runs on into the text. */
   public record Subfield(char code, String text) {}
 
+  private static final long ONES = 0x0101010101010101L;
+
   private final String tag;
+  private final int number;
   final byte[] bytes;
   final int from;
   final int to;
@@ -25,6 +29,7 @@ public final class WholeField {
   /** Shares the array, which must not change afterwards. */
   public WholeField(String tag, byte[] bytes, int from, int to) {
     this.tag = tag;
+    number = number(tag);
     this.bytes = bytes;
     this.from = from;
     this.to = to;
@@ -53,6 +58,20 @@ public final class WholeField {
     return tag;
   }
 
+  /** The tag as a number, or -1 unless it is three digits. */
+  public int number() {
+    return number;
+  }
+
+  private static int number(String tag) {
+    int number = tag.length() == 3 ? 0 : -1;
+    for (int i = 0; i < 3 && number >= 0; i++) {
+      char digit = (char) (tag.charAt(i) - '0');
+      number = digit < 10 ? 10 * number + digit : -1;
+    }
+    return number;
+  }
+
   /** The bytes of the content. */
   public int length() {
     return to - from;
@@ -65,6 +84,9 @@ public final class WholeField {
 
   /** Some systems have control fields with letters for a tag, such as Aleph's FMT. */
   public boolean isControl() {
+    if (number >= 0) {
+ return number < 10;
+}
     return tag.startsWith("00")
         || (nextDelimiter(from) == to && !tag.chars().allMatch(Character::isDigit));
   }
@@ -89,8 +111,8 @@ public final class WholeField {
 
   /** Whether it has a subfield with this ASCII code. */
   public boolean has(char code) {
-    for (int at = from; at + 1 < to; at++) {
-      if (bytes[at] == DELIMITER && bytes[at + 1] == code) {
+    for (int at = nextDelimiter(from); at + 1 < to; at = nextDelimiter(at + 1)) {
+      if (bytes[at + 1] == code) {
         return true;
       }
     }
@@ -112,11 +134,19 @@ public final class WholeField {
 
   /** The place of the first delimiter from {@code start} on, or the content's end. */
   int nextDelimiter(int start) {
-    int at = start;
-    while (at < to && bytes[at] != DELIMITER) {
-      at++;
+    return next(DELIMITER, DELIMITER, start);
+  }
+
+  /** The same for either of two ASCII characters. It looks at eight bytes at a time. */
+  int next(int one, int other, int start) {
+    for (int at = start; at < to; at += Long.BYTES) {
+      long word = ByteReader.paddedLongAt(bytes, at);
+      long found = (((word ^ (ONES * one)) - ONES) | ((word ^ (ONES * other)) - ONES)) & ~word & (ONES << 7);
+      if (found != 0) {
+        return Math.min(to, at + Long.numberOfTrailingZeros(found) / Byte.SIZE);
+      }
     }
-    return at;
+    return to;
   }
 
   @Override
