@@ -44,7 +44,7 @@ import picocli.CommandLine.Parameters;
 @Command(
     description = {
       "Find the duplicates in some files, in this process and without a cluster.",
-      "Leaves matches.csv, entities.csv, the merged records, report.json and job.yaml in the output folder."
+      "Leaves matches.csv, entities.csv, report.json, job.yaml and, for MARC, merged.mrc in the output folder."
     },
     footer = {
       "%nExamples:",
@@ -118,8 +118,7 @@ final class DedupeCommand implements Callable<Integer> {
       Files.writeString(folder.path().resolve("job.yaml"), yaml);
       JobResult result = run(engine, yaml);
       save(result, folder.path());
-      merged.write(result, tableFormat(), folder.path());
-      folder.publish();
+      merged.writeAndPublish(result, tableFormat(), folder);
       Report report = result.report();
       report.warnings().forEach(Display::warn);
       Display.note(

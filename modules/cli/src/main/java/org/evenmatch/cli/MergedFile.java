@@ -23,7 +23,7 @@ final class MergedFile {
       names = "--merged",
       paramLabel = "FORMAT",
       description =
-          "The format of the merged records: marc, marcxml, a table's, or none. Default: marc for MARC files, else csv.")
+          "The format of the merged records: marc, marcxml, a table's, or none. Default: marc for MARC files, else none.")
   private @Nullable String format;
 
   @Option(names = "--prefer", paramLabel = "SOURCE", description = MergedCommand.PREFER)
@@ -46,26 +46,36 @@ final class MergedFile {
   }
 
   /**
-   * A file that nobody asked for must not cost the user the other results, so its refusal is a
-   * warning.
+   * Adds the file to the folder, and publishes the folder even if the records are refused. That
+   * refusal is only a warning unless the user asked for the file.
    */
-  void write(JobResult result, TableFormat usual, Path folder) throws IOException {
-    if (NONE.equalsIgnoreCase(format)) {
+  void writeAndPublish(JobResult result, TableFormat usual, AtomicOutput folder)
+      throws IOException {
+    boolean asked = format != null || !prefer.isEmpty();
+    if (NONE.equalsIgnoreCase(format) || !(asked || result.hasOriginals())) {
+      folder.publish();
       return;
     }
     OutputFormat chosen =
         format != null
             ? OutputFormat.named(format)
             : result.hasOriginals() ? new OutputFormat.Marc(MarcFormat.MARC) : usual;
-    Path file = folder.resolve("merged" + chosen.extension());
+    Path file = folder.path().resolve("merged" + chosen.extension());
+    String refusal = null;
     try (OutputStream out = Files.newOutputStream(file)) {
       result.writeMerged(result.threshold(), prefer, chosen, out);
     } catch (Failure failure) {
-      if (format != null || !prefer.isEmpty() || failure.kind() != Failure.Kind.BAD_INPUT) {
+      if (failure.kind() != Failure.Kind.BAD_INPUT) {
         throw failure;
       }
       Files.delete(file);
-      Display.warn(file.getFileName() + " is left out: " + failure.getMessage());
+      refusal = file.getFileName() + " is left out: " + failure.getMessage();
+    }
+    folder.publish();
+    if (refusal != null && asked) {
+      throw Failure.badInput(refusal);
+    } else if (refusal != null) {
+      Display.warn(refusal);
     }
   }
 }

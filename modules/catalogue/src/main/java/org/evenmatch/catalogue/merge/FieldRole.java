@@ -1,8 +1,9 @@
 package org.evenmatch.catalogue.merge;
 
-import org.evenmatch.format.whole.WholeField;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.evenmatch.format.whole.WholeField;
+
 /** What a merged record does with a member's field. */
 enum FieldRole {
   /** The merged record has its own. */
@@ -17,7 +18,9 @@ enum FieldRole {
   DESCRIPTION;
 
   private static final List<FieldRole> BY_NUMBER =
-      IntStream.range(1000, 2000).mapToObj(number -> of(Integer.toString(number).substring(1))).toList();
+      IntStream.range(1000, 2000)
+          .mapToObj(number -> of(Integer.toString(number).substring(1)))
+          .toList();
 
   static FieldRole of(WholeField field) {
     return field.number() < 0 ? of(field.tag()) : BY_NUMBER.get(field.number());

@@ -1,7 +1,6 @@
 package org.evenmatch.catalogue.merge;
 
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;

@@ -127,8 +127,8 @@ final class SystemNumbers {
   /** Gives the many spellings of an OCLC number one form, and leaves other numbers as they are. */
   private static String spelling(String number) {
     if (isPlainOclc(number)) {
- return number;
-}
+      return number;
+    }
     boolean oclc =
         number.regionMatches(true, 0, OCLC, 0, OCLC.length())
             || (number.startsWith("o") && PREFIXED_OCLC.matcher(number).matches());

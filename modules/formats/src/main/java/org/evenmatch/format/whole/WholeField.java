@@ -1,11 +1,11 @@
 package org.evenmatch.format.whole;
 
-import org.evenmatch.base.ByteReader;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.evenmatch.base.ByteReader;
 
 /**
  * An immutable MARC field. Its content is a slice of valid UTF-8, laid out as in ISO 2709 but
@@ -85,8 +85,8 @@ public final class WholeField {
   /** Some systems have control fields with letters for a tag, such as Aleph's FMT. */
   public boolean isControl() {
     if (number >= 0) {
- return number < 10;
-}
+      return number < 10;
+    }
     return tag.startsWith("00")
         || (nextDelimiter(from) == to && !tag.chars().allMatch(Character::isDigit));
   }
@@ -141,7 +141,8 @@ public final class WholeField {
   int next(int one, int other, int start) {
     for (int at = start; at < to; at += Long.BYTES) {
       long word = ByteReader.paddedLongAt(bytes, at);
-      long found = (((word ^ (ONES * one)) - ONES) | ((word ^ (ONES * other)) - ONES)) & ~word & (ONES << 7);
+      long found =
+          (((word ^ (ONES * one)) - ONES) | ((word ^ (ONES * other)) - ONES)) & ~word & (ONES << 7);
       if (found != 0) {
         return Math.min(to, at + Long.numberOfTrailingZeros(found) / Byte.SIZE);
       }
