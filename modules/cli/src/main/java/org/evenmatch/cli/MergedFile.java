@@ -1,5 +1,6 @@
 package org.evenmatch.cli;
 
+import org.evenmatch.cli.output.AtomicOutput;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
