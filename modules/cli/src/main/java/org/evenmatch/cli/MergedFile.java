@@ -1,6 +1,5 @@
 package org.evenmatch.cli;
 
-import org.evenmatch.cli.output.AtomicOutput;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -8,6 +7,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.evenmatch.base.Failure;
+import org.evenmatch.cli.output.AtomicOutput;
 import org.evenmatch.cli.output.Display;
 import org.evenmatch.embedded.JobResult;
 import org.evenmatch.format.output.OutputFormat;
