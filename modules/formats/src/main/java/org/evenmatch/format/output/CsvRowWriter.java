@@ -3,6 +3,7 @@ package org.evenmatch.format.output;
 import de.siegmar.fastcsv.writer.CsvWriter;
 import de.siegmar.fastcsv.writer.LineDelimiter;
 import java.io.BufferedOutputStream;
+import java.io.CharArrayWriter;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.OutputStreamWriter;
@@ -10,8 +11,9 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 import org.evenmatch.record.Column;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonGenerator;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Writes CSV or TSV with a header. */
@@ -28,6 +30,8 @@ final class CsvRowWriter implements RowWriter {
   private final boolean forSpreadsheet;
   private final String[] row;
   private final NumberTexts numbers = new NumberTexts();
+  private final CharArrayWriter jsonText = new CharArrayWriter();
+  private @Nullable JsonGenerator json;
   private int column;
 
   CsvRowWriter(List<String> columns, TableFormat format, OutputStream out) {
@@ -67,12 +71,18 @@ final class CsvRowWriter implements RowWriter {
 
   @Override
   public void list(Column values, int number) {
-    cell(
-        JsonMapper.shared()
-            .writeValueAsString(
-                IntStream.range(values.rowStarts()[number], values.rowStarts()[number + 1])
-                    .mapToObj(values::text)
-                    .iterator()));
+    // Each new generator takes its buffers from a pool, over which threads would fight.
+    if (json == null) {
+      json = JsonMapper.shared().writer().withRootValueSeparator("").createGenerator(jsonText);
+    }
+    jsonText.reset();
+    json.writeStartArray();
+    for (int value = values.rowStarts()[number]; value < values.rowStarts()[number + 1]; value++) {
+      json.writeString(values.text(value));
+    }
+    json.writeEndArray();
+    json.flush();
+    cell(jsonText.toString());
   }
 
   private void cell(String value) {
