@@ -42,7 +42,7 @@ final class Checker {
       job.ops().forEach(op -> checkAnswer(job, op));
     }
     ops.stream()
-        .filter(op -> op.job.isEmpty() && op.kind != Op.Kind.UNDO)
+        .filter(op -> op.job.isEmpty() && op.kind != Op.Kind.UNDO && !op.missesEntity())
         .forEach(this::checkRefusal);
     ops.stream()
         .filter(op -> op.kind == Op.Kind.UNDO)
@@ -50,6 +50,7 @@ final class Checker {
         .distinct()
         .forEach(dataset -> found.addAll(new LibraryChecker(history, dataset).checkUndos()));
     checkKeys();
+    found.addAll(PublicationChecker.check(history));
     // Running again in full gives the right answer, and must not hide a fault in the program.
     ops.stream()
         .filter(

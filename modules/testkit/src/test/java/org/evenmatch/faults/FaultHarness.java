@@ -166,6 +166,7 @@ public final class FaultHarness implements Callable<Integer> {
     var workload = new Workload(history, reads, writes, http.addresses, prefix);
     workload.start(runners);
     var refused = new RefusedJobs(http, history, prefix);
+    var publishing = new PublicationClients(http, writes, history, prefix);
     History.say("the clients are running");
     if (testbed.isEmpty()) {
       Thread.sleep(Duration.ofSeconds(seconds));
@@ -186,6 +187,7 @@ public final class FaultHarness implements Callable<Integer> {
     }
     History.say("the faults must stop now; reading everything again");
     refused.finish();
+    publishing.finish();
     workload.finish();
     History.say("checking the history");
   }

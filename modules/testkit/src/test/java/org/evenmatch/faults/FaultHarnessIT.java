@@ -13,6 +13,7 @@ class FaultHarnessIT {
   void keepsThePromisesUnderFaults() throws IOException, InterruptedException {
     JsonNode summary = run("--seconds=60", "--episodes=2", "--records=9000");
     assertThat(summary.get("jobs_under_faults").asInt()).isPositive();
+    assertThat(summary.get("published_jobs").asInt()).isPositive();
     assertThat(summary.get("undos").asInt()).isPositive();
     assertThat(summary.get("merged_batches").asInt()).isPositive();
     assertThat(summary.get("faults").size()).isGreaterThan(1);

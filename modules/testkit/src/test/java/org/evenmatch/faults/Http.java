@@ -113,6 +113,7 @@ final class Http {
 
   void drop(String dataset) {
     Position read = position(addresses.getFirst(), Duration.ofSeconds(30)).orElse(Position.NONE);
+    delete(new Op(), "/v1/datasets/" + dataset + "/publications?" + read.parameter());
     delete(new Op(), "/v1/datasets/" + dataset + "?" + read.parameter());
   }
 

@@ -32,7 +32,19 @@ final class Op {
     /** A batch or a job that is sent again under its key. */
     REPEAT,
     /** The run's jobs as the cluster lists them at the end, in {@code records}. */
-    LIST
+    LIST,
+    /** A load, or a job's start, end or drop, that the {@link PublicationClients} need. */
+    PREPARE,
+    /** The override or the publication of the night in {@code batch}, with all its attempts. */
+    OVERRIDE,
+    PUBLISH,
+    REVERT,
+    /** Reads of the catalogue, whose bodies are in {@code answer}. */
+    OVERRIDES,
+    PUBLICATIONS,
+    PUBLISHED,
+    CHANGES,
+    ENTITY
   }
 
   /** The exit of a command that the harness ended on purpose. */
@@ -47,6 +59,9 @@ final class Op {
   public String job = "";
   public Double minScore;
   public List<String> records = List.of();
+
+  /** The id that was looked up, or the publication since which changes were read. */
+  public String about = "";
 
   /** The command line or the URL. */
   public String request = "";
@@ -105,6 +120,18 @@ final class Op {
 
   boolean ok() {
     return exit == 0;
+  }
+
+  String answered(String field) {
+    return History.JSON.readTree(answer).required(field).asString();
+  }
+
+  boolean readsPublication() {
+    return kind == Kind.PUBLISHED || kind == Kind.CHANGES || kind == Kind.ENTITY;
+  }
+
+  boolean missesEntity() {
+    return kind == Kind.ENTITY && exit == 2;
   }
 
   boolean readsAllPairs() {

@@ -20,6 +20,10 @@ record Summary(
     long confirmedBatches,
     long unknownBatches,
     long undos,
+    long overrides,
+    long publishedJobs,
+    long reverts,
+    long catalogueReads,
     long mergedBatches,
     long checkedReads,
     long checkedRows,
@@ -69,6 +73,10 @@ record Summary(
         count(ops, op -> op.kind == Op.Kind.BATCH && op.ok()),
         count(ops, op -> op.kind == Op.Kind.BATCH && !op.ok()),
         count(ops, op -> op.kind == Op.Kind.UNDO && op.ok()),
+        count(ops, op -> op.kind == Op.Kind.OVERRIDE && op.ok()),
+        count(ops, op -> op.kind == Op.Kind.PUBLISH && op.ok()),
+        count(ops, op -> op.kind == Op.Kind.REVERT && op.ok()),
+        count(ops, op -> op.readsPublication() && op.ok()),
         ops.stream()
             .filter(op -> op.kind == Op.Kind.MERGED)
             .flatMap(op -> op.records.stream())

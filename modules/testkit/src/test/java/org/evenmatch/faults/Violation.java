@@ -10,6 +10,8 @@ record Violation(Rule rule, String evidence) {
     WRONG_PAIRS,
     WRONG_ENTITIES,
     WRONG_REPORT,
+    WRONG_PUBLICATION,
+    WRONG_CATALOGUE_READ,
     PARTIAL_READ,
     STATE_WENT_BACK,
     LOST_JOB,

@@ -201,6 +201,11 @@ final class Writes {
     }
   }
 
+  /** The same without a later repeat, for a job that may be dropped by then. */
+  void postNow(Op op, String path, byte[] content, SplittableRandom random) {
+    send(op, new Keyed(op.key, path, content), random);
+  }
+
   Op listMerged(String dataset, SplittableRandom random) {
     Op op = Op.of(Op.Kind.MERGED, "");
     http.get(
@@ -254,7 +259,7 @@ final class Writes {
   /** Only a node that has answered is asked for a position, so that stalled ones get changes. */
   private Op attempt(Op op, String address, Keyed keyed) {
     String path = keyed.path();
-    if (!path.startsWith("/v1/datasets/")) {
+    if (!path.startsWith("/v1/datasets/") && !path.endsWith("/publish")) {
       return http.post(op, address, path, keyed.content());
     }
     Http.Position sent = position;

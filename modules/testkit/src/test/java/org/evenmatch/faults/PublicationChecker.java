@@ -1,0 +1,222 @@
+package org.evenmatch.faults;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.BiPredicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.evenmatch.faults.Violation.Rule;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Checks what the {@link PublicationClients} saw. The last reads give each publication's table,
+ * which must follow from the table before. Every read must then show one of those tables: one that
+ * agrees with the clock and with earlier reads.
+ */
+final class PublicationChecker {
+  private record Overlap(String oldId, List<String> entity) {}
+
+  private final List<Op> ops;
+  private final PublishedNights nights;
+  private final List<Op> publications;
+  private final List<String> numbers;
+
+  /** The entity id of each record, for each publication. */
+  private final List<Map<String, String>> tables = new ArrayList<>();
+
+  /** Every id so far, with its place in the order of issue. */
+  private final Map<String, Integer> issued = new HashMap<>();
+
+  private final List<Violation> found = new ArrayList<>();
+
+  private PublicationChecker(History history) {
+    ops = history.ops();
+    nights = new PublishedNights(history.setup.seed());
+    publications =
+        confirmed(Op.Kind.PUBLISH, Op.Kind.REVERT).stream()
+            .sorted(Comparator.comparingLong(op -> Long.parseLong(op.answered("publication"))))
+            .toList();
+    numbers = publications.stream().map(op -> op.answered("publication")).toList();
+  }
+
+  static List<Violation> check(History history) {
+    var checker = new PublicationChecker(history);
+    // Clients that could not make their last reads have reported that.
+    checker.confirmed(Op.Kind.PUBLICATIONS).forEach(checker::checkAll);
+    return checker.found;
+  }
+
+  private void checkAll(Op list) {
+    List<String> listed = History.JSON.readTree(list.answer).findValuesAsString("publication");
+    if (!listed.equals(numbers)) {
+      report(Rule.WRONG_PUBLICATION, numbers + " were confirmed, but " + listed + " are listed");
+      return;
+    }
+    long latestStart = 0;
+    for (int at = 0; at < publications.size(); at++) {
+      Op op = publications.get(at);
+      tables.add(table(numbers.get(at)));
+      latestStart = Math.max(latestStart, op.start);
+      if (op.end < latestStart) {
+        report(Rule.WRONG_PUBLICATION, "a later change has a lower number than " + op);
+      }
+      if (op.kind == Op.Kind.PUBLISH) {
+        checkPairing(op, at == 0 ? Map.of() : tables.get(at - 1), tables.get(at));
+      } else if (at < 2 || !tables.get(at).equals(tables.get(at - 2))) {
+        report(Rule.WRONG_PUBLICATION, op + " did not bring back the earlier ids");
+      }
+    }
+    checkReads(
+        ops.stream().filter(op -> op.missesEntity() || (op.ok() && op.readsPublication())).toList(),
+        publications,
+        (read, at) -> shows(read, tables.get(at)));
+    checkReads(
+        confirmed(Op.Kind.OVERRIDES),
+        confirmed(Op.Kind.OVERRIDE),
+        (read, at) -> hasRows(read, 3, nights.night(at).decisions()));
+  }
+
+  /** The last table that was read, with the changes since a publication taken back. */
+  private Map<String, String> table(String number) {
+    Map<String, String> table = new TreeMap<>();
+    rows(confirmed(Op.Kind.PUBLISHED).getLast()).forEach(row -> table.put(row.get(0), row.get(1)));
+    Op changes =
+        confirmed(Op.Kind.CHANGES).stream()
+            .filter(op -> op.about.equals(number))
+            .toList()
+            .getLast();
+    rows(changes).forEach(row -> table.put(row.get(0), row.get(1)));
+    table.values().removeIf(String::isEmpty);
+    return table;
+  }
+
+  private void checkPairing(Op op, Map<String, String> before, Map<String, String> after) {
+    List<List<String>> entities =
+        nights.night(op.batch).entities().stream()
+            .sorted(Comparator.comparing(List::getFirst))
+            .toList();
+    Map<List<String>, String> kept = pair(before, entities);
+    Map<String, String> expected = new TreeMap<>();
+    for (List<String> entity : entities) {
+      String id = kept.getOrDefault(entity, after.getOrDefault(entity.getFirst(), "a new id"));
+      if (!kept.containsKey(entity) && issued.putIfAbsent(id, issued.size()) != null) {
+        report(Rule.WRONG_PUBLICATION, op + " issued " + id + " again");
+      }
+      entity.forEach(member -> expected.put(member, id));
+    }
+    if (!expected.equals(after)) {
+      report(Rule.WRONG_PUBLICATION, op + " differs in " + differences(expected, after));
+    }
+  }
+
+  /** The entities that keep an id. */
+  private Map<List<String>, String> pair(Map<String, String> before, List<List<String>> entities) {
+    Map<Overlap, Integer> shared = new HashMap<>();
+    for (List<String> entity : entities) {
+      entity.stream()
+          .filter(before::containsKey)
+          .forEach(
+              member -> shared.merge(new Overlap(before.get(member), entity), 1, Integer::sum));
+    }
+    Comparator<Overlap> order =
+        Comparator.comparing((Overlap each) -> -shared.get(each))
+            .thenComparing(each -> issued.getOrDefault(each.oldId(), -1))
+            .thenComparing(each -> each.entity().getFirst());
+    Map<List<String>, String> kept = new HashMap<>();
+    for (Overlap overlap : shared.keySet().stream().sorted(order).toList()) {
+      if (!kept.containsValue(overlap.oldId())) {
+        kept.putIfAbsent(overlap.entity(), overlap.oldId());
+      }
+    }
+    return kept;
+  }
+
+  /** Gives each read the earliest change that it may show and does show. */
+  private void checkReads(List<Op> reads, List<Op> changes, BiPredicate<Op, Integer> shows) {
+    long[] firstSeen = changes.stream().mapToLong(change -> change.end).toArray();
+    for (Op read : reads.stream().sorted(Comparator.comparingLong(op -> op.start)).toList()) {
+      int least =
+          IntStream.range(0, firstSeen.length)
+              .filter(at -> firstSeen[at] < read.start)
+              .max()
+              .orElse(0);
+      IntStream.range(least, firstSeen.length)
+          .takeWhile(at -> changes.get(at).start <= read.end)
+          .filter(at -> shows.test(read, at))
+          .findFirst()
+          .ifPresentOrElse(
+              at -> firstSeen[at] = Math.min(firstSeen[at], read.end),
+              () ->
+                  report(
+                      Rule.WRONG_CATALOGUE_READ,
+                      "%s gave %.200s after %s".formatted(read, read.answer, changes.get(least))));
+    }
+  }
+
+  private boolean shows(Op read, Map<String, String> table) {
+    return switch (read.kind) {
+      case PUBLISHED ->
+          hasRows(
+              read,
+              2,
+              table.keySet().stream()
+                  .map(id -> List.of(id, table.get(id)))
+                  .collect(Collectors.toSet()));
+      case CHANGES -> hasRows(read, 3, differences(tables.get(numbers.indexOf(read.about)), table));
+      default -> showsEntity(read, table);
+    };
+  }
+
+  /** A retired id may give any whole entity, or none. */
+  private static boolean showsEntity(Op read, Map<String, String> table) {
+    boolean byRecord = !read.records.isEmpty();
+    String id = byRecord ? table.getOrDefault(read.about, "") : read.about;
+    if (!read.ok()) {
+      return !table.containsValue(id);
+    }
+    String given = read.answered("entity_id");
+    List<String> members =
+        table.keySet().stream().filter(member -> table.get(member).equals(given)).toList();
+    return (given.equals(id) || (!byRecord && !table.containsValue(id)))
+        && !members.isEmpty()
+        && members.equals(
+            History.JSON
+                .readTree(read.answer)
+                .path("members")
+                .valueStream()
+                .map(JsonNode::asString)
+                .toList());
+  }
+
+  private static Set<List<String>> differences(Map<String, String> old, Map<String, String> now) {
+    return Stream.concat(old.keySet().stream(), now.keySet().stream())
+        .map(id -> List.of(id, old.getOrDefault(id, ""), now.getOrDefault(id, "")))
+        .filter(row -> !row.get(1).equals(row.get(2)))
+        .collect(Collectors.toSet());
+  }
+
+  private static boolean hasRows(Op read, int columns, Set<List<String>> expected) {
+    List<List<String>> rows = rows(read).map(row -> row.stream().limit(columns).toList()).toList();
+    return rows.size() == expected.size() && new HashSet<>(rows).equals(expected);
+  }
+
+  private static Stream<List<String>> rows(Op read) {
+    return read.answer.lines().skip(1).map(line -> List.of(line.split(",", -1)));
+  }
+
+  private List<Op> confirmed(Op.Kind... kinds) {
+    Set<Op.Kind> wanted = Set.of(kinds);
+    return ops.stream().filter(op -> op.ok() && wanted.contains(op.kind)).toList();
+  }
+
+  private void report(Rule rule, String evidence) {
+    found.add(new Violation(rule, evidence));
+  }
+}
