@@ -39,7 +39,8 @@ final class DropCommand implements Runnable {
       } else {
         new ChangeSender(client).apply(ApiCall.delete("datasets", name));
       }
-      Display.note("Dropped " + name + ".");
+      Display.note(
+          "Dropped " + (kind == Kind.PUBLICATIONS ? "the publications of " : "") + name + ".");
     }
   }
 }
