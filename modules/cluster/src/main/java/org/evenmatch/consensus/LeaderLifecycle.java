@@ -20,6 +20,7 @@ import org.evenmatch.membership.LeaderRef;
 import org.evenmatch.membership.Leadership;
 import org.evenmatch.membership.MembershipTracker;
 import org.evenmatch.membership.Threads;
+import org.evenmatch.metadata.Query;
 import org.evenmatch.rpc.Rpc;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -41,7 +42,15 @@ final class LeaderLifecycle implements AutoCloseable {
   private static final Duration ROLL_CALL = Duration.ofSeconds(5);
 
   private record ActiveTerm(
-      RaftReplica replica, LeaderRef ref, LeaderSession session, MembershipTracker membership) {}
+      RaftReplica replica,
+      LeaderRef ref,
+      LeaderSession session,
+      TermCheck check,
+      MembershipTracker membership) {
+    CommandOutcome query(Query<?> query) {
+      return query.frequent() && check.passes() ? session.answer(query) : session.query(query);
+    }
+  }
 
   private final Rpc rpc;
   private final DataFolder folder;
@@ -71,7 +80,15 @@ final class LeaderLifecycle implements AutoCloseable {
         HeartbeatRequest.OPERATION, heartbeat -> activeTerm().membership().heartbeat(heartbeat));
     rpc.serve(
         RemoteMetadata.SUBMIT, submission -> activeTerm().session().submit(submission.command()));
-    rpc.serve(RemoteMetadata.QUERY, question -> activeTerm().session().query(question.query()));
+    rpc.serve(RemoteMetadata.QUERY, question -> activeTerm().query(question.query()));
+    rpc.serve(
+        TermCheck.TERM,
+        log ->
+            currentReplica
+                .get()
+                .filter(replica -> replica.voting() && replica.name().equals(log))
+                .map(RaftReplica::term)
+                .orElse(0L));
     rpc.serve(LeadershipTransfer.REACH, LeadershipTransfer.Sample::reached);
   }
 
@@ -127,7 +144,17 @@ final class LeaderLifecycle implements AutoCloseable {
     MembershipTracker membership =
         new MembershipTracker(
             session, ref, folder.hello(), link, voterNames, heartbeatSender.view(), Address::probe);
-    ActiveTerm next = new ActiveTerm(replica, ref, session, membership);
+    TermCheck check =
+        new TermCheck(
+            number,
+            replica::settledVoters,
+            voter ->
+                rpc.call(
+                    voter.address(),
+                    TermCheck.TERM,
+                    new LogName(ref.generation(), voter.id()),
+                    TermCheck.TIMEOUT));
+    ActiveTerm next = new ActiveTerm(replica, ref, session, check, membership);
     activeTerm = next;
     link.learn(ref);
     session.repeat("membership", Duration.ZERO, membership::tick);

@@ -107,6 +107,11 @@ final class LeaderSession implements Leadership {
 
   CommandOutcome query(Query<?> query) {
     confirm();
+    return answer(query);
+  }
+
+  /** Only for a caller that has made sure, since the query came, that this node still leads. */
+  CommandOutcome answer(Query<?> query) {
     return CommandOutcome.of(() -> state.read(current -> Wire.encode(query.read(current))));
   }
 

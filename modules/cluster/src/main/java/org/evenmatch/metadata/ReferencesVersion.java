@@ -15,4 +15,9 @@ public record ReferencesVersion() implements Query<ReferencesVersion.Answer> {
   public Class<Answer> answerType() {
     return Answer.class;
   }
+
+  @Override
+  public boolean frequent() {
+    return true;
+  }
 }

@@ -15,6 +15,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.eclipse.jetty.http.HttpFields;
 import org.eclipse.jetty.http.HttpHeader;
@@ -50,8 +51,11 @@ final class ApiHandler extends JsonHandler {
 
   private record Match(Route route, Map<String, String> variables) {}
 
+  private record Template(
+      Route route, Function<List<String>, Optional<Map<String, String>>> matcher) {}
+
   private final Supplier<String> cluster;
-  private final List<Route> routes;
+  private final List<Template> templates;
   private final RequestMemory memory;
   private final Observer observer;
   private final Supplier<List<String>> otherNodes;
@@ -73,7 +77,7 @@ final class ApiHandler extends JsonHandler {
     this.freeThreads = new Semaphore(memory.threads(), true);
     this.cluster = cluster;
     this.otherNodes = otherNodes;
-    this.routes = routes;
+    this.templates = routes.stream().map(route -> new Template(route, route.matcher())).toList();
     this.observer = observer;
   }
 
@@ -89,7 +93,13 @@ final class ApiHandler extends JsonHandler {
           }
         };
     try {
-      lightThreads.execute(isLight(request) ? serving : () -> inTurn(serving, request, callback));
+      if (!isLight(request)) {
+        lightThreads.execute(() -> inTurn(serving, request, callback));
+      } else if (Thread.currentThread().isVirtual() && !lightThreads.isShutdown()) {
+        serving.run();
+      } else {
+        lightThreads.execute(serving);
+      }
     } catch (RejectedExecutionException _) {
       Response.writeError(
           request, response, callback, HttpStatus.SERVICE_UNAVAILABLE_503, "the node is stopping");
@@ -217,8 +227,9 @@ final class ApiHandler extends JsonHandler {
     List<String> segments =
         Arrays.stream(path.replace(";", "%3B").split("/", -1)).map(URIUtil::decodePath).toList();
     Set<String> allowed = new TreeSet<>();
-    for (Route route : routes) {
-      Optional<Map<String, String>> variables = route.match(segments);
+    for (Template template : templates) {
+      Route route = template.route();
+      Optional<Map<String, String>> variables = template.matcher().apply(segments);
       if (variables.isPresent()) {
         if (route.methods().contains(request.getMethod())) {
           return new Match(route, variables.get());

@@ -82,7 +82,7 @@ final class CatalogueRoutes {
         Route.get(DATASET + "changes", this::changes)
             .taking("since", "publication", "source", "format", "part", "resume"),
         Route.get(DATASET + "changes/parts", this::changeParts).taking("since", "publication"),
-        Route.get(DATASET + "entity", this::entity).taking("id", "record"));
+        Route.get(DATASET + "entity", this::entity).taking("id", "record").asLight());
   }
 
   private Summary publish(ApiRequest request, Caller caller) {

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 
 /**
  * One operation of the API.
@@ -61,9 +62,13 @@ record Route(
     return method.equals("POST") && !changes;
   }
 
-  /** The values of the variables, if the path fits the template. */
-  Optional<Map<String, String>> match(List<String> segments) {
+  /** Gives the values of the variables for the segments of a path, if they fit the template. */
+  Function<List<String>, Optional<Map<String, String>>> matcher() {
     String[] expected = template.split("/", -1);
+    return segments -> match(expected, segments);
+  }
+
+  private static Optional<Map<String, String>> match(String[] expected, List<String> segments) {
     if (expected.length != segments.size()) {
       return Optional.empty();
     }
