@@ -48,6 +48,10 @@ final class IdView {
     return set(ids.bytes(), ids.start(row), ids.length(row));
   }
 
+  IdView set(Dictionary ids, int number) {
+    return set(ids.bytes(), ids.start(number), ids.end(number) - ids.start(number));
+  }
+
   IdView read(ByteReader in) {
     int size = in.readVarInt();
     set(in.array(), in.position(), size);
@@ -72,6 +76,12 @@ final class IdView {
   /** This id's number in a dictionary, which gets it if it is new. */
   int addTo(Dictionary ids) {
     return ids.add(bytes, start, start + length);
+  }
+
+  /** Adds this id to a dictionary, and returns whether it was new. */
+  boolean addIfNew(Dictionary ids) {
+    int before = ids.size();
+    return addTo(ids) == before;
   }
 
   /** This id's number in a dictionary, or -1. */

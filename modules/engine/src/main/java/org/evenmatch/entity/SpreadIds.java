@@ -2,6 +2,7 @@ package org.evenmatch.entity;
 
 import java.util.PrimitiveIterator;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.evenmatch.dataset.SnapshotPart;
 import org.evenmatch.record.Column;
@@ -15,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param sources the number of each piece's source; null if the rows need no origin
  */
 record SpreadIds(SnapshotPart part, int number, int @Nullable [] sources) {
-  void run(TaskContext context, ContractionLevel level, RecordWriter out) {
+  void run(
+      TaskContext context, ContractionLevel level, Predicate<IdView> wanted, RecordWriter out) {
     RecordView row = new RecordView();
     PrimitiveIterator.OfInt ofPieces = sources == null ? null : IntStream.of(sources).iterator();
     part.read(
@@ -26,15 +28,21 @@ record SpreadIds(SnapshotPart part, int number, int @Nullable [] sources) {
             row.part = number;
             row.source = ofPieces.nextInt();
           }
-          send(chunk.ids(), row, level, out);
+          send(chunk.ids(), row, level, wanted, out);
         });
   }
 
-  private static void send(Column ids, RecordView row, ContractionLevel level, RecordWriter out) {
+  private static void send(
+      Column ids,
+      RecordView row,
+      ContractionLevel level,
+      Predicate<IdView> wanted,
+      RecordWriter out) {
     for (int i = 0; i < ids.rows(); i++, row.position++) {
-      row.id.set(ids, i);
-      row.write(out.bytes);
-      out.send(ContractionLevel.questions(level.shardOf(row.id.hash())));
+      if (wanted.test(row.id.set(ids, i))) {
+        row.write(out.bytes);
+        out.send(ContractionLevel.questions(level.shardOf(row.id.hash())));
+      }
     }
   }
 }

@@ -109,7 +109,7 @@ final class StarBuilder {
   }
 
   private IdView get(int number, IdView view) {
-    return view.set(ids.bytes(), ids.start(number), ids.end(number) - ids.start(number));
+    return view.set(ids, number);
   }
 
   /** The id that comes first in UTF-8 byte order. */
