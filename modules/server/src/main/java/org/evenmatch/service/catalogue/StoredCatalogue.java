@@ -78,16 +78,19 @@ record StoredCatalogue(Catalogue catalogue, @Nullable String cluster, long seen)
     Map<FileRef, String> jobs =
         next.catalogue().editions().stream()
             .collect(Collectors.toMap(Catalogue.Kept::file, kept -> kept.job().id()));
-    next.newFiles()
-        .forEach(
-            (file, listed) ->
-                puts.add(
-                    new Reference(
-                        name(dataset, file),
-                        new byte[0],
-                        listed.stream().map(FileRef::name).toList(),
-                        jobs.get(file))));
+    // A file that the catalogue does not name gets no reference, as nothing would remove it.
     Set<FileRef> staying = Set.copyOf(next.catalogue().files());
+    for (FileRef file : staying) {
+      List<FileRef> listed = next.newFiles().get(file);
+      if (listed != null) {
+        puts.add(
+            new Reference(
+                name(dataset, file),
+                new byte[0],
+                listed.stream().map(FileRef::name).toList(),
+                jobs.get(file)));
+      }
+    }
     List<String> removals =
         catalogue.files().stream()
             .filter(file -> !staying.contains(file))
