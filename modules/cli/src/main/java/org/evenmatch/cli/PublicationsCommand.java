@@ -41,11 +41,12 @@ final class PublicationsCommand implements Runnable {
   static void announce(JsonNode publication) {
     String number = publication.path("publication").asString();
     Display.note(
-        "Publication %s has %s in %s entities: %s."
+        "Publication %s has %s in %s %s: %s."
             .formatted(
                 number,
                 Display.count(publication.path("records"), "record"),
                 Display.count(publication.path("entities")),
+                publication.path("entities").asLong() == 1 ? "entity" : "entities",
                 inWords(publication)));
     JsonNode sources = publication.path("sources");
     sources

@@ -19,6 +19,7 @@ import org.evenmatch.catalogue.PublishedEntities;
 import org.evenmatch.catalogue.table.ByteSlice;
 import org.evenmatch.catalogue.table.HashSpan;
 import org.evenmatch.io.ResultTables;
+import org.evenmatch.metadata.RunInfo;
 import org.evenmatch.service.load.Caller;
 import org.jspecify.annotations.Nullable;
 
@@ -87,13 +88,22 @@ final class CatalogueRoutes {
 
   private Summary publish(ApiRequest request, Caller caller) {
     String job = JobRoutes.job(request);
-    JobHolds.requireEnded(services.runs().info(job));
+    RunInfo run = services.runs().info(job);
+    JobHolds.requireEnded(run);
     double maxChurn = Objects.requireNonNullElse(request.number("max_churn"), Catalogue.MAX_CHURN);
-    return withSources(services.publisher().publish(job, maxChurn, caller));
+    return confirmation(run.dataset(), services.publisher().publish(job, maxChurn, caller));
   }
 
   private Summary revert(ApiRequest request, Caller caller) {
-    return withSources(services.publisher().revert(dataset(request), caller));
+    return confirmation(dataset(request), services.publisher().revert(dataset(request), caller));
+  }
+
+  /** A repeated request may find its publication trimmed, and the counts of its sources gone. */
+  private Summary confirmation(String dataset, PublicationInfo info) {
+    boolean kept =
+        services.publications().catalogue(dataset).publications().stream()
+            .anyMatch(each -> each.number() == info.number());
+    return kept ? withSources(info) : Summary.of(info, List.of());
   }
 
   private Object trim(ApiRequest request, Caller caller) {

@@ -16,7 +16,9 @@ import tools.jackson.databind.json.JsonMapper;
 final class Description {
   /** The properties that are sometimes left out. */
   private static final Set<String> OPTIONAL =
-      Set.of("override", "publications[].sources", 
+      Set.of(
+          "override",
+          "publications[].sources",
           "rejects",
           "unknown_ids",
           "added",
@@ -105,8 +107,8 @@ final class Description {
   }
 
   private static boolean isOptional(String place) {
- return OPTIONAL.stream().anyMatch(end -> place.endsWith("." + end));
-}
+    return OPTIONAL.stream().anyMatch(end -> place.endsWith("." + end));
+  }
 
   private JsonNode resolve(JsonNode node) {
     return node.has("$ref") ? root.requiredAt(node.get("$ref").asString().substring(1)) : node;

@@ -82,6 +82,7 @@ class PublicationsIT {
           .containsExactlyInAnyOrder("a:2,," + again, "b:2," + emma + ",");
       ok("drop", "publications", "d");
       refused("no publication", "entity", "d", emma);
+      assertThat(ok("revert", "d", "--idempotency-key", "once")).isEqualTo("4");
       assertThat(ok("publish", run())).isEqualTo("7");
       assertThat(entity("--record", "b:1").path("entity_id").asString())
           .isNotIn(emma, dune, ulysses, again);
