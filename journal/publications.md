@@ -34,7 +34,7 @@ The real set ran first, on new nodes, and its second night only deleted records.
 
 A later night takes 2 µs a record, where the estimate was 0.6. It sorts the job's entities once, and reads the records twice and the entities once. Nothing has been profiled or tuned.
 
-## Look-ups miss their target
+## The first look-ups missed their target
 
 The target is 5,000 a second with the slowest 1% within 20 ms. On the nine million records, five nodes and the client shared four cores.
 
@@ -46,4 +46,15 @@ The target is 5,000 a second with the slowest 1% within 20 ms. On the nine milli
 
 The last run cost the nodes 135 processor seconds, or 3 ms a look-up. The leader took 43 s, and each other node 23 s. The guess had been well under 1 ms.
 The cause is not known. One suspect is that every query to the leader writes an empty log entry, so shared queries keep the log writing without a pause.
-The next steps are a profile, and a check of the voters' terms in place of that entry.
+[Look-ups without the log](look-ups-without-the-log.md) has what came of that suspicion.
+
+## What a second look found
+
+| tried | outcome |
+| --- | --- |
+| The fault harness with publications, reverts and overrides; seed 1, 150 s, `--collect` | 11 publications, 22 reverts and 1,533 reads were right. One file was never collected: a first publication's list of withdrawals got a reference that the catalogue did not name. Only named files get references now. |
+| A `revert` repeated under its key, after its publication was dropped | Exit 3 for ever, as the answer read a freed file. The answer now lacks the counts for each source. |
+| One entity of 400,000 members, published, split and reverted, on nodes of 512 MiB | Right. Twelve look-ups of it at once took 1.3 s. |
+| A change to one record's 005 only | One record is edited, and none is moved. |
+| A restore of a backup that lacks the second publication | Numbers and ids skip ahead, and `changes --since 2` exits 2. |
+| 100 nights of 20,000 records, each with 20 changed and its job dropped | The stores grew by about five copies of files a night, and by 6 KB a night over the last fifty nights. `trim` freed 603 copies. |

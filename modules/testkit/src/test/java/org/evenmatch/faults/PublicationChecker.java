@@ -126,8 +126,8 @@ final class PublicationChecker {
               member -> shared.merge(new Overlap(before.get(member), entity), 1, Integer::sum));
     }
     Comparator<Overlap> order =
-        Comparator.comparing((Overlap each) -> -shared.get(each))
-            .thenComparing(each -> issued.getOrDefault(each.oldId(), -1))
+        Comparator.comparingInt((Overlap each) -> -shared.get(each))
+            .thenComparingInt(each -> issued.getOrDefault(each.oldId(), -1))
             .thenComparing(each -> each.entity().getFirst());
     Map<List<String>, String> kept = new HashMap<>();
     for (Overlap overlap : shared.keySet().stream().sorted(order).toList()) {
