@@ -16,7 +16,6 @@ import org.evenmatch.base.Failure;
 import org.evenmatch.base.Parallel;
 import org.evenmatch.dataset.Batch;
 import org.evenmatch.dataset.BatchEffect;
-import org.evenmatch.dataset.BundleSink;
 import org.evenmatch.dataset.FirstIds;
 import org.evenmatch.dataset.NameRules;
 import org.evenmatch.files.FileRef;
@@ -146,20 +145,12 @@ final class BatchConfirmer {
                 : " changes too fast to compare the batch with its stored records"));
   }
 
-  /**
-   * Confirms what it can of a bundle.
-   *
-   * @param files those that its {@link BundleSink} stored
-   */
+  /** Confirms what it can of a bundle. */
   BundleOutcome confirmBundle(
       Upload upload,
       Map<String, StagedBatch> bySource,
-      List<FileRef> files,
       @Nullable Long position) {
-    List<StagedBatch> located =
-        bySource.values().stream()
-            .map(each -> each.with(BundleSink.locate(each.batch(), files), List.of()))
-            .toList();
+    List<StagedBatch> located = List.copyOf(bySource.values());
     Function<FileRef, FileRef> live = onLiveNodes(located.stream().map(StagedBatch::batch));
     List<StagedBatch> staged =
         located.stream().map(each -> each.with(each.batch().withFiles(live), List.of())).toList();

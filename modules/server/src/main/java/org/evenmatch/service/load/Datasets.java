@@ -72,8 +72,11 @@ public final class Datasets {
   private static final Duration BETWEEN_LOADS = Duration.ofSeconds(2);
   private static final Duration ADMISSION = Duration.ofSeconds(20);
 
-  /** A bundle takes no more sources once it has stored this much, most of which it holds. */
-  private static final int BUNDLE_BYTES = 4 << 20;
+  /** A bundle holds a pack in memory, and starts another after so many stored bytes. */
+  private static final int PACK_BYTES = 4 << 20;
+
+  /** A bundle takes no more sources after so many packs, which only packed files can fill. */
+  private static final int BUNDLE_PACKS = 32;
 
   /** Or once its different field names have so many characters, as one command holds them all. */
   private static final int BUNDLE_NAME_CHARACTERS = 1 << 20;
@@ -212,6 +215,7 @@ public final class Datasets {
           Map<String, StagedBatch> staged = new LinkedHashMap<>();
           Set<String> fields = new HashSet<>();
           long nameCharacters = 0;
+          int packs = 0;
           for (int n = 0; files.hasNext(); n++) {
             File file = files.next();
             String source = sourceOfLatest.get();
@@ -221,8 +225,13 @@ public final class Datasets {
                       .formatted(InputLimits.BUNDLED_SOURCES));
             }
             byte[] bytes = file.bytes().readNBytes(InputLimits.BUNDLED_FILE_BYTES + 1);
+            if (sink.bytes() > PACK_BYTES) {
+              locate(staged, sink.finish());
+              sink = new BundleSink(storage.sink(upload.id()));
+              packs++;
+            }
             if (bytes.length > InputLimits.BUNDLED_FILE_BYTES
-                || sink.bytes() > BUNDLE_BYTES
+                || packs == BUNDLE_PACKS
                 || nameCharacters > BUNDLE_NAME_CHARACTERS) {
               continue;
             }
@@ -250,8 +259,13 @@ public final class Datasets {
               }
             }
           }
-          return confirmer.confirmBundle(upload, staged, sink.finish(), caller.position());
+          locate(staged, sink.finish());
+          return confirmer.confirmBundle(upload, staged, caller.position());
         });
+  }
+
+  private static void locate(Map<String, StagedBatch> staged, List<FileRef> files) {
+    staged.replaceAll((_, each) -> each.with(BundleSink.locate(each.batch(), files), List.of()));
   }
 
   /** Removes the ids that a list or a table holds, as one batch. */

@@ -1,5 +1,8 @@
 package org.evenmatch.service.load;
 
+import java.util.HexFormat;
+import java.util.TreeMap;
+import java.util.Random;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -47,6 +50,25 @@ class BundleTest extends DatasetsFixture {
     assertThat(current()).isEqualTo(Map.of("a:1", "old", "a:9", "old", "b:1", "z"));
     datasets.drop("d", caller("drop"));
     eventually(() -> collect() == 0);
+  }
+
+  @Test
+  void aBundleFillsSeveralPacks() throws IOException {
+    Random random = new Random(1);
+    Map<String, String> values = new TreeMap<>();
+    for (int source = 0; source < 100; source++) {
+      byte[] noise = new byte[50_000];
+      random.nextBytes(noise);
+      values.put("s" + source + ":1", HexFormat.of().formatHex(noise));
+    }
+    String[] files =
+        values.entrySet().stream()
+            .map(value -> value.getKey().replace(':', '=') + "," + value.getValue())
+            .toArray(String[]::new);
+
+    assertThat(bundle(caller("k"), null, files)).hasSize(100);
+    assertThat(current()).isEqualTo(values);
+    assertThat(collect()).isEqualTo(2);
   }
 
   @Test
