@@ -245,7 +245,13 @@ final class LoadCommand implements Callable<Integer> {
             receipt.path("displaced").asLong(0),
             receipt.path("deletions").asLong(0),
             receipt.path("rejected").asLong(0));
-    return text + live(receipt) + ".";
+    JsonNode lossy = receipt.path("lossy_originals");
+    return text + live(receipt) + "." + losses(lossy.path("records").asLong(0), lossy.path("first").asString(""));
+  }
+
+  /** The sentence that follows a summary if any originals are lossy. */
+  static String losses(long records, String first) {
+    return records == 0 ? "" : " Undecodable bytes or malformed parts were lost from the whole MARC of %s, first of %s; matching is not affected.".formatted(Display.count(records, "record"), first);
   }
 
   /** What a summary says of the rows that did not become records. */

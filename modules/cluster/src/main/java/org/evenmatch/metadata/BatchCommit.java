@@ -1,5 +1,6 @@
 package org.evenmatch.metadata;
 
+import org.evenmatch.record.LossyOriginals;
 import org.evenmatch.dataset.Batch;
 import org.jspecify.annotations.Nullable;
 
@@ -15,7 +16,7 @@ public record BatchCommit(
     long unknown,
     @Nullable BatchFingerprint fingerprint,
     int kept,
-    @Nullable String digest) {
+    @Nullable String digest, @Nullable LossyOriginals lossyOriginals) {
   /** In place of the number of unknown ids. */
   static final long NOT_COUNTED = -1;
 }

@@ -70,7 +70,7 @@ public record ConfirmBatch(
             unknown,
             staged.fingerprint(),
             batch.rows() - staged.batch().rows(),
-            staged.digest());
+            staged.digest(), staged.lossyOriginals());
     return new Answer(table.commit(commit, kept, staged.unknownIds(), state), null);
   }
 

@@ -292,7 +292,7 @@ public final class DatasetTable extends OldKeyHistories.OfDatasets {
       StagedBatch own = each.staged();
       BatchCommit commit =
           new BatchCommit(
-              own.upload(), own.batch(), own.rejected(), 0, own.fingerprint(), 0, own.digest());
+              own.upload(), own.batch(), own.rejected(), 0, own.fingerprint(), 0, own.digest(), own.lossyOriginals());
       add(commit, start, each.info(), List.of(), state);
     }
   }

@@ -1,5 +1,7 @@
 package org.evenmatch.metadata;
 
+import org.evenmatch.record.LossyOriginals;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonAlias;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import java.util.List;
@@ -33,7 +35,8 @@ public record StagedBatch(
     @Nullable List<String> firstIds,
     @Nullable FileRef unread,
     @JsonAlias("unidentified") @Nullable String damage,
-    @Nullable List<String> untitled) {
+    @Nullable List<String> untitled,
+ @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable LossyOriginals lossyOriginals) {
   public StagedBatch(
       DatasetTable.Upload upload,
       Batch batch,
@@ -55,7 +58,7 @@ public record StagedBatch(
         null,
         null,
         null,
-        null);
+        null, null);
   }
 
   public StagedBatch withFirstIds(List<String> ids) {
@@ -72,7 +75,7 @@ public record StagedBatch(
         ids,
         unread,
         damage,
-        untitled);
+        untitled, lossyOriginals);
   }
 
   public StagedBatch with(Batch copy, List<String> unknown) {
@@ -89,6 +92,6 @@ public record StagedBatch(
         firstIds,
         unread,
         damage,
-        untitled);
+        untitled, lossyOriginals);
   }
 }

@@ -1,5 +1,6 @@
 package org.evenmatch.io;
 
+import org.evenmatch.record.LossyOriginals;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
@@ -47,6 +48,7 @@ public final class LoadSink implements RecordSink {
   private final List<String> untitled = new ArrayList<>();
   private final PageOrder pageOrder = new PageOrder();
   private @Nullable KnownRecords known;
+  private @Nullable LossyOriginals lossy;
   private long rejected;
   private boolean hasMarc;
 
@@ -105,6 +107,15 @@ public final class LoadSink implements RecordSink {
   public long rejected() {
     return rejected;
   }
+
+  public @Nullable LossyOriginals lossyOriginals() {
+ return lossy;
+}
+
+    @Override
+    public void lost(LossyOriginals some) {
+      lossy = LossyOriginals.sum(lossy, some);
+    }
 
   @Override
   public Set<String> onceIds() {

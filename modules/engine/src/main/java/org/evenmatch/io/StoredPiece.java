@@ -1,5 +1,6 @@
 package org.evenmatch.io;
 
+import org.evenmatch.record.LossyOriginals;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
@@ -30,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * @param state null if it cannot be read by itself
  */
 public record StoredPiece(
-    @Nullable ReaderState state, List<StoredChunk> chunks, List<RejectedRecord> rejects) {
+    @Nullable ReaderState state, List<StoredChunk> chunks, List<RejectedRecord> rejects, @Nullable LossyOriginals lossy) {
   /** A file with more rejects in one piece is read in sequence, which holds none of them. */
   private static final int MOST_REJECTS = 2000;
 
@@ -49,12 +50,12 @@ public record StoredPiece(
     Found found = new Found(sink, slots.budget(), known);
     try (var _ = slots.budget().reserve(MemoryUse.PIECE)) {
       ReaderState state = RecordFiles.readPiece(piece, bytes, scratch, found);
-      return new StoredPiece(state, found.chunks, found.rejects);
+      return new StoredPiece(state, found.chunks, found.rejects, found.lossy);
     } catch (Failure failure) {
       if (failure.kind() != Failure.Kind.BAD_INPUT) {
         throw failure;
       }
-      return new StoredPiece(null, List.of(), List.of());
+      return new StoredPiece(null, List.of(), List.of(), null);
     }
   }
 
@@ -62,12 +63,13 @@ public record StoredPiece(
   public Optional<PieceReaders.Read> asRead(Consumer<StoredChunk> batch) {
     int rows = chunks.stream().mapToInt(StoredChunk::entries).sum();
     return Optional.ofNullable(state)
-        .map(left -> new PieceReaders.Read(left, rows, rejects, () -> chunks.forEach(batch)));
+        .map(left -> new PieceReaders.Read(left, rows, rejects, lossy, () -> chunks.forEach(batch)));
   }
 
   private static final class Found implements RecordSink {
     final List<StoredChunk> chunks = new ArrayList<>();
     final List<RejectedRecord> rejects = new ArrayList<>();
+    @Nullable LossyOriginals lossy;
     private final FileSink sink;
     private final MemoryBudget budget;
     private final @Nullable KnownRecords known;
@@ -99,6 +101,11 @@ public record StoredPiece(
     @Override
     public boolean wouldReplaceItsStart(String id) {
       throw Failure.badInput("only the batch's own reader knows the records before " + id);
+    }
+
+    @Override
+    public void lost(LossyOriginals some) {
+      lossy = LossyOriginals.sum(lossy, some);
     }
 
     @Override

@@ -1,5 +1,7 @@
 package org.evenmatch.format;
 
+import org.jspecify.annotations.Nullable;
+import org.evenmatch.record.LossyOriginals;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
@@ -13,7 +15,7 @@ public interface PieceReaders {
    * @param rows its records and deletions
    * @param keep adds them to the sink, after all that the sink has
    */
-  record Read(ReaderState state, int rows, List<RejectedRecord> rejects, Runnable keep) {}
+  record Read(ReaderState state, int rows, List<RejectedRecord> rejects, @Nullable LossyOriginals lossy, Runnable keep) {}
 
   /** The most bytes of a piece that is held in memory. */
   default int pieceBytes() {

@@ -1,5 +1,7 @@
 package org.evenmatch.format;
 
+import org.evenmatch.record.LossyOriginals;
+import java.util.Optional;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.HashSet;
@@ -41,6 +43,9 @@ public interface RecordSink {
     return null;
   }
 
+  /** Hears of records that are kept, but not whole. */
+  default void lost(LossyOriginals some) {}
+
   /** Hears the id of a MARC file's last record. */
   default void endedMarc(String lastId) {}
 
@@ -65,6 +70,7 @@ public interface RecordSink {
   /** Takes the records of a piece that one of the {@link #readers} has read. */
   default void accept(PieceReaders.Read piece) {
     piece.keep().run();
+    Optional.ofNullable(piece.lossy()).ifPresent(this::lost);
   }
 
   /** Takes an unreadable record. Reading goes on if this returns. */

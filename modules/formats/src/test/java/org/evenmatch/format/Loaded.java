@@ -1,5 +1,7 @@
 package org.evenmatch.format;
 
+import org.jspecify.annotations.Nullable;
+import org.evenmatch.record.LossyOriginals;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.ByteArrayInputStream;
@@ -21,6 +23,7 @@ public final class Loaded implements RecordSink {
   public final List<String> rejects = new ArrayList<>();
   public final List<RejectedRecord> rejected = new ArrayList<>();
   final List<String> unread = new ArrayList<>();
+  public @Nullable LossyOriginals lossy;
   public boolean looksCut;
   public boolean mayBeCut;
   private final boolean keepsRejects;
@@ -98,6 +101,11 @@ public final class Loaded implements RecordSink {
     rejected.add(reject);
     rejects.add(reject.reject().message());
     Optional.ofNullable(reject.id()).ifPresent(unread::add);
+  }
+
+  @Override
+  public void lost(LossyOriginals some) {
+    lossy = LossyOriginals.sum(lossy, some);
   }
 
   @Override

@@ -292,7 +292,7 @@ class PiecesTest {
             };
         return CompletableFuture.completedFuture(
             Optional.ofNullable(state)
-                .map(end -> new Read(end, found.rows().size(), found.rejected, keep)));
+                .map(end -> new Read(end, found.rows().size(), found.rejected, found.lossy, keep)));
       } catch (Failure _) {
         return CompletableFuture.completedFuture(Optional.empty());
       } catch (IOException e) {

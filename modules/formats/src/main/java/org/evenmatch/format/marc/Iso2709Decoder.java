@@ -30,6 +30,10 @@ import org.marc4j.Constants;
  */
 final class Iso2709Decoder {
   private static final char UNDECODED = '\uFFFD';
+
+  /** How marc4j starts to spell out a byte that MARC-8 does not define. */
+  private static final String UNDEFINED_BYTE = "<U+00";
+
   private static final Pattern SUBFIELD_CODE = Pattern.compile("\\x1F.");
 
   /** Notes and links of which only ASCII words count. Their addresses follow no spelling. */
@@ -192,11 +196,17 @@ final class Iso2709Decoder {
     MarcRecord original = newRecord(layout);
     for (int field = 0; field < layout.fields(); field++) {
       String text = text(bytes, layout, field);
+      boolean broken = isBroken(text, bytes, layout, field);
       if (isMarc8
           && (Utf8Check.isAscii(bytes, layout.start(field), layout.end(field))
               ? text.indexOf(ESCAPE) >= 0 || text.contains(LOST_ESCAPE)
-              : marc8 || utf8Lead(text, isBroken(text, bytes, layout, field)) <= 0)) {
+              : marc8 || utf8Lead(text, broken) <= 0)) {
+        boolean spelled = text.contains(UNDEFINED_BYTE);
         text = converter().content(bytes, layout, field);
+        broken = text.indexOf(UNDECODED) >= 0 || (!spelled && text.contains(UNDEFINED_BYTE));
+      }
+      if (broken) {
+        original.markLossy();
       }
       original.addField(layout.tag(bytes, field), text, MarcRecord.UNUSED);
     }
@@ -243,10 +253,9 @@ final class Iso2709Decoder {
     return judged ? signs.verdict() : null;
   }
 
-  /** marc4j spells out the bytes that MARC-8 does not define. */
   private static boolean hasUndefinedBytes(MarcRecord record) {
     return IntStream.range(0, record.firstSubfield(record.fields()))
         .anyMatch(
-            at -> ByteSearch.contains(record.bytes(), "<U+00", record.start(at), record.end(at)));
+            at -> ByteSearch.contains(record.bytes(), UNDEFINED_BYTE, record.start(at), record.end(at)));
   }
 }

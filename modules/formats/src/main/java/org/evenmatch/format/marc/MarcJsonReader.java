@@ -24,6 +24,9 @@ public final class MarcJsonReader {
   /** Whether the parser is in a field that is not used. What is malformed there is passed over. */
   private boolean lenient;
 
+  /** Whether the record in hand had such a part. */
+  private boolean passedOver;
+
   public MarcJsonReader(ChunkBuilder records, MarcRecords marc) {
     this.records = records;
     this.marc = marc;
@@ -41,6 +44,7 @@ public final class MarcJsonReader {
   private MarcRecord record(JsonParser json) {
     MarcRecord record = marc.blank(MarcRecord.Syntax.MARKUP);
     lenient = false;
+    passedOver = false;
     recordStart = json.currentLocation().getCharOffset();
     members(
         json,
@@ -51,6 +55,9 @@ public final class MarcJsonReader {
             listedMembers(json, tag -> field(json, tag, record));
           }
         });
+    if (passedOver) {
+      record.markLossy();
+    }
     return record;
   }
 
@@ -84,8 +91,11 @@ public final class MarcJsonReader {
             default -> hasOthers[0] = true;
           }
         });
-    if (hasOthers[0] && subfields.isEmpty() && !lenient) {
-      throw BadRecord.noSubfield(tag);
+    if (hasOthers[0] && subfields.isEmpty()) {
+      if (!lenient) {
+        throw BadRecord.noSubfield(tag);
+      }
+      passedOver = true;
     }
     record.addText(new String(indicators));
     subfields.forEach(subfield -> record.addSubfield(subfield.code(), subfield.text()));
@@ -127,6 +137,7 @@ public final class MarcJsonReader {
     if (!holds && !lenient) {
       throw new BadRecord("this is not MARC-in-JSON: " + rule);
     }
+    passedOver |= !holds;
     return holds;
   }
 

@@ -81,8 +81,9 @@ public final class MarcOriginal {
     }
   }
 
-  /** Writes any text so that it holds no terminator or delimiter. */
-  static void writeText(String text, ByteWriter out) {
+  /** Writes any text so that it holds no terminator or delimiter. Returns whether all of it was decoded. */
+  static boolean writeText(String text, ByteWriter out) {
+    boolean decoded = true;
     int from = 0;
     for (int at = 0; at < text.length(); at++) {
       char c = text.charAt(at);
@@ -94,10 +95,12 @@ public final class MarcOriginal {
             c == Constants.FT
                 ? TERMINATOR_IN_TEXT
                 : c == Constants.US ? DELIMITER_IN_TEXT : UNDECODED);
+        decoded &= !Character.isSurrogate(c);
         from = at + 1;
       }
     }
     out.write(text.substring(from).getBytes(UTF_8));
+    return decoded;
   }
 
   /** The text that {@link #writeText} was given. */

@@ -36,6 +36,7 @@ final class MarcRecord {
   private final ByteWriter bytes = new ByteWriter(2048);
   private Syntax syntax;
   private boolean hasLeader;
+  private boolean lossy;
   private @Nullable MarcRecord original;
 
   private int fields;
@@ -60,6 +61,7 @@ final class MarcRecord {
     syntax = next;
     bytes.truncate(MarcLeader.LENGTH);
     hasLeader = false;
+    lossy = false;
     original = null;
     fields = 0;
     subfields = 0;
@@ -86,7 +88,16 @@ final class MarcRecord {
 
   /** Continues a control field, the indicators or a subfield. */
   void addText(String text) {
-    MarcOriginal.writeText(text, bytes);
+    lossy |= !MarcOriginal.writeText(text, bytes);
+  }
+
+  /** Notes that something of the file's record is not in this one. */
+  void markLossy() {
+    lossy = true;
+  }
+
+  boolean isLossy() {
+    return original().lossy;
   }
 
   void startSubfield() {

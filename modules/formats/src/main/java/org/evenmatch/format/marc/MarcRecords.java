@@ -1,5 +1,6 @@
 package org.evenmatch.format.marc;
 
+import org.evenmatch.record.LossyOriginals;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -50,6 +51,7 @@ public final class MarcRecords {
 
   private @Nullable MarcRecord previous;
   private String previousId = "";
+  private boolean latestIsLossy;
   private long titled;
   private boolean foundOthers;
   private boolean foundHoldings;
@@ -164,6 +166,7 @@ public final class MarcRecords {
       titled++;
     } else if (previous != null && id.equals(previousId)) {
       extend(previous, record);
+      noteLoss(record, id);
     } else if (lacksItsStart(id, first)) {
       throw new BadRecord(
           "the record has no 245, and seems to continue one that is unreadable, deleted or in another file;"
@@ -337,6 +340,21 @@ public final class MarcRecords {
     previous = record;
     previousId = id;
     isContinued = false;
+    latestIsLossy = false;
+    noteLoss(record, id);
+  }
+
+  /** Reports a record once, however many of its parts are lossy. */
+  private void noteLoss(MarcRecord part, String id) {
+    if (part.isLossy() && !latestIsLossy) {
+      latestIsLossy = true;
+      records.sink().lost(new LossyOriginals(1, Objects.requireNonNullElse(records.storedId(id), id)));
+    }
+  }
+
+  /** Whether the latest record that was kept is among the {@link LossyOriginals}. */
+  boolean latestIsLossy() {
+    return latestIsLossy;
   }
 
   private void addRow(MarcRecord record, String id) {

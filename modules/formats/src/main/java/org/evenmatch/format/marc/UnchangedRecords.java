@@ -48,6 +48,9 @@ final class UnchangedRecords {
    */
   private static final @Nullable Verdict[] VERDICTS = {null, Verdict.MARC8, Verdict.UNCLEAR};
 
+  /** A mark that no search tries, so that a lossy original is parsed and reported at each load. */
+  private static final byte LOSSY = 4;
+
   private static final int LAST = KnownRecords.DIGEST_BYTES - 1;
 
   private record Known(String id, byte[] digest, @Nullable Verdict verdict, long offset) {}
@@ -154,7 +157,9 @@ final class UnchangedRecords {
           after.clear() > before.clear()
               ? Verdict.MARC8
               : after.unclear() > before.unclear() ? Verdict.UNCLEAR : null;
-      records.digests().add(records.rows() - 1, with(digest, verdict), KnownRecords.DIGEST_BYTES);
+      byte[] marked = with(digest, verdict);
+      marked[LAST] ^= marc.latestIsLossy() ? LOSSY : 0;
+      records.digests().add(records.rows() - 1, marked, KnownRecords.DIGEST_BYTES);
     }
   }
 

@@ -1,5 +1,6 @@
 package org.evenmatch.format.marc;
 
+import org.evenmatch.record.LossyOriginals;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -68,6 +69,35 @@ class MarcOriginalTest {
         new String(MarcSamples.file(name, book("7", TITLE, "500   $aM~ller")), ISO_8859_1);
     assertThat(originals(name, file.replace('~', 'ü').getBytes(ISO_8859_1)))
         .containsExactly("001 7\n" + TITLE + "\n500   $aM\uFFFDller");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a.mrc", "a.xml", "a.marc.json", "a.mrk"})
+  void recordsWithUndecodableBytesAreCounted(String name) throws IOException {
+    byte[] clean =
+        MarcSamples.file(
+            name,
+            book("6", TITLE, "500   $aThe file's own \uFFFD"),
+            book("7", TITLE, "500   $aM~ller", "500   $aM~ller"),
+            book("7", "852   $aM~ller"),
+            book("8", TITLE),
+            book("8", "852   $aM~ller"),
+            book("9", TITLE));
+    byte[] damaged = new String(clean, ISO_8859_1).replace('~', 'ü').getBytes(ISO_8859_1);
+    assertThat(Loaded.withRejects(name, clean, "source", "s").lossy).isNull();
+    assertThat(Loaded.withRejects(name, damaged, "source", "s").lossy)
+        .isEqualTo(new LossyOriginals(2, "s:7"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"['x']", "{'a': 'x'}", "{'subfields': 'x'}", "{'subfields': [{'a': ['x']}]}", "{'subfields': [{'ab': 'x'}]}"})
+  void recordsWithMalformedJsonPartsAreCounted(String note) throws IOException {
+    String json =
+        "{'leader': '00000nam a2200000 a 4500', 'fields': [{'001': '7'}, {'500': %s}]}"
+            .formatted(note)
+            .replace('\'', '"');
+    assertThat(Loaded.withRejects("a.marc.json", json.getBytes(UTF_8), "source", "s").lossy)
+        .isEqualTo(new LossyOriginals(1, "s:7"));
   }
 
   @Test

@@ -108,6 +108,6 @@ record BatchRequest(
         null,
         stored.saveUnread(upload, batch, gaps),
         gaps.damage(),
-        sink.untitled().isEmpty() ? null : sink.untitled());
+        sink.untitled().isEmpty() ? null : sink.untitled(), sink.lossyOriginals());
   }
 }

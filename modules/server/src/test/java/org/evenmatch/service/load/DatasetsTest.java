@@ -136,7 +136,7 @@ class DatasetsTest extends DatasetsFixture {
                 1L,
                 null,
                 receipt.fingerprint(),
-                receipt.digest()));
+                receipt.digest(), null));
     load(null, false, "1,later\n");
     cluster.setLeader("c");
     assertThat(

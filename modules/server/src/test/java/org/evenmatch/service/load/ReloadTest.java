@@ -1,5 +1,12 @@
 package org.evenmatch.service.load;
 
+import org.evenmatch.format.MarcSamples;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import java.io.ByteArrayInputStream;
+import org.evenmatch.dataset.Segment;
+import java.util.HashSet;
+import java.util.Set;
+import org.evenmatch.record.LossyOriginals;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -159,6 +166,26 @@ class ReloadTest extends DatasetsFixture {
       assertThat(current()).isEqualTo(records);
     }
     assertThat(stored[2]).isLessThan(stored[0] / 20);
+  }
+
+  @Test
+  void eachDumpReportsItsLossyOriginalsAndStoresThemOnce() throws IOException {
+    String note = "500   $a" + "note ".repeat(1000);
+    byte[] clean =
+        MarcSamples.utf8(
+            IntStream.range(0, 3000)
+                .mapToObj(id -> MarcSamples.book("r" + id, "245 10$aT", note + (id % 100 == 7 ? "M~ller" : "")))
+                .toArray(org.marc4j.marc.Record[]::new));
+    byte[] marc = new String(clean, ISO_8859_1).replace('~', 'ü').getBytes(ISO_8859_1);
+    ReadOptions options = ReadOptions.DEFAULT.withSource("s");
+    Set<List<Segment>> segments = new HashSet<>();
+    for (String key : List.of("first", "second", "second")) {
+      var dump = List.of(new Datasets.File("a.mrc", new ByteArrayInputStream(marc))).iterator();
+      assertThat(datasets.load("d", caller(key), options, 0.0, dump, null).lossyOriginals())
+          .isEqualTo(new LossyOriginals(30, "s:r7"));
+      segments.add(snapshot().batches().getFirst().segments());
+    }
+    assertThat(segments).hasSize(1);
   }
 
   @Test
