@@ -27,12 +27,19 @@ public final class Compression {
 
   private static final int KEPT_ROOM_BYTES = 256 << 10;
   private static final Queue<Packer> PACKERS = new ArrayBlockingQueue<>(CONTEXTS_KEPT);
+  private static final Queue<Packer> QUICK_PACKERS = new ArrayBlockingQueue<>(CONTEXTS_KEPT);
   private static final Queue<ZstdDecompressCtx> UNPACKERS = new ArrayBlockingQueue<>(CONTEXTS_KEPT);
 
   /** A context, with room for all but long frames. */
   private static final class Packer {
     final ZstdCompressCtx context = new ZstdCompressCtx().setLevel(LEVEL);
     private byte[] kept = new byte[0];
+
+    Packer(boolean quick) {
+      if (quick) {
+        context.setMinMatch(7).setHashLog(13);
+      }
+    }
 
     byte[] room(int bytes) {
       byte[] room = bytes <= kept.length ? kept : new byte[bytes];
@@ -62,15 +69,7 @@ public final class Compression {
   }
 
   public static byte[] compress(byte[] source, int offset, int length) {
-    Packer kept = PACKERS.poll();
-    Packer packer = kept != null ? kept : new Packer();
-    byte[] room = packer.room((int) Zstd.compressBound(length));
-    int size = packer.context.compressByteArray(room, 0, room.length, source, offset, length);
-    byte[] frame = Arrays.copyOf(room, size);
-    if (!PACKERS.offer(packer)) {
-      packer.context.close();
-    }
-    return frame;
+    return pack(source, offset, length, false);
   }
 
   /** Streams content of any size into a frame with a checksum, which only {@link #open} reads. */
@@ -82,6 +81,24 @@ public final class Compression {
       throw new UncheckedIOException(e);
     }
     return frame.toByteArray();
+  }
+
+  /** Takes only longer matches, from a table that fits the nearest cache. See journal/cheap-loads.md. */
+  public static byte[] compressQuickly(ByteWriter source) {
+    return pack(source.array(), 0, source.size(), true);
+  }
+
+  private static byte[] pack(byte[] source, int offset, int length, boolean quick) {
+    Queue<Packer> packers = quick ? QUICK_PACKERS : PACKERS;
+    Packer kept = packers.poll();
+    Packer packer = kept != null ? kept : new Packer(quick);
+    byte[] room = packer.room((int) Zstd.compressBound(length));
+    int size = packer.context.compressByteArray(room, 0, room.length, source, offset, length);
+    byte[] frame = Arrays.copyOf(room, size);
+    if (!packers.offer(packer)) {
+      packer.context.close();
+    }
+    return frame;
   }
 
   public static InputStream open(byte[] frame) throws IOException {

@@ -218,7 +218,7 @@ public final class Originals {
 
     private void closeUpTo(int row) {
       if (openRows > 0) {
-        close(new Page(openRows, Compression.compress(open)));
+        close(new Page(openRows, Compression.compressQuickly(open)));
         open.truncate(0);
         openRows = 0;
       }
