@@ -7,7 +7,21 @@ final class ByteSearch {
   static final long HIGH_BITS = 0x8080808080808080L;
   private static final long ONES = 0x0101010101010101L;
 
+  /** The text "00000000". */
+  static final long ZEROS = ONES * '0';
+
   private ByteSearch() {}
+
+  /** The decimal number that a word spells, or -1 if it has another character. */
+  static int eightDigits(long word) {
+    long digits = word - ZEROS;
+    if (((digits | (word + ONES * (0x7F - '9'))) & HIGH_BITS) != 0) {
+      return -1;
+    }
+    long pairs = (digits * 10 + (digits >>> 8)) & 0x00FF00FF00FF00FFL;
+    long fours = (pairs * 100 + (pairs >>> 16)) & 0x0000FFFF0000FFFFL;
+    return (int) (fours * 10_000 + (fours >>> 32));
+  }
 
   /** The high bit of each byte of the word that equals an ASCII character. */
   static long matches(long word, int character) {
@@ -30,6 +44,20 @@ final class ByteSearch {
       }
     }
     return to;
+  }
+
+  /** The same for a character that is probably far off. */
+  static int distantIndexOf(byte[] bytes, int character, int from, int to) {
+    int at = from;
+    while (at <= to - 4 * Long.BYTES
+        && (mayMatch(ByteReader.longAt(bytes, at), character)
+                | mayMatch(ByteReader.longAt(bytes, at + 8), character)
+                | mayMatch(ByteReader.longAt(bytes, at + 16), character)
+                | mayMatch(ByteReader.longAt(bytes, at + 24), character))
+            == 0) {
+      at += 4 * Long.BYTES;
+    }
+    return indexOf(bytes, character, at, to);
   }
 
   /** Whether the bytes hold an ASCII text. */

@@ -158,11 +158,12 @@ record Iso2709Layout(String leader, int[] places, int end) {
     int end = 0;
     long covered = 0;
     for (int entry = start + LEADER, field = 0; entry < directoryEnd; entry += ENTRY, field++) {
-      int length = number(bytes, entry + 3, 4);
-      int offset = number(bytes, entry + 7, 5);
-      int from = directoryEnd + 1 + offset;
+      // The length's last three digits, and the five of the offset.
+      int digits = ByteSearch.eightDigits(ByteReader.longAt(bytes, entry + 4));
+      int length = 1000 * number(bytes, entry + 3, 1) + digits / 100_000;
+      int from = directoryEnd + 1 + digits % 100_000;
       if (length < 1
-          || offset < 0
+          || digits < 0
           || from + length > limit
           || bytes[from - 1] != Constants.FT
           || bytes[from + length - 1] != Constants.FT) {
@@ -272,7 +273,8 @@ record Iso2709Layout(String leader, int[] places, int end) {
 
   private static void keep(
       byte[] bytes, int entry, int start, int length, UsedTags used, int[] places, int field) {
-    int key = used.key(number(bytes, entry, 3));
+    long tag = (ByteReader.longAt(bytes, entry) << 40) | (ByteSearch.ZEROS >>> 24);
+    int key = used.key(ByteSearch.eightDigits(tag));
     // Of two ids marc4j would keep the last.
     for (int earlier = 0; key == MarcRecord.CONTROL + 1 && earlier < field; earlier++) {
       key = places[PLACES * earlier] == key ? MarcRecord.UNUSED : key;
@@ -284,7 +286,7 @@ record Iso2709Layout(String leader, int[] places, int end) {
   }
 
   private static int terminator(byte[] bytes, int from, int limit) {
-    return ByteSearch.indexOf(bytes, Constants.FT, from, limit);
+    return ByteSearch.distantIndexOf(bytes, Constants.FT, from, limit);
   }
 
   /** The decimal number, or -1 if it has another character. */

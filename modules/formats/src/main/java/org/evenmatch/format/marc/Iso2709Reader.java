@@ -88,7 +88,7 @@ public final class Iso2709Reader {
   }
 
   private int nextTerminator(int from, int limit) {
-    return ByteSearch.indexOf(buffer, Constants.RT, from, limit);
+    return ByteSearch.distantIndexOf(buffer, Constants.RT, from, limit);
   }
 
   public ReaderState read(InputStream in) throws IOException {
