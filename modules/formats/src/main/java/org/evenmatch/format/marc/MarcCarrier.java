@@ -43,6 +43,9 @@ final class MarcCarrier {
           "gros caract",
           "letra grande");
 
+  private static final Phrases CARRIER_WORDS =
+      Phrases.union(MICROFORM_WORDS, ONLINE_WORDS, DISC_WORDS, LARGE_PRINT_WORDS, new Phrases("braille"));
+
   /** Starts what accompanies an item, unless it only adds up pages. */
   private static final Pattern PLUS =
       Pattern.compile("\\+(?! *\\[?[0-9]+]? *(?:p|pages|l|leaves)\\b)");
@@ -225,11 +228,11 @@ final class MarcCarrier {
             };
       }
       case 340 -> name(ofLettering(text(field, "n")));
-      case 530, 776 -> hasOtherVersion |= !has(text(field, "ai"), "print", "original", "paper");
+      case 530, 776 -> hasOtherVersion = hasOtherVersion || !has(text(field, "ai"), "print", "original", "paper");
       case 533 -> name(ofWords(text(field, "a")));
       case 753 -> platform = platform.isEmpty() ? record.joined(field, "a") : platform;
       case 856 ->
-          hasOtherVersion |= record.indicator(field, 2) == '1' || record.indicator(field, 2) == '2';
+          hasOtherVersion = hasOtherVersion || "12".indexOf(record.indicator(field, 2)) >= 0;
       default -> {}
     }
   }
@@ -269,7 +272,7 @@ final class MarcCarrier {
   }
 
   private static String ofWords(String text) {
-    if (text.length() < 6) {
+    if (text.length() < 6 || !CARRIER_WORDS.anyIn(text)) {
       return "";
     }
     if (MICROFORM_WORDS.anyIn(text)) {

@@ -324,6 +324,15 @@ final class MarcRecord {
     return codes[subfield];
   }
 
+  /** Whether its code is one of a few. The JDK's search is slow to start. */
+  boolean hasCode(int subfield, String wanted) {
+    boolean found = false;
+    for (int i = 0; i < wanted.length(); i++) {
+      found |= wanted.charAt(i) == codes[subfield];
+    }
+    return found;
+  }
+
   int start(int subfield) {
     return valueStarts[subfield];
   }
@@ -350,7 +359,14 @@ final class MarcRecord {
     String first = "";
     StringBuilder all = null;
     for (int at = firstSubfields[field]; at < firstSubfields[field + 1]; at++) {
-      String text = wanted.indexOf(codes[at]) < 0 ? "" : text(at).strip();
+      if (!hasCode(at, wanted)) {
+        continue;
+      }
+      String text =
+          (plain[field]
+                  ? new String(bytes(), start(at), end(at) - start(at), StandardCharsets.ISO_8859_1)
+                  : text(at))
+              .strip();
       if (first.isEmpty()) {
         first = text;
       } else if (!text.isEmpty()) {

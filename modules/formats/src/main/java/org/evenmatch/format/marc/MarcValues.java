@@ -93,17 +93,30 @@ final class MarcValues {
     }
     byte[] bytes = record.bytes();
     joined.truncate(0);
+    int last = -1;
     for (int at = record.firstSubfield(field); at < record.firstSubfield(field + 1); at++) {
-      if (codes.indexOf(record.code(at)) >= 0) {
-        int start = strippedStart(bytes, record.start(at), record.end(at));
-        int end = strippedEnd(bytes, start, record.end(at));
-        if (start < end) {
-          joined.writeValue(bytes, start, end - start);
-          joined.writeByte(' ');
+      if (record.hasCode(at, codes)) {
+        if (last >= 0) {
+          join(bytes, record.start(last), record.end(last));
         }
+        last = at;
       }
     }
-    putPlain(target, joined.array(), 0, joined.size());
+    if (joined.size() > 0) {
+      join(bytes, record.start(last), record.end(last));
+      putPlain(target, joined.array(), 0, joined.size());
+    } else if (last >= 0) {
+      putPlain(target, bytes, record.start(last), record.end(last));
+    }
+  }
+
+  private void join(byte[] ascii, int from, int to) {
+    int start = strippedStart(ascii, from, to);
+    int end = strippedEnd(ascii, start, to);
+    if (start < end) {
+      joined.writeValue(ascii, start, end - start);
+      joined.writeByte(' ');
+    }
   }
 
   void put(Target target, String value) {

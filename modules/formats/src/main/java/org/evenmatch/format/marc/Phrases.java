@@ -1,5 +1,6 @@
 package org.evenmatch.format.marc;
 
+import java.util.stream.Stream;
 /** Tells in one pass over a text whether it has any of some phrases. */
 final class Phrases {
   private final String[] phrases;
@@ -13,6 +14,10 @@ final class Phrases {
     for (int i = 0; i < phrases.length; i++) {
       byStart[pair(phrases[i], 0)] |= 1L << i;
     }
+  }
+
+  static Phrases union(Phrases... groups) {
+    return new Phrases(Stream.of(groups).flatMap(group -> Stream.of(group.phrases)).toArray(String[]::new));
   }
 
   boolean anyIn(String text) {
