@@ -53,7 +53,10 @@ record ContractionLimits(long vertices, long homeRecords, long rowBytes, long me
   }
 
   Homes homes(long records) {
-    int count = tasks(Math.ceilDiv(records, homeRecords), records / MIN_HOME_RECORDS);
+    return homes(records, tasks(Math.ceilDiv(records, homeRecords), records / MIN_HOME_RECORDS));
+  }
+
+  Homes homes(long records, int count) {
     long shardsEach = Math.ceilDiv(records, count * Math.min(vertices, FAST_VERTICES));
     return new Homes(count, Math.toIntExact(Math.max(1, shardsEach)));
   }

@@ -1,5 +1,9 @@
 package org.evenmatch.entity;
 
+import java.util.List;
+import org.evenmatch.base.Failure;
+import org.evenmatch.entity.EntityFile.Listing;
+import org.evenmatch.task.Stage;
 import org.evenmatch.task.TaskContext;
 import org.evenmatch.task.Work;
 
@@ -10,27 +14,64 @@ import org.evenmatch.task.Work;
  */
 record SaveEntities(ComponentResolver resolve, int splitInputs, int pages)
     implements Work<SaveEntities.Counts> {
-  /** {@code split} counts the records of split components. */
-  record Counts(long records, long entities, long split) {}
+  /**
+   * What some parts hold, or by how much that has changed.
+   *
+   * @param split the records of split components
+   * @param patched the dead and the added rows in patches
+   */
+  record Counts(long records, long entities, long split, long patched) {
+    /** Adds up the parts' counts, which must come to the snapshot's records. */
+    Counts plus(List<Stage.Accepted<Counts>> parts, long expected) {
+      Counts sum = this;
+      for (Stage.Accepted<Counts> part : parts) {
+        Counts more = part.summary();
+        sum =
+            new Counts(
+                sum.records + more.records,
+                sum.entities + more.entities,
+                sum.split + more.split,
+                sum.patched + more.patched);
+      }
+      if (sum.records != expected) {
+        throw new Failure(
+            Failure.Kind.INTERNAL,
+            "the entities hold " + sum.records + " of " + expected + " records");
+      }
+      return sum;
+    }
+  }
 
   @Override
   public Counts run(TaskContext context) {
+    EntityFile.Writer file = new EntityFile.Writer(pages, splitInputs > 0);
+    forEachRow(context, file);
+    return file.save(context.sink());
+  }
+
+  /** How many of its task's inputs this reads. */
+  int inputs() {
+    return resolve.inputs() + splitInputs;
+  }
+
+  void forEachRow(TaskContext context, EntityFile.Rows rows) {
     StarLinkTable splits = new StarLinkTable();
-    for (int input = 0; input < splitInputs; input++) {
-      splits.addAll(context.input(resolve.inputs() + input), resolve.home());
+    for (int input = resolve.inputs(); input < inputs(); input++) {
+      splits.addAll(context.input(input), resolve.home());
     }
-    boolean split = splitInputs > 0;
-    EntityFile.Writer file = new EntityFile.Writer(pages, split);
     StarLink known = new StarLink();
     resolve.run(
         context,
         (row, component) -> {
-          if (component != null && split && splits.find(row.id, row.id.hash(), known)) {
-            file.addSplit(row.id, known.least, component, row.source != RecordView.NO_SOURCE);
+          if (component != null && splitInputs > 0 && splits.find(row.id, row.id.hash(), known)) {
+            rows.add(Listing.ENTITIES, row.id, known.least);
+            rows.add(Listing.SPLIT, row.id, component);
+            if (row.source != RecordView.NO_SOURCE) {
+              rows.add(Listing.SPLIT_WITH_SOURCE, row.id, component);
+            }
           } else {
-            file.add(row.id, component == null ? row.id : component);
+            rows.add(Listing.ENTITIES, row.id, component == null ? row.id : component);
           }
         });
-    return file.save(context.sink());
   }
 }

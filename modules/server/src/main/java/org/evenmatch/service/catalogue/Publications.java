@@ -2,9 +2,12 @@ package org.evenmatch.service.catalogue;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import java.util.List;
 import java.util.function.Supplier;
+import org.evenmatch.base.Failure;
 import org.evenmatch.catalogue.Catalogue;
 import org.evenmatch.catalogue.PublishedEntities;
+import org.evenmatch.catalogue.table.ByteSlice;
 import org.evenmatch.dataset.Snapshot;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSource;
@@ -77,6 +80,22 @@ public final class Publications {
   public PublishedEntities latest(String dataset) {
     Catalogue catalogue = catalogue(dataset);
     return open(catalogue, catalogue.latest().number()).through(this::readCached);
+  }
+
+  /** Up to so many members of a record's entity in the latest publication. */
+  public List<String> membersWith(String dataset, String recordId, int most) {
+    PublishedEntities latest = latest(dataset);
+    return latest
+        .entityOf(recordId)
+        .flatMap(latest::entity)
+        .orElseThrow(
+            () ->
+                Failure.notFound(
+                    "the latest publication of " + dataset + " has no record " + recordId))
+        .members()
+        .limit(most)
+        .map(ByteSlice::toString)
+        .toList();
   }
 
   /** One of the latest two publications, for reading much of it. */

@@ -109,12 +109,14 @@ class ParentsTest extends NightsFixture {
     int full = 0;
     for (int night = 0; night < NIGHTS; night++) {
       full += afterChanging(12).parent() == null ? 1 : 0;
-      kept.add(cluster.read(state -> state.runs().all().getLast().id()));
+      kept.add(cluster.read(state -> state.runs().all().getLast().pin()));
       if (kept.size() > 7) {
         drop(kept.remove());
       }
       compact();
-      int oldest = number(kept.getFirst()) - limits.layers();
+      // Each job's entities take a number too.
+      int oldest = number(kept.getFirst()) - 2 * limits.layers();
+      assertThat(entityFiles()).hasSizeLessThanOrEqualTo(3 * 7);
       assertThat(jobFiles()).allMatch(file -> number(FileNames.owner(file.name())) > oldest);
       int half = 2 * night / NIGHTS;
       mostState[half] = Math.max(mostState[half], cluster.read(s -> Wire.encode(s.runs()).length));
@@ -126,6 +128,11 @@ class ParentsTest extends NightsFixture {
     assertThat(answers(kept.getLast())).isEqualTo(expected(kept.getLast()));
     kept.forEach(this::drop);
     assertThat(jobFiles()).isEmpty();
+    assertThat(entityFiles()).isEmpty();
+  }
+
+  private List<String> entityFiles() {
+    return files.names().stream().filter(name -> name.startsWith("entities-")).toList();
   }
 
   private static int number(String job) {
