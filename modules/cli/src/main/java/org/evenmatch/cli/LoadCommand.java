@@ -124,7 +124,7 @@ final class LoadCommand implements Callable<Integer> {
           () ->
               replacing(
                   withOptions(
-                      ApiCall.post("datasets", dataset, "bundles"), input.forSource(null))));
+                      ApiCall.post("datasets", dataset, "bundles"), input.forSource(null))), rejects != null);
       receipts = loads.receipts;
       List<String> saved = sources.keySet().stream().filter(receipts::containsKey).toList();
       publishRejects(saved.stream().map(receipts::get).toList(), saved.isEmpty() ? null : list);

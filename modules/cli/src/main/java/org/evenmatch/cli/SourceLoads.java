@@ -1,5 +1,11 @@
 package org.evenmatch.cli;
 
+import org.evenmatch.format.Format;
+import java.util.stream.Collectors;
+import java.util.function.Predicate;
+import java.util.Comparator;
+import java.util.Set;
+import java.util.ArrayList;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -10,8 +16,7 @@ import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
-import java.util.stream.Gatherers;
-import org.apache.commons.io.function.IOConsumer;
+import org.apache.commons.io.function.IORunnable;
 import org.apache.commons.io.function.Uncheck;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.Parallel;
@@ -40,6 +45,13 @@ final class SourceLoads {
   /** Fewer small sources gain nothing from a bundle. */
   private static final int LEAST_BUNDLED = 8;
 
+  private static final int TINY_BYTES = 256 << 10;
+
+  /** About the most that is sent again if a bundle breaks off. */
+  private static final long BUNDLE_BYTES = 192 << 20;
+
+  private record Request(long bytes, IORunnable send) {}
+
   /** Sends files as a call's body, closes them and returns the receipt. */
   interface Sender {
     JsonNode send(ApiCall call, UploadBody files) throws IOException;
@@ -61,37 +73,20 @@ final class SourceLoads {
     this.calls = new ConcurrentHashMap<>(calls);
   }
 
-  /** Sends small sources in bundles, and then alone whatever is not settled yet. */
-  void run(Supplier<ApiCall> bundle) {
-    List<String> small = sources.keySet().stream().filter(this::isSmall).toList();
-    if (small.size() >= LEAST_BUNDLED) {
-      each(
-          small.stream().gather(Gatherers.windowFixed(InputLimits.BUNDLED_SOURCES)).toList(),
-          AT_ONCE,
-          names -> sendBundle(bundle.get(), names));
+  /**
+   * Sends small sources in bundles and the others alone, and then alone whatever is not settled yet.
+   *
+   * @param expectsRejects a bundle leaves a source with a reject to be sent again, so only tiny ones are bundled then
+   */
+  void run(Supplier<ApiCall> bundle, boolean expectsRejects) {
+    List<List<String>> bundles = bundles(expectsRejects);
+    Set<String> bundled = bundles.stream().flatMap(List::stream).collect(Collectors.toSet());
+    List<Request> requests = alone(name -> !bundled.contains(name));
+    for (List<String> names : bundles) {
+      requests.add(new Request(BYTES_AT_ONCE, () -> sendBundle(bundle.get(), names)));
     }
-    // The largest go first, so that the node has work while the others wait.
-    Map<String, Long> left = new LinkedHashMap<>();
-    sources.keySet().stream()
-        .filter(name -> !receipts.containsKey(name) && !failures.containsKey(name))
-        .forEach(name -> left.put(name, bytesOf(name)));
-    Semaphore room = new Semaphore(BYTES_AT_ONCE, true);
-    each(
-        left.entrySet().stream()
-            .sorted(Map.Entry.<String, Long>comparingByValue().reversed())
-            .toList(),
-        SHORT_AT_ONCE,
-        source -> {
-          int share = Math.clamp(source.getValue(), SHORT_BYTES, BYTES_AT_ONCE / AT_ONCE);
-          Waits.acquire(room, share);
-          try {
-            if (!unavailable) {
-              sendAlone(source.getKey());
-            }
-          } finally {
-            room.release(share);
-          }
-        });
+    send(requests);
+    send(alone(name -> !receipts.containsKey(name) && !failures.containsKey(name)));
   }
 
   boolean wasUnavailable() {
@@ -103,15 +98,52 @@ final class SourceLoads {
     return receipts.isEmpty() && !inDoubt;
   }
 
-  private <T> void each(List<T> items, int atOnce, IOConsumer<T> send) {
+  private List<Request> alone(Predicate<String> chosen) {
+    return sources.keySet().stream()
+        .filter(chosen)
+        .map(name -> new Request(bytesOf(name), () -> sendAlone(name)))
+        .collect(Collectors.toCollection(ArrayList::new));
+  }
+
+  /** One thread reads each bundle, so there are enough of them to be sent at once. */
+  private List<List<String>> bundles(boolean onlyTiny) {
+    List<String> small = sources.keySet().stream().filter(name -> isSmall(name, onlyTiny)).toList();
+    if (small.size() < LEAST_BUNDLED) {
+      return List.of();
+    }
+    long total = small.stream().mapToLong(this::bytesOf).sum();
+    long count = AT_ONCE * (1 + total / (AT_ONCE * BUNDLE_BYTES));
+    long share = Math.max(SHORT_BYTES, Math.ceilDiv(total, count));
+    List<List<String>> bundles = new ArrayList<>();
+    long bytes = share;
+    for (String name : small) {
+      if (bytes >= share || bundles.getLast().size() == InputLimits.BUNDLED_SOURCES) {
+        bundles.add(new ArrayList<>());
+        bytes = 0;
+      }
+      bundles.getLast().add(name);
+      bytes += bytesOf(name);
+    }
+    return bundles;
+  }
+
+  /** The largest go first, so that the node has work while the others wait. */
+  private void send(List<Request> requests) {
+    Semaphore room = new Semaphore(BYTES_AT_ONCE, true);
     Parallel.map(
-        items,
-        atOnce,
-        item -> {
-          if (!unavailable) {
-            Uncheck.accept(send, item);
+        requests.stream().sorted(Comparator.comparingLong(Request::bytes).reversed()).toList(),
+        SHORT_AT_ONCE,
+        request -> {
+          int share = Math.clamp(request.bytes(), SHORT_BYTES, BYTES_AT_ONCE / AT_ONCE);
+          Waits.acquire(room, share);
+          try {
+            if (!unavailable) {
+              Uncheck.run(request.send());
+            }
+          } finally {
+            room.release(share);
           }
-          return item;
+          return request;
         });
   }
 
@@ -186,12 +218,16 @@ final class SourceLoads {
         .sum();
   }
 
-  private boolean isSmall(String name) {
+  private boolean isSmall(String name, boolean onlyTiny) {
     Path file = filesOf(name).getFirst();
+    // Compressed bytes may hold more than one thread should read.
+    boolean compressed =
+        !file.toString().endsWith(Format.unpackedName(file.toString()))
+            || Format.find(file.toString()).orElse(null) == Format.PARQUET;
     return filesOf(name).size() == 1
         && Files.isRegularFile(file)
         && Files.isReadable(file)
-        && file.toFile().length() <= InputLimits.BUNDLED_FILE_BYTES;
+        && file.toFile().length() <= (onlyTiny || compressed ? TINY_BYTES : InputLimits.BUNDLED_FILE_BYTES);
   }
 
   private List<Path> filesOf(String name) {

@@ -1,5 +1,9 @@
 package org.evenmatch.cli;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.io.RandomAccessFile;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -66,6 +70,32 @@ class SourceLoadsTest {
     assertThat(loads.failures.get("lib5")).hasMessage("full");
   }
 
+  @ParameterizedTest
+  @CsvSource({"mrc, 10, false, 5, 0", "mrc, 17, false, 0, 20", "mrc, 10, true, 0, 20", "mrc.gz, 10, false, 0, 20"})
+  void plainFilesOfSomeMegabytesShareBundles(
+      String extension, int mebibytes, boolean rejects, int bundles, int alone, @TempDir Path folder) throws IOException {
+    Map<String, List<Path>> sources = new LinkedHashMap<>();
+    Map<String, ApiCall> calls = new LinkedHashMap<>();
+    ObjectNode answer = JsonNodeFactory.instance.objectNode();
+    ObjectNode receipts = answer.putObject("receipts");
+    for (int i = 0; i < 20; i++) {
+      Path file = folder.resolve(i + "." + extension);
+      try (RandomAccessFile sparse = new RandomAccessFile(file.toFile(), "rw")) {
+        sparse.setLength((long) mebibytes << 20);
+      }
+      sources.put("lib" + i, List.of(file));
+      calls.put("lib" + i, ApiCall.post("lib" + i));
+      receipts.putObject("lib" + i);
+    }
+    List<String> sent = new CopyOnWriteArrayList<>();
+    SourceLoads loads = new SourceLoads((call, _) -> { sent.add(call.path()); return answer; }, sources, calls);
+
+    loads.run(() -> ApiCall.post("bundle"), rejects);
+
+    assertThat(loads.receipts).hasSize(20);
+    assertThat(sent).hasSize(bundles + alone).filteredOn(path -> path.endsWith("/bundle")).hasSize(bundles);
+  }
+
   private static SourceLoads twelve(Path folder, SourceLoads.Sender sender) throws IOException {
     Map<String, List<Path>> sources = new LinkedHashMap<>();
     Map<String, ApiCall> calls = new LinkedHashMap<>();
@@ -74,7 +104,7 @@ class SourceLoadsTest {
       calls.put("lib" + i, ApiCall.post("lib" + i));
     }
     SourceLoads loads = new SourceLoads(sender, sources, calls);
-    loads.run(() -> ApiCall.post("bundle"));
+    loads.run(() -> ApiCall.post("bundle"), false);
     return loads;
   }
 }

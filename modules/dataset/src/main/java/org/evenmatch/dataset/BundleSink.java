@@ -7,6 +7,9 @@ import org.evenmatch.files.FileSink;
 
 /** Stores the files of several small batches, most of them in one pack. */
 public final class BundleSink implements FileSink {
+  /** The pack is held in memory. One batch may take it to twice this size. */
+  private static final int FULL_BYTES = 4 << 20;
+
   private final List<FileRef> saved = new ArrayList<>();
   private final Packer packer;
   private long bytes;
@@ -23,7 +26,12 @@ public final class BundleSink implements FileSink {
   @Override
   public synchronized FileRef save(byte[] content, int length) {
     bytes += length;
-    return packer.save(content, length);
+    return packer.packBytes() < 2 * FULL_BYTES ? packer.save(content, length) : packer.saveAlone(content, length);
+  }
+
+  /** Whether the next batch should go to another sink. */
+  public synchronized boolean isFull() {
+    return packer.packBytes() > FULL_BYTES;
   }
 
   /** All that it has taken. */

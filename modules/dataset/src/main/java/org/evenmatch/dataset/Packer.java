@@ -27,12 +27,20 @@ final class Packer implements FileSink {
   @Override
   public FileRef save(byte[] content, int length) {
     if (length >= LARGE_BYTES) {
-      sink.save(content, length);
-      return new FileRef(Integer.toString(ownFiles++), length, List.of());
+      return saveAlone(content, length);
     }
     FileRef standIn = new FileRef(IN_PACK + pack.size(), length, List.of());
     pack.write(content, 0, length);
     return standIn;
+  }
+
+  FileRef saveAlone(byte[] content, int length) {
+    sink.save(content, length);
+    return new FileRef(Integer.toString(ownFiles++), length, List.of());
+  }
+
+  int packBytes() {
+    return pack.size();
   }
 
   /** Saves the pack, as the task's last file. */

@@ -39,7 +39,7 @@ public final class InputLimits {
   /** The sources in one bundle, and the size of each one's file. */
   public static final int BUNDLED_SOURCES = 250;
 
-  public static final int BUNDLED_FILE_BYTES = 256 << 10;
+  public static final int BUNDLED_FILE_BYTES = 16 << 20;
 
   private InputLimits() {}
 }

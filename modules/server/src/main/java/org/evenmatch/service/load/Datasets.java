@@ -1,5 +1,7 @@
 package org.evenmatch.service.load;
 
+import org.apache.commons.io.input.BoundedInputStream;
+import java.io.SequenceInputStream;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -72,11 +74,8 @@ public final class Datasets {
   private static final Duration BETWEEN_LOADS = Duration.ofSeconds(2);
   private static final Duration ADMISSION = Duration.ofSeconds(20);
 
-  /** A bundle holds a pack in memory, and starts another after so many stored bytes. */
-  private static final int PACK_BYTES = 4 << 20;
-
-  /** A bundle takes no more sources after so many packs, which only packed files can fill. */
-  private static final int BUNDLE_PACKS = 32;
+  /** A bundle takes no more sources once it has stored this much, as one command lists its files. */
+  private static final int BUNDLE_BYTES = 512 << 20;
 
   /** Or once its different field names have so many characters, as one command holds them all. */
   private static final int BUNDLE_NAME_CHARACTERS = 1 << 20;
@@ -215,7 +214,7 @@ public final class Datasets {
           Map<String, StagedBatch> staged = new LinkedHashMap<>();
           Set<String> fields = new HashSet<>();
           long nameCharacters = 0;
-          int packs = 0;
+          long finishedBytes = 0;
           for (int n = 0; files.hasNext(); n++) {
             File file = files.next();
             String source = sourceOfLatest.get();
@@ -224,30 +223,34 @@ public final class Datasets {
                   "a bundle holds up to %d sources, each once"
                       .formatted(InputLimits.BUNDLED_SOURCES));
             }
-            byte[] bytes = file.bytes().readNBytes(InputLimits.BUNDLED_FILE_BYTES + 1);
-            if (sink.bytes() > PACK_BYTES) {
+            if (sink.isFull()) {
+ finishedBytes += sink.bytes();
               locate(staged, sink.finish());
               sink = new BundleSink(storage.sink(upload.id()));
-              packs++;
             }
-            if (bytes.length > InputLimits.BUNDLED_FILE_BYTES
-                || packs == BUNDLE_PACKS
+            if (finishedBytes + sink.bytes() > BUNDLE_BYTES
                 || nameCharacters > BUNDLE_NAME_CHARACTERS) {
               continue;
             }
             Upload own =
                 new Upload(upload.id() + "/" + n, dataset, caller.key() + "." + n, upload.node());
-            Iterator<File> one =
-                List.of(new File(file.name(), new ByteArrayInputStream(bytes))).iterator();
+            BoundedInputStream bytes =
+                BoundedInputStream.builder().setInputStream(file.bytes()).setMaxCount(InputLimits.BUNDLED_FILE_BYTES + 1).setPropagateClose(false).get();
+            byte[] head = bytes.readNBytes(LEAST_REUSING_BYTES);
+            InputStream whole = new SequenceInputStream(new ByteArrayInputStream(head), bytes);
+            Iterator<File> one = List.of(new File(file.name(), whole)).iterator();
             try {
               NameRules.checkBatch(dataset, source);
               BatchRequest request =
                   BatchRequest.load(options.withSource(source), maxShrink, one, null, scratch);
               StagedBatch written;
               try (ReusableRows reusable =
-                      bytes.length < LEAST_REUSING_BYTES ? null : held.open(request);
+                      head.length < LEAST_REUSING_BYTES ? null : held.open(request);
                   BatchWriter writer = new BatchWriter(sink, scratch, slots, reusable)) {
                 written = request.write(own, writer, null, stored, titles(own, request), budget);
+              }
+              if (bytes.getCount() > InputLimits.BUNDLED_FILE_BYTES) {
+                continue;
               }
               staged.put(source, written);
               for (String field : written.batch().fields()) {

@@ -1,5 +1,6 @@
 package org.evenmatch.service.load;
 
+import org.evenmatch.format.InputLimits;
 import java.util.HexFormat;
 import java.util.TreeMap;
 import java.util.Random;
@@ -69,6 +70,14 @@ class BundleTest extends DatasetsFixture {
     assertThat(bundle(caller("k"), null, files)).hasSize(100);
     assertThat(current()).isEqualTo(values);
     assertThat(collect()).isEqualTo(2);
+  }
+
+  @Test
+  void aFileOverTheLimitIsLeftOutThoughItsStartIsSound() throws IOException {
+    String rows = ("1," + "x".repeat(1021) + "\n").repeat(InputLimits.BUNDLED_FILE_BYTES / 1024 - 1);
+
+    assertThat(bundle(caller("k"), null, "a=" + rows + "2," + "y".repeat(2000), "b=" + rows)).containsOnlyKeys("b");
+    assertThat(current()).containsOnlyKeys("b:1");
   }
 
   @Test
