@@ -105,9 +105,9 @@ final class SourceLoads {
         .collect(Collectors.toCollection(ArrayList::new));
   }
 
-  /** One thread reads each bundle, so there are enough of them to be sent at once. */
+  /** One thread reads each bundle, so there are enough to be sent at once. Neighbouring names share a bundle, as the node looks them up together. */
   private List<List<String>> bundles(boolean onlyTiny) {
-    List<String> small = sources.keySet().stream().filter(name -> isSmall(name, onlyTiny)).toList();
+    List<String> small = sources.keySet().stream().filter(name -> isSmall(name, onlyTiny)).sorted().toList();
     if (small.size() < LEAST_BUNDLED) {
       return List.of();
     }

@@ -449,12 +449,15 @@ public final class DatasetTable extends OldKeyHistories.OfDatasets {
   }
 
   private Snapshot snapshot(Pin pin, Predicate<Batch> wanted, FileTable files) {
-    return withHolders(
-        all(pin.dataset()).stream()
-            .filter(entry -> entry.inSnapshot(pin.sequence()) && wanted.test(entry.batch()))
-            .map(Entry::batch)
-            .toList(),
-        files);
+    return withHolders(pinned(pin).filter(wanted).toList(), files);
+  }
+
+  List<Batch> pinned(String runId) {
+    return pinned(requirePin(runId)).toList();
+  }
+
+  private Stream<Batch> pinned(Pin pin) {
+    return all(pin.dataset()).stream().filter(entry -> entry.inSnapshot(pin.sequence())).map(Entry::batch);
   }
 
   static Snapshot withHolders(List<Batch> batches, FileTable files) {

@@ -1,5 +1,9 @@
 package org.evenmatch.metadata;
 
+import org.evenmatch.dataset.Batch;
+import java.util.TreeMap;
+import java.util.NavigableMap;
+import java.util.Map;
 import java.util.List;
 import org.evenmatch.dataset.Snapshot;
 import org.jspecify.annotations.Nullable;
@@ -7,8 +11,20 @@ import org.jspecify.annotations.Nullable;
 /**
  * The batches that a source had when an upload of dumps began. The upload pins them until it ends,
  * so its batches may list their files. From then on the files stay because a batch lists them.
+ *
+ * @param following the most sources with later names to answer for too, as each query costs a log entry
  */
-public record HeldBatches(String upload, String source) implements Query<Snapshot> {
+public record HeldBatches(String upload, String source, int following) implements Query<HeldBatches.Answer> {
+  /** Of the following sources together. */
+  private static final int MOST_SEGMENTS = 1000;
+
+  /** The batches of all sources from one name up to another, or without an end. */
+  public record Answer(String start, @Nullable String end, Snapshot held) {
+    public boolean covers(String source) {
+      return isBetween(source, start, end);
+    }
+  }
+
   static String pinOf(String upload) {
     return upload + "/held";
   }
@@ -22,15 +38,43 @@ public record HeldBatches(String upload, String source) implements Query<Snapsho
   }
 
   @Override
-  public Snapshot read(ClusterState state) {
+  public Answer read(ClusterState state) {
     DatasetTable table = state.datasets();
-    return table.pinOf(pinOf(upload)).isEmpty()
-        ? new Snapshot(List.of())
-        : table.snapshot(pinOf(upload), batch -> source.equals(batch.source()), state.files());
+    if (table.pinOf(pinOf(upload)).isEmpty()) {
+      return new Answer("", null, new Snapshot(List.of()));
+    }
+    NavigableMap<String, Integer> segments = new TreeMap<>();
+    for (Batch batch : table.pinned(pinOf(upload))) {
+      if (batch.source() != null) {
+        segments.merge(batch.source(), batch.segments().size(), Integer::sum);
+      }
+    }
+    String end = end(segments.tailMap(source, false));
+    return new Answer(
+        source,
+        end,
+        table.snapshot(pinOf(upload), batch -> isBetween(batch.source(), source, end), state.files()));
+  }
+
+  /** The first of the later sources that does not fit the answer. */
+  private @Nullable String end(Map<String, Integer> segments) {
+    int sources = 0;
+    int room = MOST_SEGMENTS;
+    for (Map.Entry<String, Integer> next : segments.entrySet()) {
+      room -= next.getValue();
+      if (++sources > following || room < 0) {
+        return next.getKey();
+      }
+    }
+    return null;
+  }
+
+  private static boolean isBetween(@Nullable String name, String start, @Nullable String end) {
+    return name != null && name.compareTo(start) >= 0 && (end == null || name.compareTo(end) < 0);
   }
 
   @Override
-  public Class<Snapshot> answerType() {
-    return Snapshot.class;
+  public Class<Answer> answerType() {
+    return Answer.class;
   }
 }

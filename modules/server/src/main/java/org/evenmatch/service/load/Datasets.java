@@ -245,7 +245,7 @@ public final class Datasets {
                   BatchRequest.load(options.withSource(source), maxShrink, one, null, scratch);
               StagedBatch written;
               try (ReusableRows reusable =
-                      head.length < LEAST_REUSING_BYTES ? null : held.open(request);
+                      head.length < LEAST_REUSING_BYTES ? null : held.open(request, InputLimits.BUNDLED_SOURCES - n - 1);
                   BatchWriter writer = new BatchWriter(sink, scratch, slots, reusable)) {
                 written = request.write(own, writer, null, stored, titles(own, request), budget);
               }
@@ -427,7 +427,7 @@ public final class Datasets {
           return files.save(content, length);
         };
     Consumer<StoredChunk> countPiece = _ -> limit.count();
-    try (ReusableRows reusable = sourceExists ? held(upload).open(request) : null;
+    try (ReusableRows reusable = sourceExists ? held(upload).open(request, 0) : null;
         BatchWriter writer = new BatchWriter(counted, scratch, slots, reusable);
         PieceDispatcher readers =
             new PieceDispatcher(

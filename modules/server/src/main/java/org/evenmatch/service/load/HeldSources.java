@@ -30,6 +30,8 @@ final class HeldSources {
   /** By name, whether a file is sound. The sources of a bundle share packs. */
   private final Map<String, Boolean> verdicts = new HashMap<>();
 
+  private HeldBatches.@Nullable Answer latest;
+
   HeldSources(
       Metadata metadata, Datasets.Storage storage, Path scratch, ChunkSlots slots, String upload) {
     this.metadata = metadata;
@@ -54,13 +56,20 @@ final class HeldSources {
         .toList();
   }
 
-  /** Null if the request is no dump, or its source has nothing to reuse. */
-  @Nullable ReusableRows open(BatchRequest request) {
+  /**
+   * Null if the request is no dump, or its source has nothing to reuse.
+   *
+   * @param following how many more sources the upload may bring
+   */
+  @Nullable ReusableRows open(BatchRequest request, int following) {
     String source = request.options().source();
     if (source == null || request.maxShrink() == null) {
       return null;
     }
-    List<Batch> batches = metadata.query(new HeldBatches(upload, source)).batches();
+    if (latest == null || !latest.covers(source)) {
+      latest = metadata.query(new HeldBatches(upload, source, following));
+    }
+    List<Batch> batches = latest.held().batches().stream().filter(batch -> source.equals(batch.source())).toList();
     List<FileRef> unchecked = new ArrayList<>();
     for (Batch batch : batches) {
       for (FileRef file : batch.files()) {

@@ -1,5 +1,6 @@
 package org.evenmatch.service.load;
 
+import org.evenmatch.dataset.Batch;
 import org.evenmatch.format.InputLimits;
 import java.util.HexFormat;
 import java.util.TreeMap;
@@ -78,6 +79,17 @@ class BundleTest extends DatasetsFixture {
 
     assertThat(bundle(caller("k"), null, "a=" + rows + "2," + "y".repeat(2000), "b=" + rows)).containsOnlyKeys("b");
     assertThat(current()).containsOnlyKeys("b:1");
+  }
+
+  @Test
+  void dumpsInAnyOrderReuseTheirOwnRows() throws IOException {
+    String rows = IntStream.range(0, 1000).mapToObj(i -> i + ",x\n").collect(Collectors.joining());
+    bundle(caller("first"), 0.0, "a=" + rows, "b=" + rows, "c=" + rows, "d=" + rows);
+    var segments = snapshot().batches().stream().map(Batch::segments).toList();
+
+    assertThat(bundle(caller("next"), 0.0, "b=" + rows, "d=" + rows, "a=" + rows, "c=" + rows)).hasSize(4);
+    assertThat(snapshot().batches()).map(Batch::segments).containsExactlyInAnyOrderElementsOf(segments);
+    assertThat(current()).hasSize(4000);
   }
 
   @Test
