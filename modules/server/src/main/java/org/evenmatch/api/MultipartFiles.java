@@ -3,17 +3,13 @@ package org.evenmatch.api;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
-import java.nio.charset.StandardCharsets;
 import java.util.Iterator;
 import java.util.Locale;
 import java.util.NoSuchElementException;
 import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import org.apache.commons.fileupload2.core.FileUploadException;
-import org.apache.commons.fileupload2.core.MultipartInput;
 import org.apache.commons.fileupload2.core.ParameterParser;
-import org.apache.commons.io.input.ProxyInputStream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.service.load.Datasets;
 import org.jspecify.annotations.Nullable;
@@ -23,9 +19,6 @@ import org.jspecify.annotations.Nullable;
  * it adds a byte to some files that start with a dash.
  */
 final class MultipartFiles implements Iterator<Datasets.File> {
-  private static final int BUFFER_BYTES = 64 << 10;
-  private static final int HEADER_BYTES = 16 << 10;
-
   /** A plain name with what some senders write for a quotation mark, or the parser decodes. */
   private static final Pattern ESCAPED_NAME =
       Pattern.compile("(?i);\\s*+name\\s*+=\\s*+\"[^\"\\r\\n]*?(%22|%5C|%0D|%0A|\\\\|=\\?)");
@@ -34,36 +27,22 @@ final class MultipartFiles implements Iterator<Datasets.File> {
   private static final Pattern ENCODED =
       Pattern.compile("(?im)^content-transfer-encoding:\\s*+(?!binary|[78]bit)\\S");
 
-  private final MultipartInput parts;
-  private @Nullable InputStream current;
+  private final MultipartBody parts;
   private @Nullable Boolean more;
   private String partHeaders = "";
 
-  MultipartFiles(String boundary, InputStream body) throws IOException {
-    parts =
-        MultipartInput.builder()
-            .setInputStream(body)
-            .setBoundary(boundary.getBytes(StandardCharsets.UTF_8))
-            .setBufferSize(BUFFER_BYTES)
-            .setMaxPartHeaderSize(HEADER_BYTES)
-            .get();
-    parts.setHeaderCharset(StandardCharsets.UTF_8);
-  }
+  MultipartFiles(String boundary, InputStream body) {
+ parts = new MultipartBody(boundary, body);
+}
 
   /** False only once the request has arrived whole. Skips the rest of the current file. */
   @Override
   public boolean hasNext() {
     try {
-      if (more == null && current == null) {
-        if (!parts.skipPreamble()) {
-          throw Failure.badInput("the request holds no file");
-        }
-        more = true;
-      } else if (more == null && current != null) {
-        current.close();
-        more = parts.readBoundary();
-      }
-      return Boolean.TRUE.equals(more);
+      if (more == null) {
+ more = parts.advance();
+}
+ return more;
     } catch (IOException e) {
       throw unchecked(e);
     }
@@ -87,8 +66,7 @@ final class MultipartFiles implements Iterator<Datasets.File> {
         throw Failure.badInput("send " + name + " as it is, without a Content-Transfer-Encoding");
       }
       partHeaders = headers;
-      current = parts.newInputStream();
-      return new Datasets.File(name, new Content(current));
+      return new Datasets.File(name, parts.content());
     } catch (IOException e) {
       throw unchecked(e);
     }
@@ -114,23 +92,6 @@ final class MultipartFiles implements Iterator<Datasets.File> {
   }
 
   private static RuntimeException unchecked(IOException fault) {
-    return fault instanceof MultipartInput.MalformedStreamException
-            || fault instanceof FileUploadException
-        ? Failure.badInput("the multipart request is malformed: " + fault.getMessage())
-        : new UncheckedIOException(fault);
-  }
-
-  private static final class Content extends ProxyInputStream {
-    Content(InputStream in) {
-      super(in);
-    }
-
-    @Override
-    protected void handleIOException(IOException fault) throws IOException {
-      if (unchecked(fault) instanceof Failure malformed) {
-        throw new IOException(malformed);
-      }
-      throw fault;
-    }
+    return fault.getCause() instanceof Failure malformed ? malformed : new UncheckedIOException(fault);
   }
 }

@@ -29,6 +29,25 @@ class MultipartFilesTest {
   }
 
   @Test
+  void findsBoundariesInLongFilesOfAnyBytesReadOrNot() throws IOException {
+    Random random = new Random(1);
+    List<String> files = new ArrayList<>();
+    for (int length = 65_400; length < 65_600; length++) {
+      byte[] noise = new byte[length];
+      random.nextBytes(noise);
+      files.add(new String(noise, StandardCharsets.ISO_8859_1));
+    }
+    byte[] body = ("preamble\n" + body(files)).getBytes(StandardCharsets.ISO_8859_1);
+    MultipartFiles parts = new MultipartFiles(BOUNDARY, new ByteArrayInputStream(body));
+    for (String file : files) {
+      int wanted = random.nextInt(2 * file.length());
+      assertThat(new String(parts.next().bytes().readNBytes(wanted), StandardCharsets.ISO_8859_1))
+          .isEqualTo(file.substring(0, Math.min(wanted, file.length())));
+    }
+    assertThat(parts.hasNext()).isFalse();
+  }
+
+  @Test
   void refusesABodyThatIsCutShort() {
     String body = body(List.of("id\r\n1\r\n", "id\r\n2\r\n"));
     for (int length = 0; length < body.length() - "\r\n".length(); length++) {
