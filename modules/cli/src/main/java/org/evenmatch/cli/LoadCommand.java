@@ -123,8 +123,8 @@ final class LoadCommand implements Callable<Integer> {
       loads.run(
           () ->
               replacing(
-                  withOptions(
-                      ApiCall.post("datasets", dataset, "bundles"), input.forSource(null))), rejects != null);
+                  withOptions(ApiCall.post("datasets", dataset, "bundles"), input.forSource(null))),
+          rejects != null);
       receipts = loads.receipts;
       List<String> saved = sources.keySet().stream().filter(receipts::containsKey).toList();
       publishRejects(saved.stream().map(receipts::get).toList(), saved.isEmpty() ? null : list);
@@ -246,12 +246,18 @@ final class LoadCommand implements Callable<Integer> {
             receipt.path("deletions").asLong(0),
             receipt.path("rejected").asLong(0));
     JsonNode lossy = receipt.path("lossy_originals");
-    return text + live(receipt) + "." + losses(lossy.path("records").asLong(0), lossy.path("first").asString(""));
+    return text
+        + live(receipt)
+        + "."
+        + losses(lossy.path("records").asLong(0), lossy.path("first").asString(""));
   }
 
   /** The sentence that follows a summary if any originals are lossy. */
   static String losses(long records, String first) {
-    return records == 0 ? "" : " Undecodable bytes or malformed parts were lost from the whole MARC of %s, first of %s; matching is not affected.".formatted(Display.count(records, "record"), first);
+    return records == 0
+        ? ""
+        : " Undecodable bytes or malformed parts were lost from the whole MARC of %s, first of %s; matching is not affected."
+            .formatted(Display.count(records, "record"), first);
   }
 
   /** What a summary says of the rows that did not become records. */

@@ -1,21 +1,20 @@
 package org.evenmatch.cli;
 
-import org.evenmatch.format.Format;
-import java.util.stream.Collectors;
-import java.util.function.Predicate;
-import java.util.Comparator;
-import java.util.Set;
-import java.util.ArrayList;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.apache.commons.io.function.IORunnable;
 import org.apache.commons.io.function.Uncheck;
 import org.evenmatch.base.Failure;
@@ -24,6 +23,7 @@ import org.evenmatch.base.Waits;
 import org.evenmatch.cli.output.Display;
 import org.evenmatch.client.ApiCall;
 import org.evenmatch.client.UploadBody;
+import org.evenmatch.format.Format;
 import org.evenmatch.format.InputLimits;
 import org.evenmatch.format.input.WatchedFile;
 import tools.jackson.databind.JsonNode;
@@ -74,9 +74,11 @@ final class SourceLoads {
   }
 
   /**
-   * Sends small sources in bundles and the others alone, and then alone whatever is not settled yet.
+   * Sends small sources in bundles and the others alone, and then alone whatever is not settled
+   * yet.
    *
-   * @param expectsRejects a bundle leaves a source with a reject to be sent again, so only tiny ones are bundled then
+   * @param expectsRejects a bundle leaves a source with a reject to be sent again, so only tiny
+   *     ones are bundled then
    */
   void run(Supplier<ApiCall> bundle, boolean expectsRejects) {
     List<List<String>> bundles = bundles(expectsRejects);
@@ -105,9 +107,13 @@ final class SourceLoads {
         .collect(Collectors.toCollection(ArrayList::new));
   }
 
-  /** One thread reads each bundle, so there are enough to be sent at once. Neighbouring names share a bundle, as the node looks them up together. */
+  /**
+   * One thread reads each bundle, so there are enough to be sent at once. Neighbouring names share
+   * a bundle, as the node looks them up together.
+   */
   private List<List<String>> bundles(boolean onlyTiny) {
-    List<String> small = sources.keySet().stream().filter(name -> isSmall(name, onlyTiny)).sorted().toList();
+    List<String> small =
+        sources.keySet().stream().filter(name -> isSmall(name, onlyTiny)).sorted().toList();
     if (small.size() < LEAST_BUNDLED) {
       return List.of();
     }
@@ -227,7 +233,8 @@ final class SourceLoads {
     return filesOf(name).size() == 1
         && Files.isRegularFile(file)
         && Files.isReadable(file)
-        && file.toFile().length() <= (onlyTiny || compressed ? TINY_BYTES : InputLimits.BUNDLED_FILE_BYTES);
+        && file.toFile().length()
+            <= (onlyTiny || compressed ? TINY_BYTES : InputLimits.BUNDLED_FILE_BYTES);
   }
 
   private List<Path> filesOf(String name) {

@@ -1,22 +1,22 @@
 package org.evenmatch.cli;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.io.RandomAccessFile;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.evenmatch.base.Failure;
 import org.evenmatch.client.ApiCall;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -71,9 +71,20 @@ class SourceLoadsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"mrc, 10, false, 5, 0", "mrc, 17, false, 0, 20", "mrc, 10, true, 0, 20", "mrc.gz, 10, false, 0, 20"})
+  @CsvSource({
+    "mrc, 10, false, 5, 0",
+    "mrc, 17, false, 0, 20",
+    "mrc, 10, true, 0, 20",
+    "mrc.gz, 10, false, 0, 20"
+  })
   void plainFilesOfSomeMegabytesShareBundles(
-      String extension, int mebibytes, boolean rejects, int bundles, int alone, @TempDir Path folder) throws IOException {
+      String extension,
+      int mebibytes,
+      boolean rejects,
+      int bundles,
+      int alone,
+      @TempDir Path folder)
+      throws IOException {
     Map<String, List<Path>> sources = new LinkedHashMap<>();
     Map<String, ApiCall> calls = new LinkedHashMap<>();
     ObjectNode answer = JsonNodeFactory.instance.objectNode();
@@ -88,12 +99,22 @@ class SourceLoadsTest {
       receipts.putObject("lib" + i);
     }
     List<String> sent = new CopyOnWriteArrayList<>();
-    SourceLoads loads = new SourceLoads((call, _) -> { sent.add(call.path()); return answer; }, sources, calls);
+    SourceLoads loads =
+        new SourceLoads(
+            (call, _) -> {
+              sent.add(call.path());
+              return answer;
+            },
+            sources,
+            calls);
 
     loads.run(() -> ApiCall.post("bundle"), rejects);
 
     assertThat(loads.receipts).hasSize(20);
-    assertThat(sent).hasSize(bundles + alone).filteredOn(path -> path.endsWith("/bundle")).hasSize(bundles);
+    assertThat(sent)
+        .hasSize(bundles + alone)
+        .filteredOn(path -> path.endsWith("/bundle"))
+        .hasSize(bundles);
   }
 
   private static SourceLoads twelve(Path folder, SourceLoads.Sender sender) throws IOException {

@@ -1,7 +1,7 @@
 package org.evenmatch.metadata;
 
-import org.evenmatch.record.LossyOriginals;
 import org.evenmatch.dataset.Batch;
+import org.evenmatch.record.LossyOriginals;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,7 +16,8 @@ public record BatchCommit(
     long unknown,
     @Nullable BatchFingerprint fingerprint,
     int kept,
-    @Nullable String digest, @Nullable LossyOriginals lossyOriginals) {
+    @Nullable String digest,
+    @Nullable LossyOriginals lossyOriginals) {
   /** In place of the number of unknown ids. */
   static final long NOT_COUNTED = -1;
 }

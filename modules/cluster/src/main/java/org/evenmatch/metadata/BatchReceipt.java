@@ -1,10 +1,10 @@
 package org.evenmatch.metadata;
 
-import org.evenmatch.record.LossyOriginals;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import org.evenmatch.dataset.Batch;
 import org.evenmatch.dataset.BatchEffect;
+import org.evenmatch.record.LossyOriginals;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,7 +36,8 @@ public record BatchReceipt(
     @Nullable Long live,
     @Nullable List<String> unknownIds,
     @Nullable BatchFingerprint fingerprint,
-    @Nullable String digest, @Nullable LossyOriginals lossyOriginals) {
+    @Nullable String digest,
+    @Nullable LossyOriginals lossyOriginals) {
   static BatchReceipt of(
       BatchCommit commit, long number, @Nullable BatchInfo info, List<String> unknownIds) {
     Batch batch = commit.batch();
@@ -56,7 +57,8 @@ public record BatchReceipt(
         info == null ? null : info.live(),
         stale || unknownIds.isEmpty() ? null : unknownIds,
         commit.fingerprint(),
-        commit.digest(), commit.lossyOriginals());
+        commit.digest(),
+        commit.lossyOriginals());
   }
 
   /** Whether it confirms that upload, as far as it can tell. */

@@ -70,7 +70,8 @@ public record ConfirmBatch(
             unknown,
             staged.fingerprint(),
             batch.rows() - staged.batch().rows(),
-            staged.digest(), staged.lossyOriginals());
+            staged.digest(),
+            staged.lossyOriginals());
     return new Answer(table.commit(commit, kept, staged.unknownIds(), state), null);
   }
 

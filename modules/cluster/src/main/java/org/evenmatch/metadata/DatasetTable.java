@@ -292,7 +292,14 @@ public final class DatasetTable extends OldKeyHistories.OfDatasets {
       StagedBatch own = each.staged();
       BatchCommit commit =
           new BatchCommit(
-              own.upload(), own.batch(), own.rejected(), 0, own.fingerprint(), 0, own.digest(), own.lossyOriginals());
+              own.upload(),
+              own.batch(),
+              own.rejected(),
+              0,
+              own.fingerprint(),
+              0,
+              own.digest(),
+              own.lossyOriginals());
       add(commit, start, each.info(), List.of(), state);
     }
   }
@@ -457,7 +464,9 @@ public final class DatasetTable extends OldKeyHistories.OfDatasets {
   }
 
   private Stream<Batch> pinned(Pin pin) {
-    return all(pin.dataset()).stream().filter(entry -> entry.inSnapshot(pin.sequence())).map(Entry::batch);
+    return all(pin.dataset()).stream()
+        .filter(entry -> entry.inSnapshot(pin.sequence()))
+        .map(Entry::batch);
   }
 
   static Snapshot withHolders(List<Batch> batches, FileTable files) {

@@ -1,10 +1,10 @@
 package org.evenmatch.metadata;
 
-import org.evenmatch.dataset.Batch;
-import java.util.TreeMap;
-import java.util.NavigableMap;
-import java.util.Map;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.evenmatch.dataset.Batch;
 import org.evenmatch.dataset.Snapshot;
 import org.jspecify.annotations.Nullable;
 
@@ -12,9 +12,11 @@ import org.jspecify.annotations.Nullable;
  * The batches that a source had when an upload of dumps began. The upload pins them until it ends,
  * so its batches may list their files. From then on the files stay because a batch lists them.
  *
- * @param following the most sources with later names to answer for too, as each query costs a log entry
+ * @param following the most sources with later names to answer for too, as each query costs a log
+ *     entry
  */
-public record HeldBatches(String upload, String source, int following) implements Query<HeldBatches.Answer> {
+public record HeldBatches(String upload, String source, int following)
+    implements Query<HeldBatches.Answer> {
   /** Of the following sources together. */
   private static final int MOST_SEGMENTS = 1000;
 
@@ -53,7 +55,8 @@ public record HeldBatches(String upload, String source, int following) implement
     return new Answer(
         source,
         end,
-        table.snapshot(pinOf(upload), batch -> isBetween(batch.source(), source, end), state.files()));
+        table.snapshot(
+            pinOf(upload), batch -> isBetween(batch.source(), source, end), state.files()));
   }
 
   /** The first of the later sources that does not fit the answer. */

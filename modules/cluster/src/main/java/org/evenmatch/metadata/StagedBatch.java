@@ -1,12 +1,12 @@
 package org.evenmatch.metadata;
 
-import org.evenmatch.record.LossyOriginals;
-import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonAlias;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import org.evenmatch.dataset.Batch;
 import org.evenmatch.files.FileRef;
+import org.evenmatch.record.LossyOriginals;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,7 +36,7 @@ public record StagedBatch(
     @Nullable FileRef unread,
     @JsonAlias("unidentified") @Nullable String damage,
     @Nullable List<String> untitled,
- @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable LossyOriginals lossyOriginals) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable LossyOriginals lossyOriginals) {
   public StagedBatch(
       DatasetTable.Upload upload,
       Batch batch,
@@ -58,7 +58,8 @@ public record StagedBatch(
         null,
         null,
         null,
-        null, null);
+        null,
+        null);
   }
 
   public StagedBatch withFirstIds(List<String> ids) {
@@ -75,7 +76,8 @@ public record StagedBatch(
         ids,
         unread,
         damage,
-        untitled, lossyOriginals);
+        untitled,
+        lossyOriginals);
   }
 
   public StagedBatch with(Batch copy, List<String> unknown) {
@@ -92,6 +94,7 @@ public record StagedBatch(
         firstIds,
         unread,
         damage,
-        untitled, lossyOriginals);
+        untitled,
+        lossyOriginals);
   }
 }

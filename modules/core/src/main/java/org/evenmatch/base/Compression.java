@@ -83,7 +83,10 @@ public final class Compression {
     return frame.toByteArray();
   }
 
-  /** Takes only longer matches, from a table that fits the nearest cache. See journal/cheap-loads.md. */
+  /**
+   * Takes only longer matches, from a table that fits the nearest cache. See
+   * journal/cheap-loads.md.
+   */
   public static byte[] compressQuickly(ByteWriter source) {
     return pack(source.array(), 0, source.size(), true);
   }

@@ -26,7 +26,9 @@ public final class BundleSink implements FileSink {
   @Override
   public synchronized FileRef save(byte[] content, int length) {
     bytes += length;
-    return packer.packBytes() < 2 * FULL_BYTES ? packer.save(content, length) : packer.saveAlone(content, length);
+    return packer.packBytes() < 2 * FULL_BYTES
+        ? packer.save(content, length)
+        : packer.saveAlone(content, length);
   }
 
   /** Whether the next batch should go to another sink. */

@@ -51,7 +51,9 @@ record DiffFields(@Nullable List<String> names) {
       ids = chunk.ids();
       originals = fields.has(FieldNames.ORIGINAL) ? chunk.originals() : Originals.NONE;
       originalLabel =
-          fields.has(FieldNames.ORIGINAL) ? fields.label(FieldNames.ORIGINAL).toArray() : new byte[0];
+          fields.has(FieldNames.ORIGINAL)
+              ? fields.label(FieldNames.ORIGINAL).toArray()
+              : new byte[0];
       columns = present.stream().map(chunk::field).toArray(Column[]::new);
       labels = present.stream().map(fields::label).toArray(ByteWriter[]::new);
     }

@@ -1,6 +1,5 @@
 package org.evenmatch.io;
 
-import org.evenmatch.record.LossyOriginals;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
@@ -22,6 +21,7 @@ import org.evenmatch.format.Reject;
 import org.evenmatch.format.RejectedRecord;
 import org.evenmatch.format.marc.MarcRevisions;
 import org.evenmatch.record.KnownRecords;
+import org.evenmatch.record.LossyOriginals;
 import org.evenmatch.record.RecordChunk;
 import org.jspecify.annotations.Nullable;
 
@@ -109,13 +109,13 @@ public final class LoadSink implements RecordSink {
   }
 
   public @Nullable LossyOriginals lossyOriginals() {
- return lossy;
-}
+    return lossy;
+  }
 
-    @Override
-    public void lost(LossyOriginals some) {
-      lossy = LossyOriginals.sum(lossy, some);
-    }
+  @Override
+  public void lost(LossyOriginals some) {
+    lossy = LossyOriginals.sum(lossy, some);
+  }
 
   @Override
   public Set<String> onceIds() {

@@ -1,6 +1,5 @@
 package org.evenmatch.io;
 
-import org.evenmatch.record.LossyOriginals;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
@@ -22,6 +21,7 @@ import org.evenmatch.format.RecordSink;
 import org.evenmatch.format.RejectedRecord;
 import org.evenmatch.format.read.RecordFiles;
 import org.evenmatch.record.KnownRecords;
+import org.evenmatch.record.LossyOriginals;
 import org.evenmatch.record.RecordChunk;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +31,10 @@ import org.jspecify.annotations.Nullable;
  * @param state null if it cannot be read by itself
  */
 public record StoredPiece(
-    @Nullable ReaderState state, List<StoredChunk> chunks, List<RejectedRecord> rejects, @Nullable LossyOriginals lossy) {
+    @Nullable ReaderState state,
+    List<StoredChunk> chunks,
+    List<RejectedRecord> rejects,
+    @Nullable LossyOriginals lossy) {
   /** A file with more rejects in one piece is read in sequence, which holds none of them. */
   private static final int MOST_REJECTS = 2000;
 
@@ -63,7 +66,8 @@ public record StoredPiece(
   public Optional<PieceReaders.Read> asRead(Consumer<StoredChunk> batch) {
     int rows = chunks.stream().mapToInt(StoredChunk::entries).sum();
     return Optional.ofNullable(state)
-        .map(left -> new PieceReaders.Read(left, rows, rejects, lossy, () -> chunks.forEach(batch)));
+        .map(
+            left -> new PieceReaders.Read(left, rows, rejects, lossy, () -> chunks.forEach(batch)));
   }
 
   private static final class Found implements RecordSink {

@@ -1,11 +1,11 @@
 package org.evenmatch.format;
 
-import org.jspecify.annotations.Nullable;
-import org.evenmatch.record.LossyOriginals;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Future;
+import org.evenmatch.record.LossyOriginals;
+import org.jspecify.annotations.Nullable;
 
 /** Has {@link RecordFiles#readPiece} run on other threads or nodes, and holds what it finds. */
 public interface PieceReaders {
@@ -15,7 +15,12 @@ public interface PieceReaders {
    * @param rows its records and deletions
    * @param keep adds them to the sink, after all that the sink has
    */
-  record Read(ReaderState state, int rows, List<RejectedRecord> rejects, @Nullable LossyOriginals lossy, Runnable keep) {}
+  record Read(
+      ReaderState state,
+      int rows,
+      List<RejectedRecord> rejects,
+      @Nullable LossyOriginals lossy,
+      Runnable keep) {}
 
   /** The most bytes of a piece that is held in memory. */
   default int pieceBytes() {

@@ -1,16 +1,16 @@
 package org.evenmatch.format;
 
-import org.evenmatch.record.LossyOriginals;
-import java.util.Optional;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.MemoryBudget;
 import org.evenmatch.base.MemoryUse;
 import org.evenmatch.record.KnownRecords;
+import org.evenmatch.record.LossyOriginals;
 import org.evenmatch.record.RecordChunk;
 import org.jspecify.annotations.Nullable;
 

@@ -1,7 +1,5 @@
 package org.evenmatch.format;
 
-import org.jspecify.annotations.Nullable;
-import org.evenmatch.record.LossyOriginals;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.ByteArrayInputStream;
@@ -15,7 +13,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeSet;
 import org.evenmatch.format.read.RecordFiles;
+import org.evenmatch.record.LossyOriginals;
 import org.evenmatch.record.RecordChunk;
+import org.jspecify.annotations.Nullable;
 
 /** What reading a file gave. Each record is text such as {@code "7 title=[A] isbn=[1, 2]"}. */
 public final class Loaded implements RecordSink {

@@ -32,17 +32,17 @@ final class MultipartFiles implements Iterator<Datasets.File> {
   private String partHeaders = "";
 
   MultipartFiles(String boundary, InputStream body) {
- parts = new MultipartBody(boundary, body);
-}
+    parts = new MultipartBody(boundary, body);
+  }
 
   /** False only once the request has arrived whole. Skips the rest of the current file. */
   @Override
   public boolean hasNext() {
     try {
       if (more == null) {
- more = parts.advance();
-}
- return more;
+        more = parts.advance();
+      }
+      return more;
     } catch (IOException e) {
       throw unchecked(e);
     }
@@ -92,6 +92,8 @@ final class MultipartFiles implements Iterator<Datasets.File> {
   }
 
   private static RuntimeException unchecked(IOException fault) {
-    return fault.getCause() instanceof Failure malformed ? malformed : new UncheckedIOException(fault);
+    return fault.getCause() instanceof Failure malformed
+        ? malformed
+        : new UncheckedIOException(fault);
   }
 }

@@ -20,7 +20,8 @@ public record CommitBatch(
     implements Command<BatchReceipt> {
   @Override
   public BatchReceipt apply(ClusterState state) {
-    BatchCommit commit = new BatchCommit(upload, batch, rejected, unknown, fingerprint, 0, null, null);
+    BatchCommit commit =
+        new BatchCommit(upload, batch, rejected, unknown, fingerprint, 0, null, null);
     return state.datasets().commit(commit, null, List.of(), state);
   }
 

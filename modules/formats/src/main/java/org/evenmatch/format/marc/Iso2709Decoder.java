@@ -256,6 +256,8 @@ final class Iso2709Decoder {
   private static boolean hasUndefinedBytes(MarcRecord record) {
     return IntStream.range(0, record.firstSubfield(record.fields()))
         .anyMatch(
-            at -> ByteSearch.contains(record.bytes(), UNDEFINED_BYTE, record.start(at), record.end(at)));
+            at ->
+                ByteSearch.contains(
+                    record.bytes(), UNDEFINED_BYTE, record.start(at), record.end(at)));
   }
 }

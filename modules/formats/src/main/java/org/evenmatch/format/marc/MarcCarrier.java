@@ -44,7 +44,8 @@ final class MarcCarrier {
           "letra grande");
 
   private static final Phrases CARRIER_WORDS =
-      Phrases.union(MICROFORM_WORDS, ONLINE_WORDS, DISC_WORDS, LARGE_PRINT_WORDS, new Phrases("braille"));
+      Phrases.union(
+          MICROFORM_WORDS, ONLINE_WORDS, DISC_WORDS, LARGE_PRINT_WORDS, new Phrases("braille"));
 
   /** Starts what accompanies an item, unless it only adds up pages. */
   private static final Pattern PLUS =
@@ -228,7 +229,9 @@ final class MarcCarrier {
             };
       }
       case 340 -> name(ofLettering(text(field, "n")));
-      case 530, 776 -> hasOtherVersion = hasOtherVersion || !has(text(field, "ai"), "print", "original", "paper");
+      case 530, 776 ->
+          hasOtherVersion =
+              hasOtherVersion || !has(text(field, "ai"), "print", "original", "paper");
       case 533 -> name(ofWords(text(field, "a")));
       case 753 -> platform = platform.isEmpty() ? record.joined(field, "a") : platform;
       case 856 ->

@@ -81,7 +81,10 @@ public final class MarcOriginal {
     }
   }
 
-  /** Writes any text so that it holds no terminator or delimiter. Returns whether all of it was decoded. */
+  /**
+   * Writes any text so that it holds no terminator or delimiter. Returns whether all of it was
+   * decoded.
+   */
   static boolean writeText(String text, ByteWriter out) {
     boolean decoded = true;
     int from = 0;

@@ -1,6 +1,5 @@
 package org.evenmatch.format.marc;
 
-import org.evenmatch.record.LossyOriginals;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -18,6 +17,7 @@ import org.evenmatch.format.ReadOptions;
 import org.evenmatch.format.RejectedRecord;
 import org.evenmatch.format.chunk.ChunkBuilder;
 import org.evenmatch.format.marc.MarcRecord.Syntax;
+import org.evenmatch.record.LossyOriginals;
 import org.evenmatch.record.Originals;
 import org.evenmatch.record.Text;
 import org.jspecify.annotations.Nullable;
@@ -348,7 +348,9 @@ public final class MarcRecords {
   private void noteLoss(MarcRecord part, String id) {
     if (part.isLossy() && !latestIsLossy) {
       latestIsLossy = true;
-      records.sink().lost(new LossyOriginals(1, Objects.requireNonNullElse(records.storedId(id), id)));
+      records
+          .sink()
+          .lost(new LossyOriginals(1, Objects.requireNonNullElse(records.storedId(id), id)));
     }
   }
 

@@ -1,6 +1,7 @@
 package org.evenmatch.format.marc;
 
 import java.util.stream.Stream;
+
 /** Tells in one pass over a text whether it has any of some phrases. */
 final class Phrases {
   private final String[] phrases;
@@ -17,7 +18,8 @@ final class Phrases {
   }
 
   static Phrases union(Phrases... groups) {
-    return new Phrases(Stream.of(groups).flatMap(group -> Stream.of(group.phrases)).toArray(String[]::new));
+    return new Phrases(
+        Stream.of(groups).flatMap(group -> Stream.of(group.phrases)).toArray(String[]::new));
   }
 
   boolean anyIn(String text) {

@@ -1,6 +1,5 @@
 package org.evenmatch.format.marc;
 
-import org.evenmatch.record.LossyOriginals;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -18,6 +17,7 @@ import org.evenmatch.format.Loaded;
 import org.evenmatch.format.MarcSamples;
 import org.evenmatch.format.whole.WholeField;
 import org.evenmatch.format.whole.WholeRecord;
+import org.evenmatch.record.LossyOriginals;
 import org.evenmatch.record.RecordChunk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -90,7 +90,14 @@ class MarcOriginalTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"['x']", "{'a': 'x'}", "{'subfields': 'x'}", "{'subfields': [{'a': ['x']}]}", "{'subfields': [{'ab': 'x'}]}"})
+  @ValueSource(
+      strings = {
+        "['x']",
+        "{'a': 'x'}",
+        "{'subfields': 'x'}",
+        "{'subfields': [{'a': ['x']}]}",
+        "{'subfields': [{'ab': 'x'}]}"
+      })
   void recordsWithMalformedJsonPartsAreCounted(String note) throws IOException {
     String json =
         "{'leader': '00000nam a2200000 a 4500', 'fields': [{'001': '7'}, {'500': %s}]}"

@@ -147,9 +147,7 @@ final class BatchConfirmer {
 
   /** Confirms what it can of a bundle. */
   BundleOutcome confirmBundle(
-      Upload upload,
-      Map<String, StagedBatch> bySource,
-      @Nullable Long position) {
+      Upload upload, Map<String, StagedBatch> bySource, @Nullable Long position) {
     List<StagedBatch> located = List.copyOf(bySource.values());
     Function<FileRef, FileRef> live = onLiveNodes(located.stream().map(StagedBatch::batch));
     List<StagedBatch> staged =

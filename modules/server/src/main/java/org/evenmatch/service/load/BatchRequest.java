@@ -108,6 +108,7 @@ record BatchRequest(
         null,
         stored.saveUnread(upload, batch, gaps),
         gaps.damage(),
-        sink.untitled().isEmpty() ? null : sink.untitled(), sink.lossyOriginals());
+        sink.untitled().isEmpty() ? null : sink.untitled(),
+        sink.lossyOriginals());
   }
 }

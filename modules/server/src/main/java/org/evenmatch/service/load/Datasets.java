@@ -1,10 +1,9 @@
 package org.evenmatch.service.load;
 
-import org.apache.commons.io.input.BoundedInputStream;
-import java.io.SequenceInputStream;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.SequenceInputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
@@ -22,6 +21,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import org.apache.commons.io.input.BoundedInputStream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.MemoryBudget;
 import org.evenmatch.base.MemoryUse;
@@ -74,7 +74,9 @@ public final class Datasets {
   private static final Duration BETWEEN_LOADS = Duration.ofSeconds(2);
   private static final Duration ADMISSION = Duration.ofSeconds(20);
 
-  /** A bundle takes no more sources once it has stored this much, as one command lists its files. */
+  /**
+   * A bundle takes no more sources once it has stored this much, as one command lists its files.
+   */
   private static final int BUNDLE_BYTES = 512 << 20;
 
   /** Or once its different field names have so many characters, as one command holds them all. */
@@ -224,7 +226,7 @@ public final class Datasets {
                       .formatted(InputLimits.BUNDLED_SOURCES));
             }
             if (sink.isFull()) {
- finishedBytes += sink.bytes();
+              finishedBytes += sink.bytes();
               locate(staged, sink.finish());
               sink = new BundleSink(storage.sink(upload.id()));
             }
@@ -235,7 +237,11 @@ public final class Datasets {
             Upload own =
                 new Upload(upload.id() + "/" + n, dataset, caller.key() + "." + n, upload.node());
             BoundedInputStream bytes =
-                BoundedInputStream.builder().setInputStream(file.bytes()).setMaxCount(InputLimits.BUNDLED_FILE_BYTES + 1).setPropagateClose(false).get();
+                BoundedInputStream.builder()
+                    .setInputStream(file.bytes())
+                    .setMaxCount(InputLimits.BUNDLED_FILE_BYTES + 1)
+                    .setPropagateClose(false)
+                    .get();
             byte[] head = bytes.readNBytes(LEAST_REUSING_BYTES);
             InputStream whole = new SequenceInputStream(new ByteArrayInputStream(head), bytes);
             Iterator<File> one = List.of(new File(file.name(), whole)).iterator();
@@ -245,7 +251,9 @@ public final class Datasets {
                   BatchRequest.load(options.withSource(source), maxShrink, one, null, scratch);
               StagedBatch written;
               try (ReusableRows reusable =
-                      head.length < LEAST_REUSING_BYTES ? null : held.open(request, InputLimits.BUNDLED_SOURCES - n - 1);
+                      head.length < LEAST_REUSING_BYTES
+                          ? null
+                          : held.open(request, InputLimits.BUNDLED_SOURCES - n - 1);
                   BatchWriter writer = new BatchWriter(sink, scratch, slots, reusable)) {
                 written = request.write(own, writer, null, stored, titles(own, request), budget);
               }

@@ -69,7 +69,8 @@ final class HeldSources {
     if (latest == null || !latest.covers(source)) {
       latest = metadata.query(new HeldBatches(upload, source, following));
     }
-    List<Batch> batches = latest.held().batches().stream().filter(batch -> source.equals(batch.source())).toList();
+    List<Batch> batches =
+        latest.held().batches().stream().filter(batch -> source.equals(batch.source())).toList();
     List<FileRef> unchecked = new ArrayList<>();
     for (Batch batch : batches) {
       for (FileRef file : batch.files()) {

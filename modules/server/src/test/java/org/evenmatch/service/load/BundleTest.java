@@ -1,24 +1,25 @@
 package org.evenmatch.service.load;
 
-import org.evenmatch.dataset.Batch;
-import org.evenmatch.format.InputLimits;
-import java.util.HexFormat;
-import java.util.TreeMap;
-import java.util.Random;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Random;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.evenmatch.dataset.Batch;
+import org.evenmatch.format.InputLimits;
 import org.evenmatch.format.ReadOptions;
 import org.evenmatch.metadata.BatchReceipt;
+import org.evenmatch.metadata.CurrentSnapshot;
 import org.junit.jupiter.api.Test;
 
 class BundleTest extends DatasetsFixture {
@@ -75,9 +76,11 @@ class BundleTest extends DatasetsFixture {
 
   @Test
   void aFileOverTheLimitIsLeftOutThoughItsStartIsSound() throws IOException {
-    String rows = ("1," + "x".repeat(1021) + "\n").repeat(InputLimits.BUNDLED_FILE_BYTES / 1024 - 1);
+    String rows =
+        ("1," + "x".repeat(1021) + "\n").repeat(InputLimits.BUNDLED_FILE_BYTES / 1024 - 1);
 
-    assertThat(bundle(caller("k"), null, "a=" + rows + "2," + "y".repeat(2000), "b=" + rows)).containsOnlyKeys("b");
+    assertThat(bundle(caller("k"), null, "a=" + rows + "2," + "y".repeat(2000), "b=" + rows))
+        .containsOnlyKeys("b");
     assertThat(current()).containsOnlyKeys("b:1");
   }
 
@@ -85,10 +88,14 @@ class BundleTest extends DatasetsFixture {
   void dumpsInAnyOrderReuseTheirOwnRows() throws IOException {
     String rows = IntStream.range(0, 1000).mapToObj(i -> i + ",x\n").collect(Collectors.joining());
     bundle(caller("first"), 0.0, "a=" + rows, "b=" + rows, "c=" + rows, "d=" + rows);
-    var segments = snapshot().batches().stream().map(Batch::segments).toList();
+    var segments =
+        cluster.query(new CurrentSnapshot("d")).batches().stream().map(Batch::segments).toList();
 
-    assertThat(bundle(caller("next"), 0.0, "b=" + rows, "d=" + rows, "a=" + rows, "c=" + rows)).hasSize(4);
-    assertThat(snapshot().batches()).map(Batch::segments).containsExactlyInAnyOrderElementsOf(segments);
+    assertThat(bundle(caller("next"), 0.0, "b=" + rows, "d=" + rows, "a=" + rows, "c=" + rows))
+        .hasSize(4);
+    assertThat(cluster.query(new CurrentSnapshot("d")).batches())
+        .map(Batch::segments)
+        .containsExactlyInAnyOrderElementsOf(segments);
     assertThat(current()).hasSize(4000);
   }
 

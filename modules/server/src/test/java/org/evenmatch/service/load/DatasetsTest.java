@@ -136,7 +136,8 @@ class DatasetsTest extends DatasetsFixture {
                 1L,
                 null,
                 receipt.fingerprint(),
-                receipt.digest(), null));
+                receipt.digest(),
+                null));
     load(null, false, "1,later\n");
     cluster.setLeader("c");
     assertThat(

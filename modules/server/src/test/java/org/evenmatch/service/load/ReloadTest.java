@@ -1,36 +1,36 @@
 package org.evenmatch.service.load;
 
-import org.evenmatch.format.MarcSamples;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import java.io.ByteArrayInputStream;
-import org.evenmatch.dataset.Segment;
-import java.util.HashSet;
-import java.util.Set;
-import org.evenmatch.record.LossyOriginals;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.dataset.Batch;
 import org.evenmatch.dataset.LiveRecordsFlow;
+import org.evenmatch.dataset.Segment;
 import org.evenmatch.dataset.Snapshot;
 import org.evenmatch.files.FileNames;
 import org.evenmatch.files.FileRef;
+import org.evenmatch.format.MarcSamples;
 import org.evenmatch.format.ReadOptions;
 import org.evenmatch.metadata.BatchReceipt;
 import org.evenmatch.metadata.CurrentSnapshot;
 import org.evenmatch.metadata.ReleaseBatches;
 import org.evenmatch.partition.PartitionStore;
+import org.evenmatch.record.LossyOriginals;
 import org.evenmatch.runtime.LocalRunner;
 import org.evenmatch.task.Flow;
 import org.junit.jupiter.api.Test;
@@ -174,7 +174,10 @@ class ReloadTest extends DatasetsFixture {
     byte[] clean =
         MarcSamples.utf8(
             IntStream.range(0, 3000)
-                .mapToObj(id -> MarcSamples.book("r" + id, "245 10$aT", note + (id % 100 == 7 ? "M~ller" : "")))
+                .mapToObj(
+                    id ->
+                        MarcSamples.book(
+                            "r" + id, "245 10$aT", note + (id % 100 == 7 ? "M~ller" : "")))
                 .toArray(org.marc4j.marc.Record[]::new));
     byte[] marc = new String(clean, ISO_8859_1).replace('~', 'ü').getBytes(ISO_8859_1);
     ReadOptions options = ReadOptions.DEFAULT.withSource("s");
