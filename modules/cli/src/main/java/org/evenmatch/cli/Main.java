@@ -92,6 +92,8 @@ public final class Main {
     COMMANDS.put("published", PublishedCommand.class);
     COMMANDS.put("changes", ChangesCommand.class);
     COMMANDS.put("entity", EntityCommand.class);
+    COMMANDS.put("find", FindCommand.class);
+    COMMANDS.put("match", MatchCommand.class);
     COMMANDS.put("trim", TrimCommand.class);
 
     // Tools.

@@ -1,5 +1,7 @@
 package org.evenmatch.dataset;
 
+import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -171,6 +173,17 @@ public final class RecordLookup {
         .flatMap(some -> live(runner, snapshot, some).stream())
         .map(Hit::id)
         .collect(Collectors.toSet());
+  }
+
+  /** The rows of the live records among these ids, by their segment's {@link RowReader#nameOf}. */
+  public static Map<String, IntSet> liveRows(FileWork.Runner runner, Snapshot snapshot, List<String> ids) {
+    Map<String, IntSet> rows = new HashMap<>();
+    for (List<String> some : groups(ids, IDS_AT_ONCE)) {
+      for (Map.Entry<Segment, IntArrayList> found : locate(runner, snapshot, some)) {
+        rows.computeIfAbsent(RowReader.nameOf(found.getKey()), _ -> new IntOpenHashSet()).addAll(found.getValue());
+      }
+    }
+    return rows;
   }
 
   /** The batches that hold the live records among these ids. */

@@ -123,14 +123,14 @@ public record Segment(
   }
 
   /** Decodes the ids and the wanted fields. A field that no row has is left out. */
-  RecordChunk read(FileSource files, Predicate<String> wanted) {
+  public RecordChunk read(FileSource files, Predicate<String> wanted) {
     BitSet all = new BitSet();
     all.set(0, rows);
     return read(files, wanted, all);
   }
 
   /** The same for some rows, in their order. Of the originals, only their pages are fetched. */
-  RecordChunk read(FileSource files, Predicate<String> wanted, int[] some) {
+  public RecordChunk read(FileSource files, Predicate<String> wanted, int[] some) {
     BitSet needed = new BitSet();
     Arrays.stream(some).forEach(needed::set);
     return Chunks.select(read(files, wanted, needed), some);

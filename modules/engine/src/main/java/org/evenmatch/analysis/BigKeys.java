@@ -1,5 +1,6 @@
 package org.evenmatch.analysis;
 
+import java.util.Collection;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -26,6 +27,12 @@ public record BigKeys(long[] high, long[] low) {
     return new BigKeys(
         LongStream.concat(Arrays.stream(high), others.stream().mapToLong(Key::high)).toArray(),
         LongStream.concat(Arrays.stream(low), others.stream().mapToLong(Key::low)).toArray());
+  }
+
+  /** The {@link KeyHashes} of some keys. */
+  public int[] hashes(Collection<Key> keys, int numberedKeys) {
+    Index index = new Index();
+    return keys.stream().mapToInt(key -> KeyHashes.of(key.low(), index.find(key.high(), key.low()), numberedKeys)).toArray();
   }
 
   /** Finds keys' numbers. Nearly every look-up misses, so the table is sparse. */

@@ -1,5 +1,7 @@
 package org.evenmatch.analysis;
 
+import java.util.function.LongConsumer;
+import org.evenmatch.base.Waits;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -31,20 +33,29 @@ public final class ChunkSlicer {
       Preparer preparer,
       RecordChunk chunk,
       BiConsumer<Column, PreparedChunk> listener) {
+    slice(preparer, chunk, () -> context.progress(0), context::needs, listener);
+  }
+
+  /** The same outside a task. */
+  public static void prepare(Preparer preparer, RecordChunk chunk, BiConsumer<Column, PreparedChunk> listener) {
+    slice(preparer, chunk, Waits::checkInterrupt, _ -> {}, listener);
+  }
+
+  private static void slice(Preparer preparer, RecordChunk chunk, Runnable check, LongConsumer needs, BiConsumer<Column, PreparedChunk> listener) {
     long bytes =
         1 + preparer.growth() * chunk.fields().values().stream().mapToLong(Column::byteSize).sum();
     int rows = Math.clamp(BYTES * chunk.rows() / bytes, 1, ROWS);
     for (int from = 0; from < chunk.rows(); ) {
       RecordChunk slice = rows(chunk, from, Math.min(chunk.rows(), from + rows));
-      PreparedChunk prepared = preparer.prepare(slice, () -> context.progress(0));
+      PreparedChunk prepared = preparer.prepare(slice, check);
       long keys = prepared.keyCount();
       if (keys > KEYS && slice.rows() > 1) {
         rows = slice.rows() / 2;
         continue;
       }
-      context.needs(HEAP_PER_KEY * keys);
+      needs.accept(HEAP_PER_KEY * keys);
       listener.accept(slice.ids(), prepared);
-      context.progress(0);
+      check.run();
       from += slice.rows();
       rows =
           keys < KEYS / 4

@@ -76,6 +76,7 @@ public final class Api implements AutoCloseable {
             new ResultRoutes(services).routes(),
             new RecordRoutes(services).routes(),
             new CatalogueRoutes(services, datasets).routes(),
+            new SearchRoutes(services).routes(),
             Assets.routes())
         .flatMap(List::stream)
         .map(route -> route.changes() ? needingDisk(route, services) : route)

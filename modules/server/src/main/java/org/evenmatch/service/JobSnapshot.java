@@ -36,13 +36,13 @@ public final class JobSnapshot {
   private volatile @Nullable Fetched whole;
   private volatile boolean overlapping;
 
-  JobSnapshot(Metadata metadata, String pin) {
+  public JobSnapshot(Metadata metadata, String pin) {
     this.metadata = metadata;
     this.pin = pin;
   }
 
   /** All batches. They are fetched again only after a compaction, which may have moved them. */
-  Snapshot get() {
+  public Snapshot get() {
     long compactions = metadata.query(new CountCompactions());
     Fetched fetched = whole;
     if (fetched == null || fetched.compactions() != compactions) {

@@ -1,5 +1,6 @@
 package org.evenmatch.service;
 
+import org.evenmatch.files.FileWork;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -47,6 +48,11 @@ public final class Results {
   public Results(CommittedJobs committed, ResultCalls calls) {
     this.committed = committed;
     this.calls = calls;
+  }
+
+  /** Runs work that reads whole files on their holders. */
+  public FileWork.Runner holders() {
+    return calls.forWholeFiles();
   }
 
   /** Opens the job that a reader holds. */

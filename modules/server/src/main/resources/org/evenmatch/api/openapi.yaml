@@ -699,6 +699,61 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Table"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/datasets/{dataset}/find:
+    get:
+      operationId: find
+      summary: The published records whose fields have some words, as id, entity_id and the fields
+      parameters:
+        - $ref: "#/components/parameters/dataset"
+        - name: where
+          in: query
+          required: true
+          description: FIELD=TEXT. The field must have all words of the text, after fold. All terms must hold.
+          schema: {type: array, items: {type: string}}
+        - name: limit
+          in: query
+          description: The most records to give.
+          schema: {type: integer, minimum: 1}
+        - name: after
+          in: query
+          description: The id of the last record of the page before.
+          schema: {type: string}
+        - $ref: "#/components/parameters/publication"
+        - $ref: "#/components/parameters/format"
+        - $ref: "#/components/parameters/resume"
+      responses:
+        "200": {$ref: "#/components/responses/Table"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/datasets/{dataset}/match:
+    post:
+      operationId: match
+      summary: The published records that the files' records would match, as id, match_id, entity_id and score
+      description: Nothing is saved. The files may hold 10,000 records.
+      parameters:
+        - $ref: "#/components/parameters/dataset"
+        - $ref: "#/components/parameters/file_name"
+        - name: input_format
+          in: query
+          description: The format of the files, as for a load. By default each file's extension decides.
+          schema: {type: string}
+        - name: min_score
+          in: query
+          description: The lowest score. By default it is the published job's threshold.
+          schema: {type: number}
+        - $ref: "#/components/parameters/id"
+        - $ref: "#/components/parameters/source"
+        - $ref: "#/components/parameters/encoding"
+        - $ref: "#/components/parameters/delimiter"
+        - $ref: "#/components/parameters/skip_rows"
+        - $ref: "#/components/parameters/oai_prefix"
+        - $ref: "#/components/parameters/footer_bytes"
+        - $ref: "#/components/parameters/publication"
+        - $ref: "#/components/parameters/format"
+        - $ref: "#/components/parameters/resume"
+      requestBody: {$ref: "#/components/requestBodies/Files"}
+      responses:
+        "200": {$ref: "#/components/responses/Table"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/datasets/{dataset}/published/parts:
     get:
       operationId: publishedParts

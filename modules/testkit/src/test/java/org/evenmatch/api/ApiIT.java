@@ -55,7 +55,7 @@ class ApiIT {
       compare:
         - {field: year, levels: [{exact: true, weight: 2.5}], else: -4}
       """;
-  private static final String CATALOGUE_PATHS = ".*/(revert|trim|publi|changes|entity).*";
+  private static final String CATALOGUE_PATHS = ".*/(revert|trim|publi|find|match|changes|entity).*";
   private static final List<String> PAIRS =
       List.of("a,\"b,\"\"2\",2.5", "c,d,2.5", MARKUP + ",a,-4", MARKUP + ",\"b,\"\"2\",-4");
 
@@ -328,6 +328,9 @@ class ApiIT {
             "1");
     for (String name : description.parameters(operation, "query")) {
       call = call.with(name, values.get(name));
+    }
+    if (path.endsWith("/find")) {
+      return call.with("where", "id=a");
     }
     if (path.endsWith("/undo")) {
       return call.with("source", "lib");

@@ -1,5 +1,10 @@
 package org.evenmatch.service.catalogue;
 
+import java.util.function.Consumer;
+import org.evenmatch.files.FileWork;
+import org.evenmatch.service.JobSnapshot;
+import org.evenmatch.catalogue.search.PublishedRecords;
+import org.evenmatch.catalogue.search.PublishedRules;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import java.util.List;
@@ -32,6 +37,8 @@ public final class Publications {
 
   private record Known(ReferencesVersion.Answer version, Catalogue catalogue) {}
 
+  private record Searchable(JobSnapshot snapshot, PublishedRules rules) {}
+
   private record Range(String file, int offset, int length) {}
 
   private final Cluster cluster;
@@ -40,6 +47,8 @@ public final class Publications {
   private final Cache<String, Known> catalogues =
       Caffeine.newBuilder().maximumSize(CATALOGUES_KEPT).executor(Runnable::run).build();
   private final Cache<Catalogue.Kept, PublishedEntities> editions =
+      Caffeine.newBuilder().maximumSize(EDITIONS_KEPT).softValues().executor(Runnable::run).build();
+  private final Cache<Catalogue.Kept, Searchable> searchable =
       Caffeine.newBuilder().maximumSize(EDITIONS_KEPT).softValues().executor(Runnable::run).build();
   private final Cache<Range, byte[]> pages;
 
@@ -111,6 +120,27 @@ public final class Publications {
         .query(
             new PinnedSnapshot(
                 StoredCatalogue.pin(catalogue.dataset(), catalogue.edition(number))));
+  }
+
+  /** Searches the records of one of the latest two publications. */
+  public void search(Catalogue catalogue, long number, FileWork.Runner holders, Consumer<PublishedRecords> search) {
+    Catalogue.Kept edition = catalogue.edition(number);
+    PublishedEntities entities = open(catalogue, number).through(this::readCached);
+    Searchable opened = cached(searchable, edition, () -> new Searchable(
+        new JobSnapshot(cluster.metadata(), StoredCatalogue.pin(catalogue.dataset(), edition)),
+        PublishedRules.read(files, entities.jobFile(), edition.job().keys())));
+    Snapshot snapshot = null;
+    try {
+      snapshot = opened.snapshot().get();
+      search.accept(new PublishedRecords(snapshot, entities, opened.rules(), holders));
+    } catch (Failure failure) {
+      // A search holds nothing, so a later publication or a compaction may free its files.
+      if ((failure.kind() == Failure.Kind.DAMAGED || failure.kind() == Failure.Kind.NOT_FOUND)
+          && (!catalogue(catalogue.dataset()).files().contains(edition.file()) || !opened.snapshot().get().equals(snapshot))) {
+        throw Failure.notNow("the published records were moved or replaced during this read; read again");
+      }
+      throw failure;
+    }
   }
 
   private byte[] readCached(FileRef file, int offset, int length) {

@@ -1,5 +1,11 @@
 package org.evenmatch.service.catalogue;
 
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.evenmatch.catalogue.PublishedKeys;
+import org.evenmatch.match.StoredResult;
+import java.util.stream.Stream;
 import java.time.InstantSource;
 import java.util.LinkedHashSet;
 import java.util.Objects;
@@ -85,9 +91,10 @@ public final class Publisher {
   /** Makes a job's entities the next publication of its data set, unless they are the latest. */
   public PublicationInfo publish(String jobId, double maxChurn, Caller caller) {
     Catalogue.checkMaxChurn(maxChurn);
-    String dataset = committed.open(jobId).spec().dataset();
+    StoredResult result = committed.open(jobId).stored();
+ String dataset = result.spec().dataset();
     PinPosition.Answer pin = cluster.metadata().query(new PinPosition(jobId));
-    PublishedJob job = new PublishedJob(jobId, pin.position(), pin.lastChange());
+    PublishedJob job = new PublishedJob(jobId, pin.position(), pin.lastChange(), PublishedKeys.of(result));
     Set<String> runKeys = new LinkedHashSet<>();
     PublicationInfo published =
         change(
@@ -110,7 +117,7 @@ public final class Publisher {
               runKeys.add(key);
               PreparedEdition next = prepare(key, jobId, catalogue);
               return new StoredCatalogue.Next(
-                  catalogue.publish(job, next, maxChurn, clock.millis(), store), next.files(store));
+                  catalogue.publish(job, next, maxChurn, clock.millis(), store), filesOf(next, job));
             });
     runKeys.forEach(runs::discard);
     return Objects.requireNonNull(published);
@@ -142,6 +149,16 @@ public final class Publisher {
         caller,
         "drop the publications",
         catalogue -> new StoredCatalogue.Next(catalogue.drop()));
+  }
+
+  /** An edition also keeps its job's key hashes. */
+  private Map<FileRef, List<FileRef>> filesOf(PreparedEdition next, PublishedJob job) {
+    Map<FileRef, List<FileRef>> files = new LinkedHashMap<>(next.files(store));
+    PublishedKeys keys = job.keys();
+    if (keys != null) {
+      files.merge(next.edition(), keys.files(store), (own, more) -> Stream.concat(own.stream(), more.stream()).toList());
+    }
+    return files;
   }
 
   private PreparedEdition prepare(String key, String job, Catalogue catalogue) {

@@ -1,0 +1,119 @@
+package org.evenmatch.catalogue.search;
+
+import java.util.ArrayList;
+import java.util.function.BiPredicate;
+import java.util.Collections;
+import java.util.Comparator;
+import org.evenmatch.base.Failure;
+import org.evenmatch.files.FileRange;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import org.evenmatch.job.JobSpec;
+import org.evenmatch.analysis.Key;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import java.io.OutputStream;
+import org.evenmatch.base.Parallel;
+import org.evenmatch.record.RecordChunk;
+import org.evenmatch.format.output.RowWriter;
+import org.evenmatch.dataset.Segment;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.evenmatch.format.output.TableFormat;
+import java.util.TreeSet;
+/** The pairs that the published job would find between new records and the published ones. */
+public final class MatchSearch {
+  private static final int MOST_MATCHES = 250_000;
+
+  /** So many segments' hashes take a few milliseconds to probe. */
+  private static final int PROBED_TOGETHER = 16;
+
+  private record Found(int record, String id, double score, Segment segment, int row) {}
+
+  private MatchSearch() {}
+
+  /**
+   * Writes the matches in the order of the new records, and the best of each first. Any refusal
+   * comes before the first byte. The stream stays open.
+   *
+   * @param minScore null for the job's threshold
+   */
+  public static void write(PublishedRecords published, NewRecords records, @Nullable Double minScore, TableFormat format, OutputStream out) {
+    JobSpec job = published.rules().job();
+    List<RecordChunk> chunks = records.live();
+    requireFields(job, chunks);
+    NewRecordScorer scorer = new NewRecordScorer(job, chunks);
+    List<Found> matches = matches(published, scorer, Objects.requireNonNullElse(minScore, job.threshold()));
+    RowWriter rows = format.open(List.of("id", "match_id", "entity_id"), "score", out);
+    for (Found match : matches) {
+      rows.text(scorer.id(match.record()));
+      rows.text(match.id());
+      rows.text(published.entityOf(match.id()));
+      rows.number(match.score());
+      rows.endRow();
+    }
+    rows.finish();
+  }
+
+  /** A file with other headings would seem to match nothing. */
+  private static void requireFields(JobSpec job, List<RecordChunk> chunks) {
+    Set<String> read = job.loadedFields();
+    if (!chunks.isEmpty() && !read.contains(JobSpec.ID) && chunks.stream().allMatch(chunk -> Collections.disjoint(chunk.fields().keySet(), read))) {
+      throw Failure.badInput("the records have none of the fields that the published job reads: " + String.join(", ", new TreeSet<>(read)));
+    }
+  }
+
+  private static List<Found> matches(PublishedRecords published, NewRecordScorer scorer, double minScore) {
+    List<Found> matches = new ArrayList<>();
+    published.visit(candidates(published, scorer.keys()), (segment, found) -> {
+      scorer.score(found.chunk(), (record, row, score) -> {
+        if (score >= minScore) {
+          if (matches.size() == MOST_MATCHES) {
+            throw NewRecords.tooMuch(MOST_MATCHES, "pairs that reach the lowest score");
+          }
+          matches.add(new Found(record, found.ids().text(row), score, segment, found.rows()[row]));
+        }
+      });
+      return true;
+    });
+    BiPredicate<Segment, Integer> live = published.liveAmong(matches.stream().map(Found::id).distinct().toList());
+    matches.removeIf(match -> !live.test(match.segment(), match.row()));
+    matches.sort(Comparator.comparingInt(Found::record).thenComparingDouble(match -> -match.score()).thenComparing(Found::id));
+    return matches;
+  }
+
+  /** Searches that give every published record with one of the keys, and a few other rows. */
+  private static List<SegmentSearch> candidates(PublishedRecords published, Set<Key> keys) {
+    if (keys.isEmpty()) {
+      return List.of();
+    }
+    PublishedRules rules = published.rules();
+    List<String> fields = List.copyOf(rules.job().loadedFields());
+    long[] lows = keys.stream().mapToLong(Key::low).sorted().toArray();
+    List<SegmentSearch> unhashed = new ArrayList<>();
+    Map<String, List<Segment>> byHashFile = new LinkedHashMap<>();
+    for (Segment segment : published.segments()) {
+      FileRange hashes = rules.hashesOf(segment);
+      if (hashes == null) {
+        unhashed.add(new SegmentSearch.WithKeys(segment, fields, rules.jobFile(), lows));
+      } else {
+        byHashFile.computeIfAbsent(hashes.file().name(), _ -> new ArrayList<>()).add(segment);
+      }
+    }
+    int[] wanted = rules.hashesOf(keys);
+    List<List<Segment>> groups = byHashFile.values().stream().flatMap(all -> all.stream().gather(Gatherers.windowFixed(PROBED_TOGETHER))).toList();
+    List<List<SegmentSearch>> probed = Parallel.map(groups, published.holders().atOnce(), group -> probe(published, group, wanted, fields));
+    return Stream.concat(probed.stream().flatMap(List::stream), unhashed.stream()).toList();
+  }
+
+  private static List<SegmentSearch> probe(PublishedRecords published, List<Segment> segments, int[] wanted, List<String> fields) {
+    List<ProbeKeyHashes.Hashed> hashed = segments.stream()
+        .map(each -> new ProbeKeyHashes.Hashed(Objects.requireNonNull(published.rules().hashesOf(each)), each.rows())).toList();
+    List<int[]> rows = published.holders().run(new ProbeKeyHashes(hashed, wanted)).rows();
+    return IntStream.range(0, segments.size()).filter(at -> rows.get(at).length > 0)
+        .<SegmentSearch>mapToObj(at -> new SegmentSearch.At(segments.get(at), fields, rows.get(at))).toList();
+  }
+}

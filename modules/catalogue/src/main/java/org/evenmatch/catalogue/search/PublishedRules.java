@@ -1,0 +1,34 @@
+package org.evenmatch.catalogue.search;
+
+import java.util.Collection;
+import org.evenmatch.files.FileRange;
+import org.evenmatch.files.FileSource;
+import org.evenmatch.job.JobFile;
+import org.evenmatch.job.JobSpec;
+import org.evenmatch.analysis.Key;
+import org.jspecify.annotations.Nullable;
+import org.evenmatch.catalogue.PublishedKeys;
+import org.evenmatch.dataset.RowReader;
+import org.evenmatch.dataset.Segment;
+import org.evenmatch.match.StoredAnalysis;
+/**
+ * The rules of a published job.
+ *
+ * @param analysis null if the job left no key hashes that this release can use
+ */
+public record PublishedRules(String jobFile, JobSpec job, @Nullable StoredAnalysis analysis) {
+  public static PublishedRules read(FileSource files, String jobFile, @Nullable PublishedKeys keys) {
+    JobSpec job = JobFile.parse(jobFile);
+    return new PublishedRules(jobFile, job, keys == null ? null : keys.read(files, job).orElse(null));
+  }
+
+  /** Null also for a segment that a compaction has moved since the job. */
+  @Nullable FileRange hashesOf(Segment segment) {
+    return analysis == null ? null : analysis.hashes().get(RowReader.nameOf(segment));
+  }
+
+  /** What stands for some keys in the stored hashes. */
+  int[] hashesOf(Collection<Key> keys) {
+    return analysis == null ? new int[0] : analysis.big().hashes(keys, analysis.numberedKeys());
+  }
+}

@@ -1,0 +1,50 @@
+package org.evenmatch.job;
+
+import java.util.Arrays;
+import org.evenmatch.base.ByteWriter;
+import org.evenmatch.record.Column;
+import org.evenmatch.base.Failure;
+import java.util.List;
+import java.nio.charset.StandardCharsets;
+/** Finds the rows that have all words of a text, after {@code fold}. It serves one thread. */
+public final class WordQuery {
+  private final List<byte[]> words;
+  private final ByteWriter folded = new ByteWriter();
+
+  /** Refuses a text without words. */
+  public WordQuery(String text) {
+    byte[] utf8 = text.getBytes(StandardCharsets.UTF_8);
+    Fold.fold(utf8, 0, utf8.length, folded);
+    if (folded.size() == 0) {
+      throw Failure.badInput("'" + text + "' has no word to search for");
+    }
+    words = Arrays.stream(new String(folded.toArray(), StandardCharsets.UTF_8).split(" ", -1))
+        .distinct().map(word -> word.getBytes(StandardCharsets.UTF_8)).toList();
+  }
+
+  /** The words may lie in different values of a list. */
+  public boolean matches(Column column, int row) {
+    folded.truncate(0);
+    for (int value = column.rowStarts()[row]; value < column.rowStarts()[row + 1]; value++) {
+      Fold.fold(column.bytes(), column.start(value), column.start(value + 1), folded);
+      folded.writeByte(' ');
+    }
+    for (byte[] word : words) {
+      if (!has(word)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private boolean has(byte[] word) {
+    byte[] text = folded.array();
+    for (int at = 0; at + word.length < folded.size(); at++) {
+      if (text[at] == word[0] && text[at + word.length] == ' ' && (at == 0 || text[at - 1] == ' ')
+          && Arrays.equals(text, at, at + word.length, word, 0, word.length)) {
+        return true;
+      }
+    }
+    return false;
+  }
+}
