@@ -1,6 +1,7 @@
 package org.evenmatch.catalogue;
 
 import org.jspecify.annotations.Nullable;
+
 /**
  * What a catalogue must know of a job to keep publications in order.
  *
@@ -8,7 +9,8 @@ import org.jspecify.annotations.Nullable;
  * @param lastChange the position of the last load, delete or undo that the job saw
  * @param keys null if the job stored no key hashes, as before release 0.6.0
  */
-public record PublishedJob(String id, long position, long lastChange, @Nullable PublishedKeys keys) {
+public record PublishedJob(
+    String id, long position, long lastChange, @Nullable PublishedKeys keys) {
   /** A job without key hashes. */
   public PublishedJob(String id, long position, long lastChange) {
     this(id, position, lastChange, null);

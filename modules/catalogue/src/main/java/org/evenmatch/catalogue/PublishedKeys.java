@@ -1,38 +1,54 @@
 package org.evenmatch.catalogue;
 
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
 import org.evenmatch.files.FileRange;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSource;
 import org.evenmatch.job.JobSpec;
 import org.evenmatch.job.KeyHash;
-import java.util.List;
-import org.evenmatch.match.MatchResult;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
 import org.evenmatch.job.Revisions;
+import org.evenmatch.match.MatchResult;
 import org.evenmatch.match.StoredAnalysis;
 import org.evenmatch.match.StoredResult;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Where a published job's key hashes are, and how they were made.
  *
  * @param analysis the job's {@link StoredAnalysis}, of whose files only the hashes are kept
+ * @param complete whether every live row of a hashed segment has hashes. A job that found no change
+ *     keeps its parent's, although an undo may have revived equal rows that those lack.
  */
-public record PublishedKeys(FileRef analysis, KeyHash keyHash, Revisions revisions) {
+public record PublishedKeys(
+    FileRef analysis, KeyHash keyHash, Revisions revisions, boolean complete) {
   /** Null if the job stored no key hashes. */
   public static @Nullable PublishedKeys of(StoredResult job) {
     MatchResult.Analysis analysis = job.result().analysis();
-    return analysis == null ? null : new PublishedKeys(analysis.file(), job.spec().keyHash(), job.manifest().revisions());
+    return analysis == null
+        ? null
+        : new PublishedKeys(
+            analysis.file(),
+            job.spec().keyHash(),
+            job.manifest().revisions(),
+            !Objects.equals(job.result().origin().changedRecords(), 0L));
   }
 
   /** The files that a publication must keep. */
   public List<FileRef> files(FileSource files) {
-    Stream<FileRef> hashes = StoredAnalysis.read(files, analysis).stream().flatMap(stored -> stored.hashes().values().stream()).map(FileRange::file);
+    Stream<FileRef> hashes =
+        StoredAnalysis.read(files, analysis).stream()
+            .flatMap(stored -> stored.hashes().values().stream())
+            .map(FileRange::file);
     return Stream.concat(Stream.of(analysis), hashes).distinct().toList();
   }
 
   /** Empty if this release would give the job's records other keys. */
   public Optional<StoredAnalysis> read(FileSource files, JobSpec job) {
-    return keyHash == job.keyHash() && revisions.reproduce(job) ? StoredAnalysis.read(files, analysis) : Optional.empty();
+    return keyHash == job.keyHash() && revisions.reproduce(job)
+        ? StoredAnalysis.read(files, analysis)
+        : Optional.empty();
   }
 }

@@ -1,7 +1,7 @@
 package org.evenmatch.cli;
 
-import org.jspecify.annotations.Nullable;
 import org.evenmatch.format.ReadOptions;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The options that say how input files are read. */

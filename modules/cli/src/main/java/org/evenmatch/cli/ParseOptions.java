@@ -7,8 +7,9 @@ import picocli.CommandLine.Option;
 
 /** The options that say how input files are read, but for their format. */
 class ParseOptions {
- static final String FORMATS = "csv, spark-csv, quoted-csv, tsv, plain-tsv, jsonl, json, parquet, marc, marcxml, marc-json"
- + " or mrk. Default: by the extension.";
+  static final String FORMATS =
+      "csv, spark-csv, quoted-csv, tsv, plain-tsv, jsonl, json, parquet, marc, marcxml, marc-json"
+          + " or mrk. Default: by the extension.";
 
   @Option(
       names = "--id",

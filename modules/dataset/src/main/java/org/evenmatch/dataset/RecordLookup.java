@@ -1,8 +1,8 @@
 package org.evenmatch.dataset;
 
-import it.unimi.dsi.fastutil.ints.IntSet;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -176,11 +176,13 @@ public final class RecordLookup {
   }
 
   /** The rows of the live records among these ids, by their segment's {@link RowReader#nameOf}. */
-  public static Map<String, IntSet> liveRows(FileWork.Runner runner, Snapshot snapshot, List<String> ids) {
+  public static Map<String, IntSet> liveRows(
+      FileWork.Runner runner, Snapshot snapshot, List<String> ids) {
     Map<String, IntSet> rows = new HashMap<>();
     for (List<String> some : groups(ids, IDS_AT_ONCE)) {
       for (Map.Entry<Segment, IntArrayList> found : locate(runner, snapshot, some)) {
-        rows.computeIfAbsent(RowReader.nameOf(found.getKey()), _ -> new IntOpenHashSet()).addAll(found.getValue());
+        rows.computeIfAbsent(RowReader.nameOf(found.getKey()), _ -> new IntOpenHashSet())
+            .addAll(found.getValue());
       }
     }
     return rows;

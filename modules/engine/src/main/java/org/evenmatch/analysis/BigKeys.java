@@ -1,7 +1,7 @@
 package org.evenmatch.analysis;
 
-import java.util.Collection;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.evenmatch.analysis.change.KeyHashes;
@@ -32,7 +32,9 @@ public record BigKeys(long[] high, long[] low) {
   /** The {@link KeyHashes} of some keys. */
   public int[] hashes(Collection<Key> keys, int numberedKeys) {
     Index index = new Index();
-    return keys.stream().mapToInt(key -> KeyHashes.of(key.low(), index.find(key.high(), key.low()), numberedKeys)).toArray();
+    return keys.stream()
+        .mapToInt(key -> KeyHashes.of(key.low(), index.find(key.high(), key.low()), numberedKeys))
+        .toArray();
   }
 
   /** Finds keys' numbers. Nearly every look-up misses, so the table is sparse. */

@@ -1,13 +1,13 @@
 package org.evenmatch.analysis;
 
-import java.util.function.LongConsumer;
-import org.evenmatch.base.Waits;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.function.LongConsumer;
 import org.evenmatch.base.Failure;
+import org.evenmatch.base.Waits;
 import org.evenmatch.job.PreparedChunk;
 import org.evenmatch.job.Preparer;
 import org.evenmatch.record.Column;
@@ -37,11 +37,17 @@ public final class ChunkSlicer {
   }
 
   /** The same outside a task. */
-  public static void prepare(Preparer preparer, RecordChunk chunk, BiConsumer<Column, PreparedChunk> listener) {
+  public static void prepare(
+      Preparer preparer, RecordChunk chunk, BiConsumer<Column, PreparedChunk> listener) {
     slice(preparer, chunk, Waits::checkInterrupt, _ -> {}, listener);
   }
 
-  private static void slice(Preparer preparer, RecordChunk chunk, Runnable check, LongConsumer needs, BiConsumer<Column, PreparedChunk> listener) {
+  private static void slice(
+      Preparer preparer,
+      RecordChunk chunk,
+      Runnable check,
+      LongConsumer needs,
+      BiConsumer<Column, PreparedChunk> listener) {
     long bytes =
         1 + preparer.growth() * chunk.fields().values().stream().mapToLong(Column::byteSize).sum();
     int rows = Math.clamp(BYTES * chunk.rows() / bytes, 1, ROWS);

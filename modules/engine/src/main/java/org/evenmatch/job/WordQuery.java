@@ -1,11 +1,12 @@
 package org.evenmatch.job;
 
-import java.util.Arrays;
-import org.evenmatch.base.ByteWriter;
-import org.evenmatch.record.Column;
-import org.evenmatch.base.Failure;
-import java.util.List;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.List;
+import org.evenmatch.base.ByteWriter;
+import org.evenmatch.base.Failure;
+import org.evenmatch.record.Column;
+
 /** Finds the rows that have all words of a text, after {@code fold}. It serves one thread. */
 public final class WordQuery {
   private final List<byte[]> words;
@@ -18,8 +19,11 @@ public final class WordQuery {
     if (folded.size() == 0) {
       throw Failure.badInput("'" + text + "' has no word to search for");
     }
-    words = Arrays.stream(new String(folded.toArray(), StandardCharsets.UTF_8).split(" ", -1))
-        .distinct().map(word -> word.getBytes(StandardCharsets.UTF_8)).toList();
+    words =
+        Arrays.stream(new String(folded.toArray(), StandardCharsets.UTF_8).split(" ", -1))
+            .distinct()
+            .map(word -> word.getBytes(StandardCharsets.UTF_8))
+            .toList();
   }
 
   /** The words may lie in different values of a list. */
@@ -40,7 +44,9 @@ public final class WordQuery {
   private boolean has(byte[] word) {
     byte[] text = folded.array();
     for (int at = 0; at + word.length < folded.size(); at++) {
-      if (text[at] == word[0] && text[at + word.length] == ' ' && (at == 0 || text[at - 1] == ' ')
+      if (text[at] == word[0]
+          && text[at + word.length] == ' '
+          && (at == 0 || text[at - 1] == ' ')
           && Arrays.equals(text, at, at + word.length, word, 0, word.length)) {
         return true;
       }

@@ -1,5 +1,6 @@
 package org.evenmatch.api;
 
+import org.evenmatch.base.MemoryBudget;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -55,7 +56,7 @@ final class ApiRequest {
     this.running = running;
     this.variables = variables;
     decode(Objects.requireNonNullElse(request.getHttpURI().getQuery(), ""));
-    if (route.takesForm()) {
+    if (route.takesForm() && !route.parameters().contains("file")) {
       decode(textWithinShare());
     }
     for (String name : parameters.keySet()) {
@@ -82,6 +83,10 @@ final class ApiRequest {
   /** Call it before a long wait. */
   void giveShareBack() {
     running.giveShareBack();
+  }
+
+  MemoryBudget budget() {
+    return running.budget();
   }
 
   boolean readOnly() {

@@ -1,5 +1,6 @@
 package org.evenmatch.api;
 
+import org.evenmatch.task.Task;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
@@ -79,6 +80,10 @@ final class RunningRequest implements AutoCloseable {
       share = taken;
       startChecks();
     }
+  }
+
+  MemoryBudget budget() {
+    return memory.budget();
   }
 
   synchronized void giveShareBack() {

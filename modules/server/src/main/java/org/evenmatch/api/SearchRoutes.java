@@ -1,22 +1,24 @@
 package org.evenmatch.api;
 
-import org.evenmatch.catalogue.Catalogue;
-import org.evenmatch.service.load.Datasets;
-import java.util.function.Function;
-import java.util.HashSet;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
-import org.evenmatch.catalogue.search.MatchSearch;
-import org.evenmatch.base.MemoryUse;
-import org.evenmatch.catalogue.search.NewRecords;
 import java.util.Objects;
-import java.io.OutputStream;
-import org.evenmatch.catalogue.search.PublishedRecords;
-import org.evenmatch.format.ReadOptions;
 import java.util.Set;
-import org.evenmatch.format.output.TableFormat;
+import java.util.function.Function;
+import org.evenmatch.base.MemoryUse;
+import org.evenmatch.catalogue.Catalogue;
+import org.evenmatch.catalogue.search.MatchSearch;
+import org.evenmatch.catalogue.search.NewRecords;
+import org.evenmatch.catalogue.search.PublishedRecords;
 import org.evenmatch.catalogue.search.WordSearch;
+import org.evenmatch.format.ReadOptions;
+import org.evenmatch.format.output.TableFormat;
+import org.evenmatch.service.load.Datasets;
+
 /** Searching the published records, by words or by new records. */
 final class SearchRoutes {
   private interface Search {
@@ -31,36 +33,67 @@ final class SearchRoutes {
 
   List<Route> routes() {
     Set<String> matching = new HashSet<>(ReadOptions.PARSE_PARAMETERS);
-    matching.addAll(List.of("input_format", "source", "file", "footer_bytes", "min_score", "publication", "resume"));
+    matching.addAll(
+        List.of(
+            "input_format",
+            "source",
+            "file",
+            "footer_bytes",
+            "min_score",
+            "publication",
+            "resume"));
     return List.of(
-        Route.get("/v1/datasets/{dataset}/find", this::find).taking("where", "after", "limit", "publication", "format", "resume"),
+        Route.get("/v1/datasets/{dataset}/find", this::find)
+            .taking("where", "after", "limit", "publication", "format", "resume"),
         new Route("POST", "/v1/datasets/{dataset}/match", false, false, matching, this::match));
   }
 
   private Download find(ApiRequest request) {
     int limit = request.integer("limit", Integer.MAX_VALUE, 1, Integer.MAX_VALUE);
-    return table(request).apply((published, format, out) -> new WordSearch(published, request.all("where"), request.optional("after"), limit).write(format, out));
+    return table(request)
+        .apply(
+            (published, format, out) ->
+                new WordSearch(published, request.all("where"), request.optional("after"), limit)
+                    .write(format, out));
   }
 
   private Download match(ApiRequest request) throws IOException {
     Double minScore = request.number("min_score");
     Function<Search, Download> table = table(request);
-    NewRecords records = new NewRecords(ReadOptions.fromParameters(name -> request.optional(name.equals("format") ? "input_format" : name)));
+    NewRecords records =
+        new NewRecords(
+            ReadOptions.fromParameters(
+                name -> request.optional(name.equals("format") ? "input_format" : name)));
     request.takeShare(MemoryUse.EXPORT);
     for (Iterator<Datasets.File> files = request.files(); files.hasNext(); ) {
       Datasets.File file = files.next();
-      records.read(file.name(), file.bytes(), services.datasets().scratch(), services.datasets().budget());
+      records.read(
+          file.name(), file.bytes(), Path.of(System.getProperty("java.io.tmpdir")), request.budget());
     }
-    return table.apply((published, format, out) -> MatchSearch.write(published, records, minScore, format, out));
+    return table.apply(
+        (published, format, out) -> MatchSearch.write(published, records, minScore, format, out));
   }
 
   /** Fixes the publication and the format, so that either is refused before a file is read. */
   private Function<Search, Download> table(ApiRequest request) {
-    TableFormat format = TableFormat.named(Objects.requireNonNullElse(request.optional("format"), "csv"));
+    TableFormat format =
+        TableFormat.named(Objects.requireNonNullElse(request.optional("format"), "csv"));
     Catalogue catalogue = services.publications().catalogue(request.variable("dataset"));
     String asked = request.optional("publication");
-    long number = asked == null ? catalogue.latest().number() : CatalogueRoutes.number("publication", asked);
-    return search -> PartedTables.download(request, format, 1, (_, _, out) ->
-        services.publications().search(catalogue, number, services.results().holders(), published -> search.write(published, format, out)));
+    long number =
+        asked == null ? catalogue.latest().number() : CatalogueRoutes.number("publication", asked);
+    return search ->
+        PartedTables.download(
+            request,
+            format,
+            1,
+            (_, _, out) ->
+                services
+                    .publications()
+                    .search(
+                        catalogue,
+                        number,
+                        services.results().holders(),
+                        published -> search.write(published, format, out)));
   }
 }

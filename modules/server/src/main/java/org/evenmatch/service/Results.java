@@ -1,6 +1,5 @@
 package org.evenmatch.service;
 
-import org.evenmatch.files.FileWork;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -11,6 +10,7 @@ import java.util.stream.IntStream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.entity.EntityExplainer;
 import org.evenmatch.entity.EntityExplanation.Match;
+import org.evenmatch.files.FileWork;
 import org.evenmatch.metadata.RunInfo;
 import org.evenmatch.result.Manifest;
 import org.evenmatch.result.MaskedFile;

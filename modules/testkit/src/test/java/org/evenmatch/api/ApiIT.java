@@ -55,7 +55,8 @@ class ApiIT {
       compare:
         - {field: year, levels: [{exact: true, weight: 2.5}], else: -4}
       """;
-  private static final String CATALOGUE_PATHS = ".*/(revert|trim|publi|find|match|changes|entity).*";
+  private static final String CATALOGUE_PATHS =
+      ".*/(revert|trim|publi|find|match|changes|entity).*";
   private static final List<String> PAIRS =
       List.of("a,\"b,\"\"2\",2.5", "c,d,2.5", MARKUP + ",a,-4", MARKUP + ",\"b,\"\"2\",-4");
 

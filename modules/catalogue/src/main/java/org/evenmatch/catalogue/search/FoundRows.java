@@ -1,14 +1,15 @@
 package org.evenmatch.catalogue.search;
 
 import java.util.BitSet;
-import org.evenmatch.record.Column;
-import org.evenmatch.files.FileSource;
 import java.util.List;
 import java.util.Map;
-import org.evenmatch.base.Packed;
-import org.evenmatch.record.RecordChunk;
-import org.evenmatch.dataset.Segment;
 import java.util.Set;
+import org.evenmatch.base.Packed;
+import org.evenmatch.dataset.Segment;
+import org.evenmatch.files.FileSource;
+import org.evenmatch.record.Column;
+import org.evenmatch.record.RecordChunk;
+
 /** Some rows of a segment, live or dead, with their numbers in rising order. */
 record FoundRows(int[] rows, Column ids, Map<String, Column> fields) implements Packed {
   static FoundRows read(FileSource files, Segment segment, List<String> fields, int[] rows) {

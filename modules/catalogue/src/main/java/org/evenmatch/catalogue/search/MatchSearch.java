@@ -1,29 +1,30 @@
 package org.evenmatch.catalogue.search;
 
+import java.io.OutputStream;
 import java.util.ArrayList;
-import java.util.function.BiPredicate;
 import java.util.Collections;
 import java.util.Comparator;
-import org.evenmatch.base.Failure;
-import org.evenmatch.files.FileRange;
-import java.util.stream.Gatherers;
-import java.util.stream.IntStream;
-import org.evenmatch.job.JobSpec;
-import org.evenmatch.analysis.Key;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
-import java.io.OutputStream;
-import org.evenmatch.base.Parallel;
-import org.evenmatch.record.RecordChunk;
-import org.evenmatch.format.output.RowWriter;
-import org.evenmatch.dataset.Segment;
 import java.util.Set;
-import java.util.stream.Stream;
-import org.evenmatch.format.output.TableFormat;
 import java.util.TreeSet;
+import java.util.function.BiPredicate;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.evenmatch.analysis.Key;
+import org.evenmatch.base.Failure;
+import org.evenmatch.base.Parallel;
+import org.evenmatch.dataset.Segment;
+import org.evenmatch.files.FileRange;
+import org.evenmatch.format.output.RowWriter;
+import org.evenmatch.format.output.TableFormat;
+import org.evenmatch.job.JobSpec;
+import org.evenmatch.record.RecordChunk;
+import org.jspecify.annotations.Nullable;
+
 /** The pairs that the published job would find between new records and the published ones. */
 public final class MatchSearch {
   private static final int MOST_MATCHES = 250_000;
@@ -41,12 +42,18 @@ public final class MatchSearch {
    *
    * @param minScore null for the job's threshold
    */
-  public static void write(PublishedRecords published, NewRecords records, @Nullable Double minScore, TableFormat format, OutputStream out) {
+  public static void write(
+      PublishedRecords published,
+      NewRecords records,
+      @Nullable Double minScore,
+      TableFormat format,
+      OutputStream out) {
     JobSpec job = published.rules().job();
     List<RecordChunk> chunks = records.live();
     requireFields(job, chunks);
     NewRecordScorer scorer = new NewRecordScorer(job, chunks);
-    List<Found> matches = matches(published, scorer, Objects.requireNonNullElse(minScore, job.threshold()));
+    List<Found> matches =
+        matches(published, scorer, Objects.requireNonNullElse(minScore, job.threshold()));
     RowWriter rows = format.open(List.of("id", "match_id", "entity_id"), "score", out);
     for (Found match : matches) {
       rows.text(scorer.id(match.record()));
@@ -61,27 +68,41 @@ public final class MatchSearch {
   /** A file with other headings would seem to match nothing. */
   private static void requireFields(JobSpec job, List<RecordChunk> chunks) {
     Set<String> read = job.loadedFields();
-    if (!chunks.isEmpty() && !read.contains(JobSpec.ID) && chunks.stream().allMatch(chunk -> Collections.disjoint(chunk.fields().keySet(), read))) {
-      throw Failure.badInput("the records have none of the fields that the published job reads: " + String.join(", ", new TreeSet<>(read)));
+    if (!chunks.isEmpty()
+        && !read.contains(JobSpec.ID)
+        && chunks.stream().allMatch(chunk -> Collections.disjoint(chunk.fields().keySet(), read))) {
+      throw Failure.badInput(
+          "the records have none of the fields that the published job reads: "
+              + String.join(", ", new TreeSet<>(read)));
     }
   }
 
-  private static List<Found> matches(PublishedRecords published, NewRecordScorer scorer, double minScore) {
+  private static List<Found> matches(
+      PublishedRecords published, NewRecordScorer scorer, double minScore) {
     List<Found> matches = new ArrayList<>();
-    published.visit(candidates(published, scorer.keys()), (segment, found) -> {
-      scorer.score(found.chunk(), (record, row, score) -> {
-        if (score >= minScore) {
-          if (matches.size() == MOST_MATCHES) {
-            throw NewRecords.tooMuch(MOST_MATCHES, "pairs that reach the lowest score");
-          }
-          matches.add(new Found(record, found.ids().text(row), score, segment, found.rows()[row]));
-        }
-      });
-      return true;
-    });
-    BiPredicate<Segment, Integer> live = published.liveAmong(matches.stream().map(Found::id).distinct().toList());
+    published.visit(
+        candidates(published, scorer.keys()),
+        (segment, found) -> {
+          scorer.score(
+              found.chunk(),
+              (record, row, score) -> {
+                if (score >= minScore) {
+                  if (matches.size() == MOST_MATCHES) {
+                    throw NewRecords.tooMuch(MOST_MATCHES, "pairs that reach the lowest score");
+                  }
+                  matches.add(
+                      new Found(record, found.ids().text(row), score, segment, found.rows()[row]));
+                }
+              });
+          return true;
+        });
+    BiPredicate<Segment, Integer> live =
+        published.liveAmong(matches.stream().map(Found::id).distinct().toList());
     matches.removeIf(match -> !live.test(match.segment(), match.row()));
-    matches.sort(Comparator.comparingInt(Found::record).thenComparingDouble(match -> -match.score()).thenComparing(Found::id));
+    matches.sort(
+        Comparator.comparingInt(Found::record)
+            .thenComparingDouble(match -> -match.score())
+            .thenComparing(Found::id));
     return matches;
   }
 
@@ -104,16 +125,33 @@ public final class MatchSearch {
       }
     }
     int[] wanted = rules.hashesOf(keys);
-    List<List<Segment>> groups = byHashFile.values().stream().flatMap(all -> all.stream().gather(Gatherers.windowFixed(PROBED_TOGETHER))).toList();
-    List<List<SegmentSearch>> probed = Parallel.map(groups, published.holders().atOnce(), group -> probe(published, group, wanted, fields));
+    List<List<Segment>> groups =
+        byHashFile.values().stream()
+            .flatMap(all -> all.stream().gather(Gatherers.windowFixed(PROBED_TOGETHER)))
+            .toList();
+    List<List<SegmentSearch>> probed =
+        Parallel.map(
+            groups, published.holders().atOnce(), group -> probe(published, group, wanted, fields));
     return Stream.concat(probed.stream().flatMap(List::stream), unhashed.stream()).toList();
   }
 
-  private static List<SegmentSearch> probe(PublishedRecords published, List<Segment> segments, int[] wanted, List<String> fields) {
-    List<ProbeKeyHashes.Hashed> hashed = segments.stream()
-        .map(each -> new ProbeKeyHashes.Hashed(Objects.requireNonNull(published.rules().hashesOf(each)), each.rows())).toList();
-    List<int[]> rows = published.holders().run(new ProbeKeyHashes(hashed, wanted)).rows();
-    return IntStream.range(0, segments.size()).filter(at -> rows.get(at).length > 0)
-        .<SegmentSearch>mapToObj(at -> new SegmentSearch.At(segments.get(at), fields, rows.get(at))).toList();
+  private static List<SegmentSearch> probe(
+      PublishedRecords published, List<Segment> segments, int[] wanted, List<String> fields) {
+    List<ProbeKeyHashes.Hashed> hashed =
+        segments.stream()
+            .map(
+                each ->
+                    new ProbeKeyHashes.Hashed(
+                        Objects.requireNonNull(published.rules().hashesOf(each)), each.rows()))
+            .toList();
+    List<int[]> rows =
+        published
+            .holders()
+            .run(new ProbeKeyHashes(hashed, wanted, published.rules().complete()))
+            .rows();
+    return IntStream.range(0, segments.size())
+        .filter(at -> rows.get(at).length > 0)
+        .<SegmentSearch>mapToObj(at -> new SegmentSearch.At(segments.get(at), fields, rows.get(at)))
+        .toList();
   }
 }

@@ -1,26 +1,27 @@
 package org.evenmatch.catalogue.search;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import org.evenmatch.analysis.ChunkSlicer;
-import org.evenmatch.record.Column;
 import java.util.HashMap;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import java.util.stream.IntStream;
-import org.evenmatch.job.JobSpec;
-import org.evenmatch.analysis.Key;
-import org.evenmatch.job.Keys;
 import java.util.List;
 import java.util.Map;
-import org.evenmatch.score.Outcomes;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.evenmatch.analysis.ChunkSlicer;
+import org.evenmatch.analysis.Key;
+import org.evenmatch.job.JobSpec;
+import org.evenmatch.job.Keys;
 import org.evenmatch.job.PreparedChunk;
 import org.evenmatch.job.Preparer;
+import org.evenmatch.record.Column;
 import org.evenmatch.record.RecordChunk;
+import org.evenmatch.score.Outcomes;
 import org.evenmatch.score.Scorer;
 import org.evenmatch.score.Scorers;
-import java.util.Set;
+
 /** Scores new records against the stored ones with which they share a key. It serves one thread. */
 final class NewRecordScorer {
   private static final int MOST_KEYS = 250_000;
@@ -47,13 +48,19 @@ final class NewRecordScorer {
     outcomes = new Outcomes(job.model());
     List<Column[]> slices = new ArrayList<>();
     for (RecordChunk chunk : records) {
-      ChunkSlicer.prepare(preparer, chunk, (some, prepared) -> {
-        index(some, prepared);
-        slices.add(prepared.compared());
-      });
+      ChunkSlicer.prepare(
+          preparer,
+          chunk,
+          (some, prepared) -> {
+            index(some, prepared);
+            slices.add(prepared.compared());
+          });
     }
-    compared = IntStream.range(0, slices.isEmpty() ? 0 : slices.getFirst().length)
-        .mapToObj(field -> Column.concatenate(slices.stream().map(slice -> slice[field]).toList())).toList();
+    compared =
+        IntStream.range(0, slices.isEmpty() ? 0 : slices.getFirst().length)
+            .mapToObj(
+                field -> Column.concatenate(slices.stream().map(slice -> slice[field]).toList()))
+            .toList();
   }
 
   private void index(Column some, PreparedChunk prepared) {
@@ -64,7 +71,9 @@ final class NewRecordScorer {
     Keys keys = prepared.keys();
     for (int row = 0; row < some.rows(); row++) {
       for (int key = keys.rowStarts()[row]; key < keys.rowStarts()[row + 1]; key++) {
-        blocks.computeIfAbsent(new Key(keys.high()[key], keys.low()[key]), _ -> new IntArrayList(1)).add(ids.size());
+        blocks
+            .computeIfAbsent(new Key(keys.high()[key], keys.low()[key]), _ -> new IntArrayList(1))
+            .add(ids.size());
       }
       ids.add(some.text(row));
     }
@@ -80,24 +89,28 @@ final class NewRecordScorer {
 
   /** Gives each pair once, however many keys its records share. */
   void score(RecordChunk stored, Scored pairs) {
-    UsableRows.prepare(preparer, stored, (first, count, prepared) -> {
-      IntArrayList records = new IntArrayList();
-      IntArrayList rows = new IntArrayList();
-      for (int row = 0; row < count; row++) {
-        partners(prepared.keys(), row).stream().forEach(records::add);
-        while (rows.size() < records.size()) {
-          rows.add(row);
-        }
-        if (rows.size() >= PAIRS_AT_ONCE || (row == count - 1 && !rows.isEmpty())) {
-          long[] found = outcomesOf(records.toIntArray(), prepared.compared(), rows);
-          for (int pair = 0; pair < found.length; pair++) {
-            pairs.accept(records.getInt(pair), first + rows.getInt(pair), outcomes.score(found[pair]));
+    UsableRows.prepare(
+        preparer,
+        stored,
+        (first, count, prepared) -> {
+          IntArrayList records = new IntArrayList();
+          IntArrayList rows = new IntArrayList();
+          for (int row = 0; row < count; row++) {
+            partners(prepared.keys(), row).stream().forEach(records::add);
+            while (rows.size() < records.size()) {
+              rows.add(row);
+            }
+            if (rows.size() >= PAIRS_AT_ONCE || (row == count - 1 && !rows.isEmpty())) {
+              long[] found = outcomesOf(records.toIntArray(), prepared.compared(), rows);
+              for (int pair = 0; pair < found.length; pair++) {
+                pairs.accept(
+                    records.getInt(pair), first + rows.getInt(pair), outcomes.score(found[pair]));
+              }
+              records.clear();
+              rows.clear();
+            }
           }
-          records.clear();
-          rows.clear();
-        }
-      }
-    });
+        });
   }
 
   private BitSet partners(Keys keys, int row) {
@@ -119,11 +132,16 @@ final class NewRecordScorer {
     int[] used = new IntOpenHashSet(records).intStream().sorted().toArray();
     int[] left = Arrays.stream(records).map(record -> Arrays.binarySearch(used, record)).toArray();
     int[] right = rows.intStream().map(row -> used.length + row).toArray();
-    Column[] both = stored.length == 0
-        ? new Column[] {Column.missing(right[right.length - 1] + 1)}
-        : IntStream.range(0, stored.length)
-            .mapToObj(field -> Column.concatenate(List.of(compared.get(field).select(used, 0, used.length), stored[field])))
-            .toArray(Column[]::new);
+    Column[] both =
+        stored.length == 0
+            ? new Column[] {Column.missing(right[right.length - 1] + 1)}
+            : IntStream.range(0, stored.length)
+                .mapToObj(
+                    field ->
+                        Column.concatenate(
+                            List.of(
+                                compared.get(field).select(used, 0, used.length), stored[field])))
+                .toArray(Column[]::new);
     long[] found = new long[records.length];
     scorer.scorePairs(both, left, right, found.length, found);
     return found;

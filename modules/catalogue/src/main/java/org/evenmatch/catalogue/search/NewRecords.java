@@ -1,28 +1,31 @@
 package org.evenmatch.catalogue.search;
 
-import java.util.ArrayList;
-import java.util.BitSet;
-import org.evenmatch.dataset.Chunks;
-import java.util.stream.Collectors;
-import org.evenmatch.record.Column;
-import org.evenmatch.base.Failure;
-import java.util.HashMap;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import org.evenmatch.base.MemoryBudget;
-import java.nio.file.Path;
-import org.evenmatch.format.ReadOptions;
-import org.evenmatch.record.RecordChunk;
-import org.evenmatch.format.read.RecordFiles;
-import org.evenmatch.format.RecordSink;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.apache.commons.io.input.ProxyInputStream;
+import org.evenmatch.base.Failure;
+import org.evenmatch.base.MemoryBudget;
+import org.evenmatch.dataset.Chunks;
+import org.evenmatch.format.ReadOptions;
+import org.evenmatch.format.RecordSink;
+import org.evenmatch.format.read.RecordFiles;
+import org.evenmatch.record.Column;
+import org.evenmatch.record.RecordChunk;
+
 /** The records of some files, as a load of those files would leave them, in memory. */
 public final class NewRecords {
   static final int MOST_RECORDS = 10_000;
   private static final int MOST_BYTES = 16 << 20;
+  private static final int MOST_FILE_BYTES = 128 << 20;
 
   /** MARC readers insist on a source, to keep stored ids apart. Nothing is stored here. */
   private static final String NO_SOURCE = "new";
@@ -34,30 +37,55 @@ public final class NewRecords {
   private final Map<String, Place> latest = new HashMap<>();
   private long rows;
   private long bytes;
+  private long fileBytes;
+
+  /** A Parquet or zip file is spooled whole before its first record is counted. */
+  private final class Limited extends ProxyInputStream {
+    Limited(InputStream in) {
+      super(in);
+    }
+
+    @Override
+    protected void afterRead(int count) {
+      fileBytes += Math.max(0, count);
+      if (fileBytes > MOST_FILE_BYTES) {
+        throw tooMuch(MOST_FILE_BYTES >> 20, "MiB of files");
+      }
+    }
+  }
 
   public NewRecords(ReadOptions options) {
     this.options = options;
   }
 
   /** Adds a file. Refuses an unreadable record, and stops reading once a limit is passed. */
-  public void read(String name, InputStream in, Path tempDir, MemoryBudget budget) throws IOException {
-    RecordSink sink = new RecordSink() {
-      @Override
-      public void accept(RecordChunk chunk) {
-        add(chunk);
-      }
+  public void read(String name, InputStream in, Path tempDir, MemoryBudget budget)
+      throws IOException {
+    RecordSink sink =
+        new RecordSink() {
+          @Override
+          public void accept(RecordChunk chunk) {
+            add(chunk);
+          }
 
-      @Override
-      public MemoryBudget budget() {
-        return budget;
-      }
-    };
-    RecordFiles.read(name, in, options.source() == null ? options.withSource(NO_SOURCE) : options, tempDir, sink);
+          @Override
+          public MemoryBudget budget() {
+            return budget;
+          }
+        };
+    RecordFiles.read(
+        name,
+        new Limited(in),
+        options.source() == null ? options.withSource(NO_SOURCE) : options,
+        tempDir,
+        sink);
   }
 
   private void add(RecordChunk chunk) {
     rows += chunk.rows();
-    bytes += chunk.ids().writtenBytes() + chunk.fields().values().stream().mapToLong(Column::writtenBytes).sum();
+    bytes +=
+        chunk.ids().writtenBytes()
+            + chunk.fields().values().stream().mapToLong(Column::writtenBytes).sum();
     if (rows > MOST_RECORDS) {
       throw tooMuch(MOST_RECORDS, "records");
     }
@@ -82,13 +110,24 @@ public final class NewRecords {
 
   /** The last version of each record, in the order of the files. */
   List<RecordChunk> live() {
-    Map<Integer, List<Place>> byChunk = latest.values().stream().collect(Collectors.groupingBy(Place::chunk, TreeMap::new, Collectors.toList()));
+    Map<Integer, List<Place>> byChunk =
+        latest.values().stream()
+            .collect(Collectors.groupingBy(Place::chunk, TreeMap::new, Collectors.toList()));
     return byChunk.entrySet().stream()
-        .map(each -> Chunks.select(chunks.get(each.getKey()), each.getValue().stream().mapToInt(Place::row).sorted().toArray()))
+        .map(
+            each ->
+                Chunks.select(
+                    chunks.get(each.getKey()),
+                    each.getValue().stream().mapToInt(Place::row).sorted().toArray()))
         .toList();
   }
 
   static Failure tooMuch(long limit, String what) {
-    return Failure.badInput(String.format(Locale.ROOT, "match is limited to %,d %s; send fewer records at a time, or load them and run a job", limit, what));
+    return Failure.badInput(
+        String.format(
+            Locale.ROOT,
+            "match is limited to %,d %s; send fewer records at a time, or load them and run a job",
+            limit,
+            what));
   }
 }

@@ -1,26 +1,28 @@
 package org.evenmatch.catalogue.search;
 
-import org.evenmatch.dataset.Batch;
-import java.util.function.BiPredicate;
-import org.evenmatch.base.Failure;
-import org.evenmatch.files.FileWork;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiPredicate;
+import org.evenmatch.base.Failure;
 import org.evenmatch.base.Parallel;
 import org.evenmatch.catalogue.PublishedEntities;
+import org.evenmatch.dataset.Batch;
 import org.evenmatch.dataset.RecordLookup;
 import org.evenmatch.dataset.RowReader;
 import org.evenmatch.dataset.Segment;
 import org.evenmatch.dataset.Snapshot;
+import org.evenmatch.files.FileWork;
+
 /**
  * A publication, opened for searching.
  *
  * <p>Only a run can list a snapshot's dead rows, and compactions move its segments. So a search
  * looks at all stored rows, and then asks the batches' indexes which of its finds are live.
  */
-public record PublishedRecords(Snapshot snapshot, PublishedEntities entities, PublishedRules rules, FileWork.Runner holders) {
+public record PublishedRecords(
+    Snapshot snapshot, PublishedEntities entities, PublishedRules rules, FileWork.Runner holders) {
   /** What the answers that are fetched at once should take, going by those before them. */
   private static final long BYTES_AT_ONCE = 8 << 20;
 
@@ -42,7 +44,11 @@ public record PublishedRecords(Snapshot snapshot, PublishedEntities entities, Pu
   void visit(List<? extends SegmentSearch> searches, BiPredicate<Segment, FoundRows> visitor) {
     int atOnce = FIRST_AT_ONCE;
     for (int next = 0; next < searches.size(); ) {
-      List<FoundRows> answers = Parallel.map(searches.subList(next, Math.min(searches.size(), next + atOnce)), atOnce, holders::run);
+      List<FoundRows> answers =
+          Parallel.map(
+              searches.subList(next, Math.min(searches.size(), next + atOnce)),
+              atOnce,
+              holders::run);
       long largest = 1;
       for (FoundRows answer : answers) {
         if (!visitor.test(searches.get(next++).segment(), answer)) {
@@ -57,10 +63,16 @@ public record PublishedRecords(Snapshot snapshot, PublishedEntities entities, Pu
   /** Tells whether a segment's row is the live version of one of these ids. */
   BiPredicate<Segment, Integer> liveAmong(List<String> ids) {
     Map<String, IntSet> live = RecordLookup.liveRows(holders, snapshot, ids);
-    return (segment, row) -> live.getOrDefault(RowReader.nameOf(segment), IntSet.of()).contains(row.intValue());
+    return (segment, row) ->
+        live.getOrDefault(RowReader.nameOf(segment), IntSet.of()).contains(row.intValue());
   }
 
   String entityOf(String id) {
-    return entities.entityOf(id).orElseThrow(() -> new Failure(Failure.Kind.INTERNAL, "the published record " + id + " has no entity")).toString();
+    return entities
+        .entityOf(id)
+        .orElseThrow(
+            () ->
+                new Failure(Failure.Kind.INTERNAL, "the published record " + id + " has no entity"))
+        .toString();
   }
 }

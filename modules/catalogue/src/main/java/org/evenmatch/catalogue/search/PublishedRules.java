@@ -1,25 +1,33 @@
 package org.evenmatch.catalogue.search;
 
 import java.util.Collection;
+import org.evenmatch.analysis.Key;
+import org.evenmatch.catalogue.PublishedKeys;
+import org.evenmatch.dataset.RowReader;
+import org.evenmatch.dataset.Segment;
 import org.evenmatch.files.FileRange;
 import org.evenmatch.files.FileSource;
 import org.evenmatch.job.JobFile;
 import org.evenmatch.job.JobSpec;
-import org.evenmatch.analysis.Key;
-import org.jspecify.annotations.Nullable;
-import org.evenmatch.catalogue.PublishedKeys;
-import org.evenmatch.dataset.RowReader;
-import org.evenmatch.dataset.Segment;
 import org.evenmatch.match.StoredAnalysis;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The rules of a published job.
  *
  * @param analysis null if the job left no key hashes that this release can use
+ * @param complete see {@link PublishedKeys#complete}
  */
-public record PublishedRules(String jobFile, JobSpec job, @Nullable StoredAnalysis analysis) {
-  public static PublishedRules read(FileSource files, String jobFile, @Nullable PublishedKeys keys) {
+public record PublishedRules(
+    String jobFile, JobSpec job, @Nullable StoredAnalysis analysis, boolean complete) {
+  public static PublishedRules read(
+      FileSource files, String jobFile, @Nullable PublishedKeys keys) {
     JobSpec job = JobFile.parse(jobFile);
-    return new PublishedRules(jobFile, job, keys == null ? null : keys.read(files, job).orElse(null));
+    return new PublishedRules(
+        jobFile,
+        job,
+        keys == null ? null : keys.read(files, job).orElse(null),
+        keys != null && keys.complete());
   }
 
   /** Null also for a segment that a compaction has moved since the job. */

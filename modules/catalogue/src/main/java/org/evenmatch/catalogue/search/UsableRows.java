@@ -1,14 +1,17 @@
 package org.evenmatch.catalogue.search;
 
-import org.evenmatch.analysis.ChunkSlicer;
-import org.evenmatch.dataset.Chunks;
-import org.evenmatch.record.Column;
-import org.evenmatch.base.Failure;
 import java.util.stream.IntStream;
+import org.evenmatch.analysis.ChunkSlicer;
+import org.evenmatch.base.Failure;
+import org.evenmatch.dataset.Chunks;
 import org.evenmatch.job.PreparedChunk;
 import org.evenmatch.job.Preparer;
+import org.evenmatch.record.Column;
 import org.evenmatch.record.RecordChunk;
-/** Prepares stored rows, except those that the job refuses. The job committed, so those are dead. */
+
+/**
+ * Prepares stored rows, except those that the job refuses. The job committed, so those are dead.
+ */
 final class UsableRows {
   /** Takes {@code count} rows, from row {@code first} on. */
   interface Listener {
@@ -33,7 +36,12 @@ final class UsableRows {
 
   private void prepareUpTo(int end) {
     try {
-      ChunkSlicer.prepare(preparer, end - next == chunk.rows() ? chunk : Chunks.select(chunk, IntStream.range(next, end).toArray()), this::give);
+      ChunkSlicer.prepare(
+          preparer,
+          end - next == chunk.rows()
+              ? chunk
+              : Chunks.select(chunk, IntStream.range(next, end).toArray()),
+          this::give);
     } catch (Failure failure) {
       if (listening || failure.kind() != Failure.Kind.BAD_INPUT) {
         throw failure;

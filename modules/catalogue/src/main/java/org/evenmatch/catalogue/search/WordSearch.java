@@ -1,28 +1,30 @@
 package org.evenmatch.catalogue.search;
 
-import java.util.ArrayList;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BiPredicate;
-import org.evenmatch.record.Column;
-import org.evenmatch.base.Failure;
-import org.evenmatch.record.FieldNames;
-import java.util.HashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
-import java.util.stream.IntStream;
-import org.evenmatch.job.JobSpec;
+import java.io.OutputStream;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiPredicate;
 import java.util.function.ObjIntConsumer;
-import java.io.OutputStream;
-import org.evenmatch.record.RecordChunk;
+import java.util.stream.IntStream;
+import org.evenmatch.base.Failure;
 import org.evenmatch.dataset.RecordLookup;
 import org.evenmatch.dataset.RowReader;
-import org.evenmatch.format.output.RowWriter;
 import org.evenmatch.dataset.Segment;
-import java.util.Set;
+import org.evenmatch.format.output.FieldColumn;
+import org.evenmatch.format.output.RowWriter;
 import org.evenmatch.format.output.TableFormat;
+import org.evenmatch.job.JobSpec;
 import org.evenmatch.job.WordQuery;
+import org.evenmatch.record.Column;
+import org.evenmatch.record.FieldNames;
+import org.evenmatch.record.RecordChunk;
+import org.jspecify.annotations.Nullable;
+
 /** Finds the published records whose fields have some words, in the order of their storage. */
 public final class WordSearch {
   private static final List<String> ID_COLUMNS = List.of("id", "entity_id");
@@ -43,7 +45,8 @@ public final class WordSearch {
    * @param terms each as FIELD=TEXT
    * @param after the id of the record after which to start
    */
-  public WordSearch(PublishedRecords published, List<String> terms, @Nullable String after, long limit) {
+  public WordSearch(
+      PublishedRecords published, List<String> terms, @Nullable String after, long limit) {
     this.published = published;
     this.limit = limit;
     fields = List.copyOf(published.snapshot().fields());
@@ -51,7 +54,10 @@ public final class WordSearch {
       throw Failure.badInput("give 1 to " + MOST_TERMS + " terms, each as FIELD=TEXT");
     }
     List<Term> parsed = terms.stream().map(this::parse).toList();
-    Map<String, IntSet> start = after == null ? Map.of() : RecordLookup.liveRows(published.holders(), published.snapshot(), List.of(after));
+    Map<String, IntSet> start =
+        after == null
+            ? Map.of()
+            : RecordLookup.liveRows(published.holders(), published.snapshot(), List.of(after));
     if (after != null && start.isEmpty()) {
       throw Failure.notFound("the publication has no record " + after + " to go on after");
     }
@@ -60,19 +66,26 @@ public final class WordSearch {
       if (last != null) {
         searches.clear();
       }
-      searches.add(new SegmentSearch.WithWords(segment, fields, parsed, last == null ? 0 : last.iterator().nextInt() + 1));
+      searches.add(
+          new SegmentSearch.WithWords(
+              segment, fields, parsed, last == null ? 0 : last.iterator().nextInt() + 1));
     }
   }
 
   private Term parse(String term) {
     int equals = term.indexOf('=');
     if (equals < 1) {
-      throw Failure.badInput("'" + term + "' is not FIELD=TEXT; put quotes around a text of several words");
+      throw Failure.badInput(
+          "'" + term + "' is not FIELD=TEXT; put quotes around a text of several words");
     }
     String field = FieldNames.canonical(term.substring(0, equals));
     String text = term.substring(equals + 1);
     if (!fields.contains(field) && !field.equals(JobSpec.ID)) {
-      throw Failure.badInput("the published records have no field '" + field + "'; they have " + String.join(", ", fields));
+      throw Failure.badInput(
+          "the published records have no field '"
+              + field
+              + "'; they have "
+              + String.join(", ", fields));
     }
     var _ = new WordQuery(text);
     return new Term(fields.contains(field) ? field : null, text);
@@ -82,42 +95,52 @@ public final class WordSearch {
   public void write(TableFormat format, OutputStream out) {
     Set<String> lists = new HashSet<>();
     if (format == TableFormat.PARQUET) {
-      forEach((chunk, row) -> chunk.fields().forEach((name, column) -> {
-        if (column.count(row) > 1) {
-          lists.add(name);
-        }
-      }));
+      forEach(
+          (chunk, row) ->
+              chunk
+                  .fields()
+                  .forEach(
+                      (name, column) -> {
+                        if (column.count(row) > 1) {
+                          lists.add(name);
+                        }
+                      }));
     }
-    RowWriter rows = format.openWithFields(ID_COLUMNS, COLUMNS, out);
+    RowWriter rows =
+        format.openWithFields(ID_COLUMNS, FieldColumn.after(ID_COLUMNS, fields, lists), out);
     Column missing = Column.missing(1);
-    forEach((chunk, row) -> {
-      String id = chunk.ids().text(row);
-      rows.text(id);
-      rows.text(published.entityOf(id));
-      for (String field : fields) {
-        Column column = chunk.fields().get(field);
-        rows.field(column == null ? missing : column, column == null ? 0 : row);
-      }
-      rows.endRow();
-    });
+    forEach(
+        (chunk, row) -> {
+          String id = chunk.ids().text(row);
+          rows.text(id);
+          rows.text(published.entityOf(id));
+          for (String field : fields) {
+            Column column = chunk.fields().get(field);
+            rows.field(column == null ? missing : column, column == null ? 0 : row);
+          }
+          rows.endRow();
+        });
     rows.finish();
   }
 
   private void forEach(ObjIntConsumer<RecordChunk> records) {
     AtomicLong left = new AtomicLong(limit);
-    published.visit(searches, (segment, found) -> {
-      RecordChunk chunk = found.chunk();
-      for (int from = 0; from < chunk.rows() && left.get() > 0; from += CHECKED_AT_ONCE) {
-        int to = Math.min(chunk.rows(), from + CHECKED_AT_ONCE);
-        BiPredicate<Segment, Integer> live = published.liveAmong(IntStream.range(from, to).mapToObj(chunk.ids()::text).toList());
-        for (int row = from; row < to && left.get() > 0; row++) {
-          if (live.test(segment, found.rows()[row])) {
-            records.accept(chunk, row);
-            left.decrementAndGet();
+    published.visit(
+        searches,
+        (segment, found) -> {
+          RecordChunk chunk = found.chunk();
+          for (int from = 0; from < chunk.rows() && left.get() > 0; from += CHECKED_AT_ONCE) {
+            int to = Math.min(chunk.rows(), from + CHECKED_AT_ONCE);
+            BiPredicate<Segment, Integer> live =
+                published.liveAmong(IntStream.range(from, to).mapToObj(chunk.ids()::text).toList());
+            for (int row = from; row < to && left.get() > 0; row++) {
+              if (live.test(segment, found.rows()[row])) {
+                records.accept(chunk, row);
+                left.decrementAndGet();
+              }
+            }
           }
-        }
-      }
-      return left.get() > 0;
-    });
+          return left.get() > 0;
+        });
   }
 }

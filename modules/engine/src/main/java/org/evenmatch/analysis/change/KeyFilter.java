@@ -41,8 +41,8 @@ public final class KeyFilter {
   private static final long COVER_BYTES = 16;
 
   private static final int LEAST_COVERS = 1 << 14;
- private static final int LEAST_SPARSE_WORDS = 1 << 11;
- private static final int MOST_SPARSE_WORDS = 1 << 17;
+  private static final int LEAST_SPARSE_WORDS = 1 << 11;
+  private static final int MOST_SPARSE_WORDS = 1 << 17;
 
   private final NumberedKeys numbered;
   private final long[] words;
@@ -74,7 +74,8 @@ public final class KeyFilter {
     int words = Math.clamp(4L * hashes.length, LEAST_SPARSE_WORDS, MOST_SPARSE_WORDS);
     byte[] slice = slice(covers, 1, words).toArray();
     FileRef unsaved = new FileRef("filter", slice.length, List.of());
-    return new KeyFilter(new Stored(new NumberedKeys(new boolean[0]), List.of(unsaved)), (_, _, _) -> slice);
+    return new KeyFilter(
+        new Stored(new NumberedKeys(new boolean[0]), List.of(unsaved)), (_, _, _) -> slice);
   }
 
   /** Which of so many slices, or of all their words, has a hash. */

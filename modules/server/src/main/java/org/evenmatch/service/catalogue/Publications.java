@@ -1,25 +1,25 @@
 package org.evenmatch.service.catalogue;
 
-import java.util.function.Consumer;
-import org.evenmatch.files.FileWork;
-import org.evenmatch.service.JobSnapshot;
-import org.evenmatch.catalogue.search.PublishedRecords;
-import org.evenmatch.catalogue.search.PublishedRules;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.evenmatch.base.Failure;
 import org.evenmatch.catalogue.Catalogue;
 import org.evenmatch.catalogue.PublishedEntities;
+import org.evenmatch.catalogue.search.PublishedRecords;
+import org.evenmatch.catalogue.search.PublishedRules;
 import org.evenmatch.catalogue.table.ByteSlice;
 import org.evenmatch.dataset.Snapshot;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSource;
+import org.evenmatch.files.FileWork;
 import org.evenmatch.membership.Cluster;
 import org.evenmatch.membership.SharedQueries;
 import org.evenmatch.metadata.PinnedSnapshot;
 import org.evenmatch.metadata.ReferencesVersion;
+import org.evenmatch.service.JobSnapshot;
 import org.evenmatch.store.FileStore;
 
 /**
@@ -123,12 +123,22 @@ public final class Publications {
   }
 
   /** Searches the records of one of the latest two publications. */
-  public void search(Catalogue catalogue, long number, FileWork.Runner holders, Consumer<PublishedRecords> search) {
+  public void search(
+      Catalogue catalogue,
+      long number,
+      FileWork.Runner holders,
+      Consumer<PublishedRecords> search) {
     Catalogue.Kept edition = catalogue.edition(number);
     PublishedEntities entities = open(catalogue, number).through(this::readCached);
-    Searchable opened = cached(searchable, edition, () -> new Searchable(
-        new JobSnapshot(cluster.metadata(), StoredCatalogue.pin(catalogue.dataset(), edition)),
-        PublishedRules.read(files, entities.jobFile(), edition.job().keys())));
+    Searchable opened =
+        cached(
+            searchable,
+            edition,
+            () ->
+                new Searchable(
+                    new JobSnapshot(
+                        cluster.metadata(), StoredCatalogue.pin(catalogue.dataset(), edition)),
+                    PublishedRules.read(files, entities.jobFile(), edition.job().keys())));
     Snapshot snapshot = null;
     try {
       snapshot = opened.snapshot().get();
@@ -136,8 +146,10 @@ public final class Publications {
     } catch (Failure failure) {
       // A search holds nothing, so a later publication or a compaction may free its files.
       if ((failure.kind() == Failure.Kind.DAMAGED || failure.kind() == Failure.Kind.NOT_FOUND)
-          && (!catalogue(catalogue.dataset()).files().contains(edition.file()) || !opened.snapshot().get().equals(snapshot))) {
-        throw Failure.notNow("the published records were moved or replaced during this read; read again");
+          && (!catalogue(catalogue.dataset()).files().contains(edition.file())
+              || !opened.snapshot().get().equals(snapshot))) {
+        throw Failure.notNow(
+            "the published records were moved or replaced during this read; read again");
       }
       throw failure;
     }

@@ -1,26 +1,26 @@
 package org.evenmatch.service.catalogue;
 
+import java.time.InstantSource;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import org.evenmatch.catalogue.PublishedKeys;
-import org.evenmatch.match.StoredResult;
-import java.util.stream.Stream;
-import java.time.InstantSource;
-import java.util.LinkedHashSet;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.Wire;
 import org.evenmatch.catalogue.Catalogue;
 import org.evenmatch.catalogue.PreparedEdition;
 import org.evenmatch.catalogue.PublicationInfo;
 import org.evenmatch.catalogue.PublishedJob;
+import org.evenmatch.catalogue.PublishedKeys;
 import org.evenmatch.catalogue.publish.PublishFlow;
 import org.evenmatch.dataset.Snapshot;
 import org.evenmatch.execution.coordinator.RunClient;
 import org.evenmatch.files.FileRef;
+import org.evenmatch.match.StoredResult;
 import org.evenmatch.membership.Cluster;
 import org.evenmatch.metadata.Metadata;
 import org.evenmatch.metadata.PinPosition;
@@ -92,9 +92,10 @@ public final class Publisher {
   public PublicationInfo publish(String jobId, double maxChurn, Caller caller) {
     Catalogue.checkMaxChurn(maxChurn);
     StoredResult result = committed.open(jobId).stored();
- String dataset = result.spec().dataset();
+    String dataset = result.spec().dataset();
     PinPosition.Answer pin = cluster.metadata().query(new PinPosition(jobId));
-    PublishedJob job = new PublishedJob(jobId, pin.position(), pin.lastChange(), PublishedKeys.of(result));
+    PublishedJob job =
+        new PublishedJob(jobId, pin.position(), pin.lastChange(), PublishedKeys.of(result));
     Set<String> runKeys = new LinkedHashSet<>();
     PublicationInfo published =
         change(
@@ -117,7 +118,8 @@ public final class Publisher {
               runKeys.add(key);
               PreparedEdition next = prepare(key, jobId, catalogue);
               return new StoredCatalogue.Next(
-                  catalogue.publish(job, next, maxChurn, clock.millis(), store), filesOf(next, job));
+                  catalogue.publish(job, next, maxChurn, clock.millis(), store),
+                  filesOf(next, job));
             });
     runKeys.forEach(runs::discard);
     return Objects.requireNonNull(published);
@@ -156,7 +158,10 @@ public final class Publisher {
     Map<FileRef, List<FileRef>> files = new LinkedHashMap<>(next.files(store));
     PublishedKeys keys = job.keys();
     if (keys != null) {
-      files.merge(next.edition(), keys.files(store), (own, more) -> Stream.concat(own.stream(), more.stream()).toList());
+      files.merge(
+          next.edition(),
+          keys.files(store),
+          (own, more) -> Stream.concat(own.stream(), more.stream()).toList());
     }
     return files;
   }
