@@ -1,6 +1,5 @@
 package org.evenmatch.api;
 
-import org.evenmatch.base.MemoryBudget;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -20,6 +19,7 @@ import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.util.MultiMap;
 import org.eclipse.jetty.util.UrlEncoded;
 import org.evenmatch.base.Failure;
+import org.evenmatch.base.MemoryBudget;
 import org.evenmatch.base.MemoryUse;
 import org.evenmatch.dataset.NameRules;
 import org.evenmatch.format.parquet.ParquetFooter;

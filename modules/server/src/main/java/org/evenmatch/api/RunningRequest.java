@@ -1,6 +1,5 @@
 package org.evenmatch.api;
 
-import org.evenmatch.task.Task;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;

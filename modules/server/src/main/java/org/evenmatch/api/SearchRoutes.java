@@ -68,7 +68,10 @@ final class SearchRoutes {
     for (Iterator<Datasets.File> files = request.files(); files.hasNext(); ) {
       Datasets.File file = files.next();
       records.read(
-          file.name(), file.bytes(), Path.of(System.getProperty("java.io.tmpdir")), request.budget());
+          file.name(),
+          file.bytes(),
+          Path.of(System.getProperty("java.io.tmpdir")),
+          request.budget());
     }
     return table.apply(
         (published, format, out) -> MatchSearch.write(published, records, minScore, format, out));

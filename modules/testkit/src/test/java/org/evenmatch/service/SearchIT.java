@@ -2,7 +2,10 @@ package org.evenmatch.service;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.PrintStream;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -12,6 +15,7 @@ import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.evenmatch.cli.Main;
 import org.evenmatch.local.TestCluster;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -86,7 +90,7 @@ class SearchIT {
   }
 
   @Test
-  void matchFindsARowThatAnUndoRevivedWithoutChangingARecord() throws IOException {
+  void matchFindsRevivedAndReloadedRowsThatTheJobDidNotHash() throws IOException {
     ok(
         "load",
         "u",
@@ -96,12 +100,13 @@ class SearchIT {
     ok("load", "u", write("b.csv", "id,title,tags,year,note\n1,emma,a,1,x\n"), "--source", "s");
     run("u");
     ok("undo", "u", "--source", "s");
+    ok("load", "u", write("d.csv", "id,title,tags,year,note\n2,dune,b,2,y\n"), "--source", "s");
     ok("publish", run("u"));
     assertThat(
             rows(
                     "match",
                     "u",
-                    write("c.txt", "no;Title\n7;EMMA\n"),
+                    write("c.txt", "no;Title\n7;EMMA\n8;Dune\n"),
                     "--input-format",
                     "csv",
                     "--delimiter",
@@ -109,7 +114,7 @@ class SearchIT {
                     "--id",
                     "no")
                 .map(row -> row[0] + " " + row[1]))
-        .containsExactly("7 s:1");
+        .containsExactly("7 s:1", "8 s:2");
   }
 
   @Test
@@ -183,11 +188,31 @@ class SearchIT {
   }
 
   private static String ok(String... command) {
-    return cluster.run(command).ok().strip();
+    return call(command).ok().strip();
+  }
+
+  /** Runs a command in this JVM, as starting one for each would take most of the test's time. */
+  private static TestCluster.Result call(String... command) {
+    PrintStream stdout = System.out;
+    PrintStream stderr = System.err;
+    ByteArrayOutputStream out = new ByteArrayOutputStream();
+    ByteArrayOutputStream err = new ByteArrayOutputStream();
+    Stream<String> connection =
+        Stream.of("--cluster", cluster.dir().resolve("cluster.yaml").toString());
+    try {
+      System.setOut(new PrintStream(out, true, StandardCharsets.UTF_8));
+      System.setErr(new PrintStream(err, true, StandardCharsets.UTF_8));
+      int exit = Main.run(Stream.concat(Stream.of(command), connection).toArray(String[]::new));
+      return new TestCluster.Result(
+          exit, out.toString(StandardCharsets.UTF_8), err.toString(StandardCharsets.UTF_8));
+    } finally {
+      System.setOut(stdout);
+      System.setErr(stderr);
+    }
   }
 
   private static void refused(String why, String... command) {
-    TestCluster.Result result = cluster.run(command);
+    TestCluster.Result result = call(command);
     assertThat(result.err()).contains(why);
     assertThat(result.exit()).isEqualTo(2);
   }

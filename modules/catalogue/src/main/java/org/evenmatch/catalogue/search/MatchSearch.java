@@ -54,9 +54,10 @@ public final class MatchSearch {
     NewRecordScorer scorer = new NewRecordScorer(job, chunks);
     List<Found> matches =
         matches(published, scorer, Objects.requireNonNullElse(minScore, job.threshold()));
+    List<String> ids = records.ids();
     RowWriter rows = format.open(List.of("id", "match_id", "entity_id"), "score", out);
     for (Found match : matches) {
-      rows.text(scorer.id(match.record()));
+      rows.text(ids.get(match.record()));
       rows.text(match.id());
       rows.text(published.entityOf(match.id()));
       rows.number(match.score());

@@ -36,9 +36,9 @@ final class NewRecordScorer {
   private final Preparer preparer;
   private final Scorer scorer;
   private final Outcomes outcomes;
-  private final List<String> ids = new ArrayList<>();
   private final Map<Key, IntArrayList> blocks = new HashMap<>();
   private final List<Column> compared;
+  private int recordCount;
   private long keyCount;
   private long pairCount;
 
@@ -73,18 +73,14 @@ final class NewRecordScorer {
       for (int key = keys.rowStarts()[row]; key < keys.rowStarts()[row + 1]; key++) {
         blocks
             .computeIfAbsent(new Key(keys.high()[key], keys.low()[key]), _ -> new IntArrayList(1))
-            .add(ids.size());
+            .add(recordCount);
       }
-      ids.add(some.text(row));
+      recordCount++;
     }
   }
 
   Set<Key> keys() {
     return blocks.keySet();
-  }
-
-  String id(int record) {
-    return ids.get(record);
   }
 
   /** Gives each pair once, however many keys its records share. */

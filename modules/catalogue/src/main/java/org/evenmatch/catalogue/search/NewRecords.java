@@ -5,7 +5,7 @@ import java.io.InputStream;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -34,7 +34,7 @@ public final class NewRecords {
 
   private final ReadOptions options;
   private final List<RecordChunk> chunks = new ArrayList<>();
-  private final Map<String, Place> latest = new HashMap<>();
+  private final Map<String, Place> latest = new LinkedHashMap<>();
   private long rows;
   private long bytes;
   private long fileBytes;
@@ -92,14 +92,15 @@ public final class NewRecords {
     if (bytes > MOST_BYTES) {
       throw tooMuch(MOST_BYTES >> 20, "MiB of fields");
     }
+    boolean marc = chunk.originals().heldBytes() > 0;
     int prefix = options.source() == null ? NO_SOURCE.length() + 1 : 0;
     List<List<String>> ids = new ArrayList<>();
     for (int row = 0; row < chunk.rows(); row++) {
       String id = chunk.ids().text(row).substring(prefix);
-      ids.add(List.of(id));
-      if (chunk.deletions().get(row)) {
-        latest.remove(id);
-      } else {
+      // Rules for MARC expect a source before each id.
+      ids.add(List.of(marc ? chunk.ids().text(row) : id));
+      latest.remove(id);
+      if (!chunk.deletions().get(row)) {
         latest.put(id, new Place(chunks.size(), row));
       }
     }
@@ -120,6 +121,11 @@ public final class NewRecords {
                     chunks.get(each.getKey()),
                     each.getValue().stream().mapToInt(Place::row).sorted().toArray()))
         .toList();
+  }
+
+  /** The ids of the {@link #live} records, as the user knows them. */
+  List<String> ids() {
+    return List.copyOf(latest.keySet());
   }
 
   static Failure tooMuch(long limit, String what) {
