@@ -26,7 +26,6 @@ import org.junit.jupiter.api.io.TempDir;
 class SearchIT {
   private static final String JOB =
       """
-      dataset: %s
       fields: {name: {from: title, normalize: [fold]}}
       blocking: [[name], [tags]]
       threshold: 2
@@ -184,7 +183,7 @@ class SearchIT {
   }
 
   private static String run(String dataset) throws IOException {
-    return ok("run", write("job.yaml", JOB.formatted(dataset)));
+    return ok("run", write("job.yaml", "dataset: " + dataset + "\n" + JOB));
   }
 
   private static String ok(String... command) {
