@@ -25,6 +25,7 @@ import org.evenmatch.match.MatchResult;
 import org.evenmatch.match.StoredResult;
 import org.evenmatch.result.Manifest;
 import org.evenmatch.runtime.LocalFlows;
+import org.evenmatch.task.Flow;
 
 /** A catalogue in memory. Records whose values start with the same six characters are an entity. */
 final class TestCatalogue {
@@ -87,13 +88,18 @@ final class TestCatalogue {
     PublishedJob job = new PublishedJob("job-" + issue, batches.size(), batches.size());
     snapshots.put(job.id(), snapshot);
     PreparedEdition next =
-        (PreparedEdition)
-            new LocalFlows(3, taskMemory, files)
-                .run(new PublishFlow(issue, JOB, snapshot, entities, previous))
-                .commit()
-                .result();
+        (PreparedEdition) run(new PublishFlow(issue, JOB, snapshot, entities, previous));
     listed.putAll(next.files(files));
     become(catalogue.publish(job, next, maxChurn, 0, files));
+  }
+
+  /** Runs a flow in this catalogue's task memory, and returns its result. */
+  Object run(Flow flow) {
+    return new LocalFlows(3, taskMemory, files).run(flow).commit().result();
+  }
+
+  Snapshot publishedSnapshot() {
+    return snapshots.get(catalogue.editions().getFirst().job().id());
   }
 
   /** Loses all files that the next catalogue does not keep. */

@@ -91,7 +91,10 @@ public final class Main {
     COMMANDS.put("publications", PublicationsCommand.class);
     COMMANDS.put("published", PublishedCommand.class);
     COMMANDS.put("changes", ChangesCommand.class);
+    COMMANDS.put("merged", MergedCommand.class);
     COMMANDS.put("entity", EntityCommand.class);
+    COMMANDS.put("find", FindCommand.class);
+    COMMANDS.put("match", MatchCommand.class);
     COMMANDS.put("trim", TrimCommand.class);
 
     // Tools.

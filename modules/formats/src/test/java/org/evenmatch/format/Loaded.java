@@ -13,7 +13,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeSet;
 import org.evenmatch.format.read.RecordFiles;
+import org.evenmatch.record.LossyOriginals;
 import org.evenmatch.record.RecordChunk;
+import org.jspecify.annotations.Nullable;
 
 /** What reading a file gave. Each record is text such as {@code "7 title=[A] isbn=[1, 2]"}. */
 public final class Loaded implements RecordSink {
@@ -21,6 +23,7 @@ public final class Loaded implements RecordSink {
   public final List<String> rejects = new ArrayList<>();
   public final List<RejectedRecord> rejected = new ArrayList<>();
   final List<String> unread = new ArrayList<>();
+  public @Nullable LossyOriginals lossy;
   public boolean looksCut;
   public boolean mayBeCut;
   private final boolean keepsRejects;
@@ -98,6 +101,11 @@ public final class Loaded implements RecordSink {
     rejected.add(reject);
     rejects.add(reject.reject().message());
     Optional.ofNullable(reject.id()).ifPresent(unread::add);
+  }
+
+  @Override
+  public void lost(LossyOriginals some) {
+    lossy = LossyOriginals.sum(lossy, some);
   }
 
   @Override

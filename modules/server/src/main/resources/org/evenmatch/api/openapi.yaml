@@ -204,17 +204,7 @@ paths:
         - $ref: "#/components/parameters/record_format"
         - $ref: "#/components/parameters/reader"
       responses:
-        "200":
-          description: OK
-          content:
-            application/json:
-              schema:
-                type: object
-                required: [export, threads, parts]
-                properties:
-                  export: {type: string}
-                  threads: {type: integer, description: The parts to fetch at once}
-                  parts: {type: array, items: {type: object, properties: {nodes: {type: array, items: {type: string}}}}}
+        "200": {$ref: "#/components/responses/Export"}
         default: {$ref: "#/components/responses/Error"}
   /v1/exports/{export}:
     get:
@@ -699,6 +689,61 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Table"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/datasets/{dataset}/find:
+    get:
+      operationId: find
+      summary: The published records whose fields have some words, as id, entity_id and the fields
+      parameters:
+        - $ref: "#/components/parameters/dataset"
+        - name: where
+          in: query
+          required: true
+          description: FIELD=TEXT. The field must have all words of the text, after fold. All terms must hold.
+          schema: {type: array, items: {type: string}}
+        - name: limit
+          in: query
+          description: The most records to give.
+          schema: {type: integer, minimum: 1}
+        - name: after
+          in: query
+          description: The id of the last record of the page before.
+          schema: {type: string}
+        - $ref: "#/components/parameters/publication"
+        - $ref: "#/components/parameters/format"
+        - $ref: "#/components/parameters/resume"
+      responses:
+        "200": {$ref: "#/components/responses/Table"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/datasets/{dataset}/match:
+    post:
+      operationId: match
+      summary: The published records that the files' records would match, as id, match_id, entity_id and score
+      description: Nothing is saved. The files may hold 10,000 records.
+      parameters:
+        - $ref: "#/components/parameters/dataset"
+        - $ref: "#/components/parameters/file_name"
+        - name: input_format
+          in: query
+          description: The format of the files, as for a load. By default each file's extension decides.
+          schema: {type: string}
+        - name: min_score
+          in: query
+          description: The lowest score. By default it is the published job's threshold.
+          schema: {type: number}
+        - $ref: "#/components/parameters/id"
+        - $ref: "#/components/parameters/source"
+        - $ref: "#/components/parameters/encoding"
+        - $ref: "#/components/parameters/delimiter"
+        - $ref: "#/components/parameters/skip_rows"
+        - $ref: "#/components/parameters/oai_prefix"
+        - $ref: "#/components/parameters/footer_bytes"
+        - $ref: "#/components/parameters/publication"
+        - $ref: "#/components/parameters/format"
+        - $ref: "#/components/parameters/resume"
+      requestBody: {$ref: "#/components/requestBodies/Files"}
+      responses:
+        "200": {$ref: "#/components/responses/Table"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/datasets/{dataset}/published/parts:
     get:
       operationId: publishedParts
@@ -738,6 +783,34 @@ paths:
         "200":
           description: OK
           content: {application/json: {schema: {$ref: "#/components/schemas/PublishedLayout"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/datasets/{dataset}/merged:
+    get:
+      operationId: merged
+      summary: One record for each entity of the latest publication, as a table or as MARC
+      parameters:
+        - $ref: "#/components/parameters/dataset"
+        - $ref: "#/components/parameters/prefer"
+        - $ref: "#/components/parameters/merged_since"
+        - $ref: "#/components/parameters/holder"
+        - $ref: "#/components/parameters/record_format"
+        - $ref: "#/components/parameters/resume"
+      responses:
+        "200": {$ref: "#/components/responses/Records"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/datasets/{dataset}/merged/parts:
+    get:
+      operationId: beginMerged
+      summary: Begin an export of merged records. The answer comes once all are merged.
+      parameters:
+        - $ref: "#/components/parameters/dataset"
+        - $ref: "#/components/parameters/prefer"
+        - $ref: "#/components/parameters/merged_since"
+        - $ref: "#/components/parameters/holder"
+        - $ref: "#/components/parameters/record_format"
+        - $ref: "#/components/parameters/reader"
+      responses:
+        "200": {$ref: "#/components/responses/Export"}
         default: {$ref: "#/components/responses/Error"}
   /v1/datasets/{dataset}/entity:
     get:
@@ -906,6 +979,9 @@ components:
       description: One of the parts listed for the same min_score, from 0. Each is a whole table.
       schema: {type: integer, minimum: 0}
     export: {name: export, in: path, required: true, schema: {type: string}}
+    prefer: {name: prefer, in: query, description: "The sources whose members become the base, best first", schema: {type: array, items: {type: string}}}
+    merged_since: {name: since, in: query, description: "Only the entities that differ from this publication, and a deletion for each retired id", schema: {type: integer, minimum: 0}}
+    holder: {name: source, in: query, description: Only the entities that this source holds, schema: {type: string}}
     record_format:
       name: format
       in: query
@@ -936,6 +1012,17 @@ components:
     Table:
       description: The same bytes from every node.
       content: {text/csv: {}, text/tab-separated-values: {}, application/jsonl: {}, application/json: {}, application/vnd.apache.parquet: {}}
+    Export:
+      description: OK
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [export, threads, parts]
+            properties:
+              export: {type: string}
+              threads: {type: integer, description: The parts to fetch at once}
+              parts: {type: array, items: {type: object, properties: {nodes: {type: array, items: {type: string}}}}}
     Records:
       description: The same bytes from every node.
       content: {text/csv: {}, text/tab-separated-values: {}, application/jsonl: {}, application/json: {}, application/vnd.apache.parquet: {}, application/marc: {}, application/marcxml+xml: {}}

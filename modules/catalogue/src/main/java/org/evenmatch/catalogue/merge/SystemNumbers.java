@@ -27,14 +27,25 @@ final class SystemNumbers {
   /** The first 010 with each LCCN. */
   private final Map<String, WholeField> lccns = new LinkedHashMap<>();
 
+  private long length;
+
+  int count() {
+    return current.size() + retired.size() + lccns.size();
+  }
+
+  /** The characters of all numbers. */
+  long length() {
+    return length;
+  }
+
   /** Takes the member's id, and its 001 if the id came from elsewhere. */
   void addOwn(MarcMember member) {
     String owner = member.source() == null ? "" : "(" + member.source() + ")";
-    current.add(spelling(WholeField.quote(owner + member.localId())));
-    member.oclc().forEach(number -> current.add(spelling(OCLC + number)));
+    note(current, spelling(WholeField.quote(owner + member.localId())));
+    member.oclc().forEach(number -> note(current, spelling(OCLC + number)));
     String control = member.original().control("001").strip();
     if (!control.isEmpty() && !member.oclc().contains(control)) {
-      current.add(spelling(WholeField.quote(owner + control)));
+      note(current, spelling(WholeField.quote(owner + control)));
     }
   }
 
@@ -46,9 +57,9 @@ final class SystemNumbers {
         continue;
       }
       if (subfield.code() == 'z' || field.tag().equals("019")) {
-        retired.add(number);
+        note(retired, number);
       } else {
-        current.add(number);
+        note(current, number);
         if (field.tag().equals("010")) {
           lccns.computeIfAbsent(number, _ -> field.detached());
         }
@@ -79,6 +90,10 @@ final class SystemNumbers {
     return fields;
   }
 
+  private void note(Set<String> numbers, String number) {
+    length += numbers.add(number) ? number.length() : 0;
+  }
+
   private static WholeField field(char code, String number) {
     return WholeField.of("035", "  ", List.of(new Subfield(code, number)));
   }
@@ -100,8 +115,20 @@ final class SystemNumbers {
     };
   }
 
+  /** Most are spelled so already, which spares them the patterns. */
+  private static boolean isPlainOclc(String number) {
+    boolean plain = number.startsWith(OCLC);
+    for (int at = OCLC.length(); plain && at < number.length(); at++) {
+      plain = number.charAt(at) >= (at == OCLC.length() ? '1' : '0') && number.charAt(at) <= '9';
+    }
+    return plain;
+  }
+
   /** Gives the many spellings of an OCLC number one form, and leaves other numbers as they are. */
   private static String spelling(String number) {
+    if (isPlainOclc(number)) {
+      return number;
+    }
     boolean oclc =
         number.regionMatches(true, 0, OCLC, 0, OCLC.length())
             || (number.startsWith("o") && PREFIXED_OCLC.matcher(number).matches());

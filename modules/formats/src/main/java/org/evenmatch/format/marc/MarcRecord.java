@@ -36,6 +36,7 @@ final class MarcRecord {
   private final ByteWriter bytes = new ByteWriter(2048);
   private Syntax syntax;
   private boolean hasLeader;
+  private boolean lossy;
   private @Nullable MarcRecord original;
 
   private int fields;
@@ -60,6 +61,7 @@ final class MarcRecord {
     syntax = next;
     bytes.truncate(MarcLeader.LENGTH);
     hasLeader = false;
+    lossy = false;
     original = null;
     fields = 0;
     subfields = 0;
@@ -86,7 +88,16 @@ final class MarcRecord {
 
   /** Continues a control field, the indicators or a subfield. */
   void addText(String text) {
-    MarcOriginal.writeText(text, bytes);
+    lossy |= !MarcOriginal.writeText(text, bytes);
+  }
+
+  /** Notes that something of the file's record is not in this one. */
+  void markLossy() {
+    lossy = true;
+  }
+
+  boolean isLossy() {
+    return original().lossy;
   }
 
   void startSubfield() {
@@ -313,6 +324,15 @@ final class MarcRecord {
     return codes[subfield];
   }
 
+  /** Whether its code is one of a few. The JDK's search is slow to start. */
+  boolean hasCode(int subfield, String wanted) {
+    boolean found = false;
+    for (int i = 0; i < wanted.length(); i++) {
+      found |= wanted.charAt(i) == codes[subfield];
+    }
+    return found;
+  }
+
   int start(int subfield) {
     return valueStarts[subfield];
   }
@@ -339,7 +359,14 @@ final class MarcRecord {
     String first = "";
     StringBuilder all = null;
     for (int at = firstSubfields[field]; at < firstSubfields[field + 1]; at++) {
-      String text = wanted.indexOf(codes[at]) < 0 ? "" : text(at).strip();
+      if (!hasCode(at, wanted)) {
+        continue;
+      }
+      String text =
+          (plain[field]
+                  ? new String(bytes(), start(at), end(at) - start(at), StandardCharsets.ISO_8859_1)
+                  : text(at))
+              .strip();
       if (first.isEmpty()) {
         first = text;
       } else if (!text.isEmpty()) {

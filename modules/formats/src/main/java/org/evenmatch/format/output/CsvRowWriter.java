@@ -10,6 +10,7 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.evenmatch.record.Column;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -57,12 +58,21 @@ final class CsvRowWriter implements RowWriter {
 
   @Override
   public void field(Column values, int number) {
+    switch (values.count(number)) {
+      case 0 -> cell("");
+      case 1 -> cell(values.text(values.rowStarts()[number]));
+      default -> list(values, number);
+    }
+  }
+
+  @Override
+  public void list(Column values, int number) {
     cell(
-        switch (values.count(number)) {
-          case 0 -> "";
-          case 1 -> values.text(values.rowStarts()[number]);
-          default -> JsonMapper.shared().writeValueAsString(values.texts(number));
-        });
+        JsonMapper.shared()
+            .writeValueAsString(
+                IntStream.range(values.rowStarts()[number], values.rowStarts()[number + 1])
+                    .mapToObj(values::text)
+                    .iterator()));
   }
 
   private void cell(String value) {

@@ -22,7 +22,7 @@ final class Iso2709Writer {
 
   private Iso2709Writer() {}
 
-  static void write(WholeRecord record, String name, ByteWriter out) {
+  static void write(WholeRecord record, String name, ByteWriter out, Runnable drain) {
     List<WholeField> fields = new ArrayList<>(record.fields());
     fields.replaceAll(field -> writable(field, name));
     if (size(fields) <= ROOM) {
@@ -36,6 +36,7 @@ final class Iso2709Writer {
     for (WholeField field : descriptionFirst(fields)) {
       if (used + size(field) > ROOM) {
         writeOne(record, part, out);
+        drain.run();
         part = new ArrayList<>(id);
         used = size(id);
       }
@@ -64,13 +65,13 @@ final class Iso2709Writer {
     WholeField safe = hasTerminator(field) ? withoutTerminators(field) : field;
     if (safe.length() + 1 > MOST_FIELD_BYTES) {
       throw Failure.badInput(
-          "%s has a field %s of %d bytes, and ISO 2709 holds at most 9,999; write MARCXML, with --format marcxml"
+          "%s has a field %s of %d bytes, and ISO 2709 holds at most 9,999; write MARCXML, which is the format marcxml"
               .formatted(name, field.tag(), safe.length() + 1));
     }
     String tag = field.tag();
-    if (tag.length() != 3 || !isPrintable(tag)) {
+    if (field.number() < 0 && (tag.length() != 3 || !isPrintable(tag))) {
       throw Failure.badInput(
-          "%s has the tag '%s', which ISO 2709 cannot hold; write MARCXML, with --format marcxml"
+          "%s has the tag '%s', which ISO 2709 cannot hold; write MARCXML, which is the format marcxml"
               .formatted(name, tag));
     }
     return safe;
@@ -86,12 +87,7 @@ final class Iso2709Writer {
   }
 
   private static boolean hasTerminator(WholeField field) {
-    for (int at = field.from; at < field.to; at++) {
-      if ((char) (field.bytes[at] - RECORD_END) < 2) {
-        return true;
-      }
-    }
-    return false;
+    return field.next(RECORD_END, FIELD_END, field.from) < field.to;
   }
 
   private static WholeField withoutTerminators(WholeField field) {
