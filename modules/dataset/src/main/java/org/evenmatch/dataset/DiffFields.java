@@ -42,7 +42,7 @@ record DiffFields(@Nullable List<String> names) {
     private final ByteWriter text = new ByteWriter();
     private final Column ids;
     private final Column[] columns;
-    private final ByteWriter[] labels;
+    private final byte[][] labels;
     private final Originals originals;
     private final byte[] originalLabel;
 
@@ -51,23 +51,21 @@ record DiffFields(@Nullable List<String> names) {
       ids = chunk.ids();
       originals = fields.has(FieldNames.ORIGINAL) ? chunk.originals() : Originals.NONE;
       originalLabel =
-          fields.has(FieldNames.ORIGINAL)
-              ? fields.label(FieldNames.ORIGINAL).toArray()
-              : new byte[0];
+          fields.has(FieldNames.ORIGINAL) ? fields.label(FieldNames.ORIGINAL) : new byte[0];
       columns = present.stream().map(chunk::field).toArray(Column[]::new);
-      labels = present.stream().map(fields::label).toArray(ByteWriter[]::new);
+      labels = present.stream().map(fields::label).toArray(byte[][]::new);
     }
 
     void write(int row, ByteWriter out) {
       text.truncate(0);
-      writeValue(ids, row);
+      text.writeSized(ids.bytes(), ids.start(row), ids.length(row));
       for (int field = 0; field < columns.length; field++) {
         Column column = columns[field];
         if (column.count(row) > 0) {
-          text.writeValue(labels[field].array(), 0, labels[field].size());
+          text.write(labels[field]);
           text.writeVar(column.count(row));
           for (int value = column.rowStarts()[row]; value < column.rowStarts()[row + 1]; value++) {
-            writeValue(column, value);
+            text.writeSized(column.bytes(), column.start(value), column.length(value));
           }
         }
       }
@@ -84,14 +82,9 @@ record DiffFields(@Nullable List<String> names) {
       }
       out.truncate(out.size() + DIGEST_BYTES);
     }
-
-    private void writeValue(Column column, int value) {
-      text.writeVar(column.length(value));
-      text.writeValue(column.bytes(), column.start(value), column.length(value));
-    }
   }
 
-  private ByteWriter label(String name) {
+  private byte[] label(String name) {
     ByteWriter label = new ByteWriter();
     if (names == null) {
       byte[] utf8 = name.getBytes(StandardCharsets.UTF_8);
@@ -99,6 +92,6 @@ record DiffFields(@Nullable List<String> names) {
     } else {
       label.writeVar(Collections.binarySearch(names, name));
     }
-    return label;
+    return label.toArray();
   }
 }
