@@ -85,8 +85,16 @@ public final class Engine implements AutoCloseable {
    * @param records displaced ones included
    * @param displaced the records that a later row of the same load replaced or deleted
    * @param rejects the unreadable records that it skipped
+   * @param lossyOriginals the MARC records that lost undecodable bytes or malformed parts
+   * @param firstLossy the id of the first of those
    */
-  public record Loaded(long records, long displaced, long deletions, List<Reject> rejects) {}
+  public record Loaded(
+      long records,
+      long displaced,
+      long deletions,
+      List<Reject> rejects,
+      long lossyOriginals,
+      @Nullable String firstLossy) {}
 
   private final EngineResources workspace;
   private final List<Batch> batches = new ArrayList<>();
@@ -282,11 +290,14 @@ public final class Engine implements AutoCloseable {
       sink.checkOrder(writer);
       files.keep(batch.files());
       batches.add(batch);
+      var lossy = sink.lossyOriginals();
       return new Loaded(
           batch.rows(),
           batch.displaced(),
           batch.deletions(),
-          rejects == null ? List.of() : List.copyOf(rejects));
+          rejects == null ? List.of() : List.copyOf(rejects),
+          lossy == null ? 0 : lossy.records(),
+          lossy == null ? null : lossy.first());
     } finally {
       workspace.noteNewFiles();
     }

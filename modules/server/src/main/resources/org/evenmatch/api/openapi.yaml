@@ -142,7 +142,7 @@ paths:
   /v1/datasets/{dataset}/bundles:
     post:
       operationId: loadBundle
-      summary: Add up to 250 files of up to 256 KiB, each as the batch of its own source
+      summary: Add up to 250 files of up to 16 MiB, each as the batch of its own source
       description: >-
         The n-th file, counting from 0, has the request's key with ".n" appended. A source without a receipt
         met some trouble, such as an unreadable record or a newer change. Send it to batches under that key.
@@ -1128,6 +1128,7 @@ components:
         unknown: {$ref: "#/components/schemas/Counted"}
         unknown_ids: {type: array, items: {type: string}}
         rejected: {type: integer}
+        lossy_originals: {type: object, properties: {records: {type: integer}, first: {type: string}}}
         added: {$ref: "#/components/schemas/Counted"}
         replaced: {$ref: "#/components/schemas/Counted"}
         removed: {$ref: "#/components/schemas/Counted"}
