@@ -77,8 +77,16 @@ public final class Engine implements AutoCloseable {
    * @param records displaced ones included
    * @param displaced the records that a later row of the same load replaced or deleted
    * @param rejects the unreadable records that it skipped
+   * @param lossyOriginals the MARC records that lost undecodable bytes or malformed parts
+   * @param firstLossy the id of the first of those
    */
-  public record Loaded(long records, long displaced, long deletions, List<Reject> rejects) {}
+  public record Loaded(
+      long records,
+      long displaced,
+      long deletions,
+      List<Reject> rejects,
+      long lossyOriginals,
+      @Nullable String firstLossy) {}
 
   private final EngineResources workspace;
   private final LocalBatches batches;

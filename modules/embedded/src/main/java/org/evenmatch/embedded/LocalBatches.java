@@ -37,7 +37,7 @@ import org.evenmatch.runtime.LocalFiles;
 /** An engine's batches, and the loads that add to them. Its callers take turns. */
 final class LocalBatches {
   /** A load that has been read, and is not yet part of the data set. */
-  private record Draft(Batch batch, List<Reject> rejects) {}
+  private record Draft(Batch batch, Loaded counts) {}
 
   /** A load's place: how many share the heap with it, and the data set that it will follow. */
   private record Turn(LocalFiles.Owner files, int atOnce, Supplier<Snapshot> before) {}
@@ -139,7 +139,16 @@ final class LocalBatches {
       records.accept(sink);
       Batch batch = writer.finish(options.source(), false);
       sink.checkOrder(writer);
-      return new Draft(batch, List.copyOf(rejects));
+      var lossy = sink.lossyOriginals();
+      return new Draft(
+          batch,
+          new Loaded(
+              batch.rows(),
+              batch.displaced(),
+              batch.deletions(),
+              List.copyOf(rejects),
+              lossy == null ? 0 : lossy.records(),
+              lossy == null ? null : lossy.first()));
     }
   }
 
@@ -147,7 +156,7 @@ final class LocalBatches {
     Batch batch = draft.batch();
     files.keep(batch.files());
     batches.add(batch);
-    return new Loaded(batch.rows(), batch.displaced(), batch.deletions(), draft.rejects());
+    return draft.counts();
   }
 
   private void readFiles(Input input, LoadSink sink) throws IOException {

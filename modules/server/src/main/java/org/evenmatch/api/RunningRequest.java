@@ -81,6 +81,10 @@ final class RunningRequest implements AutoCloseable {
     }
   }
 
+  MemoryBudget budget() {
+    return memory.budget();
+  }
+
   synchronized void giveShareBack() {
     if (share != null) {
       share.reservation().close();

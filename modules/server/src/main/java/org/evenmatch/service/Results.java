@@ -10,6 +10,7 @@ import java.util.stream.IntStream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.entity.EntityExplainer;
 import org.evenmatch.entity.EntityExplanation.Match;
+import org.evenmatch.files.FileWork;
 import org.evenmatch.metadata.RunInfo;
 import org.evenmatch.result.Manifest;
 import org.evenmatch.result.MaskedFile;
@@ -47,6 +48,11 @@ public final class Results {
   public Results(CommittedJobs committed, ResultCalls calls) {
     this.committed = committed;
     this.calls = calls;
+  }
+
+  /** Runs work that reads whole files on their holders. */
+  public FileWork.Runner holders() {
+    return calls.forWholeFiles();
   }
 
   /** Opens the job that a reader holds. */

@@ -3,6 +3,7 @@ package org.evenmatch.service.load;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.SequenceInputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
@@ -20,6 +21,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import org.apache.commons.io.input.BoundedInputStream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.MemoryBudget;
 import org.evenmatch.base.MemoryUse;
@@ -72,8 +74,10 @@ public final class Datasets {
   private static final Duration BETWEEN_LOADS = Duration.ofSeconds(2);
   private static final Duration ADMISSION = Duration.ofSeconds(20);
 
-  /** A bundle takes no more sources once it has stored this much, most of which it holds. */
-  private static final int BUNDLE_BYTES = 4 << 20;
+  /**
+   * A bundle takes no more sources once it has stored this much, as one command lists its files.
+   */
+  private static final int BUNDLE_BYTES = 512 << 20;
 
   /** Or once its different field names have so many characters, as one command holds them all. */
   private static final int BUNDLE_NAME_CHARACTERS = 1 << 20;
@@ -212,6 +216,7 @@ public final class Datasets {
           Map<String, StagedBatch> staged = new LinkedHashMap<>();
           Set<String> fields = new HashSet<>();
           long nameCharacters = 0;
+          long finishedBytes = 0;
           for (int n = 0; files.hasNext(); n++) {
             File file = files.next();
             String source = sourceOfLatest.get();
@@ -220,25 +225,40 @@ public final class Datasets {
                   "a bundle holds up to %d sources, each once"
                       .formatted(InputLimits.BUNDLED_SOURCES));
             }
-            byte[] bytes = file.bytes().readNBytes(InputLimits.BUNDLED_FILE_BYTES + 1);
-            if (bytes.length > InputLimits.BUNDLED_FILE_BYTES
-                || sink.bytes() > BUNDLE_BYTES
+            if (sink.isFull()) {
+              finishedBytes += sink.bytes();
+              locate(staged, sink.finish());
+              sink = new BundleSink(storage.sink(upload.id()));
+            }
+            if (finishedBytes + sink.bytes() > BUNDLE_BYTES
                 || nameCharacters > BUNDLE_NAME_CHARACTERS) {
               continue;
             }
             Upload own =
                 new Upload(upload.id() + "/" + n, dataset, caller.key() + "." + n, upload.node());
-            Iterator<File> one =
-                List.of(new File(file.name(), new ByteArrayInputStream(bytes))).iterator();
+            BoundedInputStream bytes =
+                BoundedInputStream.builder()
+                    .setInputStream(file.bytes())
+                    .setMaxCount(InputLimits.BUNDLED_FILE_BYTES + 1)
+                    .setPropagateClose(false)
+                    .get();
+            byte[] head = bytes.readNBytes(LEAST_REUSING_BYTES);
+            InputStream whole = new SequenceInputStream(new ByteArrayInputStream(head), bytes);
+            Iterator<File> one = List.of(new File(file.name(), whole)).iterator();
             try {
               NameRules.checkBatch(dataset, source);
               BatchRequest request =
                   BatchRequest.load(options.withSource(source), maxShrink, one, null, scratch);
               StagedBatch written;
               try (ReusableRows reusable =
-                      bytes.length < LEAST_REUSING_BYTES ? null : held.open(request);
+                      head.length < LEAST_REUSING_BYTES
+                          ? null
+                          : held.open(request, InputLimits.BUNDLED_SOURCES - n - 1);
                   BatchWriter writer = new BatchWriter(sink, scratch, slots, reusable)) {
                 written = request.write(own, writer, null, stored, titles(own, request), budget);
+              }
+              if (bytes.getCount() > InputLimits.BUNDLED_FILE_BYTES) {
+                continue;
               }
               staged.put(source, written);
               for (String field : written.batch().fields()) {
@@ -250,8 +270,13 @@ public final class Datasets {
               }
             }
           }
-          return confirmer.confirmBundle(upload, staged, sink.finish(), caller.position());
+          locate(staged, sink.finish());
+          return confirmer.confirmBundle(upload, staged, caller.position());
         });
+  }
+
+  private static void locate(Map<String, StagedBatch> staged, List<FileRef> files) {
+    staged.replaceAll((_, each) -> each.with(BundleSink.locate(each.batch(), files), List.of()));
   }
 
   /** Removes the ids that a list or a table holds, as one batch. */
@@ -410,7 +435,7 @@ public final class Datasets {
           return files.save(content, length);
         };
     Consumer<StoredChunk> countPiece = _ -> limit.count();
-    try (ReusableRows reusable = sourceExists ? held(upload).open(request) : null;
+    try (ReusableRows reusable = sourceExists ? held(upload).open(request, 0) : null;
         BatchWriter writer = new BatchWriter(counted, scratch, slots, reusable);
         PieceDispatcher readers =
             new PieceDispatcher(
