@@ -58,3 +58,4 @@ The cause is not known. One suspect is that every query to the leader writes an 
 | A change to one record's 005 only | One record is edited, and none is moved. |
 | A restore of a backup that lacks the second publication | Numbers and ids skip ahead, and `changes --since 2` exits 2. |
 | 100 nights of 20,000 records, each with 20 changed and its job dropped | The stores grew by about five copies of files a night, and by 6 KB a night over the last fifty nights. `trim` freed 603 copies. |
+| The harness after those two mends: the same run; a recovery; seed 2 with `kill`, `pause` and `isolate` | No violation in 33 publications, 62 reverts and 4,289 reads. No run isolated the leader. |
