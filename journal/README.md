@@ -84,6 +84,7 @@ of its day, and the [manual](../README.md#documentation) describes today's. The 
 | [no-implied-position](no-implied-position.md) | A change without a position is older than all others | |
 | [one-request-table](one-request-table.md) | Six histories of request keys become one table that is bounded in bytes | |
 | [compaction](compaction.md) | Merging batches, packing files, and undo | When to merge and to give way, by [loads-on-many-machines](loads-on-many-machines.md) |
+| [cheap-loads](cheap-loads.md) | Where a MARC load's time goes; larger bundles and a faster multipart search | |
 
 ## The next night
 
@@ -104,6 +105,9 @@ of its day, and the [manual](../README.md#documentation) describes today's. The 
 | [overrides](overrides.md) | Decisions are kept by position in the replicated state, and act as the rules do | |
 | [originals](originals.md) | Whole MARC records in compressed pages behind a segment's columns | |
 | [merged-marc](merged-marc.md) | What goes into a merged MARC record | |
+| [merged-flow](merged-flow.md) | How an entity's members are brought together | |
+| [searching-publications](searching-publications.md) | `find` and `match` as file tasks, without a run | |
+| [look-ups-without-the-log](look-ups-without-the-log.md) | How look-ups stay fresh without a log entry | |
 
 ## Scheduling
 
@@ -141,7 +145,7 @@ of its day, and the [manual](../README.md#documentation) describes today's. The 
 
 | entry | decision | superseded |
 | --- | --- | --- |
-| [reads-go-through-the-log](reads-go-through-the-log.md) | Why a read waits for a log entry | |
+| [reads-go-through-the-log](reads-go-through-the-log.md) | Why a read waits for a log entry | For published entities, by [look-ups-without-the-log](look-ups-without-the-log.md) |
 | [voters-never-restart-on-their-log](voters-never-restart-on-their-log.md) | A restarted voter cannot know that its disk is current | |
 | [losing-the-leader](losing-the-leader.md) | Recovering from a lost leader sooner, with the same time-outs | In part: [a-leader-that-hangs](a-leader-that-hangs.md) shortens them |
 | [a-leader-that-hangs](a-leader-that-hangs.md) | Voters call a quiet leader, and elect after 2 s without an answer | |
