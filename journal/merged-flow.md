@@ -43,6 +43,13 @@ and `merged` was not measured there. `--since` takes a tenth of everything.
 The tuning gave the same bytes, and gained less than its profile had promised: about a tenth on the night, and nothing on the real set. Its three
 changes were not measured apart. The samples that had been on `String.startsWith` moved to the first reader of each original, so they were probably cache misses.
 
+## Faults and giants
+
+The leader was killed during the last stage of the night, with heaps of 248 MB, and the publication was then reverted and dropped. All 509,066 records came.
+
+An entity of 400,000 members gave 71 MB of MARC in 715 continued records, in five seconds with `--memory 2g`. With `--memory 512m` it filled the heap of one node
+after another, and the leader changed. Leaving that to the engine's retries was a wrong guess, so a record that would pass half of the heap is now refused.
+
 ## The floor
 
 Each original is unpacked once, and each merged record is packed and unpacked once. Zstandard has 28% of the samples, so about 10 µs is this design's floor.

@@ -34,6 +34,7 @@ abstract sealed class EntityMerger permits MarcMerger, TableMerger {
   final Set<String> lackingOriginals = new TreeSet<>();
   private final TaskContext context;
   private final Consumer<ByteSlice> frames;
+  private final long heap = Runtime.getRuntime().maxMemory();
   private long announced;
   private long members;
   private @Nullable String refusal;
@@ -92,10 +93,8 @@ abstract sealed class EntityMerger permits MarcMerger, TableMerger {
         ByteReader in = row.value().reader();
         in.skip(RANK_BYTES);
         add(ByteSlice.readSortable(in), ByteSlice.read(in));
-        if (bytes() > MOST_MEBIBYTES << 20) {
-          refusal =
-              "the merged record of entity %s would take over %d MiB; split the entity with overrides or stricter rules"
-                  .formatted(first.key(), MOST_MEBIBYTES);
+        refusal = tooLarge(first.key());
+        if (refusal != null) {
           return;
         }
         reserve();
@@ -116,6 +115,18 @@ abstract sealed class EntityMerger permits MarcMerger, TableMerger {
       frames.accept(ByteSlice.of(Compression.compress(page)));
       page.truncate(0);
     }
+  }
+
+  private @Nullable String tooLarge(ByteSlice entity) {
+    if (bytes() > MOST_MEBIBYTES << 20) {
+      return "the merged record of entity %s would take over %d MiB; split the entity with overrides or stricter rules"
+          .formatted(entity, MOST_MEBIBYTES);
+    }
+    if (heapBytes() > heap / 2) {
+      return "the merged record of entity %s does not fit in half of a heap of %d MiB; give more memory, or split the entity"
+          .formatted(entity, heap >> 20);
+    }
+    return null;
   }
 
   private void reserve() {
