@@ -2,9 +2,11 @@ package org.evenmatch.metadata;
 
 import com.fasterxml.jackson.annotation.JsonAlias;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import org.evenmatch.dataset.Batch;
 import org.evenmatch.files.FileRef;
+import org.evenmatch.record.LossyOriginals;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +35,8 @@ public record StagedBatch(
     @Nullable List<String> firstIds,
     @Nullable FileRef unread,
     @JsonAlias("unidentified") @Nullable String damage,
-    @Nullable List<String> untitled) {
+    @Nullable List<String> untitled,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable LossyOriginals lossyOriginals) {
   public StagedBatch(
       DatasetTable.Upload upload,
       Batch batch,
@@ -55,6 +58,7 @@ public record StagedBatch(
         null,
         null,
         null,
+        null,
         null);
   }
 
@@ -72,7 +76,8 @@ public record StagedBatch(
         ids,
         unread,
         damage,
-        untitled);
+        untitled,
+        lossyOriginals);
   }
 
   public StagedBatch with(Batch copy, List<String> unknown) {
@@ -89,6 +94,7 @@ public record StagedBatch(
         firstIds,
         unread,
         damage,
-        untitled);
+        untitled,
+        lossyOriginals);
   }
 }

@@ -21,6 +21,7 @@ import org.evenmatch.format.Reject;
 import org.evenmatch.format.RejectedRecord;
 import org.evenmatch.format.marc.MarcRevisions;
 import org.evenmatch.record.KnownRecords;
+import org.evenmatch.record.LossyOriginals;
 import org.evenmatch.record.RecordChunk;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +48,7 @@ public final class LoadSink implements RecordSink {
   private final List<String> untitled = new ArrayList<>();
   private final PageOrder pageOrder = new PageOrder();
   private @Nullable KnownRecords known;
+  private @Nullable LossyOriginals lossy;
   private long rejected;
   private boolean hasMarc;
 
@@ -104,6 +106,15 @@ public final class LoadSink implements RecordSink {
 
   public long rejected() {
     return rejected;
+  }
+
+  public @Nullable LossyOriginals lossyOriginals() {
+    return lossy;
+  }
+
+  @Override
+  public void lost(LossyOriginals some) {
+    lossy = LossyOriginals.sum(lossy, some);
   }
 
   @Override
