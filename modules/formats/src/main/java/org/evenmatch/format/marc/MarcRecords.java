@@ -32,7 +32,10 @@ public final class MarcRecords {
   private static final String HOLDINGS = "uvxy";
   private static final String OTHER_TYPES = "qwz";
 
-  private static final int MOST_CONTINUED_FIELDS = 10_000;
+  private static final int MOST_CONTINUED_FIELDS = 100_000;
+
+  /** Each continuation derives the row anew, from all fields so far. This bounds their sum. */
+  private static final long MOST_DERIVED_FIELDS = 50_000_000;
 
   private final ChunkBuilder records;
   private final MarcFields fields;
@@ -48,6 +51,7 @@ public final class MarcRecords {
   private final Set<String> repeated = new HashSet<>();
 
   private boolean isContinued;
+  private long derivedFields;
 
   private @Nullable MarcRecord previous;
   private String previousId = "";
@@ -296,7 +300,12 @@ public final class MarcRecords {
       originals.amendLatest(before, whole.bytes(), whole.size());
       return;
     }
-    if (dataFields(first).count() + more.length > MOST_CONTINUED_FIELDS) {
+    long fields = dataFields(first).count() + more.length;
+    derivedFields += fields;
+    if (derivedFields > MOST_DERIVED_FIELDS) {
+      throw new BadRecord("a record is continued too often for its " + fields + " fields");
+    }
+    if (fields > MOST_CONTINUED_FIELDS) {
       throw new BadRecord(
           "a continued record is over the limit of " + MOST_CONTINUED_FIELDS + " fields");
     }
@@ -313,6 +322,7 @@ public final class MarcRecords {
 
   /** Gives the record an original of its own, which grows apart from its used fields. */
   private MarcRecord startContinued(MarcRecord first) {
+    derivedFields = 0;
     MarcRecord read = first.original();
     MarcRecord whole = new MarcRecord(Syntax.MARKUP);
     whole.setLeader(read.leader());
