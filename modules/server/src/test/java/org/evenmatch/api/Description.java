@@ -18,6 +18,7 @@ final class Description {
   private static final Set<String> OPTIONAL =
       Set.of(
           "override",
+          "lossy_originals",
           "publications[].sources",
           "rejects",
           "unknown_ids",
