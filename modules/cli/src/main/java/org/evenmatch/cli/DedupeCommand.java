@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
@@ -197,12 +198,15 @@ final class DedupeCommand implements Callable<Integer> {
         inputs,
         (read, loaded) -> {
           Display.note(
-              "%s: Read %s%s."
+              "%s: Read %s%s.%s"
                   .formatted(
                       read.options().source(),
                       Display.count(loaded.records(), "record"),
                       LoadCommand.remarks(
-                          loaded.displaced(), loaded.deletions(), loaded.rejects().size())));
+                          loaded.displaced(), loaded.deletions(), loaded.rejects().size()),
+                      LoadCommand.losses(
+                          loaded.lossyOriginals(),
+                          Objects.requireNonNullElse(loaded.firstLossy(), ""))));
           rejects.addAll(loaded.rejects());
         });
     if (skipUnreadable) {
