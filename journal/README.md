@@ -178,6 +178,7 @@ of its day, and the [manual](../README.md#documentation) describes today's. The 
 | [client-start-up](client-start-up.md) | Starting the client from an AOT cache | In part, by its last section: the set-up threads and the recompiled picocli are gone |
 | [broken-tables-over-http](broken-tables-over-http.md) | A broken table must not look whole to any HTTP client | |
 | [web-page](web-page.md) | A proxy with a secret path for the web page | |
+| [idle-cores-of-dedupe](idle-cores-of-dedupe.md) | `dedupe` reads its files side by side, and writes its tables on all cores | |
 
 ## Testing and measuring
 
