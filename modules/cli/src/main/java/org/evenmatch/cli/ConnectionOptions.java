@@ -56,7 +56,7 @@ final class ConnectionOptions {
     return file != null || !System.getenv().getOrDefault("EVENMATCH_CLUSTER", "").isEmpty();
   }
 
-  private Path file() {
+  Path file() {
     if (file != null) {
       return file;
     }

@@ -17,7 +17,6 @@ import java.util.Map;
 import java.util.Objects;
 import org.evenmatch.base.Failure;
 import org.evenmatch.cli.admin.ClusterCommand;
-import org.evenmatch.cli.admin.CredentialsCommand;
 import org.evenmatch.cli.admin.NodeCommand;
 import org.evenmatch.cli.output.Display;
 import picocli.CommandLine;

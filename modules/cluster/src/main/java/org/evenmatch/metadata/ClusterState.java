@@ -9,13 +9,15 @@ public record ClusterState(
     FileTable files,
     DatasetTable datasets,
     RunTable runs,
-    RequestTable requests) {
+    RequestTable requests,
+    CredentialTable credentials) {
   public ClusterState {
     if (Stream.of(members, files, datasets, runs).anyMatch(Objects::isNull)) {
       throw new IllegalArgumentException("a table is missing");
     }
     requests =
         Objects.requireNonNullElseGet(requests, () -> OldKeyHistories.migrate(datasets, runs));
+    credentials = Objects.requireNonNullElseGet(credentials, CredentialTable::new);
   }
 
   /** The state of a new cluster that is to survive the loss of so many machines. */
@@ -62,6 +64,11 @@ public record ClusterState(
 
   public static ClusterState empty() {
     return new ClusterState(
-        new MemberTable(), new FileTable(), new DatasetTable(), new RunTable(), new RequestTable());
+        new MemberTable(),
+        new FileTable(),
+        new DatasetTable(),
+        new RunTable(),
+        new RequestTable(),
+        new CredentialTable());
   }
 }

@@ -33,6 +33,10 @@ record RequestKind<T>(String name, Class<T> answerType) {
   static final RequestKind<SwapOnce.Receipt> SWAP =
       new RequestKind<>("swap", SwapOnce.Receipt.class);
 
+  /** Under KEY. */
+  static final RequestKind<ChangeCredentials.Answer> CREDENTIAL =
+      new RequestKind<>("credential", ChangeCredentials.Answer.class);
+
   /** What a request shares with all others that would use the same key: an undo's source is out. */
   String scope(String request) {
     return equals(UNDO)

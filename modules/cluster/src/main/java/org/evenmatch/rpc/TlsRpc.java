@@ -82,8 +82,13 @@ public final class TlsRpc extends AbstractRpc implements AutoCloseable {
     acceptor = Thread.ofPlatform().daemon().name("rpc-acceptor").start(this::acceptAll);
   }
 
-  /** The role of whoever sent a request. The handshake has already checked the certificate. */
+  /** The role of whoever sent a request. The handshake has checked every role but a source's. */
   public static Role role(Request request) {
+    return Role.claimedBy(certificate(request)).orElseThrow();
+  }
+
+  /** The certificate whose key the sender of a request holds. */
+  public static X509Certificate certificate(Request request) {
     X509Certificate[] chain =
         request
             .getConnectionMetaData()
@@ -91,7 +96,7 @@ public final class TlsRpc extends AbstractRpc implements AutoCloseable {
             .getEndPoint()
             .getSslSessionData()
             .peerCertificates();
-    return Role.claimedBy(chain[0]).orElseThrow();
+    return chain[0];
   }
 
   /** Where other nodes call this one. Calls to it skip the network. */

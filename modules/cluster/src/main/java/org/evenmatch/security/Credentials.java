@@ -5,8 +5,10 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.security.MessageDigest;
 import java.security.PrivateKey;
 import java.security.cert.X509Certificate;
+import java.util.HexFormat;
 import java.util.Set;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
@@ -62,6 +64,28 @@ public final class Credentials {
     }
   }
 
+  /** The SHA-256 of this party's certificate. */
+  public String sha256() {
+    return sha256(certificate);
+  }
+
+  /** The SHA-256 of a certificate's DER form, in lower-case hexadecimal. */
+  public static String sha256(X509Certificate certificate) {
+    try {
+      return sha256(certificate.getEncoded());
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  public static String sha256(byte[] bytes) {
+    try {
+      return HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(bytes));
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
   public X509ExtendedKeyManager keyManager() {
     return new SingleKeyManager(certificate, key);
   }
@@ -71,7 +95,7 @@ public final class Credentials {
     return new RoleTrustManager(authority, Set.of(Role.NODE));
   }
 
-  /** Accepts callers of any role that this cluster's authority signed. */
+  /** Accepts callers of any role. Whoever serves them must look up each {@link Role#SOURCE}. */
   public X509ExtendedTrustManager trustAllRoles() {
     return new RoleTrustManager(authority, Set.of(Role.values()));
   }

@@ -47,11 +47,12 @@ public final class Issuer {
 
   private final SecureRandom random = new SecureRandom();
   private final KeyPair authorityKeys = newKeys();
-  private final X500Principal authorityName =
-      new X500Principal("CN=authority " + Long.toHexString(random.nextLong()) + ",O=Evenmatch");
+  private final X500Principal authorityName;
   private final JcaX509ExtensionUtils identifiers = new JcaX509ExtensionUtils();
 
-  private Issuer() throws GeneralSecurityException {}
+  private Issuer(X500Principal authorityName) throws GeneralSecurityException {
+    this.authorityName = authorityName;
+  }
 
   /**
    * Writes a new authority and a certificate and key for each role, for their owner only. The
@@ -66,11 +67,10 @@ public final class Issuer {
     GeneralNames names = hostNames(hosts);
     try {
       SyncedFiles.createPrivateFolder(folder);
-      Issuer issuer = new Issuer();
-      for (Role role : Role.values()) {
-        KeyPair keys = newKeys();
-        write(role.key(folder), Pem.text("PRIVATE KEY", keys.getPrivate().getEncoded()));
-        write(role.certificate(folder), issuer.certify(role, keys.getPublic(), names));
+      String name = Long.toHexString(new SecureRandom().nextLong());
+      Issuer issuer = new Issuer(new X500Principal("CN=authority " + name + ",O=Evenmatch"));
+      for (Role role : Role.SIGNED) {
+        issuer.issue(role, folder, names);
       }
       write(Credentials.authority(folder), issuer.certifyAuthority());
       SyncedFiles.sync(folder);
@@ -79,6 +79,30 @@ public final class Issuer {
     } catch (GeneralSecurityException | OperatorCreationException e) {
       throw new IllegalStateException(e);
     }
+  }
+
+  /**
+   * Writes a copy of the authority's certificate, then a source's key, and last its certificate.
+   * The certificate names the authority as its issuer, but a throwaway key signs it.
+   */
+  public static void createForSource(Path folder, Path authority) throws IOException {
+    try {
+      X509Certificate trusted = Pem.certificate(Files.readAllBytes(authority));
+      SyncedFiles.createPrivateFolder(folder);
+      write(Credentials.authority(folder), Pem.text("CERTIFICATE", trusted.getEncoded()));
+      new Issuer(trusted.getSubjectX500Principal())
+          .issue(Role.SOURCE, folder, hostNames(List.of()));
+      SyncedFiles.sync(folder);
+    } catch (GeneralSecurityException | OperatorCreationException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  private void issue(Role role, Path folder, GeneralNames hosts)
+      throws IOException, GeneralSecurityException, OperatorCreationException {
+    KeyPair keys = newKeys();
+    write(role.key(folder), Pem.text("PRIVATE KEY", keys.getPrivate().getEncoded()));
+    write(role.certificate(folder), certify(role, keys.getPublic(), hosts));
   }
 
   private static GeneralNames hostNames(List<String> hosts) {

@@ -3,6 +3,7 @@ package org.evenmatch.security;
 import java.nio.file.Path;
 import java.security.cert.X509Certificate;
 import java.util.Optional;
+import java.util.Set;
 import javax.security.auth.x500.X500Principal;
 
 /** What the holder of a certificate may do. */
@@ -12,7 +13,15 @@ public enum Role {
   /** The public API. */
   CLIENT("client"),
   /** The part of the public API that changes nothing. */
-  READ_ONLY("read-only");
+  READ_ONLY("read-only"),
+  /**
+   * Changes to one source, and reads of what is published. Anybody can make such a certificate, so
+   * it means nothing until the API has found it registered.
+   */
+  SOURCE("source");
+
+  /** The roles whose certificates the authority signs. */
+  public static final Set<Role> SIGNED = Set.of(NODE, CLIENT, READ_ONLY);
 
   private final String label;
 

@@ -6,6 +6,7 @@ import java.security.GeneralSecurityException;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import javax.net.ssl.SSLEngine;
@@ -13,7 +14,8 @@ import javax.net.ssl.X509ExtendedTrustManager;
 
 /**
  * Trusts a peer by the cluster's own authority and by role, whatever its host name. The authority
- * signs every certificate directly, so there are no chains to build.
+ * signs certificates directly, so there are no chains to build. Only {@link Role#SOURCE} needs no
+ * signature.
  */
 final class RoleTrustManager extends X509ExtendedTrustManager {
   private final X509Certificate authority;
@@ -81,6 +83,11 @@ final class RoleTrustManager extends X509ExtendedTrustManager {
     X509Certificate peer = signed.get(ByteBuffer.wrap(encoded));
     if (peer == null) {
       peer = Pem.certificate(encoded);
+      // The name ties a source's certificate to this authority, so a new authority ends them all.
+      if (Role.claimedBy(peer).equals(Optional.of(Role.SOURCE))
+          && peer.getIssuerX500Principal().equals(authority.getSubjectX500Principal())) {
+        return peer;
+      }
       try {
         peer.verify(authority.getPublicKey());
       } catch (GeneralSecurityException e) {

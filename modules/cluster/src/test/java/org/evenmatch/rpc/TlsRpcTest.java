@@ -184,6 +184,7 @@ class TlsRpcTest {
 
   @Test
   void onlyNodesReachCallsBetweenNodes() throws IOException {
+    Issuer.createForSource(folder, Credentials.authority(folder));
     for (Role role : Role.values()) {
       SSLContext context = Credentials.load(folder, role).clientContext();
       assertThat(open(context, "/v1/jobs").getInputStream()).hasContent(role.toString());

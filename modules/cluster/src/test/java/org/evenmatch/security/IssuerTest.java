@@ -53,11 +53,24 @@ class IssuerTest {
     Issuer.create(root, List.of());
     Credentials node = Credentials.load(root, Role.NODE);
     node.trustNodes().checkClientTrusted(chain(Role.NODE), "EC");
-    for (Role role : List.of(Role.CLIENT, Role.READ_ONLY)) {
+    Issuer.createForSource(root, Credentials.authority(root));
+    for (Role role : List.of(Role.CLIENT, Role.READ_ONLY, Role.SOURCE)) {
+      assertThatThrownBy(() -> node.trustAllRoles().checkServerTrusted(chain(role), "EC"))
+          .isInstanceOf(CertificateException.class);
       node.trustAllRoles().checkClientTrusted(chain(role), "EC");
       assertThatThrownBy(() -> node.trustNodes().checkClientTrusted(chain(role), "EC"))
           .isInstanceOf(CertificateException.class);
     }
+  }
+
+  @Test
+  void newAuthorityEndsTheCertificatesOfSources(@TempDir Path next) throws IOException {
+    Issuer.create(root, List.of());
+    Issuer.createForSource(root, Credentials.authority(root));
+    Issuer.create(next, List.of());
+    Credentials node = Credentials.load(next, Role.NODE);
+    assertThatThrownBy(() -> node.trustAllRoles().checkClientTrusted(chain(Role.SOURCE), "EC"))
+        .hasMessageContaining("from another cluster");
   }
 
   @Test

@@ -49,7 +49,8 @@ public final class Api implements AutoCloseable {
             routes(services, metrics),
             new RequestMemory(services.cluster().self().member().memory(), budget),
             metrics::served,
-            () -> otherNodes(services.cluster()));
+            () -> otherNodes(services.cluster()),
+            services.cluster()::metadata);
     rpc.mount(handler);
   }
 
@@ -71,6 +72,7 @@ public final class Api implements AutoCloseable {
             new ClusterRoutes(services.cluster(), services.store(), metrics)
                 .routes().stream().map(Route::asLight).toList(),
             datasets.routes(),
+            new CredentialRoutes(() -> services.cluster().metadata(), datasets).routes(),
             new OverrideRoutes(services.overrides(), datasets).routes(),
             new JobRoutes(services.runs(), services.jobs()).routes(),
             new ResultRoutes(services).routes(),

@@ -31,6 +31,7 @@ import org.eclipse.jetty.util.URIUtil;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.Waits;
 import org.evenmatch.membership.ClusterIds;
+import org.evenmatch.metadata.Metadata;
 import org.evenmatch.rpc.TlsRpc;
 import org.evenmatch.security.Role;
 import org.slf4j.Logger;
@@ -55,6 +56,7 @@ final class ApiHandler extends JsonHandler {
   private final RequestMemory memory;
   private final Observer observer;
   private final Supplier<List<String>> otherNodes;
+  private final Supplier<Metadata> metadata;
 
   // Parsing and exporting compute for long, which would starve other virtual threads.
   private final ExecutorService threads =
@@ -62,13 +64,15 @@ final class ApiHandler extends JsonHandler {
   private final ExecutorService lightThreads = Executors.newVirtualThreadPerTaskExecutor();
   private final Semaphore freeThreads;
 
-  /** Every answer names the cluster, and {@code otherNodes} to turn to. */
+  /** Every answer to a known caller names the cluster, and {@code otherNodes} to turn to. */
   ApiHandler(
       Supplier<String> cluster,
       List<Route> routes,
       RequestMemory memory,
       Observer observer,
-      Supplier<List<String>> otherNodes) {
+      Supplier<List<String>> otherNodes,
+      Supplier<Metadata> metadata) {
+    this.metadata = metadata;
     this.memory = memory;
     this.freeThreads = new Semaphore(memory.threads(), true);
     this.cluster = cluster;
@@ -141,14 +145,15 @@ final class ApiHandler extends JsonHandler {
     InputStream body = Content.Source.asInputStream(request);
     HttpFields.Mutable headers = response.getHeaders();
     headers.put("X-Content-Type-Options", "nosniff").put(HttpHeader.CACHE_CONTROL, "no-store");
-    String own = cluster.get();
-    headers.put(CLUSTER, own);
-    List<String> others = otherNodes.get();
-    if (!others.isEmpty()) {
-      headers.put("Evenmatch-Nodes", String.join(", ", others));
-    }
     RunningRequest running = new RunningRequest(request, memory);
     try (running) {
+      SourceCaller source = SourceCaller.of(request, metadata);
+      String own = cluster.get();
+      headers.put(CLUSTER, own);
+      List<String> others = otherNodes.get();
+      if (!others.isEmpty()) {
+        headers.put("Evenmatch-Nodes", String.join(", ", others));
+      }
       requireMeant(request, own);
       Match match = find(request);
       template = match.route().template();
@@ -157,7 +162,9 @@ final class ApiHandler extends JsonHandler {
             403, Failure.badInput("the read-only credential cannot change anything"));
       }
       ApiRequest apiRequest =
-          new ApiRequest(request, body, running, match.route(), match.variables());
+          source == null
+              ? new ApiRequest(request, body, running, match.route(), match.variables())
+              : source.admit(request, body, running, match.route(), match.variables());
       if (!match.route().changes()) {
         running.endWithCaller();
       }

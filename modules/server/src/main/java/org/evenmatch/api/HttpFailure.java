@@ -71,6 +71,14 @@ final class HttpFailure extends RuntimeException {
     return refusal;
   }
 
+  static HttpFailure unregistered() {
+    HttpFailure refusal =
+        new HttpFailure(
+            403, Failure.badInput("this credential is not registered, or has been revoked"));
+    refusal.headers.put(HttpHeader.CONNECTION, "close");
+    return refusal;
+  }
+
   HttpFields headers() {
     return headers;
   }

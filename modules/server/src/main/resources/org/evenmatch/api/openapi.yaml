@@ -7,6 +7,7 @@ info:
     Every node serves this API. A failure is an `Error`. After a 503 or a broken connection, repeat
     the request on another node. An answer that fails part-way is cut off and never ends normally.
     The read-only certificate may call every operation that is not marked `x-changes`.
+    The certificate of a source may load, delete and undo that source, and read what is published.
 servers:
   - url: https://localhost:7400
 security:
@@ -69,6 +70,52 @@ paths:
         "200":
           description: OK
           content: {application/json: {schema: {$ref: "#/components/schemas/Cluster"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/credentials:
+    get:
+      operationId: listCredentials
+      summary: The registered certificates of sources
+      parameters:
+        - {name: source, in: query, schema: {type: string}}
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  credentials:
+                    type: array
+                    items: {type: object, properties: {source: {type: string}, sha256: {type: string}}}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: addCredential
+      summary: Register a certificate for one source
+      x-changes: true
+      parameters:
+        - {name: source, in: query, required: true, schema: {type: string}}
+        - {name: sha256, in: query, required: true, description: "Of the certificate's DER form, in hexadecimal.", schema: {type: string}}
+        - $ref: "#/components/parameters/key"
+        - $ref: "#/components/parameters/position"
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {type: object, properties: {added: {type: integer, description: 0 if the source had the certificate already.}}}}}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: revokeCredentials
+      summary: Revoke one certificate of a source, or all of them
+      x-changes: true
+      parameters:
+        - {name: source, in: query, required: true, schema: {type: string}}
+        - {name: sha256, in: query, required: false, description: "Of the certificate's DER form, in hexadecimal.", schema: {type: string}}
+        - $ref: "#/components/parameters/key"
+        - $ref: "#/components/parameters/position"
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {type: object, properties: {revoked: {type: integer, description: The number of certificates.}}}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/position:
     get:

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import javax.net.ssl.SSLContext;
+import org.assertj.core.api.Assertions;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.evenmatch.base.Failure;
 import org.evenmatch.client.Client;
@@ -75,7 +76,14 @@ abstract class RouteFixture {
     TlsRpc rpc = server();
     servers.add(rpc);
     String id = cluster;
-    ApiHandler handler = new ApiHandler(() -> id, all, memory, (_, _, _) -> {}, () -> otherNodes);
+    ApiHandler handler =
+        new ApiHandler(
+            () -> id,
+            all,
+            memory,
+            (_, _, _) -> {},
+            () -> otherNodes,
+            () -> Assertions.fail("no source calls here"));
     open.add(handler::close);
     rpc.mount(handler);
     return rpc.address();

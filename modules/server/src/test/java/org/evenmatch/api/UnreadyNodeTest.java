@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Semaphore;
+import org.assertj.core.api.Assertions;
 import org.evenmatch.client.ApiCall;
 import org.evenmatch.rpc.TlsRpc;
 import org.junit.jupiter.api.Test;
@@ -16,7 +17,13 @@ class UnreadyNodeTest extends RouteFixture {
   void aNodeThatIsStoppingSaysNotNow() throws IOException {
     TlsRpc rpc = server();
     ApiHandler handler =
-        new ApiHandler(() -> cluster, List.of(), memory, (_, _, _) -> {}, List::of);
+        new ApiHandler(
+            () -> cluster,
+            List.of(),
+            memory,
+            (_, _, _) -> {},
+            List::of,
+            () -> Assertions.fail("no source calls here"));
     rpc.mount(handler);
     handler.close();
 

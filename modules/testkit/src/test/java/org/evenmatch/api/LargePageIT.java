@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import org.assertj.core.api.Assertions;
 import org.evenmatch.client.Client;
 import org.evenmatch.client.PageProxy;
 import org.evenmatch.metadata.RunInfo;
@@ -45,7 +46,8 @@ class LargePageIT {
               routes(),
               new RequestMemory(0, MemoryPlan.of(128 << 20, 4).nodeBudget(1)),
               (_, _, _) -> {},
-              List::of));
+              List::of,
+              () -> Assertions.fail("no source calls here")));
 
       browser.open(proxy.uri().toString());
       browser.find("a[href='#/job/job-7']");

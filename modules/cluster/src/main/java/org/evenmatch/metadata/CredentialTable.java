@@ -1,0 +1,71 @@
+package org.evenmatch.metadata;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.evenmatch.base.Failure;
+import org.jspecify.annotations.Nullable;
+
+/** The certificates that may act for a source. */
+public final class CredentialTable {
+  static final int LIMIT = 20_000;
+
+  /**
+   * One registered certificate.
+   *
+   * @param sha256 of its DER form, in lower-case hexadecimal
+   */
+  public record Entry(String source, String sha256) {}
+
+  /** Reads the entries in the order of their sources. A null fits every entry. */
+  public record Find(@Nullable String source, @Nullable String sha256) implements Query<Entry[]> {
+    @Override
+    public Entry[] read(ClusterState state) {
+      return state.credentials().find(source, sha256).toArray(Entry[]::new);
+    }
+
+    @Override
+    public Class<Entry[]> answerType() {
+      return Entry[].class;
+    }
+  }
+
+  /** Each certificate's source, under its SHA-256. */
+  @JsonProperty private final TreeMap<String, String> sources = new TreeMap<>();
+
+  List<Entry> find(@Nullable String source, @Nullable String sha256) {
+    Map<String, String> some =
+        sha256 == null ? sources : sources.subMap(sha256, true, sha256, true);
+    return some.entrySet().stream()
+        .map(each -> new Entry(each.getValue(), each.getKey()))
+        .filter(entry -> source == null || source.equals(entry.source()))
+        .sorted(Comparator.comparing(Entry::source))
+        .toList();
+  }
+
+  /** Returns 1, or 0 if the source has the certificate already. */
+  int add(String source, String sha256) {
+    String owner = sources.get(sha256);
+    if (owner != null && !owner.equals(source)) {
+      throw Failure.badInput("this certificate is registered for the source " + owner);
+    }
+    if (owner == null && sources.size() >= LIMIT) {
+      throw Failure.badInput(
+          "a cluster has at most " + LIMIT + " credentials of sources; revoke one first");
+    }
+    return sources.put(sha256, source) == null ? 1 : 0;
+  }
+
+  /** Removes one certificate of a source, or for null all, and returns their number. */
+  int revoke(String source, @Nullable String sha256) {
+    List<Entry> found = find(source, sha256);
+    if (found.isEmpty()) {
+      throw Failure.notFound(
+          "the source " + source + " has no credential" + (sha256 == null ? "" : " " + sha256));
+    }
+    found.forEach(entry -> sources.remove(entry.sha256()));
+    return found.size();
+  }
+}

@@ -1,0 +1,130 @@
+package org.evenmatch.api;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.apache.commons.io.input.ProxyInputStream;
+import org.eclipse.jetty.http.HttpFields;
+import org.eclipse.jetty.server.Request;
+import org.evenmatch.base.Failure;
+import org.evenmatch.dataset.NameRules;
+import org.evenmatch.metadata.CredentialTable;
+import org.evenmatch.metadata.FindStagedBatch;
+import org.evenmatch.metadata.Metadata;
+import org.evenmatch.metadata.StagedBatch;
+import org.evenmatch.rpc.TlsRpc;
+import org.evenmatch.security.Credentials;
+import org.evenmatch.security.Role;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The sender of one request, who holds a registered certificate of a source. The handshake proves
+ * only that the sender has the certificate's key, so each request is looked up.
+ */
+final class SourceCaller {
+  private static final String KEY = "Idempotency-Key";
+  private static final Duration RECHECK = Duration.ofSeconds(1);
+
+  private final Metadata metadata;
+  private final String sha256;
+  private final String source;
+
+  private SourceCaller(Metadata metadata, String sha256, String source) {
+    this.metadata = metadata;
+    this.sha256 = sha256;
+    this.source = source;
+  }
+
+  /** Null for the roles that the authority has signed. Throws for an unregistered certificate. */
+  static @Nullable SourceCaller of(Request request, Supplier<Metadata> metadata) {
+    if (TlsRpc.role(request) != Role.SOURCE) {
+      return null;
+    }
+    String sha256 = Credentials.sha256(TlsRpc.certificate(request));
+    String source = sourceOf(metadata.get(), sha256);
+    if (source == null) {
+      throw HttpFailure.unregistered();
+    }
+    return new SourceCaller(metadata.get(), sha256, source);
+  }
+
+  /** The request as its endpoint sees it, if the source has the right to it. */
+  ApiRequest admit(
+      Request request,
+      InputStream body,
+      RunningRequest running,
+      Route route,
+      Map<String, String> variables)
+      throws IOException {
+    SourceRights.requireOpen(route, source);
+    ApiRequest admitted =
+        new ApiRequest(
+            withOwnKey(request), untilRevoked(body), running, route, withOwnUpload(variables));
+    SourceRights.require(route, admitted, source);
+    return admitted;
+  }
+
+  /** Gives each source keys of its own, so that it neither uses up nor repeats another's. */
+  private Request withOwnKey(Request request) {
+    String key = request.getHeaders().get(KEY);
+    if (key == null) {
+      return request;
+    }
+    byte[] scoped = (source + ":" + NameRules.key(key)).getBytes(StandardCharsets.UTF_8);
+    HttpFields headers =
+        HttpFields.build(request.getHeaders()).put(KEY, Credentials.sha256(scoped));
+    return new Request.Wrapper(request) {
+      @Override
+      public HttpFields getHeaders() {
+        return headers;
+      }
+    };
+  }
+
+  /** Another source's waiting upload looks like one that does not exist. */
+  private Map<String, String> withOwnUpload(Map<String, String> variables) {
+    Map<String, String> visible = new HashMap<>(variables);
+    visible.computeIfPresent(
+        "upload",
+        (_, id) -> {
+          StagedBatch staged = metadata.query(new FindStagedBatch(id)).staged();
+          return staged != null && source.equals(staged.batch().source()) ? id : "";
+        });
+    return visible;
+  }
+
+  private static @Nullable String sourceOf(Metadata metadata, String sha256) {
+    CredentialTable.Entry[] found = metadata.query(new CredentialTable.Find(null, sha256));
+    return found.length == 0 ? null : found[0].source();
+  }
+
+  /** Otherwise a load could be held open, and finished long after a revocation. */
+  private InputStream untilRevoked(InputStream body) {
+    return new ProxyInputStream(body) {
+      private long checked = System.nanoTime();
+
+      @Override
+      protected void afterRead(int count) throws IOException {
+        if (System.nanoTime() - checked > RECHECK.toNanos()) {
+          requireRegistered();
+          checked = System.nanoTime();
+        }
+      }
+    };
+  }
+
+  /** Fails as a broken connection does, so that no reader takes it for a bad record. */
+  private void requireRegistered() throws IOException {
+    try {
+      if (!source.equals(sourceOf(metadata, sha256))) {
+        throw new IOException(HttpFailure.unregistered());
+      }
+    } catch (Failure unknown) {
+      throw new IOException(unknown);
+    }
+  }
+}
