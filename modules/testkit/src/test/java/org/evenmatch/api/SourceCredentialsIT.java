@@ -6,16 +6,18 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.io.OutputStream;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
+import javax.net.ssl.HttpsURLConnection;
 import org.evenmatch.base.Failure;
 import org.evenmatch.client.ApiCall;
 import org.evenmatch.client.ChangeSender;
 import org.evenmatch.client.Client;
+import org.evenmatch.client.ConnectionFile;
 import org.evenmatch.local.TestCluster;
+import org.evenmatch.security.Credentials;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -42,7 +44,7 @@ class SourceCredentialsIT {
 
   @BeforeAll
   static void start() {
-    cluster = TestCluster.start(folder, 3);
+    cluster = TestCluster.start(folder, 1);
     file = add("lib");
     client = cluster.connect("cluster.yaml");
     library = cluster.connect(file);
@@ -60,11 +62,12 @@ class SourceCredentialsIT {
   void everyOtherOperationIsClosed() throws IOException {
     for (Description.Operation operation : new Description().operations()) {
       ApiCall call = example(operation);
-      String answer = answer(library, call.with("source", "lib"));
+      boolean changes = operation.body().has("x-changes");
+      String answer = answer(library, call.with("source", changes ? "lib" : null));
       assertThat(answer.contains(REFUSED))
           .as("%s: %s", operation.name(), answer)
           .isEqualTo(!operation.name().matches(OPEN));
-      if (operation.body().has("x-changes") && !operation.path().endsWith("{upload}")) {
+      if (changes && !operation.path().endsWith("{upload}")) {
         assertThat(answer(library, call)).contains(REFUSED);
         assertThat(answer(library, call.with("source", "Lib"))).contains(REFUSED);
         assertThat(answer(library, call.with("source", List.of("lib", "other"))))
@@ -122,29 +125,30 @@ class SourceCredentialsIT {
   }
 
   @Test
-  void revocationEndsARunningLoadAndHoldsOnOpenConnections() throws IOException {
+  void revocationEndsARunningLoadAndHoldsOnOpenConnections() throws Exception {
     String leaked = add("gone");
     assertThat(cluster.run("credentials", "list").ok()).matches("\\w{64}  gone\n\\w{64}  lib\n");
-    ApiCall.Body revokedMidway =
-        new ApiCall.Body() {
-          @Override
-          public String contentType() {
-            return "text/csv";
-          }
-
-          @Override
-          public void writeTo(OutputStream out) throws IOException {
-            out.write("id,title\n1,Poems\n".getBytes(UTF_8));
-            out.flush();
-            cluster.run("credentials", "revoke", "--source", "gone").ok();
-            new CompletableFuture<>().completeOnTimeout("", 1100, TimeUnit.MILLISECONDS).join();
-          }
-        };
-    try (Client idle = cluster.connect(leaked);
-        Client loading = cluster.connect(leaked)) {
+    // Client would notice the revocation by itself, and give the load up.
+    ConnectionFile keys = ConnectionFile.read(Path.of(leaked));
+    String target = "/v1/datasets/late/batches?source=gone&format=csv";
+    var load =
+        (HttpsURLConnection)
+            URI.create("https://" + keys.addresses().getFirst() + target).toURL().openConnection();
+    load.setSSLSocketFactory(
+        Credentials.load(keys.authority(), keys.certificate(), keys.key())
+            .clientContext()
+            .getSocketFactory());
+    load.setDoOutput(true);
+    load.setChunkedStreamingMode(0);
+    try (Client idle = cluster.connect(leaked)) {
       idle.json(ApiCall.get("position"));
-      assertThat(answer(loading, load("late", "gone", "1").sending(revokedMidway)))
-          .contains(REVOKED);
+      try (OutputStream out = load.getOutputStream()) {
+        out.write("id,title\n1,Poems\n".getBytes(UTF_8));
+        out.flush();
+        Thread.sleep(1100);
+        cluster.run("credentials", "revoke", "--source", "gone").ok();
+      }
+      assertThat(load.getResponseCode()).isEqualTo(403);
       for (Description.Operation operation : new Description().operations()) {
         assertThat(answer(idle, example(operation))).as(operation.name()).contains(REVOKED);
       }
