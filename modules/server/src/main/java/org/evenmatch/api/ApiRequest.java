@@ -19,6 +19,7 @@ import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.util.MultiMap;
 import org.eclipse.jetty.util.UrlEncoded;
 import org.evenmatch.base.Failure;
+import org.evenmatch.base.MemoryBudget;
 import org.evenmatch.base.MemoryUse;
 import org.evenmatch.dataset.NameRules;
 import org.evenmatch.format.parquet.ParquetFooter;
@@ -55,7 +56,7 @@ final class ApiRequest {
     this.running = running;
     this.variables = variables;
     decode(Objects.requireNonNullElse(request.getHttpURI().getQuery(), ""));
-    if (route.takesForm()) {
+    if (route.takesForm() && !route.parameters().contains("file")) {
       decode(textWithinShare());
     }
     for (String name : parameters.keySet()) {
@@ -82,6 +83,10 @@ final class ApiRequest {
   /** Call it before a long wait. */
   void giveShareBack() {
     running.giveShareBack();
+  }
+
+  MemoryBudget budget() {
+    return running.budget();
   }
 
   boolean readOnly() {

@@ -53,7 +53,7 @@ final class Checker {
     // Running again in full gives the right answer, and must not hide a fault in the program.
     ops.stream()
         .filter(
-            op -> op.fullBecause.contains(" failed: ") && !op.fullBecause.contains("copy of file"))
+            op -> op.fullBecause.contains(" failed: ") && !op.fullBecause.contains("within reach"))
         .forEach(op -> report(Rule.JOB_FAILED, op.job + ": " + op.fullBecause));
     ops.stream()
         .filter(op -> op.kind == Op.Kind.LIST && op.ok())

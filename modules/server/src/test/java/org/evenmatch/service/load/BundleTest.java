@@ -6,14 +6,20 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Random;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.evenmatch.dataset.Batch;
+import org.evenmatch.format.InputLimits;
 import org.evenmatch.format.ReadOptions;
 import org.evenmatch.metadata.BatchReceipt;
+import org.evenmatch.metadata.CurrentSnapshot;
 import org.junit.jupiter.api.Test;
 
 class BundleTest extends DatasetsFixture {
@@ -47,6 +53,50 @@ class BundleTest extends DatasetsFixture {
     assertThat(current()).isEqualTo(Map.of("a:1", "old", "a:9", "old", "b:1", "z"));
     datasets.drop("d", caller("drop"));
     eventually(() -> collect() == 0);
+  }
+
+  @Test
+  void aBundleFillsSeveralPacks() throws IOException {
+    Random random = new Random(1);
+    Map<String, String> values = new TreeMap<>();
+    for (int source = 0; source < 100; source++) {
+      byte[] noise = new byte[50_000];
+      random.nextBytes(noise);
+      values.put("s" + source + ":1", HexFormat.of().formatHex(noise));
+    }
+    String[] files =
+        values.entrySet().stream()
+            .map(value -> value.getKey().replace(':', '=') + "," + value.getValue())
+            .toArray(String[]::new);
+
+    assertThat(bundle(caller("k"), null, files)).hasSize(100);
+    assertThat(current()).isEqualTo(values);
+    assertThat(collect()).isEqualTo(2);
+  }
+
+  @Test
+  void aFileOverTheLimitIsLeftOutThoughItsStartIsSound() throws IOException {
+    String rows =
+        ("1," + "x".repeat(1021) + "\n").repeat(InputLimits.BUNDLED_FILE_BYTES / 1024 - 1);
+
+    assertThat(bundle(caller("k"), null, "a=" + rows + "2," + "y".repeat(2000), "b=" + rows))
+        .containsOnlyKeys("b");
+    assertThat(current()).containsOnlyKeys("b:1");
+  }
+
+  @Test
+  void dumpsInAnyOrderReuseTheirOwnRows() throws IOException {
+    String rows = IntStream.range(0, 1000).mapToObj(i -> i + ",x\n").collect(Collectors.joining());
+    bundle(caller("first"), 0.0, "a=" + rows, "b=" + rows, "c=" + rows, "d=" + rows);
+    var segments =
+        cluster.query(new CurrentSnapshot("d")).batches().stream().map(Batch::segments).toList();
+
+    assertThat(bundle(caller("next"), 0.0, "b=" + rows, "d=" + rows, "a=" + rows, "c=" + rows))
+        .hasSize(4);
+    assertThat(cluster.query(new CurrentSnapshot("d")).batches())
+        .map(Batch::segments)
+        .containsExactlyInAnyOrderElementsOf(segments);
+    assertThat(current()).hasSize(4000);
   }
 
   @Test
