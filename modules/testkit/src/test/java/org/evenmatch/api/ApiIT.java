@@ -336,6 +336,9 @@ class ApiIT {
     if (path.endsWith("/undo")) {
       return call.with("source", "lib");
     }
+    if (path.endsWith("/credentials") && !operation.method().equals("GET")) {
+      return call.with("source", "lib").with("sha256", "0".repeat(64));
+    }
     if (path.endsWith("/overrides") && operation.method().equals("POST")) {
       String apart = "{\"action\": \"apart\", \"ids\": [\"s:a\", \"s:c\"]}";
       return call.sending("application/json", apart.getBytes(StandardCharsets.UTF_8));

@@ -102,6 +102,11 @@ class SourceCredentialsIT {
           .contains("lib:1", "other:1")
           .doesNotContain("lib:2", "lib:3");
     }
+    assertThat(
+            answer(library, ApiCall.get("datasets", "books", "find").with("where", "title=poems")))
+        .contains("other:1");
+    assertThat(cluster.run("match", "books", "lib.csv", "--cluster", file).ok())
+        .contains("other:1");
     TestCluster.Result refused = cluster.run("load", "books", "lib.csv", "--cluster", file);
     assertThat(refused.err()).contains(REFUSED);
     assertThat(refused.exit()).isEqualTo(2);
