@@ -30,6 +30,11 @@ public final class CredentialTable {
     public Class<Entry[]> answerType() {
       return Entry[].class;
     }
+
+    @Override
+    public boolean frequent() {
+      return sha256 != null;
+    }
   }
 
   /** Each certificate's source, under its SHA-256. */
