@@ -46,6 +46,11 @@ public record MemoryPlan(long memory, long partitions, long cache, long tasks, l
     return Math.clamp(memory / (96 << 20), 2, 64);
   }
 
+  /** How many inputs, or pages of output, the library handles at once. No budget counts them. */
+  public static int streamsAtOnce(long memory, int threads) {
+    return Math.clamp(memory / (1 << 30), 1, threads);
+  }
+
   /** A new budget for a node, which loads, computes and answers requests at the same time. */
   public MemoryBudget nodeBudget(int threads) {
     Map<MemoryUse, Quota> quotas = loadQuotas(threads);
