@@ -7,24 +7,23 @@ cannot hand that out, and could not take it back from one member.
 
 ## The options
 
-Only the last was built. The others failed on a requirement, so there was nothing to measure.
+Only the last two were built. The others failed on a requirement, so there was nothing to measure.
 
 | option | verdict |
 | --- | --- |
 | The authority signs a certificate that names the source | No cluster has the authority's key. Every existing cluster would need new credentials, and revoking would still need a list. |
 | `node.key` signs it | The key that controls the cluster would sign on a client's request, and revoking would still need a list. |
 | A token beside the read-only certificate | That certificate reads unpublished records, and cannot be revoked. |
-| A key pair made by the command, with the certificate's SHA-256 in the replicated state | Chosen. It works on old clusters, the cluster stores no secret, and the list is also the means to revoke. |
+| An unsigned certificate, whose SHA-256 is in the replicated state | Built first (commit 48080f24), and rejected in review. Any stranger could pass the handshake, reach the HTTP parser and make the leader work. |
+| The same, but `client.key` signs the certificate, and `client.pem` follows it in the chain | Chosen. Strangers fail the handshake, it works on old clusters, the cluster stores no secret, and the list gives the source and the means to revoke. |
 
 ## The decisions
 
 **The handshake does not consult the list.** A node's copy may be stale, and a check there misses open connections. So the web port's handshake
-accepts any certificate of this kind, and each request asks the leader. The price is that a stranger can now reach the HTTP parser, which
-only holders of a credential could before. The refusal comes before routing, names neither the cluster nor its nodes, and closes the connection.
+checks only the signatures, and each request asks the leader. The refusal comes before routing, names neither the cluster nor its nodes, and closes the connection.
 
-**The certificate must name the authority as its issuer.** That looks pointless, as the authority never signs it. But a thief of the client
-credential can register certificates, and the list survives a replacement of the credentials. The authority's name is random, and the registered hash
-covers it, so the replacement ends the thief's certificates too.
+**New credentials for the cluster end those of all sources.** A thief of the client credential can register certificates, and the list survives
+a replacement of the credentials. But their chains end at the old authority, so they fail the handshake.
 
 **One table opens routes** (`SourceRights`). A flag on each route is as safe by default, but the table shows all rights on one screen.
 Bundles stay closed: the command line bundles only eight or more sources.
@@ -45,8 +44,9 @@ Three nodes shared four cores of a busy machine. Release 0.5.0 had created the c
 | --- | --- |
 | Registering 4,000 certificates from 16 connections | 10.4 s |
 | `GET /health`, one at a time, with the client credential (six means of 100) | 0.7 to 1.7 ms |
-| The same with a source's credential | 11.2 to 14.1 ms |
-| Requests from six connections that began after a revocation, during which the leader was paused | 472, all refused |
+| The same with a source's credential, and a log entry for each query | 11.2 to 14.1 ms |
+| The same with a query that writes no log entry, as it is now | 5.9 to 6.6 ms |
+| Requests from six connections that began after a revocation, during which the leader was paused | 472 and 687 in two runs, all refused |
 | 20,000 entries in a snapshot | under 2 MB |
 
 A cache on each node would save the query, but a revocation would then hold only after a delay.

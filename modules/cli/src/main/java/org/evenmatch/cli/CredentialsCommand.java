@@ -99,13 +99,17 @@ final class CredentialsCommand {
               Role.SOURCE.certificate(folder),
               Role.SOURCE.key(folder));
       // The connection file comes last, so a command that broke off goes on with the same key.
-      boolean resumed = Files.exists(theirs.certificate()) && Files.notExists(file);
+      boolean resumed =
+          Files.exists(theirs.certificate())
+              && Files.notExists(file)
+              && Files.mismatch(own.authority(), theirs.authority()) < 0;
       if (!resumed) {
         if (Files.exists(folder)
             && !(Files.isDirectory(folder) && PathUtils.isEmptyDirectory(folder))) {
           throw Failure.badInput(folder + " is not an empty folder; name another with --out");
         }
-        Issuer.createForSource(folder, own.authority());
+        Issuer.createForSource(
+            folder, Credentials.load(own.authority(), own.certificate(), own.key()));
       }
       String sha256 = Credentials.load(folder, Role.SOURCE).sha256();
       try (Client client = connection.client()) {

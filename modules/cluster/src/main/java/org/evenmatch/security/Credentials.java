@@ -9,6 +9,7 @@ import java.security.MessageDigest;
 import java.security.PrivateKey;
 import java.security.cert.X509Certificate;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Set;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
@@ -27,12 +28,12 @@ public final class Credentials {
   }
 
   private final X509Certificate authority;
-  private final X509Certificate certificate;
+  private final List<X509Certificate> chain;
   private final PrivateKey key;
 
-  private Credentials(X509Certificate authority, X509Certificate certificate, PrivateKey key) {
+  private Credentials(X509Certificate authority, List<X509Certificate> chain, PrivateKey key) {
     this.authority = authority;
-    this.certificate = certificate;
+    this.chain = chain;
     this.key = key;
   }
 
@@ -49,7 +50,7 @@ public final class Credentials {
   public static Credentials load(Path authority, Path certificate, Path key) {
     return new Credentials(
         read(authority, "certificate", Pem::certificate),
-        read(certificate, "certificate", Pem::certificate),
+        read(certificate, "certificate", Pem::chain),
         read(key, "private key", Pem::privateKey));
   }
 
@@ -66,7 +67,7 @@ public final class Credentials {
 
   /** The SHA-256 of this party's certificate. */
   public String sha256() {
-    return sha256(certificate);
+    return sha256(certificate());
   }
 
   /** The SHA-256 of a certificate's DER form, in lower-case hexadecimal. */
@@ -87,7 +88,7 @@ public final class Credentials {
   }
 
   public X509ExtendedKeyManager keyManager() {
-    return new SingleKeyManager(certificate, key);
+    return new SingleKeyManager(chain, key);
   }
 
   /** Accepts only this cluster's nodes, at either end. */
@@ -98,6 +99,18 @@ public final class Credentials {
   /** Accepts callers of any role. Whoever serves them must look up each {@link Role#SOURCE}. */
   public X509ExtendedTrustManager trustAllRoles() {
     return new RoleTrustManager(authority, Set.of(Role.values()));
+  }
+
+  X509Certificate trusted() {
+    return authority;
+  }
+
+  X509Certificate certificate() {
+    return chain.getFirst();
+  }
+
+  PrivateKey key() {
+    return key;
   }
 
   private static <T> T read(Path file, String what, Parser<T> parser) {

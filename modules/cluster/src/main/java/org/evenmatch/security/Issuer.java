@@ -47,11 +47,13 @@ public final class Issuer {
   private static final Duration CLOCK_SKEW = Duration.ofDays(2);
 
   private final SecureRandom random = new SecureRandom();
-  private final KeyPair authorityKeys = newKeys();
+  private final KeyPair authorityKeys;
   private final X500Principal authorityName;
   private final JcaX509ExtensionUtils identifiers = new JcaX509ExtensionUtils();
 
-  private Issuer(X500Principal authorityName) throws GeneralSecurityException {
+  private Issuer(X500Principal authorityName, KeyPair authorityKeys)
+      throws GeneralSecurityException {
+    this.authorityKeys = authorityKeys;
     this.authorityName = authorityName;
   }
 
@@ -69,9 +71,10 @@ public final class Issuer {
     try {
       SyncedFiles.createPrivateFolder(folder);
       String name = Long.toHexString(new SecureRandom().nextLong());
-      Issuer issuer = new Issuer(new X500Principal("CN=authority " + name + ",O=Evenmatch"));
+      Issuer issuer =
+          new Issuer(new X500Principal("CN=authority " + name + ",O=Evenmatch"), newKeys());
       for (Role role : Role.SIGNED) {
-        issuer.issue(role, folder, names);
+        issuer.issue(role, folder, names, "");
       }
       write(Credentials.authority(folder), issuer.certifyAuthority());
       SyncedFiles.sync(folder);
@@ -84,26 +87,30 @@ public final class Issuer {
 
   /**
    * Writes a copy of the authority's certificate, then a source's key, and last its certificate.
-   * The certificate names the authority as its issuer, but a throwaway key signs it.
+   * The signer stands in for the authority, and its own certificate follows in the same file.
    */
-  public static void createForSource(Path folder, Path authority) throws IOException {
+  public static void createForSource(Path folder, Credentials signer) throws IOException {
+    X509Certificate own = signer.certificate();
+    if (Role.claimedBy(own).filter(Role.SIGNERS::contains).isEmpty()) {
+      throw Failure.badInput("adding a credential needs the client credential");
+    }
     try {
-      X509Certificate trusted = Pem.certificate(Files.readAllBytes(authority));
       SyncedFiles.createPrivateFolder(folder);
-      write(Credentials.authority(folder), Pem.text("CERTIFICATE", trusted.getEncoded()));
-      new Issuer(trusted.getSubjectX500Principal())
-          .issue(Role.SOURCE, folder, hostNames(List.of()));
+      write(Credentials.authority(folder), Pem.text("CERTIFICATE", signer.trusted().getEncoded()));
+      new Issuer(own.getSubjectX500Principal(), new KeyPair(own.getPublicKey(), signer.key()))
+          .issue(
+              Role.SOURCE, folder, hostNames(List.of()), Pem.text("CERTIFICATE", own.getEncoded()));
       SyncedFiles.sync(folder);
     } catch (GeneralSecurityException | OperatorCreationException e) {
       throw new IllegalStateException(e);
     }
   }
 
-  private void issue(Role role, Path folder, GeneralNames hosts)
+  private void issue(Role role, Path folder, GeneralNames hosts, String restOfChain)
       throws IOException, GeneralSecurityException, OperatorCreationException {
     KeyPair keys = newKeys();
     write(role.key(folder), Pem.text("PRIVATE KEY", keys.getPrivate().getEncoded()));
-    write(role.certificate(folder), certify(role, keys.getPublic(), hosts));
+    write(role.certificate(folder), certify(role, keys.getPublic(), hosts) + restOfChain);
   }
 
   private static GeneralNames hostNames(List<String> hosts) {

@@ -10,6 +10,7 @@ import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.Base64;
+import java.util.List;
 
 /** The text form of certificates and keys (RFC 7468). */
 final class Pem {
@@ -19,6 +20,16 @@ final class Pem {
     return (X509Certificate)
         CertificateFactory.getInstance("X.509")
             .generateCertificate(new ByteArrayInputStream(encoded));
+  }
+
+  /** One certificate or more, in their order. */
+  static List<X509Certificate> chain(byte[] pem) throws CertificateException {
+    var all =
+        CertificateFactory.getInstance("X.509").generateCertificates(new ByteArrayInputStream(pem));
+    if (all.isEmpty()) {
+      throw new CertificateException("no certificate");
+    }
+    return all.stream().map(X509Certificate.class::cast).toList();
   }
 
   static PrivateKey privateKey(byte[] pem) throws GeneralSecurityException {

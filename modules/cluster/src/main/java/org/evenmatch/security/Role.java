@@ -15,13 +15,16 @@ public enum Role {
   /** The part of the public API that changes nothing. */
   READ_ONLY("read-only"),
   /**
-   * Changes to one source, and reads of what is published. Anybody can make such a certificate, so
-   * it means nothing until the API has found it registered.
+   * Changes to one source, and reads of what is published. One of the {@link #SIGNERS} signs its
+   * certificate, which means nothing until the API has found it registered.
    */
   SOURCE("source");
 
   /** The roles whose certificates the authority signs. */
   public static final Set<Role> SIGNED = Set.of(NODE, CLIENT, READ_ONLY);
+
+  /** The roles that may sign a source's certificate. */
+  static final Set<Role> SIGNERS = Set.of(NODE, CLIENT);
 
   private final String label;
 

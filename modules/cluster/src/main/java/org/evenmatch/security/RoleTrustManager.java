@@ -5,6 +5,7 @@ import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
+import java.util.Arrays;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -14,8 +15,7 @@ import javax.net.ssl.X509ExtendedTrustManager;
 
 /**
  * Trusts a peer by the cluster's own authority and by role, whatever its host name. The authority
- * signs certificates directly, so there are no chains to build. Only {@link Role#SOURCE} needs no
- * signature.
+ * signs every certificate but a source's, which comes with that of the client that signed it.
  */
 final class RoleTrustManager extends X509ExtendedTrustManager {
   private final X509Certificate authority;
@@ -72,22 +72,31 @@ final class RoleTrustManager extends X509ExtendedTrustManager {
     if (chain.length == 0) {
       throw new CertificateException("the peer sent no certificate");
     }
-    X509Certificate peer = verified(chain[0].getEncoded());
+    X509Certificate peer =
+        allowed.contains(Role.SOURCE) && Role.claimedBy(chain[0]).equals(Optional.of(Role.SOURCE))
+            ? delegated(chain)
+            : verified(chain[0].getEncoded());
     peer.checkValidity();
     if (Role.claimedBy(peer).filter(allowed::contains).isEmpty()) {
       throw new CertificateException(peer.getSubjectX500Principal() + " is not allowed here");
     }
   }
 
+  private X509Certificate delegated(X509Certificate[] chain) throws CertificateException {
+    check(Arrays.copyOfRange(chain, 1, chain.length), Role.SIGNERS);
+    X509Certificate peer = Pem.certificate(chain[0].getEncoded());
+    try {
+      peer.verify(chain[1].getPublicKey());
+    } catch (GeneralSecurityException e) {
+      throw new CertificateException("no client has signed the source's certificate", e);
+    }
+    return peer;
+  }
+
   private X509Certificate verified(byte[] encoded) throws CertificateException {
     X509Certificate peer = signed.get(ByteBuffer.wrap(encoded));
     if (peer == null) {
       peer = Pem.certificate(encoded);
-      // The name ties a source's certificate to this authority, so a new authority ends them all.
-      if (Role.claimedBy(peer).equals(Optional.of(Role.SOURCE))
-          && peer.getIssuerX500Principal().equals(authority.getSubjectX500Principal())) {
-        return peer;
-      }
       try {
         peer.verify(authority.getPublicKey());
       } catch (GeneralSecurityException e) {

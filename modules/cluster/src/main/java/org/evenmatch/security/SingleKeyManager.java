@@ -5,25 +5,26 @@ import java.security.Principal;
 import java.security.PrivateKey;
 import java.security.cert.X509Certificate;
 import java.util.Arrays;
+import java.util.List;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.X509ExtendedKeyManager;
 import org.jspecify.annotations.Nullable;
 
-/** Presents one certificate. A key store would first encrypt the key, which slows every start. */
+/** Presents one chain. A key store would first encrypt the key, which slows every start. */
 final class SingleKeyManager extends X509ExtendedKeyManager {
   private static final String ALIAS = "own";
 
-  private final X509Certificate certificate;
+  private final List<X509Certificate> chain;
   private final PrivateKey key;
 
-  SingleKeyManager(X509Certificate certificate, PrivateKey key) {
-    this.certificate = certificate;
+  SingleKeyManager(List<X509Certificate> chain, PrivateKey key) {
+    this.chain = chain;
     this.key = key;
   }
 
   @Override
   public X509Certificate[] getCertificateChain(String alias) {
-    return new X509Certificate[] {certificate};
+    return chain.toArray(X509Certificate[]::new);
   }
 
   @Override

@@ -12,6 +12,7 @@ import java.net.InetAddress;
 import java.net.Socket;
 import java.net.URI;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
@@ -25,6 +26,9 @@ import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManager;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
+import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.eclipse.jetty.io.Content;
 import org.eclipse.jetty.server.Handler;
 import org.eclipse.jetty.server.Request;
@@ -184,7 +188,7 @@ class TlsRpcTest {
 
   @Test
   void onlyNodesReachCallsBetweenNodes() throws IOException {
-    Issuer.createForSource(folder, Credentials.authority(folder));
+    Issuer.createForSource(folder, Credentials.load(folder, Role.CLIENT));
     for (Role role : Role.values()) {
       SSLContext context = Credentials.load(folder, role).clientContext();
       assertThat(open(context, "/v1/jobs").getInputStream()).hasContent(role.toString());
@@ -221,6 +225,48 @@ class TlsRpcTest {
       assertThatThrownBy(() -> other.call(impostor.address(), ECHO, "", LONG))
           .hasMessageContaining("from another cluster");
     }
+  }
+
+  @Test
+  void sourcePassesTheHandshakeOnlyWithAClientsSignature(@TempDir Path own) throws Exception {
+    Issuer.createForSource(own, Credentials.load(folder, Role.CLIENT));
+    Credentials source = Credentials.load(own, Role.SOURCE);
+    Credentials client = Credentials.load(folder, Role.CLIENT);
+    Credentials reader = Credentials.load(folder, Role.READ_ONLY);
+    assertThat(open(signedBy(own, client, client), "/").getInputStream()).hasContent("source");
+    for (SSLContext forged :
+        List.of(
+            signedBy(own, source),
+            signedBy(own, source, client),
+            signedBy(own, source, source),
+            signedBy(own, reader, reader))) {
+      assertThatThrownBy(() -> open(forged, "/").getResponseCode()).isInstanceOf(IOException.class);
+    }
+  }
+
+  /** Signs a folder's source certificate anew, and appends the certificates of others. */
+  private static SSLContext signedBy(Path own, Credentials signer, Credentials... appended)
+      throws Exception {
+    var old = Credentials.load(own, Role.SOURCE).keyManager().getCertificateChain("")[0];
+    var signature =
+        new JcaContentSignerBuilder("SHA256withECDSA").build(signer.keyManager().getPrivateKey(""));
+    try (var out = new JcaPEMWriter(Files.newBufferedWriter(Role.SOURCE.certificate(own)))) {
+      out.writeObject(
+          new JcaX509v3CertificateBuilder(
+                  signer.keyManager().getCertificateChain("")[0],
+                  old.getSerialNumber(),
+                  old.getNotBefore(),
+                  old.getNotAfter(),
+                  old.getSubjectX500Principal(),
+                  old.getPublicKey())
+              .build(signature));
+      for (Credentials other : appended) {
+        for (var certificate : other.keyManager().getCertificateChain("")) {
+          out.writeObject(certificate);
+        }
+      }
+    }
+    return Credentials.load(own, Role.SOURCE).clientContext();
   }
 
   @Test

@@ -53,7 +53,7 @@ class IssuerTest {
     Issuer.create(root, List.of());
     Credentials node = Credentials.load(root, Role.NODE);
     node.trustNodes().checkClientTrusted(chain(Role.NODE), "EC");
-    Issuer.createForSource(root, Credentials.authority(root));
+    Issuer.createForSource(root, Credentials.load(root, Role.CLIENT));
     for (Role role : List.of(Role.CLIENT, Role.READ_ONLY, Role.SOURCE)) {
       assertThatThrownBy(() -> node.trustAllRoles().checkServerTrusted(chain(role), "EC"))
           .isInstanceOf(CertificateException.class);
@@ -66,7 +66,7 @@ class IssuerTest {
   @Test
   void newAuthorityEndsTheCertificatesOfSources(@TempDir Path next) throws IOException {
     Issuer.create(root, List.of());
-    Issuer.createForSource(root, Credentials.authority(root));
+    Issuer.createForSource(root, Credentials.load(root, Role.CLIENT));
     Issuer.create(next, List.of());
     Credentials node = Credentials.load(next, Role.NODE);
     assertThatThrownBy(() -> node.trustAllRoles().checkClientTrusted(chain(Role.SOURCE), "EC"))
