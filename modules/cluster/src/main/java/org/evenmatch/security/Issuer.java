@@ -11,6 +11,7 @@ import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.security.PublicKey;
 import java.security.SecureRandom;
+import java.security.cert.X509Certificate;
 import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
@@ -46,12 +47,15 @@ public final class Issuer {
   private static final Duration CLOCK_SKEW = Duration.ofDays(2);
 
   private final SecureRandom random = new SecureRandom();
-  private final KeyPair authorityKeys = newKeys();
-  private final X500Principal authorityName =
-      new X500Principal("CN=authority " + Long.toHexString(random.nextLong()) + ",O=Evenmatch");
+  private final KeyPair authorityKeys;
+  private final X500Principal authorityName;
   private final JcaX509ExtensionUtils identifiers = new JcaX509ExtensionUtils();
 
-  private Issuer() throws GeneralSecurityException {}
+  private Issuer(X500Principal authorityName, KeyPair authorityKeys)
+      throws GeneralSecurityException {
+    this.authorityKeys = authorityKeys;
+    this.authorityName = authorityName;
+  }
 
   /**
    * Writes a new authority and a certificate and key for each role, for their owner only. The
@@ -66,11 +70,11 @@ public final class Issuer {
     GeneralNames names = hostNames(hosts);
     try {
       SyncedFiles.createPrivateFolder(folder);
-      Issuer issuer = new Issuer();
-      for (Role role : Role.values()) {
-        KeyPair keys = newKeys();
-        write(role.key(folder), Pem.text("PRIVATE KEY", keys.getPrivate().getEncoded()));
-        write(role.certificate(folder), issuer.certify(role, keys.getPublic(), names));
+      String name = Long.toHexString(new SecureRandom().nextLong());
+      Issuer issuer =
+          new Issuer(new X500Principal("CN=authority " + name + ",O=Evenmatch"), newKeys());
+      for (Role role : Role.SIGNED) {
+        issuer.issue(role, folder, names, "");
       }
       write(Credentials.authority(folder), issuer.certifyAuthority());
       SyncedFiles.sync(folder);
@@ -79,6 +83,34 @@ public final class Issuer {
     } catch (GeneralSecurityException | OperatorCreationException e) {
       throw new IllegalStateException(e);
     }
+  }
+
+  /**
+   * Writes a copy of the authority's certificate, then a source's key, and last its certificate.
+   * The signer stands in for the authority, and its own certificate follows in the same file.
+   */
+  public static void createForSource(Path folder, Credentials signer) throws IOException {
+    X509Certificate own = signer.certificate();
+    if (Role.claimedBy(own).filter(Role.SIGNERS::contains).isEmpty()) {
+      throw Failure.badInput("adding a credential needs the client credential");
+    }
+    try {
+      SyncedFiles.createPrivateFolder(folder);
+      write(Credentials.authority(folder), Pem.text("CERTIFICATE", signer.trusted().getEncoded()));
+      new Issuer(own.getSubjectX500Principal(), new KeyPair(own.getPublicKey(), signer.key()))
+          .issue(
+              Role.SOURCE, folder, hostNames(List.of()), Pem.text("CERTIFICATE", own.getEncoded()));
+      SyncedFiles.sync(folder);
+    } catch (GeneralSecurityException | OperatorCreationException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  private void issue(Role role, Path folder, GeneralNames hosts, String restOfChain)
+      throws IOException, GeneralSecurityException, OperatorCreationException {
+    KeyPair keys = newKeys();
+    write(role.key(folder), Pem.text("PRIVATE KEY", keys.getPrivate().getEncoded()));
+    write(role.certificate(folder), certify(role, keys.getPublic(), hosts) + restOfChain);
   }
 
   private static GeneralNames hostNames(List<String> hosts) {

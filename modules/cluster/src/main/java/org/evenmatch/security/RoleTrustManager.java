@@ -5,7 +5,9 @@ import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
+import java.util.Arrays;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import javax.net.ssl.SSLEngine;
@@ -13,7 +15,7 @@ import javax.net.ssl.X509ExtendedTrustManager;
 
 /**
  * Trusts a peer by the cluster's own authority and by role, whatever its host name. The authority
- * signs every certificate directly, so there are no chains to build.
+ * signs every certificate but a source's, which comes with that of the client that signed it.
  */
 final class RoleTrustManager extends X509ExtendedTrustManager {
   private final X509Certificate authority;
@@ -70,11 +72,25 @@ final class RoleTrustManager extends X509ExtendedTrustManager {
     if (chain.length == 0) {
       throw new CertificateException("the peer sent no certificate");
     }
-    X509Certificate peer = verified(chain[0].getEncoded());
+    X509Certificate peer =
+        allowed.contains(Role.SOURCE) && Role.claimedBy(chain[0]).equals(Optional.of(Role.SOURCE))
+            ? delegated(chain)
+            : verified(chain[0].getEncoded());
     peer.checkValidity();
     if (Role.claimedBy(peer).filter(allowed::contains).isEmpty()) {
       throw new CertificateException(peer.getSubjectX500Principal() + " is not allowed here");
     }
+  }
+
+  private X509Certificate delegated(X509Certificate[] chain) throws CertificateException {
+    check(Arrays.copyOfRange(chain, 1, chain.length), Role.SIGNERS);
+    X509Certificate peer = Pem.certificate(chain[0].getEncoded());
+    try {
+      peer.verify(chain[1].getPublicKey());
+    } catch (GeneralSecurityException e) {
+      throw new CertificateException("no client has signed the source's certificate", e);
+    }
+    return peer;
   }
 
   private X509Certificate verified(byte[] encoded) throws CertificateException {
