@@ -108,6 +108,7 @@ of its day, and the [manual](../README.md#documentation) describes today's. The 
 | [merged-flow](merged-flow.md) | How an entity's members are brought together | |
 | [searching-publications](searching-publications.md) | `find` and `match` as file tasks, without a run | |
 | [look-ups-without-the-log](look-ups-without-the-log.md) | How look-ups stay fresh without a log entry | |
+| [source-credentials](source-credentials.md) | A client signs a library's certificate, and the cluster registers it | |
 
 ## Scheduling
 
