@@ -11,6 +11,7 @@ import collections
 import contextlib
 import csv
 import hashlib
+import itertools
 import json
 import os
 import re
@@ -24,7 +25,7 @@ import threading
 import time
 from pathlib import Path
 
-from summary import max_over_mean
+from summary import max_over_mean, stages
 
 OWN_LAUNCHER = Path(__file__).resolve().parent.parent / "bin/evenmatch"
 SOURCE_PATTERN = "([^/]+?)(?:-part[0-9]+)?[.][^/]*$"
@@ -54,6 +55,7 @@ class Cluster:
     def __init__(self, launcher, folder):
         self.launcher, self.folder, self.pids = launcher, folder, []
         self.disk = self.peak_disk = 0
+        self.samples = []
         self.environment = os.environ | {"EVENMATCH_CLUSTER": str(folder / "cluster.yaml")}
 
     def __call__(self, *arguments, **options):
@@ -63,6 +65,7 @@ class Cluster:
         self("cluster", "start", "--dir", self.folder, *options)
         self.pids = re.findall(r'"pid" *: *([0-9]+)', self("cluster", "status", "--dir", self.folder, "--json"))
         threading.Thread(target=self.watch_disk, daemon=True).start()
+        threading.Thread(target=self.watch_seconds, daemon=True).start()
 
     def seconds(self):
         stats = (Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split() for pid in self.pids)
@@ -88,6 +91,20 @@ class Cluster:
                         size += os.stat(f"{folder}/{name}").st_blocks * 512
             self.disk, self.peak_disk = size, max(size, self.peak_disk)
             time.sleep(1)
+
+    def watch_seconds(self):
+        with contextlib.suppress(OSError):  # The nodes have stopped.
+            while True:
+                self.samples.append((time.time(), self.seconds()))
+                time.sleep(0.05)
+
+    def dearest_stages(self, report):
+        """The nodes' seconds while each stage ran. Stages that overlap share those seconds equally."""
+        spans, costs = stages(report), collections.Counter()
+        for (_, before), (now, after) in itertools.pairwise(self.samples[:]):
+            running = [name for name, start, end in spans if start <= now - report["submitted_at"] / 1000 < end]
+            costs.update({name: (after - before) / len(running) for name in running})
+        return ", ".join(f"{name} {cost:.1f}" for name, cost in costs.most_common(8))
 
     def measure(self, cost, *arguments, **options):
         """Runs a command and adds what it took to a counter."""
@@ -160,6 +177,7 @@ def run(cluster, dataset, source, job_file, scratch):
           f"{report['result_bytes'] / (pairs or 1):.3f} bytes a pair,",
           f"peak disk {(cluster.peak_disk - disk_before) / 1e6:,.0f} MB,",
           f"job {seconds / records * 1e6:.1f} µs a record or {seconds / (pairs or 1) * 1e9:.1f} ns a pair", flush=True)
+    print(f"{dataset} stages: {cluster.dearest_stages(report)}", flush=True)
     if expected not in (None, pairs):
         sys.exit(f"WRONG: the generator counts {expected:,} pairs")
     return job
@@ -172,6 +190,7 @@ def main():
     parser.add_argument("--job", type=Path, help="a job file, whose data set is replaced; default: the launcher's preset")
     parser.add_argument("--warm", default="--marc --scale 0.0001 --seed 2", metavar="INPUT",
                         help="what the new nodes run first; default: '%(default)s'")
+    parser.add_argument("--unchecked", action="store_true", help="leave out the checksums, which are slow on millions of records")
     parser.add_argument("--port", default=7400, help="the first of ten ports")
     parser.add_argument("--threads", default=2, help="of each node; default: %(default)s")
     parser.add_argument("--memory", default="2g", help="of each node; default: %(default)s")
@@ -190,6 +209,8 @@ def main():
                 dataset = f"input{number}"
                 print(f"{dataset} is {source}", flush=True)
                 job = run(cluster, dataset, source, job_file, scratch)
+                if options.unchecked:
+                    continue
                 threshold = re.search(r"(?m)^threshold: *([-0-9.]+)", job_file)
                 matches = scratch / f"{dataset}-matches.csv"
                 cluster("pairs", job, f"--min-score={threshold[1] if threshold else 0}", "--out", matches)

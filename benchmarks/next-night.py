@@ -57,6 +57,7 @@ class Nights:
         print(f"{self.dataset}, {title}: {', '.join(shares)}; store {self.stored_bytes() / 1e6:,.1f} MB;",
               f"{report['changed_records']:,} changed," if report["parent"] else f"full as {report['full_because']},",
               f"{sum(comparisons):,} comparisons", f"at {max_over_mean(comparisons):.2f}" if any(comparisons) else "", flush=True)
+        print(f"  stages: {self.cluster.dearest_stages(report)}", flush=True)
 
     def stored_bytes(self):
         return sum(file.stat().st_size for file in self.cluster.folder.glob("*/store/files/*") if file.exists())
