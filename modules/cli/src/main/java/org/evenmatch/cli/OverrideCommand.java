@@ -45,6 +45,13 @@ final class OverrideCommand implements Runnable {
     private List<String> apart = new ArrayList<>();
 
     @Option(
+        names = "--split",
+        arity = "1..*",
+        paramLabel = "ID",
+        description = "Keep these members of one published entity apart from its other members.")
+    private List<String> split = new ArrayList<>();
+
+    @Option(
         names = "--forget",
         arity = "2",
         paramLabel = "ID",
@@ -81,6 +88,7 @@ final class OverrideCommand implements Runnable {
     Map<Overrides.Action, List<String>> given = new EnumMap<>(Overrides.Action.class);
     given.put(Overrides.Action.TOGETHER, choice.together);
     given.put(Overrides.Action.APART, choice.apart);
+    given.put(Overrides.Action.SPLIT, choice.split);
     given.put(Overrides.Action.FORGET, choice.forget);
     given.values().removeIf(List::isEmpty);
     Map.Entry<Overrides.Action, List<String>> chosen = given.entrySet().iterator().next();

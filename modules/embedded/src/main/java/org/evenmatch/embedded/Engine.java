@@ -41,7 +41,6 @@ import org.evenmatch.job.JobFamily;
 import org.evenmatch.job.JobFile;
 import org.evenmatch.match.IncrementalFlow;
 import org.evenmatch.match.MatchFlow;
-import org.evenmatch.match.MatchResult;
 import org.evenmatch.match.Origin;
 import org.evenmatch.runtime.LocalFiles;
 import org.evenmatch.runtime.LocalRunner;
@@ -93,7 +92,7 @@ public final class Engine implements AutoCloseable {
   private final List<Batch> batches = new ArrayList<>();
   private final SequencedSet<Decision> overrides = new LinkedHashSet<>();
   private final DecisionGraph decided = new DecisionGraph();
-  private final Map<JobFamily, IncrementalFlow.Parent> latest = new HashMap<>();
+  private final Map<JobFamily, JobResult> latest = new HashMap<>();
   private int jobs;
 
   private Engine(EngineResources workspace) {
@@ -157,6 +156,18 @@ public final class Engine implements AutoCloseable {
     decide(Decision.split(parted, members, note(Decision.Kind.SPLIT, by, reason)));
   }
 
+  /** Adds a decision that was made elsewhere. Its records need not be live. */
+  public synchronized void addOverride(Decision decision) {
+    decided.replacedBy(decision).forEach(this::remove);
+    decided.add(decision);
+    overrides.add(decision);
+  }
+
+  /** The ids in overrides that no live record has. Their decisions rest. */
+  public synchronized List<String> absentFromOverrides() {
+    return absent(overrides.stream().flatMap(Decision::ids).distinct().toList());
+  }
+
   /** Takes back every decision that joins or parts two records. It fails if there is none. */
   public synchronized void forget(String one, String other) {
     decided.toForget(one, other).forEach(this::remove);
@@ -195,16 +206,14 @@ public final class Engine implements AutoCloseable {
     Snapshot snapshot = new Snapshot(List.copyOf(batches));
     MatchFlow flow = new MatchFlow(jobFile, JobFile.parse(jobFile, snapshot.fields()), snapshot);
     JobFamily family = JobFamily.of(flow.job());
-    IncrementalFlow.Parent parent = latest.get(family);
-    Flow chosen = parent == null ? flow : new IncrementalFlow(flow, parent);
+    JobResult parent = latest.get(family);
+    Flow chosen = parent == null ? flow : new IncrementalFlow(flow, parent.asParent());
     LocalRunner.Finished finished =
         workspace.run(full ? flow.because(Origin.ASKED) : chosen, snapshot, progress);
-    String id = "job-" + ++jobs;
-    latest.put(
-        family,
-        new IncrementalFlow.Parent(
-            id, jobFile, (MatchResult) finished.commit().result(), snapshot));
-    return new JobResult(workspace, id, flow, overrides(), finished, start);
+    JobResult result =
+        new JobResult(workspace, "job-" + ++jobs, flow, overrides(), parent, finished, start);
+    latest.put(family, result);
+    return result;
   }
 
   /**
@@ -235,17 +244,17 @@ public final class Engine implements AutoCloseable {
   }
 
   private synchronized void decide(Decision decision) {
-    List<String> ids = decision.ids().toList();
+    List<String> absent = absent(decision.ids().toList());
+    if (!absent.isEmpty()) {
+      throw Failure.badInput("there is no live record " + absent.getFirst());
+    }
+    addOverride(decision);
+  }
+
+  private List<String> absent(List<String> ids) {
     Set<String> live =
         RecordLookup.liveIds(FileWork.Runner.here(workspace.files()), new Snapshot(batches), ids);
-    for (String id : ids) {
-      if (!live.contains(id)) {
-        throw Failure.badInput("there is no live record " + id);
-      }
-    }
-    decided.replacedBy(decision).forEach(this::remove);
-    decided.add(decision);
-    overrides.add(decision);
+    return ids.stream().filter(id -> !live.contains(id)).toList();
   }
 
   private void remove(Decision decision) {

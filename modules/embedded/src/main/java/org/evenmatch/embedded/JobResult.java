@@ -1,6 +1,7 @@
 package org.evenmatch.embedded;
 
 import java.io.OutputStream;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,11 +12,13 @@ import org.evenmatch.dataset.Snapshot;
 import org.evenmatch.dataset.override.Decision;
 import org.evenmatch.entity.EntityFlow;
 import org.evenmatch.entity.EntitySet;
+import org.evenmatch.entity.IncrementalEntityFlow;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSource;
 import org.evenmatch.format.output.RowWriter;
 import org.evenmatch.format.output.TableFormat;
 import org.evenmatch.io.ResultTables;
+import org.evenmatch.match.IncrementalFlow;
 import org.evenmatch.match.MatchFlow;
 import org.evenmatch.match.MatchResult;
 import org.evenmatch.match.Report;
@@ -24,8 +27,10 @@ import org.evenmatch.record.Column;
 import org.evenmatch.result.PairBatch;
 import org.evenmatch.result.PairScans;
 import org.evenmatch.runtime.LocalRunner;
+import org.evenmatch.task.Flow;
 import org.evenmatch.task.RunEvent;
 import org.evenmatch.task.WorkerFigures;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A job's pairs and entities, which can be read until its {@link Engine} is closed. Rows come in
@@ -42,13 +47,18 @@ public final class JobResult {
   private final List<Decision> overrides;
   private final StoredResult stored;
   private final Report report;
-  private final Map<Double, EntitySet> entities = new HashMap<>();
+  private final String id;
+  private final @Nullable JobResult parent;
+
+  /** The directories of its entities, by their lowest score. */
+  private final Map<Double, FileRef> entities = new HashMap<>();
 
   JobResult(
       EngineResources workspace,
       String id,
       MatchFlow flow,
       List<Decision> overrides,
+      @Nullable JobResult offered,
       LocalRunner.Finished finished,
       long start) {
     this.workspace = workspace;
@@ -56,6 +66,8 @@ public final class JobResult {
     snapshot = flow.snapshot();
     stored =
         StoredResult.open(workspace.files(), flow.yaml(), (MatchResult) finished.commit().result());
+    this.id = id;
+    parent = stored.result().origin().parent() == null ? null : offered;
     report = Report.of(describe(id, flow.job().dataset(), finished, start), stored, 1);
   }
 
@@ -138,15 +150,39 @@ public final class JobResult {
     }
   }
 
+  IncrementalFlow.Parent asParent() {
+    return new IncrementalFlow.Parent(id, stored.yaml(), stored.result(), snapshot);
+  }
+
   private synchronized EntitySet entities(double minScore) {
-    return entities.computeIfAbsent(
-        stored.lowestScore(minScore),
-        lowest -> {
-          EntityFlow flow =
-              new EntityFlow(snapshot, stored.manifest(), stored.yaml(), lowest, overrides);
-          Object directory = workspace.run(flow, snapshot, (_, _) -> {}).commit().result();
-          return EntitySet.read(workspace.files(), (FileRef) directory);
-        });
+    FileRef directory =
+        entities.computeIfAbsent(
+            stored.lowestScore(minScore),
+            _ ->
+                (FileRef)
+                    workspace.run(entityFlow(minScore), snapshot, (_, _) -> {}).commit().result());
+    return EntitySet.read(workspace.files(), directory);
+  }
+
+  private Flow entityFlow(double minScore) {
+    EntityFlow full =
+        new EntityFlow(
+            snapshot, stored.manifest(), stored.yaml(), stored.lowestScore(minScore), overrides);
+    List<MatchResult> since = new ArrayList<>(List.of(stored.result()));
+    for (JobResult job = parent; job != null; job = job.parent) {
+      FileRef earlier = job.storedEntities(minScore);
+      if (earlier != null && IncrementalEntityFlow.agree(stored.spec(), job.stored.spec())) {
+
+        return new IncrementalEntityFlow(
+            full, new IncrementalEntityFlow.Earlier(job.asParent(), job.overrides, earlier, since));
+      }
+      since.add(job.stored.result());
+    }
+    return full;
+  }
+
+  private synchronized @Nullable FileRef storedEntities(double minScore) {
+    return entities.get(stored.lowestScore(minScore));
   }
 
   private static Report.Run describe(

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -37,6 +38,7 @@ final class ActiveOverrides {
   private final List<List<String>> groups = new ArrayList<>();
 
   private final Map<String, IntArrayList> marks = new HashMap<>();
+  private final Set<Decision> acting = new HashSet<>();
   private final boolean parts;
 
   /** Tells which of some ids are live, as the words of a bitmap. */
@@ -62,7 +64,7 @@ final class ActiveOverrides {
         IntList members = IntArrayList.toList(IntStream.range(0, group.size()));
         stars.write(members, (member, view) -> view.set(IdView.of(group.get(member))), 0);
       }
-      return stars.sent();
+      return stars.sent(Map.of());
     }
   }
 
@@ -79,6 +81,7 @@ final class ActiveOverrides {
       int other = Collections.binarySearch(live, join.right().getFirst());
       if (one >= 0 && other >= 0) {
         joined.unite(one, other);
+        acting.add(join);
       }
     }
     joined.forEach(
@@ -91,6 +94,7 @@ final class ActiveOverrides {
       if (!decision.joins()) {
         mark(decision.left(), Marks.side(number, false));
         mark(decision.right(), Marks.side(number, true));
+        acting.add(decision);
       }
     }
   }
@@ -98,6 +102,16 @@ final class ActiveOverrides {
   /** Whether any decision keeps records apart. */
   boolean parts() {
     return parts;
+  }
+
+  /** The records of the decisions that act in only one of two jobs, in order. */
+  List<String> differFrom(ActiveOverrides other) {
+    return Stream.concat(acting.stream(), other.acting.stream())
+        .filter(decision -> acting.contains(decision) != other.acting.contains(decision))
+        .flatMap(Decision::ids)
+        .sorted()
+        .distinct()
+        .toList();
   }
 
   /** The tasks that the scan needs beside those that read matches. */
@@ -142,7 +156,8 @@ final class ActiveOverrides {
     return new Snapshot(snapshot.batches().stream().filter(batch -> batch.affects(range)).toList());
   }
 
-  private static <T, S> List<Task<S>> spread(
+  /** Cuts a list into tasks, which go round the workers. */
+  static <T, S> List<Task<S>> spread(
       FlowContext flow, List<T> items, Function<List<T>, Work<S>> work) {
     List<FlowContext.Worker> workers = flow.workers();
     List<Task<S>> tasks = new ArrayList<>();

@@ -35,9 +35,18 @@ record ResultShare(List<MaskedFile> files, String worker, double cost) {
 
   static List<ResultShare> plan(
       FlowContext flow, String name, Manifest manifest, double minScore, int pairsPerByte) {
+    return plan(flow, name, manifest.partsReaching(minScore), pairsPerByte);
+  }
+
+  static List<ResultShare> plan(FlowContext flow, String name, List<MaskedFile> parts) {
+    return plan(flow, name, parts, PAIRS_PER_BYTE);
+  }
+
+  private static List<ResultShare> plan(
+      FlowContext flow, String name, List<MaskedFile> parts, int pairsPerByte) {
     ToLongFunction<MaskedFile> weight =
         part -> part.pairs() + (long) pairsPerByte * part.file().size();
-    List<MaskedFile> parts = manifest.partsReaching(minScore);
+
     long least =
         Math.clamp(
             LEAST_PAIRS_PER_THREAD * Placement.threads(flow.workers()), LEAST_PAIRS, MOST_PAIRS);
