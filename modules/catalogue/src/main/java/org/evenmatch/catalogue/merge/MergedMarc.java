@@ -1,7 +1,6 @@
 package org.evenmatch.catalogue.merge;
 
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -26,6 +25,7 @@ public final class MergedMarc {
   private final LinkNumbers links = new LinkNumbers();
   private final Set<String> identifiers = new HashSet<>();
   private String lastChange = "";
+  private long copiedBytes;
 
   public MergedMarc(MarcMember base) {
     leader = base.original().leader();
@@ -35,6 +35,16 @@ public final class MergedMarc {
   /** Adds a member other than the base. Holdings are written in the order of these calls. */
   public void add(MarcMember member) {
     take(member, member.original().fields(), false);
+  }
+
+  /** About the number of the record's fields so far. */
+  public long fields() {
+    return (long) description.size() + holdings.size() + numbers.count();
+  }
+
+  /** About the bytes of their content. */
+  public long bytes() {
+    return copiedBytes + numbers.length();
   }
 
   /**
@@ -50,7 +60,7 @@ public final class MergedMarc {
     fields.addAll(numbers.fields());
     fields.addAll(description);
     // Cataloguers order notes and subjects by importance, not by tag, and the sort is stable.
-    fields.sort(Comparator.comparing(field -> field.tag().startsWith("0") ? field.tag() : "1"));
+    fields.sort((one, other) -> place(one) - place(other));
     fields.addAll(holdings);
     return new WholeRecord(leader, fields);
   }
@@ -66,9 +76,13 @@ public final class MergedMarc {
     return new WholeRecord(DELETION_LEADER, fields);
   }
 
+  private static int place(WholeField field) {
+    return field.number() < 0 ? 100 : Math.min(100, field.number());
+  }
+
   private static List<WholeField> control(String catalogue, String entityId) {
     return new ArrayList<>(
-        List.of(WholeField.of("001", entityId), WholeField.of("003", catalogue)));
+        List.of(WholeField.of("001", WholeField.quote(entityId)), WholeField.of("003", catalogue)));
   }
 
   private void take(MarcMember member, List<WholeField> fields, boolean base) {
@@ -81,6 +95,7 @@ public final class MergedMarc {
     links.renumber(kept);
     Subfield holder = new Subfield('5', member.holder());
     for (WholeField field : kept) {
+      copiedBytes += field.length();
       if (role(field) == FieldRole.HOLDING) {
         holdings.add(field.plus(holder));
       } else {
@@ -132,12 +147,12 @@ public final class MergedMarc {
 
   /** The link of an 880 to the field that it repeats. */
   private static @Nullable ScriptLink repeated(WholeField field) {
-    return field.tag().equals(ScriptLink.OTHER_SCRIPT) ? ScriptLink.of(field) : null;
+    return field.number() == 880 ? ScriptLink.of(field) : null;
   }
 
   private static FieldRole role(WholeField field) {
     ScriptLink link = repeated(field);
-    return FieldRole.of(link == null ? field.tag() : link.tag());
+    return link == null ? FieldRole.of(field) : FieldRole.of(link.tag());
   }
 
   /** Equal for fields that state the same numbers, whatever their qualifiers and prices. */
