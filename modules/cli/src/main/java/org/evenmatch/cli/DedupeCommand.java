@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
@@ -20,13 +21,13 @@ import org.evenmatch.base.Compression;
 import org.evenmatch.base.ComputeThreads;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.Json;
+import org.evenmatch.base.Parallel;
 import org.evenmatch.base.Waits;
 import org.evenmatch.cli.output.AtomicOutput;
 import org.evenmatch.cli.output.Display;
 import org.evenmatch.embedded.Engine;
 import org.evenmatch.embedded.JobResult;
 import org.evenmatch.format.Format;
-import org.evenmatch.format.ReadOptions;
 import org.evenmatch.format.Reject;
 import org.evenmatch.format.input.InputFolders;
 import org.evenmatch.format.output.TableFormat;
@@ -34,6 +35,7 @@ import org.evenmatch.io.OverrideTables;
 import org.evenmatch.job.JobFile;
 import org.evenmatch.job.Presets;
 import org.evenmatch.match.Report;
+import org.evenmatch.runtime.MemoryPlan;
 import org.evenmatch.runtime.TaskMemory;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -187,22 +189,26 @@ final class DedupeCommand implements Callable<Integer> {
 
   private void load(Engine engine, Path rejectsFile) throws IOException {
     List<String> sources = sourceNames(files);
-    List<Reject> rejects = new ArrayList<>();
+    List<Engine.Input> inputs = new ArrayList<>();
     for (int i = 0; i < files.size(); i++) {
-      ReadOptions options = input.forSource(sources.get(i));
-      Engine.Loaded loaded =
-          skipUnreadable
-              ? engine.loadReadable(files.get(i), options)
-              : engine.load(files.get(i), options);
-      Display.note(
-          "%s: Read %s%s."
-              .formatted(
-                  sources.get(i),
-                  Display.count(loaded.records(), "record"),
-                  LoadCommand.remarks(
-                      loaded.displaced(), loaded.deletions(), loaded.rejects().size())));
-      rejects.addAll(loaded.rejects());
+      inputs.add(new Engine.Input(files.get(i), input.forSource(sources.get(i)), skipUnreadable));
     }
+    List<Reject> rejects = new ArrayList<>();
+    engine.loadAll(
+        inputs,
+        (read, loaded) -> {
+          Display.note(
+              "%s: Read %s%s.%s"
+                  .formatted(
+                      read.options().source(),
+                      Display.count(loaded.records(), "record"),
+                      LoadCommand.remarks(
+                          loaded.displaced(), loaded.deletions(), loaded.rejects().size()),
+                      LoadCommand.losses(
+                          loaded.lossyOriginals(),
+                          Objects.requireNonNullElse(loaded.firstLossy(), ""))));
+          rejects.addAll(loaded.rejects());
+        });
     if (skipUnreadable) {
       try (SideTable list = new SideTable(rejectsFile, List.of())) {
         list.publish(
@@ -232,8 +238,13 @@ final class DedupeCommand implements Callable<Integer> {
     TableFormat format = tableFormat();
     try (OutputStream matches = Files.newOutputStream(folder.resolve("matches.csv"));
         OutputStream entities = Files.newOutputStream(folder.resolve("entities.csv"))) {
-      result.writePairs(result.threshold(), format, matches);
-      result.writeEntities(result.threshold(), format, entities);
+      // One thread writes the pairs, and would leave the other cores idle.
+      List<Runnable> tables =
+          List.of(
+              () -> result.writePairs(result.threshold(), format, matches),
+              () -> result.writeEntities(result.threshold(), format, entities));
+      Parallel.run(
+          tables, MemoryPlan.streamsAtOnce(Runtime.getRuntime().maxMemory(), tables.size()));
     }
     Files.writeString(folder.resolve("report.json"), Json.pretty(result.report()));
   }

@@ -17,6 +17,7 @@ import org.evenmatch.format.ReadOptions;
 import org.evenmatch.format.RejectedRecord;
 import org.evenmatch.format.chunk.ChunkBuilder;
 import org.evenmatch.format.marc.MarcRecord.Syntax;
+import org.evenmatch.record.LossyOriginals;
 import org.evenmatch.record.Originals;
 import org.evenmatch.record.Text;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +32,10 @@ public final class MarcRecords {
   private static final String HOLDINGS = "uvxy";
   private static final String OTHER_TYPES = "qwz";
 
-  private static final int MOST_CONTINUED_FIELDS = 10_000;
+  private static final int MOST_CONTINUED_FIELDS = 100_000;
+
+  /** Each continuation derives the row anew, from all fields so far. This bounds their sum. */
+  private static final long MOST_DERIVED_FIELDS = 50_000_000;
 
   private final ChunkBuilder records;
   private final MarcFields fields;
@@ -47,9 +51,11 @@ public final class MarcRecords {
   private final Set<String> repeated = new HashSet<>();
 
   private boolean isContinued;
+  private long derivedFields;
 
   private @Nullable MarcRecord previous;
   private String previousId = "";
+  private boolean latestIsLossy;
   private long titled;
   private boolean foundOthers;
   private boolean foundHoldings;
@@ -164,6 +170,7 @@ public final class MarcRecords {
       titled++;
     } else if (previous != null && id.equals(previousId)) {
       extend(previous, record);
+      noteLoss(record, id);
     } else if (lacksItsStart(id, first)) {
       throw new BadRecord(
           "the record has no 245, and seems to continue one that is unreadable, deleted or in another file;"
@@ -293,7 +300,12 @@ public final class MarcRecords {
       originals.amendLatest(before, whole.bytes(), whole.size());
       return;
     }
-    if (dataFields(first).count() + more.length > MOST_CONTINUED_FIELDS) {
+    long fields = dataFields(first).count() + more.length;
+    derivedFields += fields;
+    if (derivedFields > MOST_DERIVED_FIELDS) {
+      throw new BadRecord("a record is continued too often for its " + fields + " fields");
+    }
+    if (fields > MOST_CONTINUED_FIELDS) {
       throw new BadRecord(
           "a continued record is over the limit of " + MOST_CONTINUED_FIELDS + " fields");
     }
@@ -310,6 +322,7 @@ public final class MarcRecords {
 
   /** Gives the record an original of its own, which grows apart from its used fields. */
   private MarcRecord startContinued(MarcRecord first) {
+    derivedFields = 0;
     MarcRecord read = first.original();
     MarcRecord whole = new MarcRecord(Syntax.MARKUP);
     whole.setLeader(read.leader());
@@ -337,6 +350,23 @@ public final class MarcRecords {
     previous = record;
     previousId = id;
     isContinued = false;
+    latestIsLossy = false;
+    noteLoss(record, id);
+  }
+
+  /** Reports a record once, however many of its parts are lossy. */
+  private void noteLoss(MarcRecord part, String id) {
+    if (part.isLossy() && !latestIsLossy) {
+      latestIsLossy = true;
+      records
+          .sink()
+          .lost(new LossyOriginals(1, Objects.requireNonNullElse(records.storedId(id), id)));
+    }
+  }
+
+  /** Whether the latest record that was kept is among the {@link LossyOriginals}. */
+  boolean latestIsLossy() {
+    return latestIsLossy;
   }
 
   private void addRow(MarcRecord record, String id) {
