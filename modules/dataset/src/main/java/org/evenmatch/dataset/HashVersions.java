@@ -20,7 +20,8 @@ import org.evenmatch.task.Work;
  * those rows. An entry is a hash of the id, the digest, this task's number and the row's place.
  *
  * <p>The partition after those keeps the rows themselves for {@link StoreVersions}, where they are
- * too few to be worth decoding their segment again.
+ * too few to be worth decoding their segment again. It has no place for originals, so rows that
+ * were read with theirs are not kept.
  *
  * @param sample whether to send only one record in {@link Segment#SAMPLE_RATE}
  */
@@ -115,7 +116,8 @@ record HashVersions(
         output.write(partition, entry.array(), 0, entry.size());
       }
       sent += ids.rows();
-      if (!sample && ids.rows() <= Math.max(FEW_ROWS, piece.segment().rows() / FEW_IN)) {
+      boolean few = ids.rows() <= Math.max(FEW_ROWS, piece.segment().rows() / FEW_IN);
+      if (!sample && few && rows.chunk().originals().heldBytes() == 0) {
         entry.truncate(0);
         rows.write(entry);
         output.write(partitions, entry.array(), 0, entry.size());

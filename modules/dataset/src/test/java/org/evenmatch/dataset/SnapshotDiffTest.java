@@ -21,6 +21,7 @@ import org.evenmatch.dataset.TestSnapshots.Row;
 import org.evenmatch.files.MemoryFiles;
 import org.evenmatch.partition.PartitionStore;
 import org.evenmatch.record.Column;
+import org.evenmatch.record.Originals;
 import org.evenmatch.record.RecordChunk;
 import org.evenmatch.runtime.LocalRunner;
 import org.evenmatch.task.Flow;
@@ -98,6 +99,39 @@ class SnapshotDiffTest {
     assertThat(readFiles)
         .contains(base.segments().getLast().file().name())
         .doesNotContain(base.segments().getFirst().file().name());
+  }
+
+  @Test
+  void theCopiesKeepTheirOriginalsWhetherFewRowsAreComparedOrMany() {
+    for (int rows : List.of(3, 3000)) {
+      Snapshot before = withOriginals(rows, 1);
+      Snapshot after = withOriginals(rows, 2);
+      run(
+          flow -> {
+            SnapshotDiff diff = diff(flow, before, after, null);
+            assertThat(diff.changedRecords()).isOne();
+            assertThat(firstOriginal(diff.went())).containsExactly(1);
+            assertThat(firstOriginal(diff.came())).containsExactly(2);
+          });
+    }
+  }
+
+  /** Only the original of the second record depends on the version. */
+  private Snapshot withOriginals(int rows, int version) {
+    Originals.Builder originals = new Originals.Builder();
+    for (int row = 0; row < rows; row++) {
+      originals.add(row, new byte[] {(byte) (row == 1 ? version : 0)}, 1);
+    }
+    Column ids = Column.of(IntStream.range(0, rows).mapToObj(i -> List.of("a:" + i)).toList());
+    try (BatchWriter writer = new BatchWriter(files, scratch, 1)) {
+      writer.accept(
+          new RecordChunk(ids, Map.of(), new BitSet(), Originals.of(originals.finish(rows))));
+      return snapshot(writer.finish("a", true));
+    }
+  }
+
+  private byte[] firstOriginal(List<SnapshotParts.Placed> parts) {
+    return parts.getFirst().part().pieces().getFirst().read(files, _ -> true).originals().get(0);
   }
 
   @Test
