@@ -58,8 +58,11 @@ Within that noise, the jobs cost what they did at 81c71ffe. The balance is mende
 | The same with 1% changed | change-keys 16, change-tiles 8.2, change-late-count 4.7, change-late-entries 4.4 |
 | Five fields at 0.02, 8540296a | tiles 124, keys 49, light-early 22, light 16 |
 | The MARC night at 0.0005 on nodes of 512 MiB and one thread, 8540296a | tiles 50, light 37, light-early 29, keys 12 |
+| The MARC night at 0.005 on nodes of 4 GiB, ce15236b | tiles 91, keys 91, light-early 36, light 34, late-count 12 |
+| The same on nodes of 512 MiB and one thread | tiles 575, keys 104, light 99, light-early 98, late-count 28 |
 
 The small nodes took 323 µs a record, against 80 on nodes of 4 GiB at the larger scale. The host was busy during that one run.
+On a quiet host at scale 0.005, they took 212 µs against 68, and three quarters of the difference is in the tiles.
 The five-field job took 224 and 229 seconds in `next-night.py`, as the nodes' first job of that size. As a second job, at ba78d487 on another VM, it took 174.
 
 ## What is left
@@ -73,4 +76,4 @@ At 81c71ffe, the reader and the load had not been changed.
 - The giant of one title took 34 to 36 seconds on nodes of one thread, and takes 43 in the benchmark's nodes of two. The cause is not known.
 - The balance on real records went from 1.08 to 1.15. [slack-in-the-balance](slack-in-the-balance.md) has the cause.
 - A benchmark of the five-field night gave nothing: all six runs passed their limit of 170 s, and a pipe hid their output.
-- Time limits were too tight again at 8540296a. The five-field night did not finish a night with changes in 380 s, and the MARC night at 0.005 gave no job in 330 s.
+- Time limits were too tight again at 8540296a. The five-field night did not finish a night with changes in 380 s, and the MARC night at 0.005 gave no job in 330 s. Both ran later, the first at half the scale and the second from files made beforehand.
