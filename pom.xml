@@ -35,8 +35,8 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <argLine>--add-modules jdk.incubator.vector --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
     <!-- How many classes of tests run at once: in each module, and of those on real processes. -->
-    <test.forks>0.125C</test.forks>
-    <it.forks>0.19C</it.forks>
+    <test.forks>0.19C</test.forks>
+    <it.forks>0.25C</it.forks>
     <brotli.version>1.23.0</brotli.version>
     <jackson.version>3.3.1</jackson.version>
     <jetty.version>12.1.15</jetty.version>

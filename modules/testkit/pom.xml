@@ -129,6 +129,8 @@
         <version>3.6.1</version>
         <configuration>
           <forkCount>${it.forks}</forkCount>
+          <!-- The longest classes come early in this order, so that none runs alone at the end. -->
+          <runOrder>reversealphabetical</runOrder>
           <workingDirectory>${root}</workingDirectory>
           <systemPropertyVariables>
             <evenmatch.fork>$${surefire.forkNumber}</evenmatch.fork>
