@@ -32,6 +32,7 @@ class LayersTest {
           "match",
           "entity",
           "io",
+          "evaluate",
           "catalogue",
           "embedded",
           "metadata",

@@ -1,45 +1,57 @@
 package org.evenmatch.cli;
 
 import java.io.IOException;
-import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import org.evenmatch.base.Failure;
+import org.evenmatch.base.Json;
 import org.evenmatch.cli.output.Display;
+import org.evenmatch.cli.output.EvaluationText;
+import org.evenmatch.client.ApiCall;
 import org.evenmatch.client.Client;
-import org.evenmatch.client.Export;
 import org.evenmatch.client.JobRead;
-import org.evenmatch.format.input.SmallTables;
-import org.evenmatch.format.output.TableFormat;
+import org.evenmatch.evaluate.Evaluation;
+import org.evenmatch.evaluate.Evaluator;
+import org.evenmatch.evaluate.Labels;
+import org.evenmatch.evaluate.WrongPair;
+import org.evenmatch.job.JobFile;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import tools.jackson.databind.json.JsonMapper;
 
 @Command(
-    description = "Measure the precision, recall and F1 of a job's pairs against labels.",
+    description =
+        "Measure the precision, recall and F1 of a job's matches and entities against labels.",
     footer = {
       "%nExamples:",
       "  evenmatch evaluate job-1 labels.csv",
+      "  evenmatch evaluate job-1 labels.parquet --sweep --errors errors.csv",
+      "  evenmatch evaluate merged/ labels.csv",
       "  evenmatch evaluate job-1 pairs.csv --source dblp --source acm --min-score 5"
     })
 final class EvaluateCommand implements Callable<Integer> {
-  @Parameters(index = "0", paramLabel = "JOB")
+  /** A job with no more pairs has all of them read unasked. */
+  private static final long FEW_PAIRS = 2_000_000;
+
+  @Parameters(
+      index = "0",
+      paramLabel = "JOB",
+      description = "A job, or the folder that dedupe left.")
   private String job;
 
   @Parameters(
       index = "1",
       paramLabel = "LABELS",
       description =
-          "A CSV file with a header: all true pairs (two ids a row), labelled pairs (two ids and 1 or 0),"
+          "A table: all true pairs (two ids a row), labelled pairs (two ids and 1 or 0),"
               + " or true entities (id, entity_id).")
   private Path file;
 
@@ -56,6 +68,17 @@ final class EvaluateCommand implements Callable<Integer> {
           "The source of the labels' ids; given twice, that of each column. Needed only if sources share ids.")
   private List<String> sources = new ArrayList<>();
 
+  @Option(
+      names = "--sweep",
+      description = "Read the pairs below the threshold too, and show a range of thresholds.")
+  private boolean sweep;
+
+  @Option(
+      names = "--errors",
+      paramLabel = "FILE",
+      description = "List the false matches and the missed pairs there. That reads all pairs.")
+  private @Nullable Path errors;
+
   @Option(names = "--json", description = "Print JSON.")
   private boolean json;
 
@@ -63,58 +86,61 @@ final class EvaluateCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    if (sources.size() > 2) {
-      throw Failure.badInput("--source can be given once or twice");
-    }
-    Evaluation evaluation = new Evaluation(new Labels(file, sources));
-    try (Client client = connection.client();
-        JobRead read = new JobRead(client, job)) {
-      forEachRow(
-          PairsCommand.matches(read, minScore, TableFormat.CSV),
-          row -> evaluation.addMatch(row.get(0), row.get(1)));
-      if (evaluation.needsRecords()) {
-        forEachRow(
-            read.export("entities", null, TableFormat.CSV),
-            row -> evaluation.addRecord(row.get(0)));
+    try (SideTable table = errors == null ? null : new SideTable(errors, List.of(file))) {
+      Labels labels = new Labels(file, sources);
+      List<List<String>> rows = new ArrayList<>();
+      Consumer<WrongPair> wrong = table == null ? null : pair -> rows.add(row(pair));
+      Evaluation evaluation = namesFolder() ? ofFolder(labels, wrong) : ofCluster(labels, wrong);
+      if (table != null) {
+        table.publish(List.of("id_l", "id_r", "error", "score"), rows);
+      }
+      if (json) {
+        Display.json(Json.builder().build().valueToTree(evaluation));
+      } else {
+        EvaluationText.print(evaluation, sweep);
       }
     }
-    print(evaluation.figures());
     return 0;
   }
 
-  private static void forEachRow(Export table, Consumer<List<String>> action) throws IOException {
-    Path copy = Files.createTempFile("evenmatch-evaluate-", ".csv");
-    // Ctrl-C skips the finally block.
-    copy.toFile().deleteOnExit();
-    try {
-      try (OutputStream out = Files.newOutputStream(copy)) {
-        table.writeTo(out);
-      }
-      SmallTables.read(
-          copy,
-          (row, line) -> {
-            if (line > 1) {
-              action.accept(row);
-            }
-          });
-    } finally {
-      Files.delete(copy);
+  /** A job's id wins over a folder of the same name. */
+  private boolean namesFolder() {
+    return !job.matches("job-[0-9]+") && (job.contains("/") || Files.isDirectory(Path.of(job)));
+  }
+
+  private Evaluation ofFolder(Labels labels, @Nullable Consumer<WrongPair> wrong)
+      throws IOException {
+    Path jobFile = Path.of(job, "job.yaml");
+    if (!Files.isRegularFile(jobFile)) {
+      throw Failure.badInput(job + " is no folder that dedupe left, as it has no job.yaml");
+    }
+    double threshold = JobFile.parse(DedupeCommand.readJobFile(jobFile)).threshold();
+    if (minScore != null && minScore != threshold) {
+      throw Failure.badInput(
+          job
+              + " has entities only for its own threshold; leave out --min-score, or run dedupe again");
+    }
+    return Evaluator.evaluate(CsvJobOutput.of(Path.of(job)), labels, threshold, false, wrong);
+  }
+
+  private Evaluation ofCluster(Labels labels, @Nullable Consumer<WrongPair> wrong) {
+    try (Client client = connection.client();
+        JobRead read = new JobRead(client, job)) {
+      double threshold = Objects.requireNonNullElse(minScore, read.threshold());
+      boolean allPairs =
+          sweep
+              || wrong != null
+              || client.json(ApiCall.get("jobs", job, "report")).path("pairs").asLong()
+                  <= FEW_PAIRS;
+      return Evaluator.evaluate(CsvJobOutput.of(read), labels, threshold, allPairs, wrong);
     }
   }
 
-  private void print(Map<String, Number> figures) {
-    if (json) {
-      Display.json(JsonMapper.shared().valueToTree(figures));
-      return;
-    }
-    Display.line("These figures count matching pairs, not entities.");
-    figures.forEach(
-        (name, figure) -> {
-          String text =
-              figure instanceof Double share
-                  ? String.format(Locale.ROOT, "%.4f", share)
-                  : figure.toString();
-          Display.line("%-19s %s".formatted(name.replace('_', ' '), text));
-        });
+  private static List<String> row(WrongPair pair) {
+    return List.of(
+        pair.left(),
+        pair.right(),
+        pair.cause().name().toLowerCase(Locale.ROOT),
+        Objects.toString(pair.score(), ""));
   }
 }

@@ -2,6 +2,7 @@ package org.evenmatch.embedded;
 
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -18,6 +19,10 @@ import org.evenmatch.dataset.override.Decision;
 import org.evenmatch.entity.EntityFlow;
 import org.evenmatch.entity.EntitySet;
 import org.evenmatch.entity.IncrementalEntityFlow;
+import org.evenmatch.evaluate.Evaluation;
+import org.evenmatch.evaluate.Evaluator;
+import org.evenmatch.evaluate.JobOutput;
+import org.evenmatch.evaluate.Labels;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSource;
 import org.evenmatch.format.output.OutputFormat;
@@ -157,6 +162,25 @@ public final class JobResult {
     ColumnBuilder copy = new ColumnBuilder(column.rows(), column.values(), column.byteSize());
     copy.addAll(column);
     return copy.build();
+  }
+
+  /**
+   * Measures all pairs, and the entities at the threshold, as the command {@code evaluate} does.
+   */
+  public Evaluation evaluate(Path labels) throws IOException {
+    JobOutput output =
+        new JobOutput() {
+          @Override
+          public void forEachPair(double minScore, PairSink pairs) {
+            JobResult.this.forEachPair(minScore, pairs::accept);
+          }
+
+          @Override
+          public void forEachEntity(double minScore, BiConsumer<String, String> records) {
+            JobResult.this.forEachEntity(minScore, records);
+          }
+        };
+    return Evaluator.evaluate(output, new Labels(labels, List.of()), threshold(), true, null);
   }
 
   /** Whether all records have their MARC originals, so that they can be merged as MARC. */

@@ -20,6 +20,11 @@ public interface RecordSink {
   /** The chunk is the sink's to keep. A file without records gives one chunk without rows. */
   void accept(RecordChunk chunk);
 
+  /** Whether the rows of JSON or Parquet have no ids, and get their numbers for that. */
+  default boolean numbersRows() {
+    return false;
+  }
+
   /** The ids such as NA that the batch's files have used. Readers add to it after each file. */
   default Set<String> onceIds() {
     return new HashSet<>();

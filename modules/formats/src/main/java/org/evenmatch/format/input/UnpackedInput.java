@@ -161,7 +161,7 @@ public final class UnpackedInput implements Closeable {
   }
 
   /** Throws if the bytes so far did not all arrive, or did not unpack. */
-  void check() throws IOException {
+  public void check() throws IOException {
     if (broken != null) {
       throw broken;
     }

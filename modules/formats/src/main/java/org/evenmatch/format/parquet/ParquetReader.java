@@ -62,7 +62,7 @@ final class ParquetReader {
       for (SchemaNode column : file.schema().children()) {
         findFields(column, column.name(), 1);
       }
-      if (!fields.contains(records.id())) {
+      if (!fields.contains(records.id()) && !records.sink().numbersRows()) {
         throw new BadRecord(
             "there is no column '" + records.id().name() + "'; name the id column with --id");
       }

@@ -1,4 +1,4 @@
-package org.evenmatch.cli;
+package org.evenmatch.evaluate;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -9,27 +9,41 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
+import org.evenmatch.base.Json;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.core.type.TypeReference;
 
 class EvaluationTest {
   @TempDir private Path temp;
 
-  /** The matches are pairs of ids, each with a space between them. */
-  private Map<String, Number> evaluate(String labels, List<String> sources, String... matches)
+  /** Each match is two ids with a space between them. An id alone is one more record. */
+  private Map<String, Object> evaluate(String labels, List<String> sources, String... matches)
       throws IOException {
-    Evaluation evaluation =
-        new Evaluation(new Labels(Files.writeString(temp.resolve("labels.csv"), labels), sources));
-    for (String match : matches) {
-      evaluation.addMatch(match.split(" ", -1)[0], match.split(" ", -1)[1]);
+    List<List<String>> rows = Stream.of(matches).map(row -> List.of(row.split("(?<!:) "))).toList();
+    Map<String, String> records = new TreeMap<>();
+    Stream.of("a", "b", "c", "d", "e", "f", "g", "h", "3").forEach(id -> records.put(id, id));
+    for (String id : rows.stream().flatMap(List::stream).toList()) {
+      records.remove(Labels.local(id));
+      records.put(id, id);
     }
-    Stream.of("a", "b", "c", "d", "e", "f", "g", "h", "3").forEach(evaluation::addRecord);
-    return evaluation.figures();
+    JobOutput job =
+        new ListedOutput(
+            rows.stream()
+                .filter(row -> row.size() == 2)
+                .map(row -> new ListedOutput.Pair(row.get(0), row.get(1), 1))
+                .toList(),
+            records);
+    Labels read = new Labels(Files.writeString(temp.resolve("labels.csv"), labels), sources);
+    return Json.builder()
+        .build()
+        .convertValue(Evaluator.evaluate(job, read, 0, true, null), new TypeReference<>() {});
   }
 
   @Test
@@ -128,11 +142,7 @@ class EvaluationTest {
 
   @Test
   void anIdThatWasLoadedWithSpacesIsFound() throws IOException {
-    Evaluation evaluation =
-        new Evaluation(
-            new Labels(Files.writeString(temp.resolve("l.csv"), "l, r\na, b\n"), List.of("s")));
-    evaluation.addMatch("s: a", "s: b");
-    assertThat(evaluation.figures()).containsEntry("f1", 1.0);
+    assertThat(evaluate("l, r\na, b\n", List.of("s"), "s: a s: b")).containsEntry("f1", 1.0);
   }
 
   @Test
@@ -174,27 +184,20 @@ class EvaluationTest {
         .hasMessageContaining(message);
   }
 
-  @Test
-  void dedupeGivesEachFileASourceOfItsOwn() {
-    assertThat(
-            DedupeCommand.sourceNames(
-                Stream.of("a/north.mrc", "b/north.xml.gz", "x:y.marc.json", "v1.2.csv")
-                    .map(Path::of)
-                    .toList()))
-        .containsExactly("north", "north-2", "x_y", "v1.2");
-  }
-
   @ParameterizedTest
   @ValueSource(strings = {"l,r\n1,2\n", "l,r\n1,2\ns:1,t:4\n"})
-  void anIdThatMayNameTwoRecordsOrIsSpelledTwoWaysIsRefused(String labels) throws IOException {
-    Evaluation evaluation =
-        new Evaluation(
-            new Labels(Files.writeString(temp.resolve("labels.csv"), labels), List.of()));
-    evaluation.addMatch("s:1", "t:2");
-    if (evaluation.needsRecords()) {
-      Stream.of("s:1", "t:2", "t:4", labels.contains("s:") ? "t:5" : "t:1")
-          .forEach(evaluation::addRecord);
-    }
-    assertThatThrownBy(evaluation::figures).hasMessageContaining("the labels' id 1 may be");
+  void anIdThatMayNameTwoRecordsOrIsSpelledTwoWaysIsRefused(String labels) {
+    assertThatThrownBy(
+            () ->
+                evaluate(
+                    labels, List.of(), "s:1 t:2", "t:4", labels.contains("s:") ? "t:5" : "t:1"))
+        .hasMessageContaining("the labels' id 1 may be");
+  }
+
+  @Test
+  void aWholeIdIsInDoubtOnlyIfAMatchedRecordHasItAfterItsSource() throws IOException {
+    assertThat(evaluate("l,r\n1,2\n", List.of(), "0:1", "1 2")).containsEntry("f1", 1.0);
+    assertThatThrownBy(() -> evaluate("l,r\n1,2\n", List.of(), "s:1 2", "1"))
+        .hasMessageContaining("the labels' id 1 may be 1 or s:1");
   }
 }

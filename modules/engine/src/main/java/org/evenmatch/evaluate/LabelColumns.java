@@ -1,4 +1,4 @@
-package org.evenmatch.cli;
+package org.evenmatch.evaluate;
 
 import java.util.HashMap;
 import java.util.List;

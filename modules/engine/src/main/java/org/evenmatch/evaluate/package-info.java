@@ -1,0 +1,5 @@
+/** Measures a job's pairs and entities against labels. */
+@NullMarked
+package org.evenmatch.evaluate;
+
+import org.jspecify.annotations.NullMarked;
