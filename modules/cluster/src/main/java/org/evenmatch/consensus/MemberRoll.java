@@ -12,9 +12,9 @@ import org.evenmatch.metadata.Member;
 import org.evenmatch.metadata.MemberTable;
 
 /**
- * The members at the end of a stopped log. Its voters may all agree, while the others have long
- * gone on. A load or a job takes one node more than the cluster can lose, so voters that miss so
- * many members start by themselves only once a node that does not vote has answered.
+ * The storage nodes at the end of a stopped log. Its voters may all agree, while the others have
+ * long gone on. A load or a job takes one node more than the cluster can lose, so voters that miss
+ * so many members start by themselves only once a node that does not vote has answered.
  */
 final class MemberRoll {
   /** The new leader calls all others, and yields if it must. */
@@ -33,9 +33,9 @@ final class MemberRoll {
 
   MemberRoll(LogSummary log, MemberTable table) {
     this.log = log;
-    addresses = table.all().stream().map(Member::address).toList();
+    addresses = table.storage().stream().map(Member::address).toList();
     expected =
-        table.all().stream().filter(it -> !table.draining(it.id())).map(Member::name).toList();
+        table.storage().stream().filter(it -> !table.draining(it.id())).map(Member::name).toList();
     tolerate = table.tolerate();
   }
 

@@ -26,8 +26,8 @@ final class VoterSelector {
   /** Takes the voters' names and all members. */
   VoterSelector(List<String> voters, List<Peer> peers) {
     this.voters = voters;
-    this.peers = peers;
-    peers.forEach(peer -> zones.put(peer.member().name(), peer.member().zone()));
+    this.peers = Peer.storage(peers);
+    this.peers.forEach(peer -> zones.put(peer.member().name(), peer.member().zone()));
   }
 
   /**

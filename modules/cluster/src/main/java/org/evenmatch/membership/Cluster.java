@@ -31,6 +31,11 @@ public interface Cluster {
         Member member, String boot, boolean up, boolean voter, boolean draining, long freeBytes) {
       this(member, boot, up, voter, draining, freeBytes, null);
     }
+
+    /** Leaves out the compute nodes. */
+    public static List<Peer> storage(List<Peer> peers) {
+      return peers.stream().filter(peer -> peer.member().stores()).toList();
+    }
   }
 
   /** The cluster's id. A forced recovery changes it while the node runs. */
@@ -40,6 +45,11 @@ public interface Cluster {
 
   /** All members, ordered by name. The same list object until something changes. */
   List<Peer> peers();
+
+  /** The members that may hold copies and votes, ordered by name. */
+  default List<Peer> storage() {
+    return Peer.storage(peers());
+  }
 
   Optional<Peer> peer(String id);
 

@@ -144,13 +144,7 @@ public final class HeartbeatSender implements AutoCloseable {
   }
 
   private Member member() {
-    return new Member(
-        folder.nodeId(),
-        settings.name(),
-        settings.address(),
-        settings.zone(),
-        settings.threads(),
-        settings.memory());
+    return settings.renamed(folder.nodeId(), settings.name());
   }
 
   private HeartbeatRequest nextHeartbeat() {

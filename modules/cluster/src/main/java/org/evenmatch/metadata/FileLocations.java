@@ -46,7 +46,7 @@ public final class FileLocations {
         .filter(node -> !members.contains(node))
         .toList()
         .forEach(this::forgetHolder);
-    members.all().forEach(member -> ledgers.putIfAbsent(member.id(), NEW_LEDGER));
+    members.storage().forEach(member -> ledgers.putIfAbsent(member.id(), NEW_LEDGER));
   }
 
   /** Sets how many holders a new file needs: one more than the losses tolerated. */

@@ -1,13 +1,15 @@
 package org.evenmatch.metadata;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
 
-/** The nodes that have joined. An id that has left never comes back. */
+/** The nodes that have joined. A storage node's id never comes back once it has left. */
 public final class MemberTable {
   /** What has become of a node id. */
   public enum Standing {
@@ -21,6 +23,12 @@ public final class MemberTable {
   @JsonProperty private final TreeMap<String, Member> members = new TreeMap<>();
   @JsonProperty private final TreeSet<String> draining = new TreeSet<>();
   @JsonProperty private final TreeMap<String, Standing> departed = new TreeMap<>();
+
+  /** Compute nodes that the operator has just removed, until they have had time to hear of it. */
+  @JsonProperty
+  @JsonInclude(JsonInclude.Include.NON_EMPTY)
+  private final TreeSet<String> dismissed = new TreeSet<>();
+
   @JsonProperty private int tolerate;
   @JsonProperty private long version;
   @JsonProperty private Ancestry ancestry = Ancestry.NONE;
@@ -28,6 +36,16 @@ public final class MemberTable {
   /** All members, ordered by id. */
   public Collection<Member> all() {
     return Collections.unmodifiableCollection(members.values());
+  }
+
+  /** The members that may hold copies and votes, ordered by id. */
+  public List<Member> storage() {
+    return members.values().stream().filter(Member::stores).toList();
+  }
+
+  /** The ids of the removed compute nodes that are not forgotten yet. */
+  public List<String> dismissed() {
+    return List.copyOf(dismissed);
   }
 
   /** False once the node has been removed, or replaced by a wiped node of the same name. */
@@ -71,6 +89,9 @@ public final class MemberTable {
   }
 
   Standing join(Member member) {
+    if (dismissed.contains(member.id())) {
+      return Standing.REMOVED;
+    }
     Standing standing = departed.getOrDefault(member.id(), Standing.MEMBER);
     if (standing == Standing.MEMBER) {
       named(member.name())
@@ -86,15 +107,7 @@ public final class MemberTable {
   void makeWayFor(Member moved) {
     named(moved.name())
         .filter(old -> contains(moved.id()) && !old.id().equals(moved.id()))
-        .map(
-            old ->
-                new Member(
-                    old.id(),
-                    old.name() + "-" + old.id(),
-                    old.address(),
-                    old.zone(),
-                    old.threads(),
-                    old.memory()))
+        .map(old -> old.renamed(old.id(), old.name() + "-" + old.id()))
         .ifPresent(this::join);
   }
 
@@ -110,7 +123,16 @@ public final class MemberTable {
   void depart(Member member, Standing standing) {
     members.remove(member.id());
     draining.remove(member.id());
-    departed.put(member.id(), standing);
+    if (member.stores()) {
+      departed.put(member.id(), standing);
+    } else if (standing == Standing.REMOVED) {
+      dismissed.add(member.id());
+    }
     version++;
+  }
+
+  void forgetComputeNode(String id) {
+    find(id).filter(member -> !member.stores()).ifPresent(it -> depart(it, Standing.REMOVED));
+    dismissed.remove(id);
   }
 }

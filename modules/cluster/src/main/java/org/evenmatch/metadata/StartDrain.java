@@ -3,8 +3,8 @@ package org.evenmatch.metadata;
 import java.util.List;
 
 /**
- * Starts to empty a member, if enough others stay. Answers how many do, which is too few if nothing
- * was started.
+ * Starts to empty a member, if it is a compute node or enough other storage nodes stay. Answers how
+ * many stay, which is too few if nothing was started.
  *
  * @param up the ids of the members that are up
  */
@@ -14,10 +14,12 @@ public record StartDrain(String id, List<String> up) implements Command<Long> {
     MemberTable members = state.members();
     long left =
         up.stream()
-            .filter(other -> members.contains(other) && !members.draining(other))
+            .filter(other -> members.find(other).filter(Member::stores).isPresent())
+            .filter(other -> !members.draining(other))
             .filter(other -> !other.equals(id))
             .count();
-    if (left > 2L * members.tolerate()) {
+    boolean computeNode = members.find(id).filter(member -> !member.stores()).isPresent();
+    if (computeNode || left > 2L * members.tolerate()) {
       new DrainMember(id, true).apply(state);
     }
     return left;

@@ -16,9 +16,9 @@ import org.evenmatch.membership.GatewaySelector;
 import org.evenmatch.metadata.Member;
 
 /**
- * Where copies go. Members stand in a few shuffled rings, with zones interleaved, and a copyset is
- * a node with its next neighbours in one ring. So a node writes to few peers, few sets of machines
- * share a file, and a change of members moves only the sets beside it.
+ * Where copies go. Storage nodes stand in a few shuffled rings, with zones interleaved, and a
+ * copyset is a node with its next neighbours in one ring. So a node writes to few peers, few sets
+ * of machines share a file, and a change of members moves only the sets beside it.
  */
 public final class Copysets {
   /** More rings let more nodes help to heal one, and make more sets whose joint loss loses data. */
@@ -60,9 +60,14 @@ public final class Copysets {
   }
 
   /** These copysets if the members and their roles are the same, otherwise new ones. */
-  public Copysets updated(List<Cluster.Peer> peers) {
+  public Copysets updated(List<Cluster.Peer> all) {
+    List<Cluster.Peer> peers = Cluster.Peer.storage(all);
     List<Member> current = peers.stream().map(Cluster.Peer::member).toList();
-    Set<String> busy = GatewaySelector.withVoters(peers);
+    Set<String> busy =
+        current.stream()
+            .map(Member::id)
+            .filter(GatewaySelector.withVoters(all)::contains)
+            .collect(Collectors.toSet());
     Set<String> toSpare = busy.size() * MEMBERS_PER_SPARED_ONE <= peers.size() ? busy : Set.of();
     return current.equals(members) && toSpare.equals(spared)
         ? this

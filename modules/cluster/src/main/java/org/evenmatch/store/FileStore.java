@@ -50,7 +50,9 @@ public final class FileStore implements RunFiles, AutoCloseable {
   /** Serves the copies in a folder, and starts to look after them. */
   public FileStore(Path folder, Cluster cluster, Rpc rpc) {
     this(new ReplicaDisk(folder), cluster, rpc);
-    maintenance.start(threads, cluster, disk, replicas);
+    if (cluster.self().member().stores()) {
+      maintenance.start(threads, cluster, disk, replicas);
+    }
     cluster.whileLeading(
         "replication-monitor", term -> new ReplicationMonitor(cluster, nodes, rpc).run(term));
   }
@@ -151,7 +153,7 @@ public final class FileStore implements RunFiles, AutoCloseable {
   /** The number of files with too few copies on nodes that are up and have checked their disks. */
   public long underReplicated() {
     Map<String, String> boots =
-        cluster.peers().stream()
+        cluster.storage().stream()
             .filter(Peer::up)
             .collect(Collectors.toMap(peer -> peer.member().id(), Peer::boot));
     return cluster.metadata().query(new CountShortFiles(boots, null));

@@ -45,7 +45,7 @@ final class ReplicaMaintenance {
     threads.execute(
         () ->
             Retry.repeat(
-                "audit", Duration.ZERO, () -> audit(replicas, disk, cluster.peers().size())));
+                "audit", Duration.ZERO, () -> audit(replicas, disk, cluster.storage().size())));
   }
 
   private synchronized List<String> awaitSuspects() {

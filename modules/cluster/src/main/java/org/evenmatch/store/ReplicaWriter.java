@@ -53,12 +53,15 @@ final class ReplicaWriter {
     this.threads = threads;
   }
 
-  /** Saves with the first copy on this node or, if {@code spreading}, on each node in turn. */
+  /**
+   * Saves with the first copy on this node or, if {@code spreading} or this node takes no files, on
+   * each node in turn.
+   */
   FileRef save(String owner, byte[] content, int length, boolean spreading) {
     long number = saved.incrementAndGet();
     String name = FileNames.of(owner, prefix + "-" + Long.toString(number, Character.MAX_RADIX));
     Spreader.Choice set =
-        spreading
+        spreading || !nodes.takesFiles(nodes.self())
             ? spreader.next(nodes.copysets(), nodes.takers(), nodes.copies(), length)
             : new Spreader.Choice(nodes.self(), (int) number);
     Save save = new Save(name, content, length, set.start(), set.ring(), spreading);

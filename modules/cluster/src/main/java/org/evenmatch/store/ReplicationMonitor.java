@@ -81,7 +81,7 @@ final class ReplicationMonitor {
   void step(Leadership leadership, ExecutorService threads, long now) {
     Pending hurried = urgent.update(now);
     Pending usual = routine.update(now);
-    List<Peer> peers = cluster.peers();
+    List<Peer> peers = cluster.storage();
     Copysets copysets = nodes.copysets();
     Plan plan =
         leadership.read(

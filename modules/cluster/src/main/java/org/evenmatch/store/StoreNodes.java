@@ -77,9 +77,12 @@ final class StoreNodes {
     return isUp(node) && (until == null || until - System.nanoTime() < 0);
   }
 
-  /** Whether a node is a member that is not being emptied. */
+  /** Whether a node is a storage node that is not being emptied. */
   boolean takesFiles(String node) {
-    return cluster.peer(node).filter(peer -> !peer.draining()).isPresent();
+    return cluster
+        .peer(node)
+        .filter(peer -> peer.member().stores() && !peer.draining())
+        .isPresent();
   }
 
   /** Sends a node to the back of the line for a while. */
@@ -98,7 +101,7 @@ final class StoreNodes {
 
   /** The nodes that are up and take files. */
   List<String> takers() {
-    return cluster.peers().stream()
+    return cluster.storage().stream()
         .filter(peer -> peer.up() && !peer.draining())
         .map(peer -> peer.member().id())
         .toList();
@@ -117,7 +120,7 @@ final class StoreNodes {
 
   /** The refusal when a file cannot have all its copies: DISK_FULL if full disks alone bar it. */
   Failure tooFewCopies(int stored, Map<String, Failure> problems) {
-    List<Peer> peers = cluster.peers();
+    List<Peer> peers = cluster.storage();
     Map<String, String> messages = new LinkedHashMap<>();
     problems.forEach((node, problem) -> messages.put(node, problem.getMessage()));
     long notFull =

@@ -1,0 +1,20 @@
+package org.evenmatch.metadata;
+
+import java.util.List;
+
+/**
+ * Deletes all that the table of members says of some compute nodes. Nothing depends on a compute
+ * node, so one that still runs just joins again under its id. Other ids are ignored.
+ */
+public record ForgetComputeNodes(List<String> ids) implements Command<Long> {
+  @Override
+  public Long apply(ClusterState state) {
+    ids.forEach(state.members()::forgetComputeNode);
+    return state.members().version();
+  }
+
+  @Override
+  public Class<Long> answerType() {
+    return Long.class;
+  }
+}
