@@ -69,7 +69,7 @@ final class Checkpoints {
       ClusterState state = Wire.decode(encoded, ClusterState.class);
       return new Outline(
           state.files().retention().checkpointProgress(),
-          state.members().all().stream().map(Member::address).toList());
+          state.members().storage().stream().map(Member::address).toList());
     }
   }
 
@@ -119,7 +119,7 @@ final class Checkpoints {
     int copies = term.read(state -> state.files().locations().requiredCopies());
     // The last holders come first, because an old log may not know of newer members.
     List<String> last = term.read(state -> state.files().retention().checkpointHolders());
-    List<Peer> order = new ArrayList<>(peers);
+    List<Peer> order = new ArrayList<>(Peer.storage(peers));
     order.sort(
         Comparator.comparing((Peer peer) -> !last.contains(peer.member().id()))
             .thenComparing(Peer::voter));

@@ -10,6 +10,7 @@ public record ForgetComputeNodes(List<String> ids) implements Command<Long> {
   @Override
   public Long apply(ClusterState state) {
     ids.forEach(state.members()::forgetComputeNode);
+    state.files().locations().follow(state.members());
     return state.members().version();
   }
 
