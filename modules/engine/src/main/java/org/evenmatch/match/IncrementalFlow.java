@@ -1,5 +1,7 @@
 package org.evenmatch.match;
 
+import java.util.LinkedHashSet;
+import java.util.Set;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -80,14 +82,12 @@ public record IncrementalFlow(MatchFlow full, Parent parent, Limits limits) impl
       return full.because(worn.get()).run(flow);
     }
 
-    Stage<Boolean> intact =
-        CheckFilesWork.submit(
-            flow, Stream.concat(manifest.files().stream(), analysis.files().stream()).toList());
+    
     // A warning that names keyless batches depends on how the records lie in batches.
     boolean same = diff.isEmpty() && (diff.hasSameBatches() || found().keyless().count() == 0);
     MatchPass whole =
         same ? reuse(flow, manifest, analysis) : applyChanges(flow, manifest, analysis, diff);
-    intact.await();
+    
     FileRef analysisFile = same ? saved.file() : whole.analysis().save(flow.sink());
     return MatchResult.commit(
         flow,
@@ -113,8 +113,10 @@ public record IncrementalFlow(MatchFlow full, Parent parent, Limits limits) impl
   }
 
   private MatchPass reuse(FlowContext flow, Manifest manifest, StoredAnalysis analysis) {
-    return new MatchPass(
-        Reweighing.run(flow, full.yaml(), manifest),
+    Stage<Boolean> intact = check(flow, manifest, analysis, false);
+    Manifest weighed = Reweighing.run(flow, full.yaml(), manifest);
+    intact.await();
+    return new MatchPass(weighed,
         new Histogram(outcomes()),
         0,
         found().withoutWork(OlderMarc.lacking(full.job(), full.snapshot().marcSources())),
@@ -124,6 +126,7 @@ public record IncrementalFlow(MatchFlow full, Parent parent, Limits limits) impl
   private MatchPass applyChanges(
       FlowContext flow, Manifest below, StoredAnalysis analysis, SnapshotDiff diff) {
     NextLayer next = NextLayer.start(flow, full.yaml(), below, diff.went(), found().records());
+    Stage<Boolean> intact = check(flow, below, analysis, next.readsParts());
     MatchPass round =
         ChangeRound.of(full.yaml(), full.job(), analysis, found(), full.snapshot(), diff).run(flow);
     List<Manifest.Part> added = round.manifest().parts();
@@ -132,8 +135,19 @@ public record IncrementalFlow(MatchFlow full, Parent parent, Limits limits) impl
         "records of the snapshot", diff.records(), round.findings().records());
     CoverageCheck.requireEqual(
         "pairs of all layers", round.findings().pairs(), manifest.histogram(outcomes()).pairs());
-    return new MatchPass(
-        manifest, round.gone(), round.heavyCopies(), round.findings(), round.analysis());
+    intact.await();
+ return new MatchPass(manifest, round.gone(), round.heavyCopies(), round.findings(), round.analysis());
+  }
+
+  /** Starts to read the inherited files that no other stage reads through. */
+  private static Stage<Boolean> check(
+      FlowContext flow, Manifest manifest, StoredAnalysis analysis, boolean partsAreRead) {
+    Set<FileRef> files = new LinkedHashSet<>(manifest.files());
+    if (partsAreRead) {
+      manifest.parts().forEach(part -> files.remove(part.file()));
+    }
+    files.addAll(analysis.files());
+    return CheckFilesWork.submit(flow, List.copyOf(files));
   }
 
   private AnalysisReport found() {

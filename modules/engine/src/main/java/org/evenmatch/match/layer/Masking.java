@@ -92,6 +92,10 @@ final class Masking {
     return new Stages(sent, flow.submit("write-mask", WriteMask.Starts.class, writers));
   }
 
+  boolean hasNewIds() {
+    return went > 0;
+  }
+
   /** The new mask, which does not apply to any part yet. */
   Mask await() {
     if (stages == null) {

@@ -53,8 +53,14 @@ public final class NextLayer {
     return new NextLayer(flow, yaml, parent, went, records);
   }
 
+  /** Whether {@link #finish} will read each of the parent's parts through. */
+  public boolean readsParts() {
+    return masking.hasNewIds();
+  }
+
   /**
-   * Returns the job's manifest, which is not saved yet. Both arguments are under the job's weights.
+   * Returns the job's manifest, which is not saved yet. It fails unless the mask takes just as many
+   * pairs from the parent's files as are gone. Both arguments are under the job's weights.
    *
    * @param layer the pairs with a version that came; null if none came
    * @param gone the parent's pairs with a version that went
@@ -72,6 +78,11 @@ public final class NextLayer {
     if (gone.pairs() > 0) {
       pairs.subtract(gone);
     }
-    return Manifests.stack(below, masking.await(), layer, pairs.addEncoded(came.encode()));
+    long inherited = pairs.pairs();
+    Manifest whole = Manifests.stack(below, masking.await(), layer, pairs.addEncoded(came.encode()));
+    if (readsParts() || gone.pairs() > 0) {
+      MaskCheck.run(flow, whole.sources().subList(0, below.parts().size()), inherited);
+    }
+    return whole;
   }
 }

@@ -1,5 +1,6 @@
 package org.evenmatch.match.layer;
 
+import java.util.function.Consumer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -97,10 +98,15 @@ public final class LayeredHistory {
 
   /** Adds, changes or deletes up to so many records. */
   public void night(int changes) {
-    night(changes, 0.25);
+    night(changes, 0.25, _ -> {});
   }
 
-  private void night(int changes, double deleted) {
+  /** A night whose mask is made from spoiled copies of the versions that went. */
+  void spoiledNight(int changes, Consumer<SortedMap<String, Map<String, List<String>>>> spoil) {
+    night(changes, 0.25, spoil);
+  }
+
+  private void night(int changes, double deleted, Consumer<SortedMap<String, Map<String, List<String>>>> spoil) {
     SortedMap<String, Map<String, List<String>>> went = new TreeMap<>();
     SortedMap<String, Map<String, List<String>>> came = new TreeMap<>();
     for (int number : random.ints(changes, 0, size * 5 / 4).distinct().toArray()) {
@@ -117,7 +123,8 @@ public final class LayeredHistory {
     snapshot = store(live);
     full = runInFull();
     Manifest layer = came.isEmpty() ? null : cutOut(full(), came.keySet());
-    Snapshot old = store(went);
+    spoil.accept(went);
+Snapshot old = store(went);
     layered =
         inFlow(
             flow ->
@@ -126,7 +133,7 @@ public final class LayeredHistory {
   }
 
   void deleteHalf() {
-    night(size, 1);
+    night(size, 1, _ -> {});
   }
 
   private Manifest inFlow(Function<FlowContext, Manifest> stages) {

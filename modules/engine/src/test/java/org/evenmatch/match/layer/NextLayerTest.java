@@ -1,5 +1,7 @@
 package org.evenmatch.match.layer;
 
+import org.junit.jupiter.params.provider.EnumSource;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
@@ -47,6 +49,23 @@ class NextLayerTest {
       assertSame(history);
     }
     assertThat(history.layered().layers()).hasSize(5);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"NARROW", "WHOLE_WEIGHTS"})
+  void aMaskThatTakesTooFewPairsIsRefused(Model model) {
+    LayeredHistory history = new LayeredHistory(files, scratch, 4, 250, model);
+    history.night(10);
+    assertThatThrownBy(() -> history.spoiledNight(10, went -> went.pollFirstEntry()))
+        .hasMessageContaining("the mask leaves");
+  }
+
+  @Test
+  void aMaskThatTakesTooManyPairsIsRefused() {
+    LayeredHistory history = new LayeredHistory(files, scratch, 4, 250, Model.NARROW);
+    assertThatThrownBy(
+            () -> history.spoiledNight(10, went -> went.put("r0", went.firstEntry().getValue())))
+        .hasMessageContaining("the mask leaves");
   }
 
   @Test

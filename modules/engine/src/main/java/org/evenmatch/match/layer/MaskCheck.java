@@ -1,0 +1,125 @@
+package org.evenmatch.match.layer;
+
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.evenmatch.base.Failure;
+import org.evenmatch.dataset.FileShares;
+import org.evenmatch.result.MaskedFile;
+import org.evenmatch.result.PageShape;
+import org.evenmatch.result.ResultFile;
+import org.evenmatch.score.RowBits;
+import org.evenmatch.task.FlowContext;
+import org.evenmatch.task.Stage;
+import org.evenmatch.task.Task;
+import org.evenmatch.task.TaskContext;
+import org.evenmatch.task.Work;
+
+/**
+ * Counts the pairs that a reader finds in some inherited files under a new mask. The count goes by
+ * the stored ids and places, and so shares nothing with the change round, which goes by keys.
+ */
+record MaskCheck(List<MaskedFile> files) implements Work<Long> {
+  private static final long FILE_NANOS = 100_000;
+  private static final long NANOS_PER_BYTE = 10;
+  private static final FileShares.Limits TASK_NANOS =
+      new FileShares.Limits(100_000_000, 1_000_000_000);
+
+  /** Fails unless the files have just so many unmasked pairs. It reads each file through. */
+  static void run(FlowContext flow, List<MaskedFile> files, long pairs) {
+    List<Task<Long>> tasks =
+        FileShares.plan(flow, "masked", files, MaskedFile::file, MaskCheck::nanos, TASK_NANOS)
+            .stream()
+            .map(MaskCheck::task)
+            .toList();
+    long found =
+        flow.submit("check-mask", Long.class, tasks).await().stream()
+            .mapToLong(Stage.Accepted::summary)
+            .sum();
+    if (found != pairs) {
+      throw new Failure(
+          Failure.Kind.INTERNAL,
+          "the mask leaves %s pairs in the older layers, not %s".formatted(found, pairs));
+    }
+  }
+
+  private static Task<Long> task(FileShares.Share<MaskedFile> share) {
+    List<MaskedFile> files = share.items();
+    double nanos = files.stream().mapToDouble(MaskCheck::nanos).sum();
+    return new Task<>(new MaskCheck(files), List.of(), share.worker(), 0, nanos)
+        .withLocalBytes(files.stream().mapToLong(part -> part.file().size()).sum());
+  }
+
+  private static long nanos(MaskedFile part) {
+    return FILE_NANOS + NANOS_PER_BYTE * part.file().size();
+  }
+
+  @Override
+  public Long run(TaskContext context) {
+    long pairs = 0;
+    for (MaskedFile file : files) {
+      for (ResultFile.Section section : ResultFile.read(context.files(), file).sections()) {
+        for (ResultFile.Page page : section.pages()) {
+          context.progress(0);
+          pairs += unmasked(page, section.masked());
+        }
+      }
+    }
+    return pairs;
+  }
+
+  private static long unmasked(ResultFile.Page page, BitSet masked) {
+    if (masked.isEmpty()) {
+      return page.codes().pairs();
+    }
+    if (page.shape() instanceof PageShape.Rectangle rectangle) {
+      return unmasked(page, rectangle, masked);
+    }
+    long[] pairs = {0};
+    page.scan(_ -> true, (_, _, _) -> pairs[0]++);
+    return pairs[0];
+  }
+
+  /** Most rectangles share no pair with another key, and their members alone give the count. */
+  private static long unmasked(ResultFile.Page page, PageShape.Rectangle at, BitSet masked) {
+    int rows = page.places() / at.columns();
+    long all = orderedPlaces(at, rows, new BitSet());
+    long left = orderedPlaces(at, rows, masked);
+    int stored = page.codes().pairs();
+    if (stored == all || left == all) {
+      return Math.min(stored, left);
+    }
+    int[] planes =
+        IntStream.range(0, page.codes().outcomes().length)
+            .map(outcome -> page.codes().hasPairs(outcome) ? 0 : RowBits.NONE)
+            .toArray();
+    long[] pairs = {0};
+    page.scanPlanes(
+        1,
+        planes,
+        (_, bits) -> {
+          for (int word = 0; word < RowBits.words(at.columns()); word++) {
+            pairs[0] += Long.bitCount(bits[word]);
+          }
+        });
+    return pairs[0];
+  }
+
+  /**
+   * The places between unmasked members whose row comes before its column. No other place ever
+   * holds a pair.
+   */
+  private static long orderedPlaces(PageShape.Rectangle at, int rows, BitSet masked) {
+    int end = at.firstColumn() + at.columns();
+    int first = Math.clamp(at.firstRow(), at.firstColumn(), end);
+    int later = end - first - masked.get(first, end).cardinality();
+    long places = 0;
+    for (int row = at.firstRow(); row < at.firstRow() + rows; row++) {
+      if (!masked.get(row)) {
+        later -= row >= first && row < end ? 1 : 0;
+        places += later;
+      }
+    }
+    return places;
+  }
+}
