@@ -118,11 +118,25 @@ public final class Compression {
   }
 
   public static byte[] decompress(byte[] source, int offset, int length) {
+    byte[] content = new byte[(int) Zstd.getFrameContentSize(source, offset, length)];
+    unpack(source, offset, length, content);
+    return content;
+  }
+
+  /** Decompresses into a buffer, whose content the reader shares. */
+  public static ByteReader decompress(byte[] source, int offset, int length, ByteWriter buffer) {
     int size = (int) Zstd.getFrameContentSize(source, offset, length);
+    buffer.truncate(0);
+    unpack(source, offset, length, buffer.room(size));
+    return new ByteReader(buffer.array(), 0, size);
+  }
+
+  private static void unpack(byte[] source, int offset, int length, byte[] target) {
+    
     ZstdDecompressCtx kept = UNPACKERS.poll();
     ZstdDecompressCtx context = kept != null ? kept : new ZstdDecompressCtx();
     try {
-      return context.decompress(source, offset, length, size);
+      context.decompressByteArray(target, 0, target.length, source, offset, length);
     } finally {
       if (!UNPACKERS.offer(context)) {
         context.close();

@@ -129,10 +129,7 @@ record HashVersions(
   private Rows read(int piece, FileSource files, BitSet wanted) {
     Segment segment = pieces.get(piece).segment();
     if (!sample) {
-      int[] numbers = wanted.stream().toArray();
-      RecordChunk all = segment.read(files, fields::has);
-      return new Rows(
-          piece, numbers, numbers.length == all.rows() ? all : Chunks.select(all, numbers));
+      return new Rows(piece, wanted.stream().toArray(), segment.read(files, fields::has, wanted));
     }
     int[] drawn = Chunks.drawn(segment.read(files, _ -> false).ids(), Segment.SAMPLE_RATE);
     RecordChunk chunk = Chunks.draw(segment.readSample(files, fields::has), Segment.SAMPLE_RATE);

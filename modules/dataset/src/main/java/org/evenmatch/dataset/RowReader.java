@@ -43,7 +43,6 @@ public final class RowReader {
   /** The ids and the asked fields of some rows. */
   public RecordChunk read(Segment segment, Set<String> fields, BitSet rows) {
     context.progress(0);
-    RecordChunk all = segment.read(files, fields::contains);
-    return rows.cardinality() == all.rows() ? all : Chunks.select(all, rows.stream().toArray());
+    return segment.read(files, fields::contains, rows);
   }
 }

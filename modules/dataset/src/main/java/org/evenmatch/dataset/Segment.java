@@ -1,5 +1,8 @@
 package org.evenmatch.dataset;
 
+import org.evenmatch.record.Originals;
+import java.util.function.Function;
+import java.util.Objects;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -126,22 +129,36 @@ public record Segment(
   public RecordChunk read(FileSource files, Predicate<String> wanted) {
     BitSet all = new BitSet();
     all.set(0, rows);
-    return read(files, wanted, all);
+    return decode(openColumns(files), 0, headerBytes, wanted, Column::readFrom)
+        .with(readOriginals(files, wanted, all));
   }
 
   /** The same for some rows, in their order. Of the originals, only their pages are fetched. */
   public RecordChunk read(FileSource files, Predicate<String> wanted, int[] some) {
     BitSet needed = new BitSet();
-    Arrays.stream(some).forEach(needed::set);
-    return Chunks.select(read(files, wanted, needed), some);
+    Arrays.stream(some).forEach(row -> needed.set(Objects.checkIndex(row, rows)));
+    Function<ByteReader, Column> reader =
+        RowPicker.suits(some, rows)
+            ? in -> RowPicker.read(in, some)
+            : in -> Column.readFrom(in).select(some, 0, some.length);
+    return decode(openColumns(files), 0, headerBytes, wanted, reader)
+        .with(readOriginals(files, wanted, needed).select(some));
   }
 
-  private RecordChunk read(FileSource files, Predicate<String> wanted, BitSet needed) {
-    RecordChunk chunk = decode(openColumns(files), 0, headerBytes, wanted);
-    return originals == null || !wanted.test(FieldNames.ORIGINAL)
-        ? chunk
-        : chunk.with(originals.read(files, file, offset() + columnBytes(), needed));
+  /** The same for a set of rows. */
+  RecordChunk read(FileSource files, Predicate<String> wanted, BitSet some) {
+    return some.cardinality() == rows
+        ? read(files, wanted)
+        : read(files, wanted, some.stream().toArray());
   }
+
+  private Originals readOriginals(FileSource files, Predicate<String> wanted, BitSet needed) {
+    return originals == null || !wanted.test(FieldNames.ORIGINAL)
+        ? Originals.NONE
+        : originals.read(files, file, offset() + columnBytes(), needed);
+  }
+
+  
 
   /** Like {@link #read}, but only of the sample if the segment has one. */
   RecordChunk readSample(FileSource files, Predicate<String> wanted) {
@@ -154,18 +171,17 @@ public record Segment(
       end += header.readVarInt();
     }
     if (end == columnBytes()) {
-      return decode(source, 0, headerBytes, wanted);
+      return decode(source, 0, headerBytes, wanted, Column::readFrom);
     }
     byte[] sample = source.read(file, end, columnBytes() - end);
     return decode(
         (_, offset, length) -> Arrays.copyOfRange(sample, offset, offset + length),
         Integer.BYTES,
-        new ByteReader(sample).readInt(),
-        wanted);
+        new ByteReader(sample).readInt(), wanted, Column::readFrom);
   }
 
   private RecordChunk decode(
-      FileSource source, int start, int headerLength, Predicate<String> wanted) {
+      FileSource source, int start, int headerLength, Predicate<String> wanted, Function<ByteReader, Column> reader) {
     ByteReader header = new ByteReader(source.read(file, start, headerLength));
     StoredFiles.checkVersion(file, header.readByte(), VERSION);
     List<Frame> frames = new ArrayList<>();
@@ -178,7 +194,7 @@ public record Segment(
       }
       offset = frame.end();
     }
-    List<Column> columns = readColumns(source, frames);
+    List<Column> columns = readColumns(source, frames, reader);
     Map<String, Column> fields = new LinkedHashMap<>();
     for (int at = 1; at < frames.size(); at++) {
       fields.put(frames.get(at).name(), columns.get(at));
@@ -187,7 +203,8 @@ public record Segment(
   }
 
   /** Frames that lie close are read together, since each read may be a call to another node. */
-  private List<Column> readColumns(FileSource source, List<Frame> frames) {
+  private List<Column> readColumns(FileSource source, List<Frame> frames, Function<ByteReader, Column> reader) {
+ByteWriter buffer = new ByteWriter();
     List<Column> columns = new ArrayList<>();
     for (int first = 0, end = 1; first < frames.size(); first = end++) {
       int offset = frames.get(first).offset();
@@ -198,8 +215,7 @@ public record Segment(
       }
       byte[] bytes = source.read(file, offset, frames.get(end - 1).end() - offset);
       for (Frame frame : frames.subList(first, end)) {
-        byte[] column = Compression.decompress(bytes, frame.offset() - offset, frame.length());
-        columns.add(Column.readFrom(new ByteReader(column)));
+        columns.add(reader.apply(Compression.decompress(bytes, frame.offset() - offset, frame.length(), buffer)));
       }
     }
     return columns;

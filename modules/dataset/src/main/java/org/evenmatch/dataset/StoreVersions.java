@@ -80,12 +80,14 @@ record StoreVersions(int task, List<DiffPiece> pieces, DiffFields fields, int ke
               }
             });
     for (int piece = 0; piece < pieces.size(); piece++) {
-      if (!done.get(piece) && !(went.rows.get(piece).isEmpty() && came.rows.get(piece).isEmpty())) {
+      BitSet wanted = (BitSet) went.rows.get(piece).clone();
+      wanted.or(came.rows.get(piece));
+      if (!done.get(piece) && !wanted.isEmpty()) {
         context.progress(0);
-        RecordChunk chunk = pieces.get(piece).segment().read(files, fields::has);
-        HashVersions.Rows all =
-            new HashVersions.Rows(piece, IntStream.range(0, chunk.rows()).toArray(), chunk);
-        sides.forEach(side -> side.take(all));
+        RecordChunk chunk = pieces.get(piece).segment().read(files, fields::has, wanted);
+        HashVersions.Rows rows = new HashVersions.Rows(piece, wanted.stream().toArray(), chunk);
+        sides.forEach(side -> side.take(rows));
+
       }
     }
     sides.forEach(side -> side.joiner.flush());
