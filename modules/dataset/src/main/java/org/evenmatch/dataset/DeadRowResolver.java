@@ -38,10 +38,11 @@ final class DeadRowResolver {
   private final List<SnapshotPart.Piece> pieces = new ArrayList<>();
   private final int[] firstPiece;
 
-  private DeadRowResolver(FlowContext flow, Snapshot snapshot) {
+  private DeadRowResolver(FlowContext flow, List<Snapshot> snapshots) {
     this.flow = flow;
-    this.batches = snapshot.batches();
-    this.replaced = ReplacedSources.of(batches);
+    this.batches = snapshots.stream().flatMap(each -> each.batches().stream()).toList();
+    this.replaced = snapshots.stream().flatMap(each -> ReplacedSources.of(each.batches()).stream()).toList();
+    
     this.firstPiece = new int[batches.size() + 1];
     for (int i = 0; i < batches.size(); i++) {
       pieces.addAll(batches.get(i).pieces());
@@ -51,18 +52,38 @@ final class DeadRowResolver {
 
   /** Every segment that has live rows, with its dead ones. */
   static List<SnapshotPart.Piece> settle(FlowContext flow, Snapshot snapshot) {
-    return byBatch(flow, snapshot).stream().flatMap(List::stream).toList();
+    return settleEach(flow, List.of(snapshot)).getFirst();
   }
 
-  /** The same for each batch. */
+  /** The same for several snapshots, which share the stages. */
+  static List<List<SnapshotPart.Piece>> settleEach(FlowContext flow, List<Snapshot> snapshots) {
+    return resolve(flow, snapshots).stream()
+        .map(batches -> batches.stream().flatMap(List::stream).toList())
+        .toList();
+  }
+
+  /** The same for each batch of one snapshot. */
   static List<List<SnapshotPart.Piece>> byBatch(FlowContext flow, Snapshot snapshot) {
-    DeadRowResolver resolver = new DeadRowResolver(flow, snapshot);
-    List<List<Integer>> groups = resolver.groups();
+    return resolve(flow, List.of(snapshot)).getFirst();
+  }
+
+  private static List<List<List<SnapshotPart.Piece>>> resolve(FlowContext flow, List<Snapshot> snapshots) {
+    DeadRowResolver resolver = new DeadRowResolver(flow, snapshots);
+    int[] starts = new int[snapshots.size() + 1];
+    List<List<Integer>> groups = new ArrayList<>();
+    for (int i = 0; i < snapshots.size(); i++) {
+      starts[i + 1] = starts[i] + snapshots.get(i).batches().size();
+      groups.addAll(resolver.groups(starts[i], starts[i + 1]));
+    }
     if (!groups.isEmpty()) {
       resolver.run(resolver.bundle(groups));
     }
-    return IntStream.range(0, snapshot.batches().size()).mapToObj(resolver::livePieces).toList();
+    return IntStream.range(0, snapshots.size())
+        .mapToObj(i -> IntStream.range(starts[i], starts[i + 1]).mapToObj(resolver::livePieces).toList())
+        .toList();
   }
+
+  
 
   private List<SnapshotPart.Piece> livePieces(int batch) {
     return pieces.subList(firstPiece[batch], firstPiece[batch + 1]).stream()
@@ -71,9 +92,7 @@ final class DeadRowResolver {
   }
 
   /** The groups of overlapping batches that may have dead rows, each from oldest to latest. */
-  private List<List<Integer>> groups() {
-    List<Integer> byFirstId =
-        IntStream.range(0, batches.size())
+  private List<List<Integer>> groups(int firstBatch, int endBatch) { List<Integer> byFirstId = IntStream.range(firstBatch, endBatch)
             .filter(i -> batches.get(i).ids() != null)
             .boxed()
             .sorted(Comparator.comparing(i -> ids(i).first(), Arrays::compareUnsigned))

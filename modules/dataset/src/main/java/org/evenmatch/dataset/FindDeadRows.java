@@ -1,5 +1,6 @@
 package org.evenmatch.dataset;
 
+import java.util.stream.IntStream;
 import it.unimi.dsi.fastutil.chars.CharArrayList;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -22,13 +23,14 @@ record FindDeadRows(List<List<Member>> groups, int slice, int slices) implements
    *
    * @param toScan by number, the segments in which this task looks for rows of replaced sources
    * @param omitted by segment, the rows that the batch omits, as far as this task passes them on
-   */
+ * @param displaces whether an entry of the batch overrides one of its own rows
+ */
   record Member(
       List<IndexFile> index,
       int[] segmentStarts,
       ReplacedSources replaced,
       Map<Integer, Segment> toScan,
-      Map<Integer, DeadRows> omitted) {
+      Map<Integer, DeadRows> omitted, boolean displaces) {
     static Member of(Batch batch, ReplacedSources replaced, int slice, int slices) {
       Map<Integer, Segment> toScan = new TreeMap<>();
       for (int i = slice; replaced.any() && i < batch.segments().size(); i += slices) {
@@ -43,8 +45,7 @@ record FindDeadRows(List<List<Member>> groups, int slice, int slices) implements
           HashRange.slice(slice, slices).filesOf(batch.index()),
           batch.segmentStarts(),
           replaced,
-          toScan,
-          omitted);
+          toScan, omitted, batch.displaced() > 0);
     }
 
     Stream<FileRef> files() {
@@ -86,7 +87,7 @@ record FindDeadRows(List<List<Member>> groups, int slice, int slices) implements
       }
       IndexMerge.run(
           files,
-          group.stream().map(Member::index).toList(),
+          group.stream().map(Member::index).toList(), skimmed(group),
           HashRange.slice(slice, slices),
           (_, member, position, latest) -> {
             if (!latest && IndexFile.holdsRow(position)) {
@@ -108,5 +109,14 @@ record FindDeadRows(List<List<Member>> groups, int slice, int slices) implements
             });
     // A slice's counts are partial, and all slices' counts would swell the log.
     return new DeadCounts(slices == 1 ? counts : new int[0]);
+  }
+
+  /** The member with most of a group's entries, if only the others can end its rows. */
+  private static int skimmed(List<Member> group) {
+    long all = group.stream().mapToLong(member -> IndexFile.entriesOf(member.index())).sum();
+    return IntStream.range(0, group.size())
+        .filter(i -> !group.get(i).displaces() && 2 * IndexFile.entriesOf(group.get(i).index()) > all)
+        .findFirst()
+        .orElse(IndexMerge.NONE);
   }
 }

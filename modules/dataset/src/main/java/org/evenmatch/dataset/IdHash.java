@@ -48,6 +48,14 @@ record IdHash(long high, long low, int kind, long checkHigh, long checkLow)
         : new IdHash(high, low, kind, 0, 0);
   }
 
+  /** The bytes that {@link #read} would take from this place. */
+  static int sizeAt(byte[] bytes, int at, boolean withCheck) {
+    if (!withCheck) {
+      return 2 * Long.BYTES;
+    }
+    return bytes[at + 2 * Long.BYTES] == LONG ? MOST_BYTES : LEAST_BYTES;
+  }
+
   void write(ByteWriter out) {
     out.writeLong(high);
     out.writeLong(low);

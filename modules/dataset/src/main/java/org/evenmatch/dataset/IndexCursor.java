@@ -57,6 +57,13 @@ final class IndexCursor {
     return this;
   }
 
+  /** Moves to the next entry whose hash is at least this, or ends. */
+  void advanceTo(long least) {
+    base.skipBelow(least);
+    patch.skipBelow(least);
+    advance();
+  }
+
   /** Orders cursors by entry and then by rank, with ended ones last. */
   boolean precedes(IndexCursor other) {
     if (ended || other.ended) {
@@ -112,6 +119,18 @@ final class IndexCursor {
         ended = !next();
       }
       return !ended;
+    }
+
+    private void skipBelow(long least) {
+      while (hasEntry() && id.high() < least) {
+        byte[] bytes = buffer.array();
+        int at = buffer.position();
+        while (at < buffer.end() && ByteReader.longAt(bytes, at) < least) {
+          at += IdHash.sizeAt(bytes, at, checked) + Integer.BYTES;
+        }
+        buffer.skip(at - buffer.position());
+        taken = true;
+      }
     }
 
     private boolean next() {

@@ -7,7 +7,9 @@ import org.evenmatch.files.FileSource;
 
 /** Merges a hash range of several indexes, which brings the entries of each id together. */
 final class IndexMerge {
-  private static final int BUFFER_BYTES = 4 << 20;
+  static final int NONE = -1;
+
+private static final int BUFFER_BYTES = 4 << 20;
   private static final int READS_AT_ONCE = 16;
 
   /**
@@ -26,6 +28,17 @@ final class IndexMerge {
   /** Merges indexes that are listed from the oldest to the latest. */
   static void run(
       FileSource files, List<List<IndexFile>> indexes, HashRange range, Visitor visitor) {
+    run(files, indexes, NONE, range, visitor);
+  }
+
+  /**
+   * The same, but it may pass over the ids that only one index has.
+   *
+   * @param skimmed the place of that index, or {@link #NONE}
+   */
+  static void run(
+      FileSource files, List<List<IndexFile>> indexes, int skimmed, HashRange range, Visitor visitor) {
+    
     int bufferBytes = BUFFER_BYTES / Math.max(1, indexes.size());
     List<IndexCursor> cursors =
         IntStream.range(0, indexes.size())
@@ -35,8 +48,13 @@ final class IndexMerge {
       return;
     }
     LoserTree tree = new LoserTree(Parallel.map(cursors, READS_AT_ONCE, IndexCursor::advance));
+    long lastHash = Long.MIN_VALUE;
     while (!tree.winner().ended) {
+      if (tree.winner().rank == skimmed && tree.winner().high > lastHash && tree.skipLead()) {
+        continue;
+      }
       Entry entry = take(tree);
+      lastHash = entry.id().high();
       boolean lastOfId = !isAt(tree, entry.id());
       if (lastOfId && !entry.id().isChecked()) {
         mergeUnchecked(entry, tree, visitor);

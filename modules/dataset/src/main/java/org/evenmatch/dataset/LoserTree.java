@@ -32,10 +32,30 @@ final class LoserTree {
     return cursors[players[0]];
   }
 
-  /** Advances the winner, and replays the matches on its way to the root. */
+  /** Advances the winner. */
   void advance() {
+    winner().advance();
+    replay();
+  }
+
+  /** Moves the winner past its hashes that are below all others, and tells whether it had any. */
+  boolean skipLead() {
+    long second = Long.MAX_VALUE;
+    for (int node = (players[0] + cursors.length) >>> 1; node > 0; node >>>= 1) {
+      second = Math.min(second, keys[node]);
+    }
+    if (winner().high >= second) {
+      return false;
+    }
+    winner().advanceTo(second);
+    replay();
+    return true;
+  }
+
+  /** Plays the matches on the winner's way to the root again. */
+  private void replay() {
     int player = players[0];
-    cursors[player].advance();
+    
     long key = cursors[player].high;
     for (int node = (player + cursors.length) >>> 1; node > 0; node >>>= 1) {
       int other = players[node];
