@@ -118,17 +118,22 @@ public final class Compression {
   }
 
   public static byte[] decompress(byte[] source, int offset, int length) {
-    byte[] content = new byte[(int) Zstd.getFrameContentSize(source, offset, length)];
+    byte[] content = new byte[contentSize(source, offset, length)];
     unpack(source, offset, length, content);
     return content;
   }
 
   /** Decompresses into a buffer, whose content the reader shares. */
   public static ByteReader decompress(byte[] source, int offset, int length, ByteWriter buffer) {
-    int size = (int) Zstd.getFrameContentSize(source, offset, length);
+    int size = contentSize(source, offset, length);
     buffer.truncate(0);
     unpack(source, offset, length, buffer.room(size));
     return new ByteReader(buffer.array(), 0, size);
+  }
+
+  /** Bytes that are no frame have none, and fail once they are unpacked. */
+  private static int contentSize(byte[] source, int offset, int length) {
+    return Math.max(0, (int) Zstd.getFrameContentSize(source, offset, length));
   }
 
   private static void unpack(byte[] source, int offset, int length, byte[] target) {

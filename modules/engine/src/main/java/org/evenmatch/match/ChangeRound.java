@@ -88,7 +88,11 @@ public record ChangeRound(
         diff.went());
   }
 
-  /** The manifest is that of the new layer, and the findings count the whole snapshot. */
+  /**
+   * The manifest is that of the new layer, and the findings count the whole snapshot.
+   *
+   * @throws BreakEven.Passed before it scores any pair, if a full job is cheaper
+   */
   public MatchPass run(FlowContext flow) {
     flow.phase("analysis");
     flow.expect(snapshot.rows() * LEAST_NANOS_PER_RECORD);
@@ -109,7 +113,7 @@ public record ChangeRound(
             (long) (Math.min(1, NEIGHBOURS * share) * PassInput.entryBytes(job, snapshot)),
             0,
             filter,
-            parent.blocksByKey());
+            parent.blocksByKey(), new BreakEven(found, LightCosts.of(job.model())));
     return MatchPass.run(
         flow,
         job,

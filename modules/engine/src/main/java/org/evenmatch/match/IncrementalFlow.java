@@ -85,8 +85,13 @@ public record IncrementalFlow(MatchFlow full, Parent parent, Limits limits) impl
     
     // A warning that names keyless batches depends on how the records lie in batches.
     boolean same = diff.isEmpty() && (diff.hasSameBatches() || found().keyless().count() == 0);
-    MatchPass whole =
-        same ? reuse(flow, manifest, analysis) : applyChanges(flow, manifest, analysis, diff);
+    MatchPass whole;
+    try {
+      whole = same ? reuse(flow, manifest, analysis) : applyChanges(flow, manifest, analysis, diff);
+    } catch (BreakEven.Passed _) {
+      return full.because("the changes since %s touch most pairs of its largest blocks".formatted(parent.id())).run(flow);
+    }
+    
     
     FileRef analysisFile = same ? saved.file() : whole.analysis().save(flow.sink());
     return MatchResult.commit(

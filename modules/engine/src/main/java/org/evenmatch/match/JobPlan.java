@@ -94,6 +94,9 @@ record JobPlan(
       double[] speeds = resources.speeds(flow, round.name("speeds"));
       // Behind the exchange, gathering would take as long as all of it.
       List<SplitBlock> blocks = bigs.getLast().await();
+      if (tiles.isEmpty() && input.breakEven() != null) {
+        input.breakEven().check(flow, round, blocks);
+      }
       SmallBlocks small = new SmallBlocks(flow, round, resources, speeds, costs);
       double[] weights = Speeds.forCostlyPairs(speeds);
       tiles.add(

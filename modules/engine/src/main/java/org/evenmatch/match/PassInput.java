@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  * @param sampleRate see {@link KeyLayout}
  * @param filter null except in a change round
  * @param stored the big blocks whose unchanged members it need not gather
+ * @param breakEven null except in a change round
  */
 record PassInput(
     List<Scan> parts,
@@ -39,7 +40,7 @@ record PassInput(
     long bytes,
     int sampleRate,
     KeyFilter.@Nullable Stored filter,
-    Map<Key, StoredBlock> stored) {
+    Map<Key, StoredBlock> stored, @Nullable BreakEven breakEven) {
   /** A change round's stages and decisions begin with this, so that a full job can follow it. */
   static final String CHANGE_PREFIX = "change-";
 
@@ -93,8 +94,7 @@ record PassInput(
         code.share(flow),
         entryBytes(job, snapshot),
         withFields ? 0 : Math.clamp(snapshot.rows() / PREVIEW_SAMPLE, 1, Integer.MAX_VALUE),
-        null,
-        Map.of());
+        null, Map.of(), null);
   }
 
   /** About what the entries of a whole snapshot take. */

@@ -79,15 +79,23 @@ abstract class NightsFixture extends DatasetsFixture {
   }
 
   String finish(String job) {
+    finishAlone(job);
+    findEntities(job);
+    return job;
+  }
+
+  /** Commits a job without its entities. */
+  MatchResult finishAlone(String job) {
     Flow flow = full(job);
     for (String id : info(job).inputRuns()) {
       flow = new IncrementalFlow(full(job), asParent(id), limits);
     }
     commit(job, flow);
     tidy();
-    findEntities(job);
-    return job;
+    return result(job);
   }
+
+  
 
   /**
    * Builds on the parent's entities if they are kept, without the fallback that would hide a fault.

@@ -22,7 +22,8 @@ import org.junit.jupiter.api.Test;
 /** Which job a job builds on, and when it runs in full. */
 class ParentsTest extends NightsFixture {
   private static final int RECORDS = 2000;
-  private static final int NIGHTS = Integer.getInteger("nights.count", 90);
+  private static final int GIANT = 6000;
+private static final int NIGHTS = Integer.getInteger("nights.count", 90);
   private static final String JOB =
       "{dataset: d, fields: {k: {from: v, normalize: [fold]}}, blocking: [[k]], threshold: 1,"
           + " compare: [{field: id, levels: [{jaro_winkler: 0.8, weight: 2}]}]}";
@@ -81,6 +82,23 @@ class ParentsTest extends NightsFixture {
     assertThat(afterChanging(1).fullBecause()).contains("3 layers");
     assertThat(afterChanging(95).parent()).isNotNull();
     assertThat(afterChanging(1).fullBecause()).contains("outdated");
+  }
+
+  @Test
+  void changesInAGiantMakeAFullJobOnlyIfThatIsCheaper() throws IOException {
+    limits = new IncrementalFlow.Limits(1000, 1000, 1000);
+    assertThat(afterPutting(GIANT, "giant").parent()).as("only new pairs").isNotNull();
+    assertThat(afterPutting(GIANT / 10, "Giant").parent()).as("most pairs stay").isNotNull();
+    assertThat(afterPutting(GIANT, "GIANT").fullBecause()).contains("most pairs of its largest");
+  }
+
+  private Origin afterPutting(int records, String value) throws IOException {
+    String rows =
+        IntStream.range(0, records)
+            .mapToObj(id -> "a member of the giant " + id + "," + value + "\n")
+            .collect(Collectors.joining("", "id,v\n", ""));
+    datasets.load("d", caller("k" + keys++), ReadOptions.DEFAULT.withSource("g"), null, csv(rows), null);
+    return finishAlone(start(JOB.replace("threshold: 1", "threshold: 9"), true)).origin();
   }
 
   @Test

@@ -1,0 +1,69 @@
+package org.evenmatch.match;
+
+import org.evenmatch.task.FlowContext;
+import java.util.List;
+import org.evenmatch.analysis.BlockTotals;
+import org.evenmatch.analysis.OwnedPairs;
+import org.evenmatch.analysis.SubBlock;
+import org.evenmatch.analysis.change.Mix;
+
+/**
+ * Weighs the rest of a change round against a full job, once the round's tiles are counted. Both
+ * score the pairs that came. Only the round scores those that went, and only the full job handles
+ * every record and the pairs that stay.
+ *
+ * @param parent the parent's findings
+ */
+record BreakEven(AnalysisReport parent, LightCosts costs) {
+  /** The nanoseconds of a pair in a block whose cost is not known. */
+  private static final double OTHER_PAIR_NANOS = 1;
+
+  /** A full job spends about so many times as much on a record as a thin tile on a member. */
+  private static final int MEMBERS_PER_RECORD = 2;
+
+  /** Ends a change round whose tiles would cost more than a full job. */
+  static final class Passed extends RuntimeException {
+    private static final long serialVersionUID = 1;
+  }
+
+  /** Frees the round's entries and throws {@link Passed}, if a full job is cheaper. */
+  void check(FlowContext flow, AnalysisRound round, List<SplitBlock> blocks) {
+    if (isPassed(blocks)) {
+      round.hashes().await();
+      flow.release(round.stage());
+      throw new Passed();
+    }
+  }
+
+  private boolean isPassed(List<SplitBlock> blocks) {
+    double excess = -MEMBERS_PER_RECORD * costs.thinMemberNanos() * parent.records();
+    double otherPairs = (double) parent.pairs();
+    for (SplitBlock block : blocks) {
+      long gone = gonePairs(block);
+      if (gone > 0) {
+        Mix mix = block.mix();
+        long went = members(block, mix.came(), mix.changed());
+        long left = members(block, mix.changed(), block.subBlocks().size());
+        double owned = (double) gone / (BlockTotals.pairsOf(went) + went * left);
+        double staying = owned * BlockTotals.pairsOf(left);
+        excess += block.cost() * (gone - staying);
+        otherPairs -= gone + staying;
+      }
+    }
+    return excess > OTHER_PAIR_NANOS * Math.max(0, otherPairs);
+  }
+
+  private static long gonePairs(SplitBlock block) {
+    long pairs = 0;
+    for (int row = block.mix().came(); row < block.mix().changed(); row++) {
+      for (int column = row; column < block.subBlocks().size(); column++) {
+        pairs += block.tiles()[OwnedPairs.tileIndex(row, column)];
+      }
+    }
+    return pairs;
+  }
+
+  private static long members(SplitBlock block, int from, int to) {
+    return block.subBlocks().subList(from, to).stream().mapToLong(SubBlock::size).sum();
+  }
+}
