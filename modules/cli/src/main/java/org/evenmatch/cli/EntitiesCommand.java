@@ -1,7 +1,11 @@
 package org.evenmatch.cli;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import org.evenmatch.base.Failure;
+import org.evenmatch.cli.output.Display;
 import org.evenmatch.client.Client;
 import org.evenmatch.client.JobRead;
 import org.jspecify.annotations.Nullable;
@@ -9,15 +13,19 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import tools.jackson.databind.JsonNode;
 
 @Command(
-    description = "Write every record's entity: id, entity_id.",
+    description = "Write every record's entity: id, entity_id. Name the largest entities.",
     footer = {
       "%nExamples:",
       "  evenmatch entities job-1 --out entities.csv",
       "  evenmatch entities job-1 --min-score 8 --format parquet --out entities/"
     })
 final class EntitiesCommand implements Callable<Integer> {
+  private static final int NAMED = 3;
+  private static final Duration NOTE_PATIENCE = Duration.ofSeconds(3);
+
   @Parameters(paramLabel = "JOB")
   private String job;
 
@@ -36,7 +44,37 @@ final class EntitiesCommand implements Callable<Integer> {
     try (Client client = connection.client();
         JobRead read = new JobRead(client, job)) {
       output.write(read.export("entities", minScore, output.format()));
+      noteLargest(client.withPatience(NOTE_PATIENCE), read);
     }
     return 0;
+  }
+
+  /** A giant entity is the usual sign of a bad rule. The table is whole even if this fails. */
+  private void noteLargest(Client client, JobRead read) {
+    try {
+      JsonNode found =
+          client.json(
+              read.get("entities", "largest").with("min_score", minScore).with("limit", NAMED));
+      String named =
+          found
+              .path("entities")
+              .valueStream()
+              .map(
+                  each ->
+                      each.path("entity_id").asString()
+                          + " ("
+                          + Display.count(each.path("size"), "record")
+                          + ")")
+              .collect(Collectors.joining(", "));
+      if (!named.isEmpty()) {
+        Display.note(
+            "Largest entities"
+                + (found.path("complete").asBoolean() ? ": " : ", from a sample: ")
+                + named);
+      }
+    } catch (Failure failure) {
+      Display.warn(
+          "the table is whole, but its largest entities are unknown: " + failure.getMessage());
+    }
   }
 }

@@ -1,6 +1,7 @@
 package org.evenmatch.cli;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.evenmatch.client.ApiCall;
@@ -21,6 +22,7 @@ import picocli.CommandLine.Parameters;
     footer = {
       "%nExamples:",
       "  evenmatch find catalog 'title=pride prejudice' author=austen",
+      "  evenmatch find catalog --isbn 0-14-143951-3",
       "  evenmatch find catalog title=poems --limit 20 --after lib1:42"
     })
 final class FindCommand implements Callable<Integer> {
@@ -29,10 +31,17 @@ final class FindCommand implements Callable<Integer> {
 
   @Parameters(
       index = "1..*",
-      arity = "1..*",
+      arity = "0..*",
       paramLabel = "FIELD=TEXT",
       description = "The field must have all words of the text.")
-  private List<String> terms;
+  private List<String> terms = new ArrayList<>();
+
+  @Option(
+      names = "--isbn",
+      paramLabel = "ISBN",
+      description =
+          "The field isbn must have this ISBN, with 10 digits or 13 and with any hyphens.")
+  private @Nullable String isbn;
 
   @Option(names = "--limit", paramLabel = "N", description = "At most N records.")
   private @Nullable Integer limit;
@@ -52,6 +61,7 @@ final class FindCommand implements Callable<Integer> {
     ApiCall call =
         ApiCall.get("datasets", dataset, "find")
             .with("where", terms)
+            .with("isbn", isbn)
             .with("limit", limit)
             .with("after", after);
     try (Client client = connection.client()) {

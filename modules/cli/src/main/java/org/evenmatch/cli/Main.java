@@ -79,6 +79,7 @@ public final class Main {
     COMMANDS.put("pairs", PairsCommand.class);
     COMMANDS.put("entities", EntitiesCommand.class);
     COMMANDS.put("explain", ExplainCommand.class);
+    COMMANDS.put("review", ReviewCommand.class);
     COMMANDS.put("override", OverrideCommand.class);
     COMMANDS.put("overrides", OverridesCommand.class);
     COMMANDS.put("evaluate", EvaluateCommand.class);

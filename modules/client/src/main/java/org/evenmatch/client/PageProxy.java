@@ -13,16 +13,22 @@ import java.security.SecureRandom;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.evenmatch.base.Failure;
+import org.evenmatch.base.Json;
 
 /**
  * Shows a cluster's web page to a browser that has no certificate. It listens on loopback only,
- * passes on only GET requests, and only those whose path starts with a secret. A cookie would not
- * do: browsers send it to every other port on this machine too.
+ * passes on only reads and overrides, and only those whose path starts with a secret. A cookie
+ * would not do: browsers send it to every other port on this machine too.
  */
 public final class PageProxy implements AutoCloseable {
   private static final int MOST_BYTES = 64 << 20;
 
+  private static final int MOST_BODY_BYTES = 4 << 20;
+  private static final Pattern OVERRIDES = Pattern.compile("/v1/datasets/([^/]+)/overrides");
+  private static final String JSON = "application/json";
   private static final String POLICY =
       "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self';"
           + " img-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
@@ -49,14 +55,16 @@ public final class PageProxy implements AutoCloseable {
     server.start();
   }
 
-  /** The page's address. Whoever knows it, on this machine, can read all that the client can. */
+  /**
+   * The page's address. Whoever knows it, on this machine, can read and override as the client can.
+   */
   public URI uri() {
     return URI.create("http://127.0.0.1:" + server.getAddress().getPort() + prefix);
   }
 
   private void serve(HttpExchange exchange) throws IOException {
     try (exchange) {
-      Reply reply = reply(exchange.getRequestMethod(), exchange.getRequestURI());
+      Reply reply = reply(exchange);
       Headers headers = exchange.getResponseHeaders();
       headers.set("Content-Type", reply.contentType());
       headers.set("Content-Security-Policy", POLICY);
@@ -68,21 +76,48 @@ public final class PageProxy implements AutoCloseable {
     }
   }
 
-  private Reply reply(String method, URI uri) {
+  private Reply reply(HttpExchange exchange) throws IOException {
+    URI uri = exchange.getRequestURI();
     String path = Objects.requireNonNullElse(uri.getRawPath(), "");
     byte[] start = Arrays.copyOf(path.getBytes(StandardCharsets.UTF_8), prefix.length());
     if (!MessageDigest.isEqual(start, prefix.getBytes(StandardCharsets.UTF_8))) {
       return Reply.text(403, "Use the address that 'evenmatch ui' printed.");
     }
-    if (!method.equals("GET")) {
-      return Reply.text(405, "The page only reads.");
-    }
+    String target = path.substring(prefix.length() - 1);
+    Matcher overrides = OVERRIDES.matcher(target);
     try {
-      return client.call(
-          ApiCall.forward(path.substring(prefix.length() - 1), uri.getRawQuery()), PageProxy::read);
+      if (exchange.getRequestMethod().equals("GET")) {
+        return client.call(ApiCall.forward(target, uri.getRawQuery()), PageProxy::read);
+      }
+      return exchange.getRequestMethod().equals("POST") && overrides.matches()
+          ? override(overrides.group(1), exchange)
+          : Reply.text(405, "The page changes nothing but overrides.");
     } catch (Failure failure) {
-      return Reply.text(failure.kind() == Failure.Kind.NOT_FOUND ? 404 : 502, failure.getMessage());
+      int status =
+          switch (failure.kind()) {
+            case BAD_INPUT -> 400;
+            case NOT_FOUND -> 404;
+            default -> 502;
+          };
+      return Reply.text(status, failure.getMessage());
     }
+  }
+
+  /** A browser sends JSON for another site only after a preflight request, which is refused. */
+  private Reply override(String dataset, HttpExchange exchange) throws IOException {
+    Headers headers = exchange.getRequestHeaders();
+    if (!JSON.equals(headers.getFirst("Content-Type"))) {
+      return Reply.text(415, "An override is sent as " + JSON + ".");
+    }
+    byte[] body = exchange.getRequestBody().readNBytes(MOST_BODY_BYTES + 1);
+    if (body.length > MOST_BODY_BYTES) {
+      return Reply.text(413, "The override is too large.");
+    }
+    ApiCall call =
+        ApiCall.post("datasets", dataset, "overrides")
+            .withKey(headers.getFirst("Idempotency-Key"))
+            .sending(JSON, body);
+    return new Reply(200, JSON, Json.encode(new ChangeSender(client).apply(call)));
   }
 
   private static Reply read(ApiResponse response) throws IOException {

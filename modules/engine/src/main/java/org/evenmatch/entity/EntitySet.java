@@ -175,6 +175,11 @@ public record EntitySet(
         : groupOf(files, Listing.SPLIT, recordId, limit);
   }
 
+  /** The size of an entity, as {@link Entity} has it. */
+  long size(FileSource files, String entityId) {
+    return describe(files, Listing.ENTITIES, entityId, 1).size();
+  }
+
   /** The first records of a split component that have a source. */
   List<String> membersWithSource(FileSource files, String componentId, int limit) {
     return describe(files, Listing.SPLIT_WITH_SOURCE, componentId, limit).members();

@@ -79,6 +79,7 @@ public final class Api implements AutoCloseable {
             new RecordRoutes(services).routes(),
             new CatalogueRoutes(services, datasets).routes(),
             new SearchRoutes(services).routes(),
+            new ReviewRoutes(services).routes(),
             Assets.routes())
         .flatMap(List::stream)
         .map(route -> route.changes() ? needingDisk(route, services) : route)

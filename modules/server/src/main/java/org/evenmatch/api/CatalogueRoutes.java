@@ -20,6 +20,7 @@ import org.evenmatch.catalogue.table.ByteSlice;
 import org.evenmatch.catalogue.table.HashSpan;
 import org.evenmatch.io.ResultTables;
 import org.evenmatch.metadata.RunInfo;
+import org.evenmatch.service.catalogue.Publications;
 import org.evenmatch.service.load.Caller;
 import org.jspecify.annotations.Nullable;
 
@@ -191,18 +192,20 @@ final class CatalogueRoutes {
 
   /** The members are read as they are sent, so a look-up holds a few pages and needs no share. */
   private Entity entity(ApiRequest request) {
+    PublishedEntities.Entity found = lookUp(services.publications(), request);
+    return new Entity(found.id().toString(), found.members().map(ByteSlice::toString).iterator());
+  }
+
+  /** The published entity that a request names by {@code id} or by {@code record}. */
+  static PublishedEntities.Entity lookUp(Publications publications, ApiRequest request) {
     String id = request.optional("id");
     String record = request.optional("record");
     if ((id == null) == (record == null)) {
       throw Failure.badInput("give either an entity's id or a record's");
     }
-    PublishedEntities published = services.publications().latest(dataset(request));
+    PublishedEntities published = publications.latest(dataset(request));
     return (id != null ? LastingId.parse(id) : published.entityOf(request.required("record")))
         .flatMap(published::entity)
-        .map(
-            found ->
-                new Entity(
-                    found.id().toString(), found.members().map(ByteSlice::toString).iterator()))
         .orElseThrow(
             () ->
                 Failure.notFound(

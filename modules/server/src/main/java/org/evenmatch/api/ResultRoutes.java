@@ -9,11 +9,14 @@ import org.evenmatch.base.Failure;
 import org.evenmatch.base.MemoryUse;
 import org.evenmatch.entity.EntityExplainer;
 import org.evenmatch.entity.EntityExplanation;
+import org.evenmatch.entity.EntitySet;
+import org.evenmatch.entity.LargestEntities;
 import org.evenmatch.io.ResultTables;
 import org.evenmatch.metadata.RunInfo;
 import org.evenmatch.service.CommittedJob;
 import org.evenmatch.service.Entities;
 import org.evenmatch.service.Explanation;
+import org.evenmatch.service.NearestPairs;
 import org.evenmatch.service.Results;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +43,8 @@ final class ResultRoutes {
         read("pairs/parts", this::pairParts, "min_score"),
         read("entities", this::entities, "min_score", "format", "part", "resume"),
         read("entities/parts", this::entityParts, "min_score"),
+        read("entities/largest", this::largest, "min_score", "limit"),
+        read("pairs/nearest", this::nearest, "below", "limit"),
         read("entity", this::entity, "record", "min_score"),
         read("neighbours", this::neighbours, "record"),
         read("explanation", this::explain, "id_l", "id_r", "min_score", "pair_only"),
@@ -108,6 +113,20 @@ final class ResultRoutes {
       services.entities().startIfFew(job, request.number("min_score"));
     }
     return services.entities();
+  }
+
+  private LargestEntities largest(ApiRequest request, RunInfo run) {
+    int limit = ReviewRoutes.limit(request);
+    EntitySet set = entitiesFor(request, run.id()).open(run.id(), request.number("min_score"));
+    request.takeShare(MemoryUse.LOOK_UP);
+    return LargestEntities.of(services.store(), set, limit);
+  }
+
+  private NearestPairs nearest(ApiRequest request, RunInfo run) {
+    int limit = request.integer("limit", NearestPairs.MOST_PAIRS, 1, NearestPairs.MOST_PAIRS);
+    Results results = services.results();
+    request.takeShare(MemoryUse.LOOK_UP);
+    return NearestPairs.of(results.open(run), results.holders(), !request.flag("below"), limit);
   }
 
   private Object entity(ApiRequest request, RunInfo run) {

@@ -44,7 +44,7 @@ final class SearchRoutes {
             "resume"));
     return List.of(
         Route.get("/v1/datasets/{dataset}/find", this::find)
-            .taking("where", "after", "limit", "publication", "format", "resume"),
+            .taking("where", "isbn", "after", "limit", "publication", "format", "resume"),
         new Route("POST", "/v1/datasets/{dataset}/match", false, false, matching, this::match));
   }
 
@@ -53,7 +53,12 @@ final class SearchRoutes {
     return table(request)
         .apply(
             (published, format, out) ->
-                new WordSearch(published, request.all("where"), request.optional("after"), limit)
+                new WordSearch(
+                        published,
+                        request.all("where"),
+                        request.optional("isbn"),
+                        request.optional("after"),
+                        limit)
                     .write(format, out));
   }
 

@@ -17,6 +17,10 @@ record ScanWork(String yaml, PairScan scan) implements FileWork<PairScan.Answer>
           .executor(Runnable::run)
           .build(yaml -> new Outcomes(JobFile.parse(yaml).model()));
 
+  static Outcomes outcomes(String yaml) {
+    return OUTCOMES.get(yaml);
+  }
+
   @Override
   public FileRef file() {
     return scan.file().file();
@@ -24,7 +28,7 @@ record ScanWork(String yaml, PairScan scan) implements FileWork<PairScan.Answer>
 
   @Override
   public PairScan.Answer run(FileSource files) {
-    return scan.run(files, () -> OUTCOMES.get(yaml));
+    return scan.run(files, () -> outcomes(yaml));
   }
 
   @Override

@@ -560,6 +560,36 @@ paths:
           description: OK
           content: {application/json: {schema: {$ref: "#/components/schemas/Layout"}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/jobs/{job}/entities/largest:
+    get:
+      operationId: largestEntities
+      summary: The largest entities with several records
+      description: Above a million records, a sample of that many names the candidates.
+      parameters:
+        - $ref: "#/components/parameters/job"
+        - $ref: "#/components/parameters/reader"
+        - $ref: "#/components/parameters/min_score"
+        - $ref: "#/components/parameters/page_limit"
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/LargestEntities"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/jobs/{job}/pairs/nearest:
+    get:
+      operationId: nearestPairs
+      summary: The matches nearest the threshold, or the pairs just below it
+      description: At most 256 result files are searched.
+      parameters:
+        - $ref: "#/components/parameters/job"
+        - $ref: "#/components/parameters/reader"
+        - {name: below, in: query, description: Give pairs that are no match., schema: {type: boolean, default: false}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 200, default: 200}}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/NearestPairs"}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/jobs/{job}/entity:
     get:
       operationId: entity
@@ -744,9 +774,9 @@ paths:
         - $ref: "#/components/parameters/dataset"
         - name: where
           in: query
-          required: true
           description: FIELD=TEXT. The field must have all words of the text, after fold. All terms must hold.
           schema: {type: array, items: {type: string}}
+        - {name: isbn, in: query, description: An ISBN of 10 or 13 digits that the field isbn must have. Give this or where or both., schema: {type: string}}
         - name: limit
           in: query
           description: The most records to give.
@@ -859,6 +889,102 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Export"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/datasets/{dataset}/published/summary:
+    get:
+      operationId: publishedSummary
+      summary: The latest publication, with the names of its fields
+      parameters:
+        - $ref: "#/components/parameters/dataset"
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/PublishedSummary"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/datasets/{dataset}/published/records:
+    get:
+      operationId: publishedRecords
+      summary: A few published records as they were loaded
+      parameters:
+        - $ref: "#/components/parameters/dataset"
+        - {name: record, in: query, required: true, description: Up to 100 ids. Unknown ones are left out., schema: {type: array, items: {type: string}}}
+        - {name: marc, in: query, description: Also give the MARC originals., schema: {type: boolean, default: false}}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/ShownRecords"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/datasets/{dataset}/published/comparison:
+    get:
+      operationId: publishedComparison
+      summary: Two published records' score by the published rules, with the loaded fields behind each weight
+      parameters:
+        - $ref: "#/components/parameters/dataset"
+        - $ref: "#/components/parameters/id_l"
+        - $ref: "#/components/parameters/id_r"
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/PairReasons"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/datasets/{dataset}/published/largest:
+    get:
+      operationId: largestPublished
+      summary: A page of the 200 largest published entities with several records
+      parameters:
+        - $ref: "#/components/parameters/dataset"
+        - $ref: "#/components/parameters/offset"
+        - $ref: "#/components/parameters/page_limit"
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/LargestPublished"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/datasets/{dataset}/publications/{publication}/changes:
+    get:
+      operationId: publicationChanges
+      summary: A page of the records that one publication changed
+      description: A first publication lists none. A page may be short or empty before the last.
+      parameters:
+        - $ref: "#/components/parameters/dataset"
+        - {name: publication, in: path, required: true, schema: {type: integer, format: int64}}
+        - $ref: "#/components/parameters/of_source"
+        - {name: start, in: query, description: The next of the page before., schema: {type: integer, format: int64}}
+        - $ref: "#/components/parameters/page_limit"
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/ChangePage"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/datasets/{dataset}/overrides/latest:
+    get:
+      operationId: latestOverrides
+      summary: A page of the overrides, newest first
+      parameters:
+        - $ref: "#/components/parameters/dataset"
+        - {name: id_l, in: query, description: With id_r it selects the decisions that join or part two records., schema: {type: string}}
+        - {name: id_r, in: query, schema: {type: string}}
+        - $ref: "#/components/parameters/offset"
+        - $ref: "#/components/parameters/page_limit"
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/OverridePage"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/datasets/{dataset}/entity/members:
+    get:
+      operationId: publishedMembers
+      summary: A page of a published entity's members
+      parameters:
+        - $ref: "#/components/parameters/dataset"
+        - {name: id, in: query, description: A lasting id. A retired one gives its successor., schema: {type: string}}
+        - {name: record, in: query, description: A member's id. Give either this or id., schema: {type: string}}
+        - $ref: "#/components/parameters/offset"
+        - $ref: "#/components/parameters/page_limit"
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/MemberPage"}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/datasets/{dataset}/entity:
     get:
       operationId: publishedEntity
@@ -880,6 +1006,8 @@ components:
   parameters:
     publication: {name: publication, in: query, description: The latest publication (the default) or the one before. Required with part., schema: {type: integer, format: int64}}
     since: {name: since, in: query, required: true, description: The publication to compare with. With 0 every record is new., schema: {type: integer, format: int64}}
+    offset: {name: offset, in: query, description: The rows to pass over., schema: {type: integer, minimum: 0, maximum: 1000000, default: 0}}
+    page_limit: {name: limit, in: query, description: The most rows to give., schema: {type: integer, minimum: 1, maximum: 100, default: 20}}
     of_source: {name: source, in: query, description: Only the records of this source., schema: {type: string}}
     file:
       name: file
@@ -1396,6 +1524,120 @@ components:
         publication: {type: integer, format: int64}
         threads: {type: integer}
         parts: {type: array, items: {$ref: "#/components/schemas/Part"}}
+    LargestEntities:
+      type: object
+      properties:
+        entities: {type: array, items: {$ref: "#/components/schemas/SizedEntity"}}
+        complete: {type: boolean, description: False if only a sample was searched.}
+    SizedEntity:
+      type: object
+      properties:
+        entity_id: {type: string}
+        size: {type: integer, description: Only a lower bound if it is above a million.}
+    NearestPairs:
+      type: object
+      properties:
+        threshold: {type: number}
+        pairs: {type: array, items: {$ref: "#/components/schemas/NearPair"}}
+        complete: {type: boolean, description: False if only a sample was searched.}
+    NearPair:
+      type: object
+      properties:
+        id_l: {type: string}
+        id_r: {type: string}
+        score: {type: number}
+    PublishedSummary:
+      type: object
+      properties:
+        publication: {type: integer}
+        job: {type: string}
+        records: {type: integer}
+        entities: {type: integer}
+        fields: {type: array, items: {type: string}}
+    ShownRecords:
+      type: object
+      properties:
+        records: {type: array, items: {$ref: "#/components/schemas/ShownRecord"}}
+    ShownRecord:
+      type: object
+      properties:
+        id: {type: string}
+        entity_id: {type: string}
+        fields: {type: object, additionalProperties: {type: array, items: {type: string}}}
+        marc: {type: [array, "null"], items: {$ref: "#/components/schemas/MarcLine"}}
+        cut: {type: boolean, description: Whether the record was too long to give whole.}
+    MarcLine:
+      type: object
+      properties:
+        tag: {type: string, description: LDR for the leader.}
+        indicators: {type: string}
+        text: {type: string, description: That of the leader or a control field.}
+        subfields: {type: array, items: {$ref: "#/components/schemas/Subfield"}}
+    Subfield:
+      type: object
+      properties:
+        code: {type: string}
+        text: {type: string}
+    PairReasons:
+      type: object
+      properties:
+        compared: {type: boolean, description: Whether the records share a blocking key.}
+        score: {type: number}
+        prior: {type: number}
+        threshold: {type: number}
+        reasons: {type: array, items: {$ref: "#/components/schemas/Reason"}}
+    Reason:
+      type: object
+      properties:
+        comparison: {type: string}
+        fields: {type: array, items: {type: string}}
+        weight: {type: number}
+    LargestPublished:
+      type: object
+      properties:
+        total: {type: integer}
+        entities: {type: array, items: {$ref: "#/components/schemas/LargeEntity"}}
+    LargeEntity:
+      type: object
+      properties:
+        entity_id: {type: string}
+        size: {type: integer}
+        first: {type: string}
+    ChangePage:
+      type: object
+      properties:
+        changes: {type: array, items: {$ref: "#/components/schemas/ChangedRecord"}}
+        next: {type: [integer, "null"]}
+    ChangedRecord:
+      type: object
+      properties:
+        id: {type: string}
+        old_entity_id: {type: [string, "null"]}
+        new_entity_id: {type: [string, "null"]}
+        edited: {type: boolean}
+    OverridePage:
+      type: object
+      properties:
+        total: {type: integer}
+        decisions: {type: array, items: {$ref: "#/components/schemas/ListedOverride"}}
+    ListedOverride:
+      type: object
+      properties:
+        decision: {enum: [together, apart, split]}
+        ids_l: {type: array, maxItems: 5, items: {type: string}}
+        ids_r: {type: array, maxItems: 5, items: {type: string}}
+        count_l: {type: integer}
+        count_r: {type: integer}
+        time: {type: string, format: date-time}
+        by: {type: string}
+        reason: {type: string}
+    MemberPage:
+      type: object
+      properties:
+        entity_id: {type: string}
+        size: {type: integer, description: Only a lower bound if it is above a million.}
+        first: {type: string}
+        members: {type: array, items: {type: string}}
     PublishedEntity:
       type: object
       properties:

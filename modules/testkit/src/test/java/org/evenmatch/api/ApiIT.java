@@ -388,13 +388,14 @@ class ApiIT {
       assertThat(status(page.resolve("/v1/jobs"), "GET")).isEqualTo(403);
       assertThat(status(page.resolve("v1/jobs/" + job), "DELETE")).isEqualTo(405);
       try (Browser browser = new Browser()) {
-        browser.open(page.toString());
+        browser.open(page + "#/cluster");
         browser.find("a[href='#/job/" + job + "']");
         assertThat(browser.text()).contains("3 of 3", "books");
         browser.finishPage("cluster");
 
         browser.open(page + "#/job/" + job);
         browser.find("form input").sendKeys("a", Keys.ENTER);
+        browser.await("Largest blocks", "Score 2.5");
         browser.find("#explanation table");
         browser.find(".members");
         assertThat(browser.text())

@@ -10,18 +10,26 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
 import java.util.logging.Level;
 import org.openqa.selenium.By;
+import org.openqa.selenium.Keys;
 import org.openqa.selenium.OutputType;
+import org.openqa.selenium.WebDriver;
 import org.openqa.selenium.WebElement;
 import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.chrome.ChromeDriverService;
 import org.openqa.selenium.chrome.ChromeOptions;
+import org.openqa.selenium.interactions.Actions;
 import org.openqa.selenium.logging.LogEntry;
 
 /** Headless Chromium. Without it a test is skipped, unless EVENMATCH_REQUIRE_BROWSER is set. */
 final class Browser implements AutoCloseable {
+  private static final Duration PATIENCE = Duration.ofSeconds(60);
+
   private final ChromeDriver driver;
 
   Browser() {
@@ -51,7 +59,7 @@ final class Browser implements AutoCloseable {
                 .usingDriverExecutable(chromedriver.orElseThrow())
                 .build(),
             options);
-    driver.manage().timeouts().implicitlyWait(Duration.ofSeconds(60));
+    driver.manage().timeouts().implicitlyWait(PATIENCE);
   }
 
   private static Optional<File> onPath(String program) {
@@ -70,6 +78,47 @@ final class Browser implements AutoCloseable {
     return driver.findElement(By.cssSelector(selector));
   }
 
+  /** Waits until the page shows all of some texts, and awaits nothing more. */
+  void await(String... texts) {
+    long end = System.nanoTime() + PATIENCE.toNanos();
+    while (System.nanoTime() < end
+        && !(Arrays.stream(texts).allMatch(text()::contains) && count(".waiting") == 0)) {
+      LockSupport.parkNanos(20_000_000);
+    }
+    assertThat(text()).contains(texts);
+  }
+
+  /** Presses Enter on the first link or button with this text. */
+  void press(String text) {
+    driver
+        .findElement(By.xpath("(//a[@href] | //button)[. = '" + text + "']"))
+        .sendKeys(Keys.ENTER);
+  }
+
+  /** Types wherever the focus is. */
+  void type(CharSequence... keys) {
+    new Actions(driver).sendKeys(keys).perform();
+  }
+
+  WebDriver.Navigation navigate() {
+    return driver.navigate();
+  }
+
+  /** Finishes the page also at a phone's width, where nothing may need sideways scrolling. */
+  void finishAtBothWidths(String name) throws IOException {
+    finishPage(name);
+    driver.executeCdpCommand(
+        "Emulation.setDeviceMetricsOverride",
+        Map.of("width", 390, "height", 1400, "deviceScaleFactor", 1, "mobile", false));
+    assertThat(
+            driver.executeScript(
+                "return [...document.querySelectorAll('html, section')].filter(e => e.scrollWidth > e.clientWidth).length"))
+        .as("parts of %s that are too wide", name)
+        .isEqualTo(0L);
+    finishPage(name + "-390");
+    driver.executeCdpCommand("Emulation.clearDeviceMetricsOverride", Map.of());
+  }
+
   long count(String selector) {
     return (Long)
         driver.executeScript("return document.querySelectorAll(arguments[0]).length", selector);
@@ -79,12 +128,17 @@ final class Browser implements AutoCloseable {
     return find("body").getText();
   }
 
+  /** The failed scripts and requests since the last call. */
+  List<String> takeErrors() {
+    return driver.manage().logs().get("browser").getAll().stream()
+        .filter(entry -> entry.getLevel().equals(Level.SEVERE))
+        .map(LogEntry::getMessage)
+        .toList();
+  }
+
   /** Checks that no script failed and nothing was blocked, and leaves a picture to look at. */
   void finishPage(String name) throws IOException {
-    assertThat(driver.manage().logs().get("browser").getAll())
-        .filteredOn(entry -> entry.getLevel().equals(Level.SEVERE))
-        .map(LogEntry::getMessage)
-        .isEmpty();
+    assertThat(takeErrors()).isEmpty();
     Path folder = Files.createDirectories(Path.of("target", "screenshots"));
     Files.write(folder.resolve(name + ".png"), driver.getScreenshotAs(OutputType.BYTES));
   }

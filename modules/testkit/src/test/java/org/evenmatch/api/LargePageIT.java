@@ -49,7 +49,7 @@ class LargePageIT {
               List::of,
               () -> Assertions.fail("no source calls here")));
 
-      browser.open(proxy.uri().toString());
+      browser.open(proxy.uri() + "#/cluster");
       browser.find("a[href='#/job/job-7']");
       assertThat(browser.count(".grid i")).isEqualTo(NODES);
       assertThat(browser.text()).contains("998 of 1,000", "node333 down", "node833 down", "1,204");

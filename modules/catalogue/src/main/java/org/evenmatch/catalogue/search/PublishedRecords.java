@@ -67,7 +67,7 @@ public record PublishedRecords(
         live.getOrDefault(RowReader.nameOf(segment), IntSet.of()).contains(row.intValue());
   }
 
-  String entityOf(String id) {
+  public String entityOf(String id) {
     return entities
         .entityOf(id)
         .orElseThrow(

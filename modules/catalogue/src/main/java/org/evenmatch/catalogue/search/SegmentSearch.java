@@ -8,6 +8,7 @@ import org.evenmatch.dataset.Segment;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSource;
 import org.evenmatch.files.FileWork;
+import org.evenmatch.job.IsbnQuery;
 import org.evenmatch.job.JobFile;
 import org.evenmatch.job.JobSpec;
 import org.evenmatch.job.Keys;
@@ -47,9 +48,13 @@ interface SegmentSearch extends FileWork<FoundRows> {
           segment.read(files, name -> terms.stream().anyMatch(term -> name.equals(term.field())));
       IntStream rows = IntStream.range(first, chunk.rows());
       for (WordSearch.Term term : terms) {
-        WordQuery query = new WordQuery(term.text());
         Column column = term.field() == null ? chunk.ids() : chunk.field(term.field());
-        rows = rows.filter(row -> query.matches(column, row));
+        if (term.isbn()) {
+          rows = rows.filter(new IsbnQuery(term.text()).rowsIn(column)::get);
+        } else {
+          WordQuery query = new WordQuery(term.text());
+          rows = rows.filter(row -> query.matches(column, row));
+        }
       }
       return FoundRows.read(files, segment, fields, rows.toArray());
     }

@@ -18,6 +18,7 @@ import org.evenmatch.dataset.Segment;
 import org.evenmatch.format.output.FieldColumn;
 import org.evenmatch.format.output.RowWriter;
 import org.evenmatch.format.output.TableFormat;
+import org.evenmatch.job.IsbnQuery;
 import org.evenmatch.job.JobSpec;
 import org.evenmatch.job.WordQuery;
 import org.evenmatch.record.Column;
@@ -31,8 +32,8 @@ public final class WordSearch {
   private static final int MOST_TERMS = 100;
   private static final int CHECKED_AT_ONCE = 2048;
 
-  /** Words that a field must have. A null field stands for the record's id. */
-  record Term(@Nullable String field, String text) {}
+  /** Words or an ISBN that a field must have. A null field stands for the record's id. */
+  record Term(@Nullable String field, String text, boolean isbn) {}
 
   private final PublishedRecords published;
   private final List<String> fields;
@@ -43,17 +44,26 @@ public final class WordSearch {
    * Checks a search.
    *
    * @param terms each as FIELD=TEXT
+   * @param isbn one that the field {@code isbn} must have, in any spelling
    * @param after the id of the record after which to start
    */
   public WordSearch(
-      PublishedRecords published, List<String> terms, @Nullable String after, long limit) {
+      PublishedRecords published,
+      List<String> terms,
+      @Nullable String isbn,
+      @Nullable String after,
+      long limit) {
     this.published = published;
     this.limit = limit;
     fields = List.copyOf(published.snapshot().fields());
-    if (terms.isEmpty() || terms.size() > MOST_TERMS) {
+    if ((terms.isEmpty() && isbn == null) || terms.size() > MOST_TERMS) {
       throw Failure.badInput("give 1 to " + MOST_TERMS + " terms, each as FIELD=TEXT");
     }
-    List<Term> parsed = terms.stream().map(this::parse).toList();
+    List<Term> parsed = new ArrayList<>(terms.stream().map(this::parse).toList());
+    if (isbn != null) {
+      var _ = new IsbnQuery(isbn);
+      parsed.add(new Term(parse("isbn=" + isbn).field(), isbn, true));
+    }
     Map<String, IntSet> start =
         after == null
             ? Map.of()
@@ -88,7 +98,7 @@ public final class WordSearch {
               + String.join(", ", fields));
     }
     var _ = new WordQuery(text);
-    return new Term(fields.contains(field) ? field : null, text);
+    return new Term(fields.contains(field) ? field : null, text, false);
   }
 
   /** Writes {@code id}, {@code entity_id} and the fields. The stream stays open. */

@@ -1,4 +1,5 @@
-import { bytes, card, count, duration, el, figures, get, note, state, sum, table, wide } from "./dom.js";
+import { get } from "./api.js";
+import { bytes, card, count, duration, el, figures, note, state, sum, table, wide } from "./dom.js";
 
 const ROWS = 15;
 

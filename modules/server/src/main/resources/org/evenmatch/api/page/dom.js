@@ -11,14 +11,21 @@ export function svg(tag, attributes, ...children) {
 function fill(node, attributes, children) {
   for (const [name, value] of Object.entries(attributes)) {
     if (typeof value === "function") node.addEventListener(name, value);
-    else node.setAttribute(name, value);
+    else if (value != null && value !== false) node.setAttribute(name, value === true ? "" : value);
   }
-  node.append(...children.flat(Infinity).filter((child) => child != null && child !== false));
+  for (const child of children.flat(Infinity)) {
+    if (child != null && child !== false) node.append(child);
+  }
   return node;
 }
 
 export const card = (title, ...children) => el("section", {}, el("h2", {}, title), children);
 export const note = (text, kind = "faint") => el("p", { class: kind }, text);
+export const link = (href, ...children) => el("a", { href }, children);
+export const badge = (text, kind = "") => el("span", { class: `badge ${kind}` }, text);
+export const button = (text, click, attributes = {}) => el("button", { type: "button", click, ...attributes }, text);
+/** Users' text, whose direction must not spill into its neighbours. */
+export const quoted = (...text) => el("bdi", {}, text);
 export const state = (name) => el("span", { class: name }, name);
 
 export function wide(section) {
@@ -33,16 +40,20 @@ export function figures(...all) {
   return el("div", { class: "figures" }, all.filter(Boolean).map(figure));
 }
 
-/** A column whose heading starts with ">" holds numbers. */
+/** A column whose heading starts with ">" holds numbers. On a narrow screen, each row is a block. */
 export function table(headings, rows) {
   const kind = (column) => ({ class: headings[column].startsWith(">") ? "number" : "" });
-  return el("table", {},
-    el("tr", {}, headings.map((text, column) => el("th", kind(column), text.replace(">", "")))),
-    rows.map((row) => el("tr", {}, row.map((cell, column) => el("td", kind(column), cell)))));
+  const labels = headings.map((text) => text.replace(">", ""));
+  const cell = (content, column) => el("td", { ...kind(column), "data-label": labels[column] }, content);
+  return el("table", { class: "list" },
+    el("tr", {}, labels.map((text, column) => el("th", { ...kind(column), scope: "col" }, text))),
+    rows.map((row) => el("tr", {}, row.map(cell))));
 }
 
 export const count = (number) => number.toLocaleString("en-US");
 export const plural = (number, noun) => `${count(number)} ${noun}${number === 1 ? "" : "s"}`;
+export const moment = (time) => new Date(time).toLocaleString(undefined, { dateStyle: "medium", timeStyle: "short" });
+export const points = (score) => score.toLocaleString("en-US", { maximumFractionDigits: 3 }).replace("-", "−");
 export const short = new Intl.NumberFormat("en-US", { notation: "compact", maximumSignificantDigits: 3 }).format;
 export const sum = (numbers) => numbers.reduce((a, b) => a + b, 0);
 
@@ -58,9 +69,3 @@ export function duration(seconds) {
 
 export const keyText = (key) =>
   key.fields.map((field, i) => `${field} = ${JSON.stringify(key.values[i])}`).join(", ") || "a key of an earlier release";
-
-export async function get(path, parameters = {}) {
-  const response = await fetch(`v1/${path}?${new URLSearchParams(parameters)}`);
-  if (!response.ok) throw new Error(await response.text());
-  return response.json();
-}

@@ -1,12 +1,13 @@
+import { get } from "./api.js";
 import { scoreChart, timelineChart, workerChart } from "./charts.js";
-import { bytes, card, count, duration, el, figures, get, keyText, note, plural, short, sum, table, wide } from "./dom.js";
-import { recordSearch } from "./record.js";
+import { bytes, card, count, duration, el, figures, keyText, note, plural, short, sum, table, wide } from "./dom.js";
+import { recordSearch } from "./scoring.js";
 
 const BLOCKS = 10;
 const RETRIES = 5;
 
 /** One job: where it stands, how evenly it is spread and what it found. */
-export function jobView(job) {
+export function jobView(job, query) {
   const path = `jobs/${encodeURIComponent(job)}`;
   const cards = el("div", { class: "cards" });
 
@@ -20,7 +21,8 @@ export function jobView(job) {
       timeline(report),
       card("Pairs by score", report.scores.length ? scoreChart(report.scores, report.threshold) : note("No pairs are committed.")));
     if (status.state === "committed") {
-      cards.append(blocks(await get(`${path}/plan`), report), recordSearch(path));
+      cards.firstChild.after(recordSearch(job, query));
+      cards.append(blocks(await get(`${path}/plan`), report));
     }
     // A report costs the leader more the more workers it lists.
     return ["queued", "running"].includes(status.state) ? 2000 + 3 * report.workers.length : null;

@@ -1,0 +1,54 @@
+import { varied } from "./address.js";
+import { decisionForm } from "./decide.js";
+import { decisionLine } from "./decisions.js";
+import { card, el, note } from "./dom.js";
+import { sheet } from "./sheet.js";
+import { later } from "./states.js";
+import { verdict } from "./verdict.js";
+
+const ACTIONS = [["together", "Keep together"], ["apart", "Keep apart"], ["forget", "Forget the decision"]];
+
+/** Two records: the verdict, the user's decision, and both records side by side. */
+export async function compareView(dataset, query) {
+  const ids = [query.get("a") ?? "", query.get("b") ?? ""];
+  const pair = { id_l: ids[0], id_r: ids[1] };
+  const [records, judged] = await Promise.all([dataset.wholeRecords(ids), dataset.get("published/comparison", pair)]);
+  return [verdict(dataset, records, judged), decision(dataset, ids, pair), sideBySide(dataset, records, query)];
+}
+
+function decision(dataset, ids, pair) {
+  const standing = el("div", { id: "standing" });
+  const form = decisionForm(dataset, ACTIONS, () => ids, show);
+  const forget = form.querySelector("[value=forget]");
+
+  function show() {
+    forget.hidden = true;
+    standing.replaceChildren(later(async () => {
+      const { decisions } = await dataset.get("overrides/latest", pair);
+      forget.hidden = decisions.length === 0;
+      if (decisions.length === 0) return note("Nobody has decided on these two records.");
+      return [decisions.map((each) => decisionLine(each)),
+        decisions.some((each) => each.count_l + each.count_r > 2) && note("Forgetting takes back the whole split, for all its records.")];
+    }));
+  }
+
+  show();
+  return card("Your decision", standing, form);
+}
+
+function sideBySide(dataset, records, query) {
+  const body = el("div", {});
+  const only = el("input", { type: "checkbox", checked: query.has("differences"), change });
+  const show = () => body.replaceChildren(el("div", {}, sheet(records, only.checked)));
+
+  // The address changes in place, so that a half-written decision stays.
+  function change() {
+    history.replaceState(null, "", varied({ differences: only.checked }));
+    show();
+  }
+
+  show();
+  return el("section", {},
+    el("div", { class: "spread" }, el("h2", {}, "As catalogued"), el("label", { class: "check" }, only, "Only differences")),
+    body);
+}

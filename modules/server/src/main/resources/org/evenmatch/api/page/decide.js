@@ -1,0 +1,51 @@
+import { el, note } from "./dom.js";
+import { isFinal } from "./states.js";
+
+const NAME = "cataloguer";
+
+/**
+ * The form that records a decision on the records that `ids` gives. Each action is an override's
+ * name and its button's label.
+ */
+export function decisionForm(dataset, actions, ids, saved) {
+  const by = el("input", { name: "by", required: true, maxlength: 200, autocomplete: "name", value: localStorage.getItem(NAME) });
+  const reason = el("input", { name: "reason", required: true, maxlength: 2000, autocomplete: "off" });
+  const outcome = el("div", { role: "status", class: "outcome" });
+  let busy = false;
+  // A request without an answer may have been applied, so its repeat has the same key.
+  let unanswered = null;
+
+  async function send(action) {
+    if (ids().length === 0) return note("Tick at least one record first.", "notice bad");
+    const body = JSON.stringify({ action, ids: ids(), by: by.value.trim(), reason: reason.value.trim() });
+    if (unanswered?.body !== body) unanswered = { body, key: crypto.randomUUID() };
+    try {
+      await dataset.decide(body, unanswered.key);
+    } catch (error) {
+      if (!isFinal(error)) return note(`The decision may not be saved. It is safe to try again. ${error.message}`, "notice bad");
+      unanswered = null;
+      return note(`Not saved: ${error.message}`, "notice bad");
+    }
+    unanswered = null;
+    localStorage.setItem(NAME, by.value.trim());
+    reason.value = "";
+    saved();
+    return note(`${action === "forget" ? "Forgotten" : "Saved"}. The catalogue changes when the next job is run and published.`, "notice up");
+  }
+
+  async function submit(event) {
+    event.preventDefault();
+    if (busy) return;
+    busy = true;
+    outcome.replaceChildren(note("Saving…"));
+    outcome.replaceChildren(await send(event.submitter.value));
+    busy = false;
+  }
+
+  // Enter in a field would press the first button, which is no choice of the user's.
+  const keydown = (event) => actions.length > 1 && event.key === "Enter" && event.target.matches("input") && event.preventDefault();
+  const choice = ([value, label]) => el("button", { value, class: value !== "forget" && "primary", formnovalidate: value === "forget" }, label);
+  return el("form", { submit, keydown, class: "decision" },
+    el("label", {}, "Your name", by), el("label", { class: "grow" }, "Why", reason),
+    el("div", { class: "actions" }, actions.map(choice)), outcome);
+}

@@ -1,0 +1,35 @@
+import { citation, titleOf } from "./citation.js";
+import { decisionForm } from "./decide.js";
+import { button, card, count, el, link, note, plural, quoted } from "./dom.js";
+import { countedPager, range } from "./paging.js";
+import { selection } from "./selection.js";
+
+const MOST_COUNTED = 1_000_000;
+
+/** An entity's members, of which the user can compare two or split some off. */
+export async function entityView(dataset, query) {
+  const asked = query.get("id") ?? "";
+  const { entity_id: id, size, first, members } = await dataset.get("entity/members", { id: asked, ...range(query) });
+  const records = await dataset.records([first, ...members]);
+  const toForm = button("Split off…", () => form.querySelector("input").focus());
+  const ticked = selection(dataset, id, "Tick two records to compare them, or tick those that do not belong here.", toForm);
+  const form = decisionForm(dataset, [["split", "Split off the ticked records"]], () => [...ticked.ids], ticked.clear);
+
+  function item(record) {
+    const content = citation(dataset, record,
+      record.id !== first && link(dataset.address("compare", { a: first, b: record.id }), "Compare with the first"));
+    return size > 1 ? ticked.item(record.id, content) : el("li", {}, content);
+  }
+
+  return [
+    el("div", {},
+      note(`Entity ${id} · ${size > MOST_COUNTED ? `over ${count(MOST_COUNTED)} records` : plural(size, "record")}`),
+      el("h2", { class: "title" }, quoted(records.has(first) ? titleOf(records.get(first)) : id)),
+      asked !== id && note(`${asked} is retired. This entity took most of its records.`, "warn")),
+    el("div", { class: "stack" },
+      size > 1 && ticked.bar,
+      el("ul", { class: "rows" }, members.map((member) => records.get(member)).filter(Boolean).map(item)),
+      countedPager(query, Math.min(size, MOST_COUNTED))),
+    size > 1 && card("Split this entity", note("The ticked records will be kept apart from each of the others."), form),
+  ];
+}

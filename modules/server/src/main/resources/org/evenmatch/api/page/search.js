@@ -1,0 +1,66 @@
+import { go } from "./address.js";
+import { citation, entityLink } from "./citation.js";
+import { count, el, link, plural } from "./dom.js";
+import { areMarc } from "./labels.js";
+import { cursor, cursorPager, PAGE_ROWS } from "./paging.js";
+import { selection } from "./selection.js";
+import { empty, later, sentence } from "./states.js";
+
+const MARC_CHOICES = [["title", "Title or ISBN"], ["names", "Author"], ["title_original", "Title in the original script"],
+  ["publisher", "Publisher"], ["series", "Series"], ["issn", "ISSN"], ["document_number", "Document number"]];
+
+/** No field's name starts with a space. */
+const RECORD_ID = " record";
+const ENTITY_ID = " entity";
+
+/** The digits of a text that has the shape of an ISBN, or else undefined. */
+const isbnIn = (text) =>
+  text.normalize("NFKC").replace(/^\s*isbn(-?1[03](?=[\s:]))?:?/i, "").replace(/[\s\p{Pd}\p{Cf}−.]/gu, "").match(/^(\d{9}[\dx]|97[89]\d{10})$/i)?.[0];
+
+function choicesFor(fields) {
+  const rank = (name) => ["name", "title"].indexOf(name);
+  const named = areMarc(fields) ? MARC_CHOICES.filter(([name]) => fields.includes(name))
+    : fields.toSorted((a, b) => rank(b) - rank(a)).map((name) => [name, sentence(name.replaceAll("_", " "))]);
+  return [...named, [RECORD_ID, "Record id"], [ENTITY_ID, "Entity id"]];
+}
+
+/** Finds published records by words, by an ISBN or by an id. */
+export function searchView(dataset, query, latest) {
+  const choices = choicesFor(latest.fields);
+  const text = query.get("q")?.trim();
+  const field = query.get("in") ?? choices[0][0];
+  const words = el("input", { type: "search", "aria-label": "Search for", placeholder: "Search the catalogue", required: true, value: text });
+  const where = el("select", { "aria-label": "Search in" },
+    choices.map(([value, label]) => el("option", { value, selected: value === field }, label)));
+
+  function submit(event) {
+    event.preventDefault();
+    const typed = words.value.trim();
+    go([RECORD_ID, ENTITY_ID].includes(where.value) ? dataset.address(where.value.trim(), { id: typed })
+      : dataset.address("search", { q: typed, in: where.value }));
+  }
+
+  const form = el("form", { submit, role: "search", class: "search large" }, words, where, el("button", { class: "primary" }, "Search"));
+  if (text) return [form, later(() => results(dataset, query, latest, field, text), "Searching…")];
+  setTimeout(() => words.focus());
+  return [form, empty(`${plural(latest.records, "record")} in ${count(latest.entities)} ${latest.entities === 1 ? "entity" : "entities"}`,
+    "An entity is a group of records that describe the same thing. Search for a few words in any order, or ",
+    link(dataset.address("review"), "review the doubtful cases"), ".")];
+}
+
+async function results(dataset, query, latest, field, text) {
+  const isbn = ["title", "isbn"].includes(field) && latest.fields.includes("isbn") && isbnIn(text);
+  const rows = await dataset.get("find", {
+    ...(isbn ? { isbn } : { where: `${field}=${text}` }), limit: PAGE_ROWS + 1, after: cursor(query), format: "json",
+  });
+  if (rows.length === 0) {
+    return isbn ? empty("No record has this ISBN", "Both its 10-digit and its 13-digit form were searched. Try the title.")
+      : empty("No record has all of these words", "Words must be whole. Try fewer words.");
+  }
+  const ids = rows.slice(0, PAGE_ROWS).map((row) => row.id);
+  const records = await dataset.records(ids);
+  const ticked = selection(dataset, "search", "Tick two records to compare them, also from different searches.");
+  const item = (record) => ticked.item(record.id, citation(dataset, record, entityLink(dataset, record.entity_id)));
+  return [ticked.bar, el("ul", { class: "rows" }, [...records.values()].map(item)),
+    cursorPager(query, rows.length > PAGE_ROWS ? ids.at(-1) : null)];
+}

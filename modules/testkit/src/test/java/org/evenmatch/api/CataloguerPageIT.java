@@ -1,0 +1,303 @@
+package org.evenmatch.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.HttpURLConnection;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.evenmatch.client.Client;
+import org.evenmatch.client.PageProxy;
+import org.evenmatch.local.TestCluster;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.openqa.selenium.Keys;
+import tools.jackson.databind.JsonNode;
+
+/** A cataloguer's work in a real browser, by keyboard, on two nights of invented records. */
+class CataloguerPageIT {
+  private static final String MARKUP = "<img src=x onerror=alert(1)>";
+  private static final String ODD_ID = "a&b=#?/%<i>";
+  private static final String HARBOUR = "The lighthouse keepers of Marrow Harbour";
+  private static final int COPIES = 25;
+
+  @TempDir static Path folder;
+  private static Browser browser;
+  private static TestCluster cluster;
+  private static Client client;
+  private static PageProxy proxy;
+  private static String job;
+  private static final Deque<AutoCloseable> OPENED = new ArrayDeque<>();
+
+  @BeforeAll
+  static void publishTwoNights() throws IOException {
+    browser = opened(new Browser());
+    cluster = opened(TestCluster.start(folder, 3));
+    client = opened(cluster.connect("cluster.yaml"));
+    proxy = opened(new PageProxy(client, 0));
+    Files.writeString(
+        folder.resolve("job.yaml"), cluster.run("preset", "marc21", "--dataset", "catalog").ok());
+    night(
+        "north",
+        book("1", HARBOUR, "2nd ed.", "214", "=020  \\\\$a0306406152 (pbk.)\n")
+            + book(ODD_ID, "Markup " + MARKUP, "1st ed.", "90", "")
+            + IntStream.range(10, 10 + COPIES)
+                .mapToObj(
+                    copy ->
+                        book("c" + copy, "Tide tables for the outer islands", "1st ed.", "120", ""))
+                .collect(Collectors.joining()));
+    night(
+        "south",
+        book("1", HARBOUR, "Second edition", "216", "=020  \\\\$a9780306406157\n")
+            + book("2", HARBOUR, "3rd ed.", "214", ""));
+  }
+
+  @AfterAll
+  static void stop() throws Exception {
+    while (!OPENED.isEmpty()) {
+      OPENED.pop().close();
+    }
+  }
+
+  private static <T extends AutoCloseable> T opened(T resource) {
+    OPENED.push(resource);
+    return resource;
+  }
+
+  private static String book(String id, String title, String edition, String pages, String more) {
+    return """
+        =LDR  00000nam a2200000 a 4500
+        =001  %s
+        =008  990101s1998    enk           000 0 eng d
+        %s=100  1\\$aQuill, Odile.
+        =245  10$a%s /$cOdile Quill.
+        =250  \\\\$a%s
+        =260  \\\\$aSaltwick :$bGannet Press,$c1998.
+        =300  \\\\$a%s p.
+
+        """
+        .formatted(id, more, title, edition, pages);
+  }
+
+  private static void night(String source, String records) throws IOException {
+    Files.writeString(folder.resolve("night.mrk"), records);
+    cluster.run("load", "catalog", "night.mrk", "--source", source).ok();
+    job = cluster.run("run", "job.yaml").ok().strip();
+    cluster.run("publish", job).ok();
+  }
+
+  private static void open(String view) {
+    browser.open("about:blank");
+    browser.open(proxy.uri() + "#/catalogue/" + view);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"0-306-40615-2", "ISBN-13: 978\u20110 306 40615 7"})
+  void findsBothFormsOfAnIsbnHoweverItIsTyped(String typed) {
+    open("catalog");
+    browser.find("input:focus").sendKeys(typed, Keys.ENTER);
+    browser.await("north:1", "south:1");
+    assertThat(browser.count(".rows li")).isEqualTo(2);
+  }
+
+  @Test
+  void goesFromATitleToADecisionAndTakesItBack() throws IOException {
+    open("catalog");
+    browser.find("input:focus").sendKeys("harbour LIGHTHOUSE", Keys.ENTER);
+    browser.find("[aria-label='Tick north:1']").sendKeys(Keys.SPACE);
+    browser.finishAtBothWidths("search");
+    browser.find("[aria-label='Tick south:2']").sendKeys(Keys.SPACE, Keys.ENTER);
+    browser.await(
+        "In separate entities",
+        "They do not match: different edition.",
+        "3rd ed.",
+        "Same title",
+        "245 Title");
+    browser.finishAtBothWidths("compare");
+
+    browser.find("[name=by]").clear();
+    browser.find("[name=by]").sendKeys("Ann");
+    browser.type(Keys.TAB, MARKUP, Keys.ENTER);
+    assertThat(browser.find(".outcome").getText()).as("Enter chooses no decision").isEmpty();
+    browser.type(Keys.TAB, Keys.ENTER);
+    browser.await("Saved.");
+    assertThat(overrides()).contains("together,north:1,south:2,", ",Ann," + MARKUP);
+
+    browser.press("Review");
+    browser.press("Near misses");
+    browser.await("Keep together", "south:2");
+    browser.finishAtBothWidths("review");
+    browser.press("Decisions");
+    browser.await(MARKUP, "Ann");
+    assertThat(browser.count("main img")).isZero();
+    browser.finishAtBothWidths("decisions");
+    browser.press("Change or forget");
+    browser.await("Forget the decision");
+    browser.press("Forget the decision");
+    browser.await("Forgotten.", "Nobody has decided");
+    assertThat(overrides()).doesNotContain("south:2");
+  }
+
+  @Test
+  void splitsRecordsFromTwoPagesOffTheLargestEntity() throws IOException {
+    open("catalog/review");
+    browser.press("Open");
+    browser.find("[aria-label='Tick north:c11']").sendKeys(Keys.SPACE);
+    browser.press("Next →");
+    browser.await("21–25 of 25");
+    browser.navigate().refresh();
+    browser.find("[aria-label='Tick north:c34']").sendKeys(Keys.SPACE);
+    browser.finishAtBothWidths("entity");
+    browser.navigate().back();
+    browser.await("1–20 of 25", "2 records ticked");
+    decide("Split off the ticked records");
+    browser.await("Saved.");
+    assertThat(overrides()).contains("split,\"[\"\"north:c11\"\",\"\"north:c34\"\"]\"");
+
+    open("catalog/compare?a=north:c10&b=north:c11");
+    browser.await("Merged into one entity", "takes back the whole split");
+    decide("Keep together");
+    browser.await("Not saved:", "--split north:c11 north:c34");
+    browser.press("Forget the decision");
+    browser.await("Forgotten.");
+    assertThat(browser.takeErrors()).singleElement().asString().contains("400");
+  }
+
+  private static void decide(String button) {
+    browser.find("[name=by]").sendKeys("Bo", Keys.TAB, "Seen on the shelf");
+    browser.press(button);
+  }
+
+  private static String overrides() {
+    return cluster.run("overrides", "catalog").ok();
+  }
+
+  @Test
+  void pagesASearchAndKeepsOddTextsAsText() throws IOException {
+    open("catalog/search?q=tide");
+    browser.press("Next →");
+    browser.await("Page 2");
+    assertThat(browser.count(".rows li")).isEqualTo(COPIES - 20);
+
+    open("catalog/search?q=markup");
+    browser.find(".citation a").sendKeys(Keys.ENTER);
+    browser.await("As catalogued");
+    browser.navigate().refresh();
+    browser.await("north:" + ODD_ID, MARKUP, "has no other record");
+    assertThat(browser.count("main img, main i")).isZero();
+    browser.finishAtBothWidths("record");
+  }
+
+  @Test
+  void showsWhatAPublicationChangedForASource() throws IOException {
+    open("catalog/publications");
+    browser.await("Publication 1");
+    browser.finishAtBothWidths("publications");
+    browser.press("Publication 2");
+    browser.await("Changes by source");
+    assertThat(browser.text()).doesNotContain("north");
+    browser.press("south");
+    browser.await("south:1", "south:2", "added");
+    browser.finishAtBothWidths("changes");
+  }
+
+  @Test
+  void comparesATablesRecordsAfterTheirJobIsDropped() throws IOException {
+    Files.writeString(folder.resolve("firms.csv"), "id,name,post_code\na,Acme,N1\nb,Acme,S2\n");
+    Files.writeString(
+        folder.resolve("firms.yaml"),
+        """
+        dataset: firms
+        fields: {zone: {from: post_code, normalize: [fold]}}
+        blocking: [[name]]
+        threshold: 1
+        compare: [{field: zone, levels: [{exact: true, weight: 2}], else: -3}]
+        """);
+    cluster.run("load", "firms", "firms.csv").ok();
+    browser.open(proxy.uri().toString());
+    browser.press("firms");
+    browser.await("firms has no publication yet");
+    String dropped = cluster.run("run", "firms.yaml").ok().strip();
+    cluster.run("publish", dropped).ok();
+    cluster.run("drop", "job", dropped).ok();
+    open("firms/review?list=misses");
+    browser.await("The pairs are gone");
+    assertThat(browser.takeErrors()).allMatch(error -> error.contains("404"));
+
+    open("firms/compare?a=a&b=b");
+    browser.await("They do not match: different post code.", "N1", "S2");
+    browser.finishAtBothWidths("table");
+  }
+
+  @Test
+  void saysWhyThereIsNothingToShow() throws IOException {
+    open("catalog/search?q=zebra");
+    browser.await("No record has all of these words");
+    open("catalog/search?q=0-306-40615-3");
+    browser.await("is not one ISBN");
+    open("catalog/record?id=none");
+    browser.await("Not found", "no record “none”");
+    open("catalog/none");
+    browser.await("No view has this address");
+    try (Client reader = cluster.connect("read-only.yaml");
+        PageProxy readOnly = new PageProxy(reader, 0)) {
+      browser.open(readOnly.uri() + "#/catalogue/catalog/compare?a=north:1&b=south:1");
+      browser.await("Merged into one entity", "Shared ISBN");
+      decide("Keep apart");
+      browser.await("Not saved:", "read-only");
+    }
+    browser.press("Review");
+    browser.await("There is no answer", "Try again");
+    assertThat(browser.takeErrors()).allMatch(error -> error.contains("Failed to load resource"));
+  }
+
+  @Test
+  void theProxyChangesOnlyOverridesThatComeAsJsonWithTheSecret() throws IOException {
+    assertThat(post("/v1/datasets/catalog/overrides", "application/json")).isEqualTo(403);
+    assertThat(post("v1/datasets/catalog/overrides", "text/plain")).isEqualTo(415);
+    assertThat(post("v1/datasets/catalog/revert", "application/json")).isEqualTo(405);
+  }
+
+  private static int post(String path, String type) throws IOException {
+    HttpURLConnection connection =
+        (HttpURLConnection) proxy.uri().resolve(path).toURL().openConnection();
+    connection.setRequestMethod("POST");
+    connection.setRequestProperty("Content-Type", type);
+    return connection.getResponseCode();
+  }
+
+  @Test
+  void theCommandsGiveTheSameLists() {
+    assertThat(cluster.run("entities", job).err())
+        .contains("Largest entities: north:c10 (25 records), north:1 (2 records)");
+    assertThat(cluster.run("find", "catalog", "--isbn", "978-0-306-40615-7").ok().lines())
+        .hasSize(3);
+    JsonNode review = cluster.run("review", job, "--limit", "2", "--json").json();
+    List<Double> scores =
+        cluster
+            .run("pairs", job)
+            .ok()
+            .lines()
+            .skip(1)
+            .map(row -> Double.valueOf(row.substring(row.lastIndexOf(',') + 1)))
+            .sorted()
+            .toList();
+    assertThat(review.at("/above/pairs").findValues("score"))
+        .map(JsonNode::asDouble)
+        .containsExactlyElementsOf(scores.stream().filter(score -> score >= 0).limit(2).toList());
+    assertThat(review.at("/below/pairs").findValues("score"))
+        .map(JsonNode::asDouble)
+        .hasSize(2)
+        .containsExactlyElementsOf(
+            scores.reversed().stream().filter(score -> score < 0).limit(2).toList());
+  }
+}
