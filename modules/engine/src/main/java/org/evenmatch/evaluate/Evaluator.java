@@ -65,7 +65,7 @@ public final class Evaluator {
         allPairs ? matches.falseNegatives() - unread : null,
         entities.figures(),
         sweep.best(),
-        sweep.steps());
+        sweep.steps(threshold));
   }
 
   private void add(String leftId, String rightId, double score) {

@@ -1,6 +1,5 @@
 package org.evenmatch.evaluate;
 
-import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -14,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 public final class LabelledRecords {
   private final Labels labels;
   private final @Nullable String[] records;
-  private final Object2IntOpenHashMap<String> numbers;
+  private final Map<String, Integer> numbers;
 
   /** Further records that have a labelled id after their source, with its number. */
   private final Map<String, Integer> rivals = new HashMap<>();
@@ -22,8 +21,7 @@ public final class LabelledRecords {
   public LabelledRecords(Labels labels) {
     this.labels = labels;
     records = new String[labels.size()];
-    numbers = new Object2IntOpenHashMap<>(labels.size());
-    numbers.defaultReturnValue(Labels.NONE);
+    numbers = HashMap.newHashMap(labels.size());
   }
 
   public void add(String id) {
@@ -32,7 +30,8 @@ public final class LabelledRecords {
     if (whole != Labels.NONE) {
       String earlier = records[whole];
       if (earlier != null) {
-        rivals.put(earlier, numbers.removeInt(earlier));
+        numbers.remove(earlier);
+        rivals.put(earlier, whole);
       }
       assign(whole, id);
     }
@@ -67,7 +66,7 @@ public final class LabelledRecords {
 
   /** The number of a record's id in the labels, or {@link Labels#NONE}. */
   public int number(String id) {
-    return numbers.getInt(id);
+    return numbers.getOrDefault(id, Labels.NONE);
   }
 
   /** The record's id, or the labels' own if it names none. */

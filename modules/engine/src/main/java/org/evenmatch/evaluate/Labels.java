@@ -4,14 +4,15 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
-import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntPredicate;
@@ -35,16 +36,12 @@ public final class Labels {
 
   /** Numbers distinct texts in the order in which they come. */
   private static final class Numbering {
-    private final Object2IntOpenHashMap<String> numbers = new Object2IntOpenHashMap<>();
+    private final Map<String, Integer> numbers = new HashMap<>();
     private final List<String> texts = new ArrayList<>();
 
-    Numbering() {
-      numbers.defaultReturnValue(NONE);
-    }
-
     int add(String text) {
-      int known = numbers.putIfAbsent(text, texts.size());
-      if (known != NONE) {
+      Integer known = numbers.putIfAbsent(text, texts.size());
+      if (known != null) {
         return known;
       }
       texts.add(text);
@@ -194,7 +191,7 @@ public final class Labels {
   }
 
   int number(String id) {
-    return ids.numbers.getInt(id);
+    return ids.numbers.getOrDefault(id, NONE);
   }
 
   String id(int number) {

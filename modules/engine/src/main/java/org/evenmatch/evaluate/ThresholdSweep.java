@@ -54,15 +54,21 @@ public final class ThresholdSweep {
     return lowest == null ? Quality.of(0, 0, truePairs) : lowest.getValue();
   }
 
-  /** Round thresholds over the true pairs' scores, but for a twentieth of them at either end. */
-  List<AtThreshold> steps() {
+  /**
+   * Round thresholds that span this one, the best one, and nine tenths of the true pairs' scores.
+   */
+  List<AtThreshold> steps(double own) {
     NavigableMap<Double, Quality> totals = totals();
     long right = at(totals, Double.NEGATIVE_INFINITY).truePositives();
-    if (right == 0) {
+    AtThreshold best = best();
+    if (best == null || right == 0) {
       return List.of();
     }
-    double low = highestThatFinds(totals, right - right / 20);
-    double high = highestThatFinds(totals, right / 20 + 1);
+    own = Math.clamp(own, totals.firstKey(), totals.lastKey());
+    double low =
+        Math.min(highestThatFinds(totals, right - right / 20), Math.min(own, best.threshold()));
+    double high =
+        Math.max(highestThatFinds(totals, right / 20 + 1), Math.max(own, best.threshold()));
     BigDecimal step = roundStep((high - low) / MOST_STEPS);
     long first = (long) Math.floor(low / step.doubleValue());
     List<AtThreshold> steps = new ArrayList<>();
