@@ -9,9 +9,11 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
@@ -49,10 +51,7 @@ class MergeFlowTest {
         test.become(test.catalogue.revert(0));
         history.add(history.get(history.size() - 2));
       } else {
-        for (String source : SOURCES) {
-          test.load(source, randomRows(source, night == 0 ? 60 : 12, random));
-        }
-        test.publish(100);
+        publishRandomRows(test, night == 0 ? 60 : 12, random);
         history.add(entities(test));
       }
       for (int since = 0; since < history.size(); since++) {
@@ -63,6 +62,54 @@ class MergeFlowTest {
                 expected(test, history.get(since), history.getLast(), source, prefer));
       }
     }
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void theChangesTurnAnyEarlierExportIntoTheLatest(int seed) throws IOException {
+    SplittableRandom random = new SplittableRandom(seed);
+    TestCatalogue test = new TestCatalogue(scratch, 128 << 10);
+    List<@Nullable String> readers = Arrays.asList(null, SOURCES.get(seed % SOURCES.size()));
+    List<Export> earlier = new ArrayList<>();
+    for (int night = 0; night < 6; night++) {
+      if (night == 3 || (night > 1 && random.nextInt(4) == 0)) {
+        test.become(test.catalogue.revert(0));
+      } else {
+        publishRandomRows(test, night == 0 ? 60 : 12, random);
+      }
+      for (String source : readers) {
+        Map<String, String> latest = applied(Map.of(), merged(test, null, source, List.of()));
+        earlier.add(new Export(test.catalogue.latest().number(), source, latest));
+        for (Export export : earlier) {
+          if (Objects.equals(export.source(), source)) {
+            assertThat(applied(export.rows(), merged(test, export.number(), source, List.of())))
+                .as("source %s since %d", source, export.number())
+                .isEqualTo(latest);
+          }
+        }
+      }
+    }
+  }
+
+  private record Export(long number, @Nullable String source, Map<String, String> rows) {}
+
+  /** Loads rows as a library's system would: each replaces or deletes the one with its id. */
+  private static Map<String, String> applied(Map<String, String> before, List<String> rows) {
+    Map<String, String> after = new TreeMap<>(before);
+    for (String row : rows) {
+      String id = row.substring(0, row.indexOf(','));
+      if (row.contains("\"deleted\"")) {
+        assertThat(after.remove(id)).as("the row that %s deletes", row).isNotNull();
+      } else {
+        after.put(id, row);
+      }
+    }
+    return after;
+  }
+
+  private static void publishRandomRows(TestCatalogue test, int each, SplittableRandom random) {
+    SOURCES.forEach(source -> test.load(source, randomRows(source, each, random)));
+    test.publish(100);
   }
 
   @Test
@@ -145,9 +192,10 @@ class MergeFlowTest {
         });
     before.forEach(
         (entity, members) -> {
-          if (held.test(members) && !after.containsKey(entity)) {
+          if (held.test(members) && !(after.containsKey(entity) && held.test(after.get(entity)))) {
             String successor =
                 LastingId.parse(entity)
+                    .filter(_ -> !after.containsKey(entity))
                     .flatMap(test.latest()::entity)
                     .map(found -> ",\"successor\":\"" + found.id() + "\"")
                     .orElse("");

@@ -21,7 +21,8 @@ import org.evenmatch.task.Work;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends the members of one shard's wanted entities, and passes on the deletions of its retired ids.
+ * Sends the members of one shard's wanted entities, and passes on deletions: of the ids that are
+ * retired, and of the entities that the source has left.
  *
  * @param table the shard's part of the table of entities
  * @param onlyChanged whether only the entities that {@link SendChanged} has sent are wanted
@@ -107,22 +108,22 @@ record ChooseEntities(
       for (KeyedRow entity; (entity = changed.peek()) != null; ) {
         boolean wasHeld = takeAny(changed, entity, WAS_HELD::equals);
         skipTo(rows, entity);
-        if (isLive(entity)) {
-          choose(entity);
-        } else if (wasHeld) {
+        boolean succeeded = rows.isAt(entity) && !isLive(entity);
+        // Whatever the reader had, and is not sent again, is deleted.
+        if (!choose(entity) && wasHeld) {
           LastingId id = LastingId.ofKey(entity.key());
           deleted++;
-          deletions.writeDeletion(id.toString(), rows.isAt(entity) ? successor(id) : null);
+          deletions.writeDeletion(id.toString(), succeeded ? successor(id) : null);
         }
       }
       var _ = deletions.finish();
     }
 
-    /** Takes the rows of the next entity. */
-    void choose(KeyedRow entity) {
+    /** Takes the rows of the next entity, and says whether it has sent the members. */
+    boolean choose(KeyedRow entity) {
       if (!isLive(entity) || !isHeld(entity)) {
         rows.forEachAt(entity, _ -> {});
-        return;
+        return false;
       }
       ByteSlice first = Objects.requireNonNull(rows.take()).value();
       ChosenMember member =
@@ -131,6 +132,7 @@ record ChooseEntities(
       alone += member.alone() ? 1 : 0;
       send(member, first);
       rows.forEachAt(entity, row -> send(member, row.value()));
+      return true;
     }
 
     private void send(ChosenMember member, ByteSlice id) {
