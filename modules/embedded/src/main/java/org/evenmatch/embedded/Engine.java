@@ -21,7 +21,6 @@ import org.evenmatch.dataset.Snapshot;
 import org.evenmatch.dataset.override.Decision;
 import org.evenmatch.dataset.override.DecisionGraph;
 import org.evenmatch.files.FileWork;
-import org.evenmatch.format.Format;
 import org.evenmatch.format.ReadOptions;
 import org.evenmatch.format.Reject;
 import org.evenmatch.format.output.OutputFormat;
@@ -90,6 +89,7 @@ public final class Engine implements AutoCloseable {
 
   private final EngineResources workspace;
   private final LocalBatches batches;
+  private final EngineCatalogue catalogue;
   private final SequencedSet<Decision> overrides = new LinkedHashSet<>();
   private final DecisionGraph decided = new DecisionGraph();
   private final Map<JobFamily, JobResult> latest = new HashMap<>();
@@ -98,6 +98,7 @@ public final class Engine implements AutoCloseable {
   private Engine(Settings settings) throws IOException {
     workspace = new EngineResources(settings);
     batches = new LocalBatches(workspace, workspace.streams());
+    catalogue = new EngineCatalogue(workspace);
   }
 
   public static Engine open() throws IOException {
@@ -138,7 +139,7 @@ public final class Engine implements AutoCloseable {
    */
   public synchronized Loaded add(
       @Nullable String source, Iterable<? extends Map<String, ?>> records) throws IOException {
-    ReadOptions options = new ReadOptions(Format.JSONL, null, source, null, null, 0);
+    ReadOptions options = JsonLinesStream.options(source);
     InputStream lines = new JsonLinesStream(records.iterator());
     return batches.load(
         options,
@@ -242,6 +243,11 @@ public final class Engine implements AutoCloseable {
     LiveRecords records =
         (LiveRecords) workspace.run(flow, snapshot, (_, _) -> {}).commit().result();
     new RecordExport(workspace.files(), records, format).write(0, records.parts(), out);
+  }
+
+  /** The publications, which give entities lasting ids. */
+  public EngineCatalogue catalogue() {
+    return catalogue;
   }
 
   /** Deletes the records and all results. A load or a job that is still running fails. */

@@ -11,6 +11,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.evenmatch.catalogue.export.MergeFlow;
 import org.evenmatch.catalogue.export.MergedExport;
+import org.evenmatch.catalogue.publish.PublishFlow;
 import org.evenmatch.dataset.Batch;
 import org.evenmatch.dataset.NameRules;
 import org.evenmatch.dataset.Snapshot;
@@ -176,6 +177,11 @@ public final class JobResult {
     Flow flow =
         MergeFlow.ofJob(
             stored.spec().dataset(), entityDirectory(minScore), snapshot, prefer, format);
+    writeMerged(flow, format, out);
+  }
+
+  /** Runs a {@link MergeFlow} on this job's records. */
+  void writeMerged(Flow flow, OutputFormat format, OutputStream out) throws IOException {
     workspace.runBriefly(
         flow,
         snapshot,
@@ -201,6 +207,26 @@ public final class JobResult {
     for (int part = 0; part < set.parts().size(); part++) {
       set.readPart(workspace.files(), part, rows);
     }
+  }
+
+  boolean belongsTo(EngineResources engine) {
+    return workspace.equals(engine);
+  }
+
+  String id() {
+    return id;
+  }
+
+  Snapshot snapshot() {
+    return snapshot;
+  }
+
+  StoredResult stored() {
+    return stored;
+  }
+
+  PublishFlow publishFlow(long issue, PublishFlow.@Nullable Previous previous) {
+    return new PublishFlow(issue, stored.yaml(), snapshot, entityDirectory(threshold()), previous);
   }
 
   IncrementalFlow.Parent asParent() {

@@ -8,6 +8,8 @@ import java.util.Map;
 import java.util.regex.Pattern;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.Json;
+import org.evenmatch.format.Format;
+import org.evenmatch.format.ReadOptions;
 import org.evenmatch.format.chunk.TypedNumbers;
 import org.evenmatch.record.FieldNames;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +38,11 @@ final class JsonLinesStream extends InputStream {
 
   JsonLinesStream(Iterator<? extends Map<String, ?>> records) {
     this.records = records;
+  }
+
+  /** How to read such a stream. */
+  static ReadOptions options(@Nullable String source) {
+    return new ReadOptions(Format.JSONL, null, source, null, null, 0);
   }
 
   @Override

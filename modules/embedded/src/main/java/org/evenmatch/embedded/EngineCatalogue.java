@@ -1,0 +1,278 @@
+package org.evenmatch.embedded;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
+import org.evenmatch.base.Failure;
+import org.evenmatch.catalogue.Catalogue;
+import org.evenmatch.catalogue.CatalogueTables;
+import org.evenmatch.catalogue.ChangeCounts;
+import org.evenmatch.catalogue.LastingId;
+import org.evenmatch.catalogue.PreparedEdition;
+import org.evenmatch.catalogue.PublishedChanges;
+import org.evenmatch.catalogue.PublishedEntities;
+import org.evenmatch.catalogue.PublishedJob;
+import org.evenmatch.catalogue.PublishedKeys;
+import org.evenmatch.catalogue.export.MergeFlow;
+import org.evenmatch.catalogue.publish.PublishFlow;
+import org.evenmatch.catalogue.search.MatchSearch;
+import org.evenmatch.catalogue.search.NewRecords;
+import org.evenmatch.catalogue.search.PublishedRecords;
+import org.evenmatch.catalogue.search.PublishedRules;
+import org.evenmatch.catalogue.search.WordSearch;
+import org.evenmatch.catalogue.table.ByteSlice;
+import org.evenmatch.catalogue.table.HashSpan;
+import org.evenmatch.dataset.NameRules;
+import org.evenmatch.dataset.Snapshot;
+import org.evenmatch.files.FileSource;
+import org.evenmatch.files.FileWork;
+import org.evenmatch.format.ReadOptions;
+import org.evenmatch.format.output.OutputFormat;
+import org.evenmatch.format.output.RowWriter;
+import org.evenmatch.format.output.TableFormat;
+import org.evenmatch.io.ResultTables;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An {@link Engine}'s publications, which follow the rules of a cluster's. They last until the
+ * engine is closed. Any thread may call it, and each read sees one publication. Streams stay open.
+ */
+public final class EngineCatalogue {
+  /** A published entity, with its members' ids in UTF-8 byte order. */
+  public record Entity(String id, List<String> members) {}
+
+  /**
+   * A publication's totals.
+   *
+   * @param reverts the number of the publication that it took back, if any
+   */
+  public record Publication(
+      long number,
+      String job,
+      @Nullable Long reverts,
+      long records,
+      long entities,
+      ChangeCounts counts) {}
+
+  private final EngineResources workspace;
+  private final Map<String, JobResult> jobs = new ConcurrentHashMap<>();
+  private volatile Catalogue catalogue = Catalogue.empty("the engine");
+  private long issues;
+
+  EngineCatalogue(EngineResources workspace) {
+    this.workspace = workspace;
+  }
+
+  /** Makes a job's entities the next publication, and returns its number. */
+  public long publish(JobResult result) {
+    return publish(result, Catalogue.MAX_CHURN);
+  }
+
+  /** The same, if so many percent of the published records may leave or change their entity id. */
+  public synchronized long publish(JobResult result, double maxChurn) {
+    Catalogue.checkMaxChurn(maxChurn);
+    if (!result.belongsTo(workspace)) {
+      throw Failure.badInput("only the engine that ran a job can publish it");
+    }
+    Snapshot snapshot = result.snapshot();
+    // Each change adds one batch.
+    int changes = snapshot.batches().size();
+    PublishedJob job =
+        new PublishedJob(result.id(), changes, changes, PublishedKeys.of(result.stored()));
+    if (!catalogue.hasPublished(job)) {
+      PublishFlow.Previous previous =
+          catalogue.editions().stream()
+              .findFirst()
+              .map(kept -> new PublishFlow.Previous(kept, jobOf(kept).snapshot()))
+              .orElse(null);
+      Object next =
+          workspace
+              .run(result.publishFlow(++issues, previous), snapshot, (_, _) -> {})
+              .commit()
+              .result();
+      jobs.put(job.id(), result);
+      catalogue =
+          catalogue.publish(
+              job, (PreparedEdition) next, maxChurn, System.currentTimeMillis(), workspace.files());
+    }
+    return catalogue.latest().number();
+  }
+
+  /** Publishes again what came before the latest publication, and returns the new number. */
+  public synchronized long revert() {
+    catalogue = catalogue.revert(System.currentTimeMillis());
+    return catalogue.latest().number();
+  }
+
+  /** All publications, oldest first. */
+  public List<Publication> publications() {
+    return catalogue.publications().stream()
+        .map(
+            each ->
+                new Publication(
+                    each.number(),
+                    each.job(),
+                    each.reverts(),
+                    each.records(),
+                    each.entities(),
+                    each.counts()))
+        .toList();
+  }
+
+  /** What a publication changed for each source. The empty name stands for no source. */
+  public Map<String, ChangeCounts> changeCounts(long publication) {
+    return catalogue.get(publication).sources(workspace.files());
+  }
+
+  /** Writes {@code id} and {@code entity_id} for a source's records, or for null all records. */
+  public void writePublished(@Nullable String source, TableFormat format, OutputStream out) {
+    Predicate<ByteSlice> wanted = CatalogueTables.ofSource(source);
+    PublishedEntities published = latest();
+    RowWriter rows = ResultTables.openEntities(format, out);
+    CatalogueTables.writeRecords(published, HashSpan.ALL, wanted, rows);
+    rows.finish();
+  }
+
+  /** Writes {@code id}, {@code old_entity_id} and {@code new_entity_id} where the two differ. */
+  public void writeChanges(
+      long since, @Nullable String source, TableFormat format, OutputStream out) {
+    Predicate<ByteSlice> wanted = CatalogueTables.ofSource(source);
+    Catalogue now = catalogue;
+    PublishedChanges changes =
+        PublishedChanges.between(workspace.files(), now, since, now.latest().number());
+    RowWriter rows = CatalogueTables.openChanges(format, out);
+    changes.forEach(workspace.files(), HashSpan.ALL, CatalogueTables.changeWriter(wanted, rows));
+    rows.finish();
+  }
+
+  /** The entity of a lasting id, or the successor of a retired one. */
+  public Optional<Entity> entity(String id) {
+    PublishedEntities published = latest();
+    return LastingId.parse(id).flatMap(published::entity).map(EngineCatalogue::read);
+  }
+
+  /** The entity of a published record. */
+  public Optional<Entity> entityOf(String recordId) {
+    PublishedEntities published = latest();
+    return published.entityOf(recordId).flatMap(published::entity).map(EngineCatalogue::read);
+  }
+
+  /**
+   * Writes one merged record for each entity.
+   *
+   * @param since if not null, only what differs from this publication is written, with deletions
+   * @param source if not null, only the entities that it holds are written
+   * @param prefer the sources whose members become the base of a record, best first
+   */
+  public void writeMerged(
+      @Nullable Long since,
+      @Nullable String source,
+      List<String> prefer,
+      OutputFormat format,
+      OutputStream out)
+      throws IOException {
+    NameRules.checkSource(source);
+    prefer.forEach(NameRules::checkSource);
+    Catalogue now = catalogue;
+    JobResult job = jobOf(latestEdition(now));
+    // A MARC record names its data set, and only the job file has that name.
+    Catalogue named =
+        new Catalogue(
+            job.stored().spec().dataset(), now.lastNumber(), now.publications(), now.editions());
+    job.writeMerged(
+        MergeFlow.ofPublished(named, job.snapshot(), since, source, prefer, format), format, out);
+  }
+
+  /**
+   * Writes {@code id}, {@code entity_id} and the fields of the records that meet all terms.
+   *
+   * @param terms each as FIELD=TEXT
+   * @param after if not null, the last id of the page before
+   */
+  public void find(
+      List<String> terms,
+      @Nullable String after,
+      long limit,
+      TableFormat format,
+      OutputStream out) {
+    if (limit < 1) {
+      throw Failure.badInput("the limit must be at least 1, not " + limit);
+    }
+    new WordSearch(searchable(), terms, after, limit).write(format, out);
+  }
+
+  /**
+   * Writes {@code id}, {@code match_id}, {@code entity_id} and {@code score} for the published
+   * records that a file's records would match. It saves nothing.
+   *
+   * @param minScore null for the published job's threshold
+   */
+  public void match(
+      Path file,
+      ReadOptions options,
+      @Nullable Double minScore,
+      TableFormat format,
+      OutputStream out)
+      throws IOException {
+    try (InputStream in = Files.newInputStream(file)) {
+      MatchSearch.write(
+          searchable(), newRecords(file.toString(), in, options), minScore, format, out);
+    }
+  }
+
+  /** The same for records as {@link Engine#add} takes them. */
+  public void match(
+      @Nullable String source,
+      Iterable<? extends Map<String, ?>> records,
+      @Nullable Double minScore,
+      TableFormat format,
+      OutputStream out)
+      throws IOException {
+    NewRecords read =
+        newRecords(
+            "records", new JsonLinesStream(records.iterator()), JsonLinesStream.options(source));
+    MatchSearch.write(searchable(), read, minScore, format, out);
+  }
+
+  private NewRecords newRecords(String name, InputStream in, ReadOptions options)
+      throws IOException {
+    NewRecords records = new NewRecords(options);
+    records.read(name, in, workspace.scratch(), workspace.budget());
+    return records;
+  }
+
+  private PublishedRecords searchable() {
+    FileSource files = workspace.files();
+    Catalogue.Kept edition = latestEdition(catalogue);
+    PublishedEntities entities = PublishedEntities.open(files, edition);
+    return new PublishedRecords(
+        jobOf(edition).snapshot(),
+        entities,
+        PublishedRules.read(files, entities.jobFile(), edition.job().keys()),
+        FileWork.Runner.here(files));
+  }
+
+  private JobResult jobOf(Catalogue.Kept edition) {
+    return Objects.requireNonNull(jobs.get(edition.job().id()));
+  }
+
+  private static Catalogue.Kept latestEdition(Catalogue catalogue) {
+    return catalogue.edition(catalogue.latest().number());
+  }
+
+  private static Entity read(PublishedEntities.Entity entity) {
+    return new Entity(entity.id().toString(), entity.members().map(ByteSlice::toString).toList());
+  }
+
+  private PublishedEntities latest() {
+    return PublishedEntities.open(workspace.files(), latestEdition(catalogue));
+  }
+}

@@ -1,0 +1,172 @@
+package org.evenmatch.embedded;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.apache.commons.io.function.IOConsumer;
+import org.evenmatch.catalogue.ChangeCounts;
+import org.evenmatch.format.ReadOptions;
+import org.evenmatch.format.output.OutputFormat;
+import org.evenmatch.format.output.TableFormat;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class EngineCatalogueTest {
+  private static final String JOB =
+      """
+      dataset: d
+      blocking: [[title]]
+      threshold: 1
+      compare: [{field: title, levels: [{exact: true, weight: 5}]}]
+      """;
+
+  /** No field is made of a 999, so only the original shows it. */
+  private static final String RECORD =
+      """
+      <record xmlns="http://www.loc.gov/MARC21/slim"><leader>00000nam a2200000 a 4500</leader>
+      <controlfield tag="001">1</controlfield>
+      <datafield tag="245" ind1="0" ind2="0"><subfield code="a">Emma</subfield></datafield>
+      <datafield tag="999" ind1=" " ind2=" "><subfield code="a">SHELF</subfield></datafield>
+      </record>
+      """;
+
+  @TempDir private Path folder;
+
+  @Test
+  void anIdOutlastsANewFirstRecordAndAChangedOriginalCountsAsAnEdit() throws IOException {
+    try (Engine engine = open()) {
+      EngineCatalogue catalogue = engine.catalogue();
+      load(engine, "b", "top");
+      JobResult first = engine.run(JOB);
+      assertThat(catalogue.publish(first)).isOne();
+      String id = catalogue.entityOf("b:1").orElseThrow().id();
+
+      load(engine, "a", "top");
+      load(engine, "b", "bottom");
+      assertThat(catalogue.publish(engine.run(JOB))).isEqualTo(2);
+      assertThat(catalogue.entity(id))
+          .contains(new EngineCatalogue.Entity(id, List.of("a:1", "b:1")));
+      assertThat(catalogue.changeCounts(2))
+          .isEqualTo(Map.of("a", new ChangeCounts(1, 0, 0, 0), "b", new ChangeCounts(0, 0, 1, 0)));
+      assertThatThrownBy(() -> catalogue.publish(first)).hasMessageContaining("lacks a load");
+
+      assertThat(catalogue.revert()).isEqualTo(3);
+      ByteArrayOutputStream out = new ByteArrayOutputStream();
+      catalogue.writeChanges(2, null, TableFormat.CSV, out);
+      catalogue.writePublished("b", TableFormat.CSV, out);
+      assertThat(out.toString(StandardCharsets.UTF_8).lines())
+          .containsExactly(
+              "id,old_entity_id,new_entity_id", "a:1," + id + ",", "id,entity_id", "b:1," + id);
+    }
+  }
+
+  @Test
+  void mergesAndSearchesWhatIsPublishedAndNoLaterLoad() throws IOException {
+    try (Engine engine = open()) {
+      EngineCatalogue catalogue = engine.catalogue();
+      load(engine, "a", "top");
+      load(engine, "b", "bottom");
+      catalogue.publish(engine.run(JOB));
+      String id = catalogue.entityOf("a:1").orElseThrow().id();
+      load(engine, "c", "cellar");
+
+      assertThat(
+              text(
+                  out ->
+                      catalogue.writeMerged(
+                          null, "b", List.of(), OutputFormat.named("marcxml"), out)))
+          .contains(">" + id + "<", "\"003\">d<", "top", "bottom")
+          .doesNotContain("cellar");
+      assertThat(
+              text(out -> catalogue.find(List.of("title=EMMA"), "a:1", 9, TableFormat.CSV, out))
+                  .lines()
+                  .skip(1))
+          .singleElement()
+          .asString()
+          .startsWith("b:1," + id);
+      assertThat(
+              text(
+                  out ->
+                      catalogue.match(
+                          folder.resolve("record.xml"),
+                          ReadOptions.DEFAULT,
+                          null,
+                          TableFormat.CSV,
+                          out)))
+          .matches("id,match_id,entity_id,score\n1,a:1," + id + ",5.*\n1,b:1," + id + ",5.*\n")
+          .isEqualTo(
+              text(
+                  out ->
+                      catalogue.match(
+                          null,
+                          List.of(Map.of("id", 1, "title", "Emma")),
+                          null,
+                          TableFormat.CSV,
+                          out)));
+    }
+  }
+
+  @Test
+  void aSourceThatIsSplitOffGetsANewEntityAndLosesTheOld() throws IOException {
+    try (Engine engine = open()) {
+      EngineCatalogue catalogue = engine.catalogue();
+      load(engine, "a", "top");
+      load(engine, "b", "top");
+      catalogue.publish(engine.run(JOB));
+      EngineCatalogue.Entity old = catalogue.entityOf("b:1").orElseThrow();
+      engine.split(List.of("b:1"), old.members(), null, null);
+      catalogue.publish(engine.run(JOB));
+
+      assertThat(catalogue.publications())
+          .extracting(EngineCatalogue.Publication::entities)
+          .containsExactly(1L, 2L);
+      assertThat(
+              text(out -> catalogue.writeMerged(1L, "b", List.of(), TableFormat.JSONL, out))
+                  .lines())
+          .satisfiesExactly(
+              row -> assertThat(row).contains(catalogue.entityOf("b:1").orElseThrow().id(), "b:1"),
+              row -> assertThat(row).contains(old.id(), "deleted").doesNotContain("successor"));
+    }
+  }
+
+  @Test
+  void refusalsChangeNothing() throws IOException {
+    try (Engine engine = open();
+        Engine other = open()) {
+      EngineCatalogue catalogue = engine.catalogue();
+      assertThatThrownBy(() -> catalogue.entityOf("a:1")).hasMessageContaining("no publication");
+      load(engine, "a", "top");
+      JobResult job = engine.run(JOB);
+      assertThatThrownBy(() -> other.catalogue().publish(job)).hasMessageContaining("that ran");
+      assertThat(catalogue.publish(job)).isOne();
+      assertThatThrownBy(catalogue::revert).hasMessageContaining("the only one");
+      assertThatThrownBy(
+              () -> text(out -> catalogue.writeMerged(7L, null, List.of(), TableFormat.CSV, out)))
+          .hasMessageContaining("no publication 7");
+      assertThat(catalogue.publish(job)).isOne();
+    }
+  }
+
+  private Engine open() throws IOException {
+    return Engine.open(new Engine.Settings(2, EngineResources.LEAST_MEMORY, folder));
+  }
+
+  private static String text(IOConsumer<OutputStream> writer) throws IOException {
+    ByteArrayOutputStream out = new ByteArrayOutputStream();
+    writer.accept(out);
+    return out.toString(StandardCharsets.UTF_8);
+  }
+
+  private void load(Engine engine, String source, String shelf) throws IOException {
+    Path file = Files.writeString(folder.resolve("record.xml"), RECORD.replace("SHELF", shelf));
+    engine.load(file, ReadOptions.DEFAULT.withSource(source));
+  }
+}
