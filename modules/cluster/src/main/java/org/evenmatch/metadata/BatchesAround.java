@@ -11,6 +11,11 @@ public record BatchesAround(String pin, IdRange ids) implements Query<Snapshot> 
   }
 
   @Override
+  public boolean frequent() {
+    return true;
+  }
+
+  @Override
   public Class<Snapshot> answerType() {
     return Snapshot.class;
   }

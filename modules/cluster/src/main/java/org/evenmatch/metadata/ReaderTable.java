@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 
@@ -57,6 +58,11 @@ public final class ReaderTable {
     return readers != null
         && !reader.equals(ANYONE)
         && (readers.containsKey(reader) || readers.size() > MOST_NAMES);
+  }
+
+  boolean renewedInThisTick(String run, String reader) {
+    TreeMap<String, Long> readers = holds.get(run);
+    return readers != null && Objects.equals(readers.get(reader), ticks);
   }
 
   void hold(String run, String reader) {

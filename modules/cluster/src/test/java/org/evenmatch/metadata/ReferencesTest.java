@@ -88,9 +88,28 @@ final class ReferencesTest {
     assertThat(fixture.files.names()).isEmpty();
   }
 
+  @Test
+  void runsOnReferencesAreLimitedUntilTheirReadersLetGo() {
+    Job job = commitJob(2);
+    put(new Reference("night", new byte[0], job.files(), job.id()));
+    String read = startOn("night", "first");
+    String running = startOn("night", "second");
+    new CommitRun(read, 0, Map.of(), List.of(), List.of(), new byte[0], RunFigures.NONE, 0)
+        .apply(fixture.state);
+    new HoldRun(read, "reader", false).apply(fixture.state);
+    drop(new Job(read, List.of()));
+
+    assertThatThrownBy(() -> startOn("night", "third")).hasMessageContaining("under way");
+    assertThat(startOn("night", "second")).isEqualTo(running);
+
+    new ReleaseRun(read, "reader").apply(fixture.state);
+    assertThat(startOn("night", "third")).isNotIn(read, running);
+  }
+
   private String startOn(String reference, String key) {
-    StartRun start = new StartRun(key, "merged", CompactionFixture.DATASET, false, new byte[0], 0);
-    return new StartOnReferences(start, List.of(reference)).apply(fixture.state).id();
+    StartRun start =
+        new StartRun("read " + key, "merged", CompactionFixture.DATASET, false, new byte[0], 0);
+    return new StartOnReferences(start, List.of(reference), "read ", 2).apply(fixture.state).id();
   }
 
   @Test

@@ -160,6 +160,23 @@ class RunTableTest {
   }
 
   @Test
+  void namelessReadersShareOneEntryInEachTick() {
+    commit(1, accept(0));
+    FindHeldRun find = new FindHeldRun(id, false);
+    new HoldRun(id, "reader", false).apply(state);
+    assertThat(find.read(state).run()).as("a named hold may be released").isNull();
+    new HoldRun(id, ReaderTable.ANYONE, false).apply(state);
+    assertThat(find.read(state).run()).isNotNull();
+    new AgeReaders(0).apply(state);
+    assertThat(find.read(state).run()).isNull();
+
+    new HoldRun(id, ReaderTable.ANYONE, false).apply(state);
+    new DropRun(id).apply(state);
+    assertThat(find.read(state).run()).isNull();
+    assertThat(new FindHeldRun(id, true).read(state).run()).isNotNull();
+  }
+
+  @Test
   void aSilentReaderLapsesAndARepeatedTickCountsOnce() {
     FileRef file = accept(0);
     commit(1, file);

@@ -33,20 +33,18 @@ final class JobHolds {
   Object during(ApiRequest request, Read read) {
 
     boolean continues = request.optional("part") != null || request.optional("resume") != null;
-    return during(request, hold(request, request.optional("reader"), continues), read);
-  }
-
-  /** The same for a run that the request's reader holds already. */
-  Object during(ApiRequest request, RunInfo run, Read read) {
     String reader = request.optional("reader");
+    RunInfo run = hold(request, reader, continues);
     String job = run.id();
     Object answer;
     try (ReadLeases.Renewal _ = leases.renew(job, reader)) {
       answer = read.answer(request, run);
     }
-    if (!(answer instanceof Download download)) {
-      return answer;
-    }
+    return answer instanceof Download download ? during(job, reader, download) : answer;
+  }
+
+  /** Renews a reader's hold while a download is written. */
+  Download during(String job, @Nullable String reader, Download download) {
     return new Download(
         download.contentType(),
         out -> {

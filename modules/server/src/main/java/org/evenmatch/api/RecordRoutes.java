@@ -4,16 +4,24 @@ import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.UUID;
+import java.util.function.Supplier;
 import org.evenmatch.base.Failure;
 import org.evenmatch.format.output.OutputFormat;
 import org.evenmatch.io.PartedExport;
 import org.evenmatch.metadata.RunInfo;
 import org.evenmatch.service.RecordExports;
 import org.evenmatch.service.catalogue.MergedExports;
+import org.jspecify.annotations.Nullable;
 
 /** Reading a data set's live records, and its merged ones. */
 final class RecordRoutes {
   private record Begun(String export, @JsonUnwrapped PartedTables.Layout layout) {}
+
+  /** Waits for a new export, which the reader then holds. */
+  private interface Start {
+    RunInfo begin(ApiRequest request, @Nullable String reader);
+  }
 
   private final Api.Services services;
   private final RecordExports exports;
@@ -32,13 +40,13 @@ final class RecordRoutes {
   List<Route> routes() {
     String reader = "/v1/exports/{export}/readers/{reader}";
     return List.of(
-        Route.get("/v1/datasets/{dataset}/records", request -> whole(request, begin(request)))
+        Route.get("/v1/datasets/{dataset}/records", request -> whole(request, this::begin))
             .taking("source", "format", "resume"),
-        Route.get("/v1/datasets/{dataset}/records/parts", request -> parts(begin(request)))
+        Route.get("/v1/datasets/{dataset}/records/parts", request -> parts(request, this::begin))
             .taking("source", "format", "reader"),
-        Route.get("/v1/datasets/{dataset}/merged", request -> whole(request, merge(request)))
+        Route.get("/v1/datasets/{dataset}/merged", request -> whole(request, this::merge))
             .taking("prefer", "since", "source", "format", "resume"),
-        Route.get("/v1/datasets/{dataset}/merged/parts", request -> parts(merge(request)))
+        Route.get("/v1/datasets/{dataset}/merged/parts", request -> parts(request, this::merge))
             .taking("prefer", "since", "source", "format", "reader"),
         Route.get("/v1/exports/{export}", request -> holds.during(request, this::download))
             .taking("reader", "format", "part", "resume"),
@@ -46,23 +54,48 @@ final class RecordRoutes {
         new Route("DELETE", reader, false, true, Set.of(), holds::release));
   }
 
-  private Object whole(ApiRequest request, RunInfo run) {
-    return holds.during(request, run, this::download);
+  /** No other request knows this export, so it is freed as soon as the answer ends. */
+  private Download whole(ApiRequest request, Start start) {
+    String reader = UUID.randomUUID().toString();
+    RunInfo run = start.begin(request, reader);
+    Download download =
+        holds.during(run.id(), reader, orRelease(run, reader, () -> download(request, run)));
+    return new Download(
+        download.contentType(),
+        out -> {
+          try {
+            download.writer().writeTo(out);
+          } finally {
+            services.leases().releaseSoon(run.id(), reader);
+          }
+        });
   }
 
-  private Begun parts(RunInfo run) {
-    return new Begun(run.id(), PartedTables.layout(services.cluster(), open(run).parts()));
+  private Begun parts(ApiRequest request, Start start) {
+    String reader = request.optional("reader");
+    RunInfo run = start.begin(request, reader);
+    int parts = orRelease(run, reader, () -> open(run).parts());
+    return new Begun(run.id(), PartedTables.layout(services.cluster(), parts));
   }
 
-  private RunInfo begin(ApiRequest request) {
+  /** The caller never learns the id of an export that is refused, and so cannot release it. */
+  private <T> T orRelease(RunInfo run, @Nullable String reader, Supplier<T> opening) {
+    try {
+      return opening.get();
+    } catch (RuntimeException e) {
+      if (reader != null) {
+        services.leases().releaseSoon(run.id(), reader);
+      }
+      throw e;
+    }
+  }
+
+  private RunInfo begin(ApiRequest request, @Nullable String reader) {
     return exports.begin(
-        request.variable("dataset"),
-        request.optional("source"),
-        format(request),
-        request.optional("reader"));
+        request.variable("dataset"), request.optional("source"), format(request), reader);
   }
 
-  private RunInfo merge(ApiRequest request) {
+  private RunInfo merge(ApiRequest request, @Nullable String reader) {
     String since = request.optional("since");
     return merged.begin(
         request.variable("dataset"),
@@ -71,7 +104,7 @@ final class RecordRoutes {
             request.optional("source"),
             request.all("prefer"),
             format(request).label()),
-        request.optional("reader"));
+        reader);
   }
 
   private static OutputFormat format(ApiRequest request) {

@@ -8,6 +8,7 @@ import org.evenmatch.dataset.NameRules;
 import org.evenmatch.membership.Cluster;
 import org.evenmatch.membership.Leadership;
 import org.evenmatch.metadata.AgeReaders;
+import org.evenmatch.metadata.FindHeldRun;
 import org.evenmatch.metadata.HoldRun;
 import org.evenmatch.metadata.Metadata;
 import org.evenmatch.metadata.ReaderTable;
@@ -48,7 +49,8 @@ public final class ReadLeases {
    * @param continues whether the request is a later one of a read, which a drop does not stop
    */
   public RunInfo hold(String job, @Nullable String reader, boolean continues) {
-    return metadata.submit(new HoldRun(job, checked(reader), continues));
+    RunInfo held = reader == null ? metadata.query(new FindHeldRun(job, continues)).run() : null;
+    return held != null ? held : metadata.submit(new HoldRun(job, checked(reader), continues));
   }
 
   public Renewal renew(String job, @Nullable String reader) {
@@ -59,6 +61,20 @@ public final class ReadLeases {
 
   public void release(String job, String reader) {
     metadata.submit(new ReleaseRun(job, checked(reader)));
+  }
+
+  /**
+   * Releases on another thread, as the caller's may be interrupted. A failure lets the hold lapse.
+   */
+  public void releaseSoon(String job, String reader) {
+    Thread.startVirtualThread(
+        () -> {
+          try {
+            release(job, reader);
+          } catch (Failure failure) {
+            LOG.debug("a hold on {} was not released: {}", job, failure.getMessage());
+          }
+        });
   }
 
   private void renewUntil(CountDownLatch closed, String job, @Nullable String reader) {

@@ -56,6 +56,14 @@ final class MergedIT {
       assertThat(marc.split("\u001D", -1)).hasSize(3);
       assertThat(marc).contains("Stacks\u001F5north", "Stacks\u001F5south", "(south)2");
 
+      try (Client client = cluster.connect("cluster.yaml")) {
+        String plain =
+            client.call(
+                ApiCall.get("datasets", "d", "merged").with("format", "marc"),
+                answer -> new String(answer.body().readAllBytes(), UTF_8));
+        assertThat(plain).isEqualTo(marc);
+      }
+
       try (Client client = cluster.connect("cluster.yaml");
           RecordsRead read =
               new RecordsRead(

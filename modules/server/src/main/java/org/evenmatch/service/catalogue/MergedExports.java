@@ -26,6 +26,12 @@ import org.jspecify.annotations.Nullable;
  * soon as its reader holds it, so the merged records are stored only as long as that hold.
  */
 public final class MergedExports {
+  /** The exports of everything that may be stored at once. Each is as large as its data set. */
+  private static final int MOST_WHOLE = 8;
+
+  /** The same for the exports of one source, or of changes. */
+  private static final int MOST_PARTIAL = 64;
+
   /** What a reader asks for. See {@link MergeFlow#ofPublished}. */
   public record Wanted(
       @Nullable Long since, @Nullable String source, List<String> prefer, String format) {}
@@ -66,16 +72,25 @@ public final class MergedExports {
     Long since = wanted.since();
     Catalogue needed =
         catalogue.trimBefore(since == null || since == 0 ? catalogue.latest().number() : since);
+    boolean whole = wanted.source() == null && (since == null || since == 0);
+    String group = RecordExports.MERGED + (whole ? " whole " : " partial ");
     StartRun start =
         new StartRun(
-            RecordExports.MERGED + " " + UUID.randomUUID(),
+            group + UUID.randomUUID(),
             RecordExports.MERGED,
             dataset,
             false,
             Wire.encode(new Request(needed, wanted)),
             InstantSource.system().millis());
+
     return exports.hold(
-        metadata.submit(new StartOnReferences(start, StoredCatalogue.references(needed))), reader);
+        metadata.submit(
+            new StartOnReferences(
+                start,
+                StoredCatalogue.references(needed),
+                group,
+                whole ? MOST_WHOLE : MOST_PARTIAL)),
+        reader);
   }
 
   public PartedExport open(RunInfo run) {
