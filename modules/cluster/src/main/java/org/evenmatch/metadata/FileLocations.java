@@ -42,11 +42,12 @@ public final class FileLocations {
   /** Catches up with a change of members. Every command that adds or removes one calls this. */
   void follow(MemberTable members) {
     requireCopies(members.tolerate() + 1);
+    drained.removeIf(node -> !members.contains(node));
     ledgers.keySet().stream()
         .filter(node -> !members.contains(node))
         .toList()
         .forEach(this::forgetHolder);
-    members.all().forEach(member -> ledgers.putIfAbsent(member.id(), NEW_LEDGER));
+    members.storage().forEach(member -> ledgers.putIfAbsent(member.id(), NEW_LEDGER));
   }
 
   /** Sets how many holders a new file needs: one more than the losses tolerated. */
