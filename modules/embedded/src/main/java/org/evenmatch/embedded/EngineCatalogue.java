@@ -206,7 +206,7 @@ public final class EngineCatalogue {
     if (limit < 1) {
       throw Failure.badInput("the limit must be at least 1, not " + limit);
     }
-    new WordSearch(searchable(), terms, after, limit).write(format, out);
+    new WordSearch(searchable(), terms, null, after, limit).write(format, out);
   }
 
   /**
