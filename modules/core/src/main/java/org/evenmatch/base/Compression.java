@@ -137,7 +137,7 @@ public final class Compression {
   }
 
   private static void unpack(byte[] source, int offset, int length, byte[] target) {
-    
+
     ZstdDecompressCtx kept = UNPACKERS.poll();
     ZstdDecompressCtx context = kept != null ? kept : new ZstdDecompressCtx();
     try {

@@ -20,6 +20,36 @@ public interface KnownRecords {
   /** Knows none, so that every record is parsed and gets its digest. */
   KnownRecords NONE = _ -> null;
 
+  /** The same for a source's first dump, in which rows of tables and JSON get digests too. */
+  KnownRecords FIRST_DUMP =
+      new KnownRecords() {
+        @Override
+        public @Nullable String idOf(byte[] digest) {
+          return null;
+        }
+
+        @Override
+        public RowFinder rowFinder() {
+          return _ -> null;
+        }
+      };
+
+  /** A stored row with its id in UTF-8, and the second half of its digest. */
+  record Row(byte[] id, long secondHalf) {}
+
+  /** Finds rows for one thread. It is quickest if they come in their stored order. */
+  interface RowFinder {
+    @Nullable Row find(long firstHalf);
+  }
+
+  /**
+   * Null if rows of tables and JSON get no digests. A digest adds a fifth to such a short record,
+   * which only a source that sends dumps repays.
+   */
+  default @Nullable RowFinder rowFinder() {
+    return null;
+  }
+
   /** The id of the stored record whose digest starts the array, if there is one. */
   @Nullable String idOf(byte[] digest);
 

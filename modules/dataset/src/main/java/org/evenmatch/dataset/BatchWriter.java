@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.atomic.AtomicReference;
@@ -103,8 +104,9 @@ public final class BatchWriter implements Consumer<RecordChunk>, AutoCloseable {
   }
 
   /** The records that it takes unparsed. */
-  public KnownRecords known() {
-    return reusable == null ? KnownRecords.NONE : reusable;
+  public KnownRecords known(boolean replaces) {
+    return Objects.requireNonNullElse(
+        reusable, replaces ? KnownRecords.FIRST_DUMP : KnownRecords.NONE);
   }
 
   /** Stores the index and waits for every file. */

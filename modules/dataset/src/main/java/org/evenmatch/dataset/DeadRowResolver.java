@@ -41,8 +41,9 @@ final class DeadRowResolver {
   private DeadRowResolver(FlowContext flow, List<Snapshot> snapshots) {
     this.flow = flow;
     this.batches = snapshots.stream().flatMap(each -> each.batches().stream()).toList();
-    this.replaced = snapshots.stream().flatMap(each -> ReplacedSources.of(each.batches()).stream()).toList();
-    
+    this.replaced =
+        snapshots.stream().flatMap(each -> ReplacedSources.of(each.batches()).stream()).toList();
+
     this.firstPiece = new int[batches.size() + 1];
     for (int i = 0; i < batches.size(); i++) {
       pieces.addAll(batches.get(i).pieces());
@@ -67,7 +68,8 @@ final class DeadRowResolver {
     return resolve(flow, List.of(snapshot)).getFirst();
   }
 
-  private static List<List<List<SnapshotPart.Piece>>> resolve(FlowContext flow, List<Snapshot> snapshots) {
+  private static List<List<List<SnapshotPart.Piece>>> resolve(
+      FlowContext flow, List<Snapshot> snapshots) {
     DeadRowResolver resolver = new DeadRowResolver(flow, snapshots);
     int[] starts = new int[snapshots.size() + 1];
     List<List<Integer>> groups = new ArrayList<>();
@@ -79,11 +81,10 @@ final class DeadRowResolver {
       resolver.run(resolver.bundle(groups));
     }
     return IntStream.range(0, snapshots.size())
-        .mapToObj(i -> IntStream.range(starts[i], starts[i + 1]).mapToObj(resolver::livePieces).toList())
+        .mapToObj(
+            i -> IntStream.range(starts[i], starts[i + 1]).mapToObj(resolver::livePieces).toList())
         .toList();
   }
-
-  
 
   private List<SnapshotPart.Piece> livePieces(int batch) {
     return pieces.subList(firstPiece[batch], firstPiece[batch + 1]).stream()
@@ -92,7 +93,9 @@ final class DeadRowResolver {
   }
 
   /** The groups of overlapping batches that may have dead rows, each from oldest to latest. */
-  private List<List<Integer>> groups(int firstBatch, int endBatch) { List<Integer> byFirstId = IntStream.range(firstBatch, endBatch)
+  private List<List<Integer>> groups(int firstBatch, int endBatch) {
+    List<Integer> byFirstId =
+        IntStream.range(firstBatch, endBatch)
             .filter(i -> batches.get(i).ids() != null)
             .boxed()
             .sorted(Comparator.comparing(i -> ids(i).first(), Arrays::compareUnsigned))

@@ -65,7 +65,8 @@ record DiffFields(@Nullable List<String> names) {
           text.write(labels[field]);
           text.writeVar(column.count(row));
           for (int value = column.rowStarts()[row]; value < column.rowStarts()[row + 1]; value++) {
-            text.writeSized(column.bytes(), column.start(value), column.length(value));
+            text.writeVar(column.length(value));
+            text.writeValue(column.bytes(), column.start(value), column.length(value));
           }
         }
       }

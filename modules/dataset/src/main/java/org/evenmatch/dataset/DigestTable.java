@@ -13,6 +13,9 @@ import java.util.concurrent.ThreadLocalRandom;
 final class DigestTable {
   static final int ABSENT = -1;
 
+  /** The bits of a second half that count when a whole digest is sought. */
+  private static final long WHOLE = -1;
+
   private final MemorySegment digests;
 
   /** Open addressing. A slot is 0, or its row plus one beneath some bits of that row's digest. */
@@ -44,8 +47,8 @@ final class DigestTable {
         halves.length);
     for (int i = 0; i < halves.length; i += 2) {
       if ((halves[i] | halves[i + 1]) != 0) {
-        int entry = ((int) halves[i + 1] & ~rowMask) | (firstRow + i / 2 + 1);
-        long slot = slotOf(halves[i], halves[i + 1]);
+        int entry = ((int) halves[i] & ~rowMask) | (firstRow + i / 2 + 1);
+        long slot = slotOf(halves[i], halves[i + 1], WHOLE);
         // Of equal rows the later one is probably the live one.
         if ((entryAt(slot) & rowMask) < (entry & rowMask)) {
           slots.setAtIndex(ValueLayout.JAVA_INT_UNALIGNED, slot, entry);
@@ -56,16 +59,31 @@ final class DigestTable {
 
   /** A row with this digest, or {@link #ABSENT}. It tries {@code guess} first. */
   int find(long high, long low, int guess) {
-    return guess < rows && has(guess, high, low)
+    return find(high, low, WHOLE, guess);
+  }
+
+  /** The same by the first half alone. */
+  int find(long high, int guess) {
+    return find(high, 0, 0, guess);
+  }
+
+  long lowOf(int row) {
+    return digests.getAtIndex(ValueLayout.JAVA_LONG_UNALIGNED, 2L * row + 1);
+  }
+
+  private int find(long high, long low, long lowBits, int guess) {
+    return guess < rows && has(guess, high, low, lowBits)
         ? guess
-        : (entryAt(slotOf(high, low)) & rowMask) - 1;
+        : (entryAt(slotOf(high, low, lowBits)) & rowMask) - 1;
   }
 
   /** The slot that has the digest, or else the empty one that would take it. */
-  private long slotOf(long high, long low) {
+  private long slotOf(long high, long low, long lowBits) {
+
     long slot = Math.unsignedMultiplyHigh(high * scatter, slotCount);
     for (int entry; (entry = entryAt(slot)) != 0; slot = slot + 1 == slotCount ? 0 : slot + 1) {
-      if (((entry ^ (int) low) & ~rowMask) == 0 && has((entry & rowMask) - 1, high, low)) {
+      if (((entry ^ (int) high) & ~rowMask) == 0
+          && has((entry & rowMask) - 1, high, low, lowBits)) {
         break;
       }
     }
@@ -76,8 +94,8 @@ final class DigestTable {
     return slots.getAtIndex(ValueLayout.JAVA_INT_UNALIGNED, slot);
   }
 
-  private boolean has(int row, long high, long low) {
+  private boolean has(int row, long high, long low, long lowBits) {
     return digests.getAtIndex(ValueLayout.JAVA_LONG_UNALIGNED, 2L * row) == high
-        && digests.getAtIndex(ValueLayout.JAVA_LONG_UNALIGNED, 2L * row + 1) == low;
+        && (lowOf(row) & lowBits) == low;
   }
 }

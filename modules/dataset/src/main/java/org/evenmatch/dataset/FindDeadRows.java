@@ -1,12 +1,12 @@
 package org.evenmatch.dataset;
 
-import java.util.stream.IntStream;
 import it.unimi.dsi.fastutil.chars.CharArrayList;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSource;
@@ -23,14 +23,15 @@ record FindDeadRows(List<List<Member>> groups, int slice, int slices) implements
    *
    * @param toScan by number, the segments in which this task looks for rows of replaced sources
    * @param omitted by segment, the rows that the batch omits, as far as this task passes them on
- * @param displaces whether an entry of the batch overrides one of its own rows
- */
+   * @param displaces whether an entry of the batch overrides one of its own rows
+   */
   record Member(
       List<IndexFile> index,
       int[] segmentStarts,
       ReplacedSources replaced,
       Map<Integer, Segment> toScan,
-      Map<Integer, DeadRows> omitted, boolean displaces) {
+      Map<Integer, DeadRows> omitted,
+      boolean displaces) {
     static Member of(Batch batch, ReplacedSources replaced, int slice, int slices) {
       Map<Integer, Segment> toScan = new TreeMap<>();
       for (int i = slice; replaced.any() && i < batch.segments().size(); i += slices) {
@@ -45,7 +46,9 @@ record FindDeadRows(List<List<Member>> groups, int slice, int slices) implements
           HashRange.slice(slice, slices).filesOf(batch.index()),
           batch.segmentStarts(),
           replaced,
-          toScan, omitted, batch.displaced() > 0);
+          toScan,
+          omitted,
+          batch.displaced() > 0);
     }
 
     Stream<FileRef> files() {
@@ -87,7 +90,8 @@ record FindDeadRows(List<List<Member>> groups, int slice, int slices) implements
       }
       IndexMerge.run(
           files,
-          group.stream().map(Member::index).toList(), skimmed(group),
+          group.stream().map(Member::index).toList(),
+          skimmed(group),
           HashRange.slice(slice, slices),
           (_, member, position, latest) -> {
             if (!latest && IndexFile.holdsRow(position)) {
@@ -115,7 +119,8 @@ record FindDeadRows(List<List<Member>> groups, int slice, int slices) implements
   private static int skimmed(List<Member> group) {
     long all = group.stream().mapToLong(member -> IndexFile.entriesOf(member.index())).sum();
     return IntStream.range(0, group.size())
-        .filter(i -> !group.get(i).displaces() && 2 * IndexFile.entriesOf(group.get(i).index()) > all)
+        .filter(
+            i -> !group.get(i).displaces() && 2 * IndexFile.entriesOf(group.get(i).index()) > all)
         .findFirst()
         .orElse(IndexMerge.NONE);
   }

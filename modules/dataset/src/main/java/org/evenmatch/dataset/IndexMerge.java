@@ -9,7 +9,7 @@ import org.evenmatch.files.FileSource;
 final class IndexMerge {
   static final int NONE = -1;
 
-private static final int BUFFER_BYTES = 4 << 20;
+  private static final int BUFFER_BYTES = 4 << 20;
   private static final int READS_AT_ONCE = 16;
 
   /**
@@ -37,8 +37,12 @@ private static final int BUFFER_BYTES = 4 << 20;
    * @param skimmed the place of that index, or {@link #NONE}
    */
   static void run(
-      FileSource files, List<List<IndexFile>> indexes, int skimmed, HashRange range, Visitor visitor) {
-    
+      FileSource files,
+      List<List<IndexFile>> indexes,
+      int skimmed,
+      HashRange range,
+      Visitor visitor) {
+
     int bufferBytes = BUFFER_BYTES / Math.max(1, indexes.size());
     List<IndexCursor> cursors =
         IntStream.range(0, indexes.size())

@@ -55,7 +55,7 @@ final class LoserTree {
   /** Plays the matches on the winner's way to the root again. */
   private void replay() {
     int player = players[0];
-    
+
     long key = cursors[player].high;
     for (int node = (player + cursors.length) >>> 1; node > 0; node >>>= 1) {
       int other = players[node];

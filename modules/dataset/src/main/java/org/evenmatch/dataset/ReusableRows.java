@@ -5,11 +5,13 @@ import java.lang.foreign.ValueLayout;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import org.evenmatch.base.ByteReader;
 import org.evenmatch.base.ByteWriter;
@@ -31,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * lists them.
  */
 public final class ReusableRows implements KnownRecords, AutoCloseable {
-  /** A segment is decoded in full only if one in so many of its rows lacks a reader's digest. */
+  /** Originals are decoded only if one in so many rows of a segment lacks a reader's digest. */
   private static final int RARE = 16;
 
   /**
@@ -50,6 +52,13 @@ public final class ReusableRows implements KnownRecords, AutoCloseable {
   private final MemorySegment[] ids;
 
   private final Map<String, Double> meanBytes = new HashMap<>();
+
+  /** The rows that have readers' digests. */
+  private final AtomicLong digested = new AtomicLong();
+
+  /** Whether any row is known by the digest of its content. */
+  private volatile boolean byContent;
+
   private volatile boolean finding = true;
 
   private ReusableRows(
@@ -110,15 +119,33 @@ public final class ReusableRows implements KnownRecords, AutoCloseable {
   @Override
   public @Nullable String idOf(byte[] digest) {
     int row = table.find(ByteReader.longAt(digest, 0), ByteReader.longAt(digest, Long.BYTES), 0);
-    if (row == DigestTable.ABSENT) {
+    return row == DigestTable.ABSENT ? null : new String(idAt(row), StandardCharsets.UTF_8);
+  }
+
+  /** Rows that were stored without digests never get any, so making them would be in vain. */
+  @Override
+  public @Nullable RowFinder rowFinder() {
+    if (RARE * digested.get() < rows()) {
       return null;
     }
+    int[] guess = {0};
+    return high -> {
+      int row = table.find(high, guess[0]);
+      // Half a digest may equal that of a row's content.
+      if (row == DigestTable.ABSENT || ids[Batch.segmentOf(starts, row)] == null) {
+        return null;
+      }
+      guess[0] = row + 1;
+      return new Row(idAt(row), table.lowOf(row));
+    };
+  }
+
+  private byte[] idAt(int row) {
     int segment = Batch.segmentOf(starts, row);
     long text = Integer.BYTES * (offers.get(segment).segment().rows() + 1L);
     int start = ids[segment].getAtIndex(ValueLayout.JAVA_INT_UNALIGNED, row - starts[segment]);
     int end = ids[segment].getAtIndex(ValueLayout.JAVA_INT_UNALIGNED, row - starts[segment] + 1L);
-    byte[] id = ids[segment].asSlice(text + start, end - start).toArray(ValueLayout.JAVA_BYTE);
-    return new String(id, StandardCharsets.UTF_8);
+    return ids[segment].asSlice(text + start, end - start).toArray(ValueLayout.JAVA_BYTE);
   }
 
   /** Whether the latest chunk had enough stored rows to be worth reading where they are known. */
@@ -133,14 +160,20 @@ public final class ReusableRows implements KnownRecords, AutoCloseable {
 
   /** For each entry of a chunk, the number of an equal row or {@link DigestTable#ABSENT}. */
   int[] find(RecordChunk chunk) {
-    long[] halves = digests(chunk, true);
+    RowDigests digests = new RowDigests(chunk);
+    long[] halves = new long[2];
     int[] rows = new int[chunk.rows()];
     int found = 0;
     for (int i = 0, guess = 0; i < rows.length; i++) {
-      rows[i] =
-          chunk.deletions().get(i)
-              ? DigestTable.ABSENT
-              : table.find(halves[2 * i], halves[2 * i + 1], guess);
+      rows[i] = DigestTable.ABSENT;
+      if (digests.ofReader(i, halves, 0)) {
+        rows[i] = table.find(halves[0], halves[1], guess);
+      }
+      if (rows[i] == DigestTable.ABSENT && byContent && !chunk.deletions().get(i)) {
+        digests.ofContent(i, halves, 0);
+        rows[i] = table.find(halves[0], halves[1], guess);
+      }
+
       if (rows[i] != DigestTable.ABSENT) {
         guess = rows[i] + 1;
         found++;
@@ -207,13 +240,27 @@ public final class ReusableRows implements KnownRecords, AutoCloseable {
   private boolean read(int offer) {
     Segment segment = offers.get(offer).segment();
     RecordChunk chunk;
-    boolean whole;
+    long[] halves = new long[2 * segment.rows()];
     try {
-      // Only records with originals have readers' digests.
-      boolean plain = segment.originals() == null;
-      chunk = segment.read(files, name -> plain || name.equals(DIGESTS));
-      whole = RARE * (chunk.rows() - chunk.field(DIGESTS).values()) >= chunk.rows();
-      chunk = whole && !plain ? segment.read(files, _ -> true) : chunk;
+      chunk = segment.read(files, DIGESTS::equals);
+      RowDigests given = new RowDigests(chunk);
+      BitSet others = new BitSet();
+      for (int row = 0; row < chunk.rows(); row++) {
+        if (!given.ofReader(row, halves, row)) {
+          others.set(row);
+        }
+      }
+      if (segment.originals() == null
+          ? !others.isEmpty()
+          : RARE * others.cardinality() >= chunk.rows()) {
+        RowDigests made = new RowDigests(segment.read(files, _ -> true, others));
+        for (int i = 0, row = others.nextSetBit(0); row >= 0; row = others.nextSetBit(row + 1)) {
+          made.ofContent(i++, halves, row);
+        }
+        byContent = true;
+      }
+      digested.addAndGet(chunk.rows() - others.cardinality());
+
     } catch (Failure _) {
       Waits.checkInterrupt();
       return false;
@@ -232,34 +279,39 @@ public final class ReusableRows implements KnownRecords, AutoCloseable {
       MemorySegment.copy(
           column.bytes(), 0, ids[offer], ValueLayout.JAVA_BYTE, text, column.byteSize());
     }
-    table.add(starts[offer], digests(chunk, whole));
+    table.add(starts[offer], halves);
     return true;
   }
 
-  /**
-   * Two halves for each row: of its reader's digest, or else of a SHA-256 of its id and all its
-   * values.
-   *
-   * @param whole whether the chunk has all its values; if not, a row without a reader's digest gets
-   *     zeros
-   */
-  private static long[] digests(RecordChunk chunk, boolean whole) {
-    Column given = chunk.field(DIGESTS);
-    DiffFields.Digests ofContent = new DiffFields.Digests(DiffFields.of(null), chunk);
-    ByteWriter digest = new ByteWriter();
-    long[] halves = new long[2 * chunk.rows()];
-    for (int row = 0; row < chunk.rows(); row++) {
-      digest.truncate(0);
-      if (given.count(row) > 0) {
-        digest.write(given.bytes(), given.start(given.rowStarts()[row]), DIGEST_BYTES);
-      } else if (whole) {
-        ofContent.write(row, digest);
-      } else {
-        continue;
-      }
-      halves[2 * row] = ByteReader.longAt(digest.array(), 0);
-      halves[2 * row + 1] = ByteReader.longAt(digest.array(), Long.BYTES);
+  /** Writes a row's digest as the two halves at some place of an array. */
+  private static final class RowDigests {
+    private final Column given;
+    private final DiffFields.Digests content;
+    private final ByteWriter made = new ByteWriter();
+
+    RowDigests(RecordChunk chunk) {
+      given = chunk.field(DIGESTS);
+      content = new DiffFields.Digests(DiffFields.of(null), chunk);
     }
-    return halves;
+
+    /** Returns false if its reader gave it none. */
+    boolean ofReader(int row, long[] halves, int place) {
+      if (given.count(row) > 0) {
+        split(given.bytes(), given.start(given.rowStarts()[row]), halves, place);
+      }
+      return given.count(row) > 0;
+    }
+
+    /** From a SHA-256 of its id and all its values. */
+    void ofContent(int row, long[] halves, int place) {
+      made.truncate(0);
+      content.write(row, made);
+      split(made.array(), 0, halves, place);
+    }
+
+    private static void split(byte[] bytes, int start, long[] halves, int place) {
+      halves[2 * place] = ByteReader.longAt(bytes, start);
+      halves[2 * place + 1] = ByteReader.longAt(bytes, start + Long.BYTES);
+    }
   }
 }

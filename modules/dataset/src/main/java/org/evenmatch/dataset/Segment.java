@@ -1,8 +1,5 @@
 package org.evenmatch.dataset;
 
-import org.evenmatch.record.Originals;
-import java.util.function.Function;
-import java.util.Objects;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -11,6 +8,8 @@ import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.evenmatch.base.ByteReader;
 import org.evenmatch.base.ByteWriter;
@@ -20,6 +19,7 @@ import org.evenmatch.files.FileSink;
 import org.evenmatch.files.FileSource;
 import org.evenmatch.record.Column;
 import org.evenmatch.record.FieldNames;
+import org.evenmatch.record.Originals;
 import org.evenmatch.record.RecordChunk;
 import org.jspecify.annotations.Nullable;
 
@@ -158,8 +158,6 @@ public record Segment(
         : originals.read(files, file, offset() + columnBytes(), needed);
   }
 
-  
-
   /** Like {@link #read}, but only of the sample if the segment has one. */
   RecordChunk readSample(FileSource files, Predicate<String> wanted) {
     FileSource source = openColumns(files);
@@ -177,11 +175,17 @@ public record Segment(
     return decode(
         (_, offset, length) -> Arrays.copyOfRange(sample, offset, offset + length),
         Integer.BYTES,
-        new ByteReader(sample).readInt(), wanted, Column::readFrom);
+        new ByteReader(sample).readInt(),
+        wanted,
+        Column::readFrom);
   }
 
   private RecordChunk decode(
-      FileSource source, int start, int headerLength, Predicate<String> wanted, Function<ByteReader, Column> reader) {
+      FileSource source,
+      int start,
+      int headerLength,
+      Predicate<String> wanted,
+      Function<ByteReader, Column> reader) {
     ByteReader header = new ByteReader(source.read(file, start, headerLength));
     StoredFiles.checkVersion(file, header.readByte(), VERSION);
     List<Frame> frames = new ArrayList<>();
@@ -203,8 +207,9 @@ public record Segment(
   }
 
   /** Frames that lie close are read together, since each read may be a call to another node. */
-  private List<Column> readColumns(FileSource source, List<Frame> frames, Function<ByteReader, Column> reader) {
-ByteWriter buffer = new ByteWriter();
+  private List<Column> readColumns(
+      FileSource source, List<Frame> frames, Function<ByteReader, Column> reader) {
+    ByteWriter buffer = new ByteWriter();
     List<Column> columns = new ArrayList<>();
     for (int first = 0, end = 1; first < frames.size(); first = end++) {
       int offset = frames.get(first).offset();
@@ -215,7 +220,9 @@ ByteWriter buffer = new ByteWriter();
       }
       byte[] bytes = source.read(file, offset, frames.get(end - 1).end() - offset);
       for (Frame frame : frames.subList(first, end)) {
-        columns.add(reader.apply(Compression.decompress(bytes, frame.offset() - offset, frame.length(), buffer)));
+        columns.add(
+            reader.apply(
+                Compression.decompress(bytes, frame.offset() - offset, frame.length(), buffer)));
       }
     }
     return columns;

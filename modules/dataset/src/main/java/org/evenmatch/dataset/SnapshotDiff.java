@@ -73,10 +73,11 @@ public final class SnapshotDiff {
       long mostRecords) {
     FlowContext own = new PrefixedFlowContext(flow, name);
     ChangedBatches batches = ChangedBatches.of(before, after);
-    List<List<SnapshotPart.Piece>> sides = DeadRowResolver.settleEach(own, List.of(batches.before(), batches.after()));
+    List<List<SnapshotPart.Piece>> sides =
+        DeadRowResolver.settleEach(own, List.of(batches.before(), batches.after()));
     List<SnapshotPart.Piece> earlier = sides.getFirst();
     List<SnapshotPart.Piece> later = sides.getLast();
-    
+
     long growth = rows(later) - rows(earlier);
     if (Math.abs(growth) > mostRecords) {
       return Optional.empty();

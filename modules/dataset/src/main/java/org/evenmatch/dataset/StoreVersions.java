@@ -3,7 +3,6 @@ package org.evenmatch.dataset;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.evenmatch.base.Packed;
 import org.evenmatch.files.FileSource;
@@ -87,7 +86,6 @@ record StoreVersions(int task, List<DiffPiece> pieces, DiffFields fields, int ke
         RecordChunk chunk = pieces.get(piece).segment().read(files, fields::has, wanted);
         HashVersions.Rows rows = new HashVersions.Rows(piece, wanted.stream().toArray(), chunk);
         sides.forEach(side -> side.take(rows));
-
       }
     }
     sides.forEach(side -> side.joiner.flush());

@@ -19,7 +19,8 @@ class RowPickerTest {
     for (int trial = 0; trial < 500; trial++) {
       List<List<String>> rows = Stream.generate(this::row).limit(random.nextInt(100)).toList();
       int oneIn = 1 + random.nextInt(30);
-      int[] some = IntStream.range(0, rows.size()).filter(_ -> random.nextInt(oneIn) == 0).toArray();
+      int[] some =
+          IntStream.range(0, rows.size()).filter(_ -> random.nextInt(oneIn) == 0).toArray();
       ByteWriter written = new ByteWriter();
       Column.of(rows).writeTo(written);
 

@@ -1,11 +1,11 @@
 package org.evenmatch.match;
 
-import org.evenmatch.task.FlowContext;
 import java.util.List;
 import org.evenmatch.analysis.BlockTotals;
 import org.evenmatch.analysis.OwnedPairs;
 import org.evenmatch.analysis.SubBlock;
 import org.evenmatch.analysis.change.Mix;
+import org.evenmatch.task.FlowContext;
 
 /**
  * Weighs the rest of a change round against a full job, once the round's tiles are counted. Both

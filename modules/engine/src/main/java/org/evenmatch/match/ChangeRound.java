@@ -113,7 +113,8 @@ public record ChangeRound(
             (long) (Math.min(1, NEIGHBOURS * share) * PassInput.entryBytes(job, snapshot)),
             0,
             filter,
-            parent.blocksByKey(), new BreakEven(found, LightCosts.of(job.model())));
+            parent.blocksByKey(),
+            new BreakEven(found, LightCosts.of(job.model())));
     return MatchPass.run(
         flow,
         job,

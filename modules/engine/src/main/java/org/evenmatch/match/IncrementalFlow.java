@@ -1,11 +1,10 @@
 package org.evenmatch.match;
 
 import java.util.LinkedHashSet;
-import java.util.Set;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
-import java.util.stream.Stream;
+import java.util.Set;
 import org.evenmatch.dataset.Snapshot;
 import org.evenmatch.dataset.SnapshotDiff;
 import org.evenmatch.files.FileRef;
@@ -82,17 +81,17 @@ public record IncrementalFlow(MatchFlow full, Parent parent, Limits limits) impl
       return full.because(worn.get()).run(flow);
     }
 
-    
     // A warning that names keyless batches depends on how the records lie in batches.
     boolean same = diff.isEmpty() && (diff.hasSameBatches() || found().keyless().count() == 0);
     MatchPass whole;
     try {
       whole = same ? reuse(flow, manifest, analysis) : applyChanges(flow, manifest, analysis, diff);
     } catch (BreakEven.Passed _) {
-      return full.because("the changes since %s touch most pairs of its largest blocks".formatted(parent.id())).run(flow);
+      return full.because(
+              "the changes since %s touch most pairs of its largest blocks".formatted(parent.id()))
+          .run(flow);
     }
-    
-    
+
     FileRef analysisFile = same ? saved.file() : whole.analysis().save(flow.sink());
     return MatchResult.commit(
         flow,
@@ -121,7 +120,8 @@ public record IncrementalFlow(MatchFlow full, Parent parent, Limits limits) impl
     Stage<Boolean> intact = check(flow, manifest, analysis, false);
     Manifest weighed = Reweighing.run(flow, full.yaml(), manifest);
     intact.await();
-    return new MatchPass(weighed,
+    return new MatchPass(
+        weighed,
         new Histogram(outcomes()),
         0,
         found().withoutWork(OlderMarc.lacking(full.job(), full.snapshot().marcSources())),
@@ -141,7 +141,8 @@ public record IncrementalFlow(MatchFlow full, Parent parent, Limits limits) impl
     CoverageCheck.requireEqual(
         "pairs of all layers", round.findings().pairs(), manifest.histogram(outcomes()).pairs());
     intact.await();
- return new MatchPass(manifest, round.gone(), round.heavyCopies(), round.findings(), round.analysis());
+    return new MatchPass(
+        manifest, round.gone(), round.heavyCopies(), round.findings(), round.analysis());
   }
 
   /** Starts to read the inherited files that no other stage reads through. */

@@ -40,7 +40,8 @@ record PassInput(
     long bytes,
     int sampleRate,
     KeyFilter.@Nullable Stored filter,
-    Map<Key, StoredBlock> stored, @Nullable BreakEven breakEven) {
+    Map<Key, StoredBlock> stored,
+    @Nullable BreakEven breakEven) {
   /** A change round's stages and decisions begin with this, so that a full job can follow it. */
   static final String CHANGE_PREFIX = "change-";
 
@@ -94,7 +95,9 @@ record PassInput(
         code.share(flow),
         entryBytes(job, snapshot),
         withFields ? 0 : Math.clamp(snapshot.rows() / PREVIEW_SAMPLE, 1, Integer.MAX_VALUE),
-        null, Map.of(), null);
+        null,
+        Map.of(),
+        null);
   }
 
   /** About what the entries of a whole snapshot take. */

@@ -79,7 +79,8 @@ public final class NextLayer {
       pairs.subtract(gone);
     }
     long inherited = pairs.pairs();
-    Manifest whole = Manifests.stack(below, masking.await(), layer, pairs.addEncoded(came.encode()));
+    Manifest whole =
+        Manifests.stack(below, masking.await(), layer, pairs.addEncoded(came.encode()));
     if (readsParts() || gone.pairs() > 0) {
       MaskCheck.run(flow, whole.sources().subList(0, below.parts().size()), inherited);
     }

@@ -1,6 +1,5 @@
 package org.evenmatch.match.layer;
 
-import java.util.function.Consumer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -12,6 +11,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.DoubleStream;
@@ -106,7 +106,8 @@ public final class LayeredHistory {
     night(changes, 0.25, spoil);
   }
 
-  private void night(int changes, double deleted, Consumer<SortedMap<String, Map<String, List<String>>>> spoil) {
+  private void night(
+      int changes, double deleted, Consumer<SortedMap<String, Map<String, List<String>>>> spoil) {
     SortedMap<String, Map<String, List<String>>> went = new TreeMap<>();
     SortedMap<String, Map<String, List<String>>> came = new TreeMap<>();
     for (int number : random.ints(changes, 0, size * 5 / 4).distinct().toArray()) {
@@ -124,7 +125,7 @@ public final class LayeredHistory {
     full = runInFull();
     Manifest layer = came.isEmpty() ? null : cutOut(full(), came.keySet());
     spoil.accept(went);
-Snapshot old = store(went);
+    Snapshot old = store(went);
     layered =
         inFlow(
             flow ->

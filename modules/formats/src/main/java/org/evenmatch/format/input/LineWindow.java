@@ -67,6 +67,15 @@ public final class LineWindow {
     }
   }
 
+  /** The first line feed or carriage return from here. */
+  public int lineEnd(int from) {
+    int at = find(from, 0, 0);
+    while (bytes[at] != '\n' && bytes[at] != '\r') {
+      at = find(at + 1, 0, 0);
+    }
+    return at;
+  }
+
   /** A word of eight such bytes. */
   public static long repeated(int ascii) {
     return 0x0101010101010101L * ascii;

@@ -1,5 +1,7 @@
 package org.evenmatch.format.json;
 
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.CharBuffer;
@@ -17,6 +19,7 @@ import org.evenmatch.format.chunk.ChunkBuilder;
 import org.evenmatch.format.chunk.ChunkBuilder.Field;
 import org.evenmatch.format.chunk.RecordIds;
 import org.evenmatch.format.chunk.TypedNumbers;
+import org.evenmatch.format.chunk.UnchangedRows;
 import org.evenmatch.format.chunk.Utf8Check;
 import org.evenmatch.format.input.LineReader;
 import org.evenmatch.format.input.LineWindow;
@@ -39,6 +42,11 @@ public final class JsonLinesReader {
   private final ChunkBuilder records;
   private final ReadOptions options;
 
+  /** The shapes of the names that the full parser has met in its line. */
+  private final LongSet lineShapes = new LongOpenHashSet();
+
+  private @Nullable UnchangedRows unchanged;
+
   public JsonLinesReader(ChunkBuilder records, ReadOptions options) {
     this.options = options;
     this.records = records;
@@ -51,23 +59,44 @@ public final class JsonLinesReader {
     long lines = piece.state().count();
     if (lines == 0
         && isDocument(JsonLines.head(UnpackedInput.textOf(piece, peek.head())), piece.format())) {
-      JsonLines.readDocument(UnpackedInput.textOf(piece, in), records, json -> end(record(json)));
+      JsonLines.readDocument(
+          UnpackedInput.textOf(piece, in),
+          records,
+          json -> {
+            record(json);
+            end(0);
+          });
       return null;
     }
+    unchanged = UnchangedRows.of(piece, records);
     if (!piece.isUtf8(peek.firstByte())) {
       return readLines(new LineReader(UnpackedInput.textOf(piece, in), lines));
     }
     LineWindow window = new LineWindow(in);
-    PlainJson plain = new PlainJson(window, records);
+    PlainJson plain = new PlainJson(window, records, this::shapeOf);
     boolean goesOn = true;
     while (goesOn && window.advance()) {
       while (goesOn && window.start < window.limit) {
-        goesOn = readLine(window, plain, lines + 1);
+        goesOn = passLine(window) || readLine(window, plain, lines + 1);
         lines += goesOn ? 1 : 0;
       }
     }
     return readLines(
         new LineReader(UnpackedInput.decoded(window.rest(), StandardCharsets.UTF_8), lines));
+  }
+
+  /** Begins the window's next line, and takes it if it is known. */
+  private boolean passLine(LineWindow window) {
+    if (unchanged == null) {
+      return false;
+    }
+    int end = window.lineEnd(window.start);
+    unchanged.begin(window.bytes, window.start, end);
+    if (window.afterLineEnd(end) < 0 || !unchanged.pass()) {
+      return false;
+    }
+    window.start = window.afterLineEnd(end);
+    return true;
   }
 
   /** Takes the window's next line, unless it is not UTF-8 or ends in a carriage return alone. */
@@ -76,17 +105,15 @@ public final class JsonLinesReader {
     int end = plain.stage();
     boolean staged = end >= 0;
     if (!staged) {
-      end = start;
-      while (window.bytes[end] != '\n' && window.bytes[end] != '\r') {
-        end++;
-      }
+      end = window.lineEnd(start);
+
       if (window.afterLineEnd(end) < 0 || !Utf8Check.isValid(window.bytes, start, end)) {
         return false;
       }
     }
     try {
       if (staged) {
-        end(records);
+        end(plain.shape());
       } else {
         CharBuffer line =
             CharBuffer.wrap(
@@ -117,19 +144,37 @@ public final class JsonLinesReader {
   }
 
   private ReaderState readLines(LineReader lines) throws IOException {
-    JsonLines.read(lines, records, this::add);
+    JsonLines.read(lines, records, this::addDecoded);
     return records.state(lines.lineEnds(), null, null);
   }
 
   private void add(CharBuffer line) {
-    end(JsonLines.parse(line, this::record));
+    lineShapes.clear();
+    JsonLines.parse(line, this::record);
+    end(lineShapes.longStream().sum());
   }
 
-  private static void end(ChunkBuilder staged) {
+  private void addDecoded(CharBuffer line) {
+    if (unchanged != null) {
+      byte[] utf8 = line.toString().getBytes(StandardCharsets.UTF_8);
+      unchanged.begin(utf8, 0, utf8.length);
+    }
+    add(line);
+  }
+
+  private long shapeOf(String name) {
+    return unchanged == null ? 0 : unchanged.shapeOf(name);
+  }
+
+  private void end(long shape) {
     try {
-      staged.endRecord();
+      if (unchanged == null) {
+        records.endRecord();
+      } else {
+        unchanged.endRecord(shape);
+      }
     } catch (BadRecord e) {
-      throw staged.ofStaged(e);
+      throw records.ofStaged(e);
     }
   }
 
@@ -203,6 +248,7 @@ public final class JsonLinesReader {
     }
     Field field = records.field(name);
     records.spelled(field, path);
+    lineShapes.add(shapeOf(name));
     switch (token) {
       case START_ARRAY -> {
         for (JsonToken next = json.nextToken();

@@ -3,10 +3,12 @@ package org.evenmatch.format.json;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.ToLongFunction;
 import org.evenmatch.format.BadRecord;
 import org.evenmatch.format.InputLimits;
 import org.evenmatch.format.chunk.ChunkBuilder;
 import org.evenmatch.format.chunk.ChunkBuilder.Field;
+import org.evenmatch.format.chunk.UnchangedRows;
 import org.evenmatch.format.chunk.Utf8Check;
 import org.evenmatch.format.input.LineWindow;
 import org.jspecify.annotations.Nullable;
@@ -28,10 +30,12 @@ final class PlainJson {
     final byte[] quoted;
     final String name;
     final Field field;
+    final long shape;
     long lastLine;
     @Nullable Key next;
 
-    Key(String quoted, Field field) {
+    Key(String quoted, Field field, long shape) {
+      this.shape = shape;
       this.quoted = quoted.getBytes(StandardCharsets.UTF_8);
       name = quoted.substring(1, quoted.length() - 1);
       this.field = field;
@@ -43,13 +47,21 @@ final class PlainJson {
   private final Key beforeFirst;
   private final LineWindow window;
   private final byte[] bytes;
+  private final ToLongFunction<String> shapes;
   private long line;
+  private long shape;
 
-  PlainJson(LineWindow window, ChunkBuilder records) {
+  PlainJson(LineWindow window, ChunkBuilder records, ToLongFunction<String> shapes) {
+    this.shapes = shapes;
     this.window = window;
     bytes = window.bytes;
     this.records = records;
-    beforeFirst = new Key("\"\"", records.id());
+    beforeFirst = new Key("\"\"", records.id(), 0);
+  }
+
+  /** The staged line's shape, as {@link UnchangedRows} has it. */
+  long shape() {
+    return shape;
   }
 
   /**
@@ -58,6 +70,7 @@ final class PlainJson {
    */
   int stage() {
     line++;
+    shape = 0;
     try {
       int end = object(window.start);
       if (end != NOT_PLAIN
@@ -80,6 +93,7 @@ final class PlainJson {
         break;
       }
       key.lastLine = line;
+      shape += key.shape;
       records.spelled(key.field, key.name);
       at = after(':', at + key.quoted.length);
       at = is('[', at) ? list(key.field, at) : value(key.field, at);
@@ -110,9 +124,11 @@ final class PlainJson {
   /** A name that holds an object is no field, so it must not become one. */
   private @Nullable Key newKey(String quoted, int colon) {
     int value = after(':', colon);
-    return value == NOT_PLAIN || is('{', value)
-        ? null
-        : new Key(quoted, records.field(quoted.substring(1, quoted.length() - 1)));
+    if (value == NOT_PLAIN || is('{', value)) {
+      return null;
+    }
+    String name = quoted.substring(1, quoted.length() - 1);
+    return new Key(quoted, records.field(name), shapes.applyAsLong(name));
   }
 
   private int list(Field field, int start) {

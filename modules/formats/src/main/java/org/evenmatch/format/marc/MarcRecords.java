@@ -17,6 +17,7 @@ import org.evenmatch.format.ReadOptions;
 import org.evenmatch.format.RejectedRecord;
 import org.evenmatch.format.chunk.ChunkBuilder;
 import org.evenmatch.format.marc.MarcRecord.Syntax;
+import org.evenmatch.record.KnownRecords;
 import org.evenmatch.record.LossyOriginals;
 import org.evenmatch.record.Originals;
 import org.evenmatch.record.Text;
@@ -36,6 +37,9 @@ public final class MarcRecords {
 
   /** Each continuation derives the row anew, from all fields so far. This bounds their sum. */
   private static final long MOST_DERIVED_FIELDS = 50_000_000;
+
+  /** A mark that no search tries, so that a lossy original is parsed and reported at each load. */
+  private static final byte LOSSY = 4;
 
   private final ChunkBuilder records;
   private final MarcFields fields;
@@ -213,11 +217,25 @@ public final class MarcRecords {
   }
 
   /**
-   * Adds a row with only an id. A record with a title must follow, as nothing can continue this.
+   * Adds a row with only a stored id and its digest. A record with a title must follow, as nothing
+   * can continue this. Returns false if the record must be parsed after all, to be rejected.
    */
-  void addUnparsed(String id) {
-    stageId(id);
-    records.endRecord();
+  boolean addUnparsed(String storedId, byte[] digest) {
+    try {
+      stageId(storedId.substring(storedId.indexOf(':') + 1));
+      records.endRecord();
+    } catch (BadRecord _) {
+      records.discard();
+      return false;
+    }
+    records.digests().add(records.rows() - 1, digest, KnownRecords.DIGEST_BYTES + 1);
+    return true;
+  }
+
+  /** Gives the latest record that was kept its digest, which this may change. */
+  void addDigest(byte[] digest) {
+    digest[KnownRecords.DIGEST_BYTES - 1] ^= latestIsLossy ? LOSSY : 0;
+    records.digests().add(records.rows() - 1, digest, KnownRecords.DIGEST_BYTES);
   }
 
   void delete(String id) {
@@ -362,11 +380,6 @@ public final class MarcRecords {
           .sink()
           .lost(new LossyOriginals(1, Objects.requireNonNullElse(records.storedId(id), id)));
     }
-  }
-
-  /** Whether the latest record that was kept is among the {@link LossyOriginals}. */
-  boolean latestIsLossy() {
-    return latestIsLossy;
   }
 
   private void addRow(MarcRecord record, String id) {

@@ -2,6 +2,7 @@ package org.evenmatch.format.marc;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.Reader;
 import java.io.UnsupportedEncodingException;
 import java.nio.charset.Charset;
 import java.util.ArrayList;
@@ -10,7 +11,9 @@ import java.util.Objects;
 import org.apache.commons.io.input.ProxyInputStream;
 import org.evenmatch.format.BadRecord;
 import org.evenmatch.format.InputLimits;
+import org.evenmatch.format.ReadOptions;
 import org.evenmatch.format.chunk.ChunkBuilder;
+import org.evenmatch.record.KnownRecords;
 import org.jspecify.annotations.Nullable;
 import org.xml.sax.Attributes;
 import org.xml.sax.SAXParseException;
@@ -34,6 +37,7 @@ public final class MarcXmlReader extends DefaultHandler {
     final int line;
     @Nullable MarcXmlRecord marc;
     boolean holdsRecord;
+    boolean holdsFrame;
 
     // Its OAI-PMH header.
     boolean hasHeader;
@@ -49,6 +53,7 @@ public final class MarcXmlReader extends DefaultHandler {
 
   private final ChunkBuilder records;
   private final MarcRecords marcRecords;
+  private final ReadOptions options;
   private final OaiHeaders headers;
   private final OaiEnvelope response;
   private final List<Frame> frames = new ArrayList<>();
@@ -63,17 +68,25 @@ public final class MarcXmlReader extends DefaultHandler {
   private int depth;
   private long count;
   private long bytesInRecord;
+  private long endedElements;
+  private boolean afterStartTag;
 
-  public MarcXmlReader(ChunkBuilder records, MarcRecords marcRecords, @Nullable String oaiPrefix) {
+  /** Whether the latest element to end was a record in no other, and without a header. */
+  private boolean afterBareRecord;
+
+  public MarcXmlReader(ChunkBuilder records, MarcRecords marcRecords, ReadOptions options) {
+    this.options = options;
     this.records = records;
     this.marcRecords = marcRecords;
-    headers = new OaiHeaders(records, marcRecords, oaiPrefix);
+    headers = new OaiHeaders(records, marcRecords, options.oaiPrefix());
     response = new OaiEnvelope(records);
   }
 
   public void read(InputStream in, @Nullable Charset charset, int stretch) throws IOException {
     try {
-      document = new XmlDocument(new XmlSource(new Bounded(in), charset, stretch), this);
+      document =
+          new XmlDocument(
+              new XmlSource(new Bounded(in), charset, stretch, this::withoutKnown), this);
       document.parse();
     } catch (SAXParseException e) {
       String message = String.valueOf(e.getMessage());
@@ -94,10 +107,12 @@ public final class MarcXmlReader extends DefaultHandler {
   @Override
   public void startElement(String uri, String name, String qualified, Attributes attributes) {
     depth++;
+    afterStartTag = true;
     Frame frame = frames.isEmpty() ? null : frames.getLast();
     if (inField != null) {
       inField.start(name, attributes);
     } else if (name.equals("record")) {
+      frames.forEach(outer -> outer.holdsFrame = true);
       frames.add(new Frame(uri, depth, line()));
     } else if (frame == null) {
       startOutside(uri, name, attributes);
@@ -152,6 +167,14 @@ public final class MarcXmlReader extends DefaultHandler {
   @Override
   public void endElement(String uri, String name, String qualified) {
     depth--;
+    endedElements += name.equals("record") && !afterStartTag ? 1 : 0;
+    afterStartTag = false;
+    afterBareRecord =
+        inField == null
+            && frames.size() == 1
+            && frames.getFirst().depth > depth
+            && !frames.getFirst().hasHeader
+            && !frames.getFirst().holdsFrame;
     if (inField != null) {
       inField.end();
       inField = inField.isInField() ? inField : null;
@@ -240,6 +263,32 @@ public final class MarcXmlReader extends DefaultHandler {
 
   private static boolean isMarc(String namespace) {
     return namespace.isEmpty() || namespace.contains("MARC") || namespace.contains("marc");
+  }
+
+  private Reader withoutKnown(Reader text) {
+    KnownRecords known = records.sink().known();
+    return known == null
+        ? text
+        : new UnchangedXml(text, known, options, records, marcRecords, new Progress());
+  }
+
+  private final class Progress implements UnchangedXml.Parser {
+    @Override
+    public long endedElements() {
+      return endedElements;
+    }
+
+    @Override
+    public @Nullable String surroundings() {
+      return afterBareRecord && depth > 0 ? Objects.requireNonNull(document).preamble() : null;
+    }
+
+    @Override
+    public void pass() {
+      count++;
+      bytesInRecord = 0;
+      response.countRecord();
+    }
   }
 
   /** The parser holds a whole comment or attribute in memory, so the bound is on its input. */

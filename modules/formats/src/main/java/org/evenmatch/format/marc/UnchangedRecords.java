@@ -1,18 +1,13 @@
 package org.evenmatch.format.marc;
 
-import java.security.MessageDigest;
 import java.util.Arrays;
-import java.util.Map;
-import java.util.TreeMap;
-import org.apache.commons.codec.digest.DigestUtils;
 import org.evenmatch.base.ByteWriter;
-import org.evenmatch.base.Wire;
-import org.evenmatch.format.BadRecord;
 import org.evenmatch.format.Format;
 import org.evenmatch.format.Marc8Evidence;
 import org.evenmatch.format.Marc8Evidence.Verdict;
 import org.evenmatch.format.ReadOptions;
 import org.evenmatch.format.chunk.ChunkBuilder;
+import org.evenmatch.format.chunk.RecordDigest;
 import org.evenmatch.record.KnownRecords;
 import org.jspecify.annotations.Nullable;
 
@@ -48,9 +43,6 @@ final class UnchangedRecords {
    */
   private static final @Nullable Verdict[] VERDICTS = {null, Verdict.MARC8, Verdict.UNCLEAR};
 
-  /** A mark that no search tries, so that a lossy original is parsed and reported at each load. */
-  private static final byte LOSSY = 4;
-
   private static final int LAST = KnownRecords.DIGEST_BYTES - 1;
 
   private record Known(String id, byte[] digest, @Nullable Verdict verdict, long offset) {}
@@ -60,8 +52,8 @@ final class UnchangedRecords {
   private final MarcRecords marc;
   private final Marc8Evidence tally;
   private final Parser parser;
-  private final MessageDigest sha256 = DigestUtils.getSha256Digest();
-  private final byte[] context;
+  private final RecordDigest digests;
+
   private final ByteWriter waitingBytes = new ByteWriter();
   private @Nullable Known waiting;
 
@@ -77,19 +69,13 @@ final class UnchangedRecords {
     this.marc = marc;
     this.tally = tally;
     this.parser = parser;
-    Map<String, String> settings = new TreeMap<>(options.toParameters());
-    settings.put("format", Format.MARC.label());
-    // A release may read unsound records otherwise without being a new reader.
-    settings.put(
-        "reader", MarcRevisions.READER + " " + getClass().getPackage().getImplementationVersion());
-    context = sha256.digest(Wire.encode(settings));
+    digests = new RecordDigest(options, Format.MARC, MarcRevisions.READER);
   }
 
   /** Takes a frame, which starts with no padding. Its terminator is at {@code limit}. */
   void take(byte[] bytes, int from, int limit, long offset) {
-    sha256.update(context);
-    sha256.update(bytes, from, limit - from);
-    byte[] digest = sha256.digest();
+    byte[] digest = digests.of(bytes, from, limit);
+
     Known next = find(digest, offset + from);
     if (next == null) {
       flush();
@@ -116,7 +102,7 @@ final class UnchangedRecords {
     for (Verdict verdict : VERDICTS) {
       String id = known.idOf(with(digest, verdict));
       if (id != null) {
-        return new Known(id.substring(id.indexOf(':') + 1), digest, verdict, offset);
+        return new Known(id, digest, verdict, offset);
       }
     }
     return null;
@@ -127,18 +113,10 @@ final class UnchangedRecords {
     if (record.verdict() == Verdict.UNCLEAR && tally.guesses() == 0) {
       return false;
     }
-    try {
-      marc.addUnparsed(record.id());
-    } catch (BadRecord _) {
-      records.discard();
+    if (!marc.addUnparsed(record.id(), with(record.digest(), record.verdict()))) {
       return false;
     }
-    records
-        .digests()
-        .add(
-            records.rows() - 1,
-            with(record.digest(), record.verdict()),
-            KnownRecords.DIGEST_BYTES + 1);
+
     if (record.verdict() != null) {
       tally.admits(record.verdict());
     }
@@ -157,9 +135,7 @@ final class UnchangedRecords {
           after.clear() > before.clear()
               ? Verdict.MARC8
               : after.unclear() > before.unclear() ? Verdict.UNCLEAR : null;
-      byte[] marked = with(digest, verdict);
-      marked[LAST] ^= marc.latestIsLossy() ? LOSSY : 0;
-      records.digests().add(records.rows() - 1, marked, KnownRecords.DIGEST_BYTES);
+      marc.addDigest(with(digest, verdict));
     }
   }
 

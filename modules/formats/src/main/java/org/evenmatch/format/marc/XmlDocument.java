@@ -69,6 +69,14 @@ final class XmlDocument extends DefaultHandler {
     return linesBefore + (locator == null ? 1 : locator.getLineNumber());
   }
 
+  /** The text that brings a new parser to where this one stands, if that is between elements. */
+  String preamble() {
+    String version = locator instanceof Locator2 known ? known.getXMLVersion() : "1.0";
+    StringBuilder preamble = new StringBuilder("<?xml version='" + version + "'?>");
+    open.forEach(tag -> preamble.append('<').append(tag.name).append(tag.namespaces).append('>'));
+    return preamble.toString();
+  }
+
   private static SAXParser parser() throws SAXException, ParserConfigurationException {
     SAXParserFactory factory = SAXParserFactory.newDefaultNSInstance();
     factory.setFeature("http://apache.org/xml/features/disallow-doctype-decl", true);
@@ -130,10 +138,8 @@ final class XmlDocument extends DefaultHandler {
     open.removeLast();
     content.endElement(uri, name, qualified);
     if (!open.isEmpty() && source.mayHandOverAfter(qualified)) {
-      String version = locator instanceof Locator2 known ? known.getXMLVersion() : "1.0";
-      StringBuilder preamble = new StringBuilder("<?xml version='" + version + "'?>");
-      open.forEach(tag -> preamble.append('<').append(tag.name).append(tag.namespaces).append('>'));
-      source.handOver(preamble.toString());
+      source.handOver(preamble());
+
       linesBefore = line() - 1;
       throw new HandOver();
     }

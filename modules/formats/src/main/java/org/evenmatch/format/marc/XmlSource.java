@@ -10,6 +10,7 @@ import java.nio.CharBuffer;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.apache.commons.io.input.XmlStreamReader;
 import org.evenmatch.format.input.UnpackedInput;
 import org.jspecify.annotations.Nullable;
@@ -40,8 +41,14 @@ final class XmlSource extends Reader {
    * @param stretch the characters after which a parser may hand over
    */
   XmlSource(InputStream bytes, @Nullable Charset charset, int stretch) throws IOException {
+    this(bytes, charset, stretch, UnaryOperator.identity());
+  }
+
+  /** The same, with a filter for the decoded text. */
+  XmlSource(InputStream bytes, @Nullable Charset charset, int stretch, UnaryOperator<Reader> filter)
+      throws IOException {
     InputStream all = new BufferedInputStream(bytes, DECLARATION_BYTES);
-    in = UnpackedInput.text(all, charset == null ? declared(all) : charset);
+    in = filter.apply(UnpackedInput.text(all, charset == null ? declared(all) : charset));
     this.stretch = stretch;
   }
 

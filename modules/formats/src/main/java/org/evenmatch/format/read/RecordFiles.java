@@ -188,7 +188,7 @@ public final class RecordFiles {
     ReaderState state = null;
     switch (piece.format()) {
       case MARCXML ->
-          new MarcXmlReader(records, marc, options.oaiPrefix())
+          new MarcXmlReader(records, marc, options)
               .read(
                   in, options.encoding() == null ? null : options.charset(), MarcXmlReader.STRETCH);
       case MARC_JSON -> new MarcJsonReader(records, marc).read(UnpackedInput.textOf(piece, in));

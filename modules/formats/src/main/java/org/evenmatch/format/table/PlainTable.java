@@ -9,6 +9,7 @@ import org.evenmatch.format.BadRecord;
 import org.evenmatch.format.InputLimits;
 import org.evenmatch.format.QuoteEvidence;
 import org.evenmatch.format.chunk.ChunkBuilder;
+import org.evenmatch.format.chunk.UnchangedRows;
 import org.evenmatch.format.chunk.Utf8Check;
 import org.evenmatch.format.input.LineWindow;
 import org.evenmatch.record.Text;
@@ -31,6 +32,8 @@ final class PlainTable {
   private final boolean quoting;
   private final @Nullable StrayQuotes strayQuotes;
   private final ByteWriter unescaped = new ByteWriter();
+  private final @Nullable UnchangedRows unchanged;
+  private final RowCells row = new RowCells();
   private @Nullable TableHeader header;
   private long lines;
 
@@ -52,7 +55,9 @@ final class PlainTable {
       char delimiter,
       boolean quoting,
       @Nullable StrayQuotes strayQuotes,
-      List<String> header) {
+      List<String> header,
+      @Nullable UnchangedRows unchanged) {
+    this.unchanged = unchanged;
     this.window = window;
     this.bytes = window.bytes;
     this.records = records;
@@ -187,6 +192,9 @@ final class PlainTable {
         || (mayBeHeader(columns) && columns.kindOf(texts()) != TableHeader.Kind.RECORD)) {
       return false;
     }
+    if (unchanged != null && rowCells().beginIn(unchanged, columns).pass()) {
+      return true;
+    }
     for (int cell = 0; cell < cells; cell++) {
       if (lengths[cell] >= 0) {
         records.addChecked(columns.column(cell), bytes, starts[cell], lengths[cell]);
@@ -198,8 +206,25 @@ final class PlainTable {
     if (records.isStagedEmpty()) {
       return false;
     }
-    records.endRecord();
+    if (unchanged == null) {
+      records.endRecord();
+    } else {
+      unchanged.endRecord(0);
+    }
     return true;
+  }
+
+  private RowCells rowCells() {
+    row.clear();
+    for (int cell = 0; cell < cells; cell++) {
+      if (lengths[cell] >= 0) {
+        row.add(bytes, starts[cell], lengths[cell]);
+      } else {
+        unescape(cell);
+        row.add(unescaped.array(), 0, unescaped.size());
+      }
+    }
+    return row;
   }
 
   private boolean mayBeHeader(TableHeader columns) {

@@ -26,6 +26,7 @@ import org.evenmatch.format.QuoteEvidence;
 import org.evenmatch.format.ReadOptions;
 import org.evenmatch.format.ReaderState;
 import org.evenmatch.format.chunk.ChunkBuilder;
+import org.evenmatch.format.chunk.UnchangedRows;
 import org.evenmatch.format.input.LineWindow;
 import org.evenmatch.format.input.Peek;
 import org.evenmatch.format.input.UnpackedInput;
@@ -44,6 +45,7 @@ public final class TableReader {
   private final ReadOptions options;
   private final ChunkBuilder records;
   private @Nullable CsvParseException headFault;
+  private @Nullable UnchangedRows unchanged;
   private long linesBefore;
   private QuoteEvidence quotes = QuoteEvidence.NONE;
 
@@ -54,6 +56,7 @@ public final class TableReader {
   }
 
   public ReaderState read(Piece piece, InputStream in) throws IOException {
+    unchanged = UnchangedRows.of(piece, records);
     ReaderState.Table table = piece.state().table();
     if (table != null) {
       linesBefore = piece.state().count();
@@ -89,7 +92,13 @@ public final class TableReader {
     LineWindow window = new LineWindow(in);
     PlainTable plain =
         new PlainTable(
-            window, records, delimiter, format != Format.PLAIN_TSV, strayQuotes(delimiter), header);
+            window,
+            records,
+            delimiter,
+            format != Format.PLAIN_TSV,
+            strayQuotes(delimiter),
+            header,
+            unchanged);
     quotes = plain.read(quotes);
     linesBefore += plain.lines();
     return readRows(
@@ -109,7 +118,8 @@ public final class TableReader {
   }
 
   private ReaderState readRows(Reader in, char delimiter, List<String> header) {
-    TableRows rows = new TableRows(records, strayQuotes(delimiter), quotes, this::position);
+    TableRows rows =
+        new TableRows(records, strayQuotes(delimiter), quotes, this::position, unchanged);
     if (!header.isEmpty()) {
       rows.resume(header);
     }

@@ -12,6 +12,7 @@ import org.evenmatch.format.BadRecord;
 import org.evenmatch.format.InputLimits;
 import org.evenmatch.format.QuoteEvidence;
 import org.evenmatch.format.chunk.ChunkBuilder;
+import org.evenmatch.format.chunk.UnchangedRows;
 import org.evenmatch.format.table.TableHeader.Kind;
 import org.evenmatch.record.Text;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,12 @@ import org.jspecify.annotations.Nullable;
 final class TableRows extends AbstractBaseCsvCallbackHandler<TableRows> {
   static final int MAX_CELLS = 16 * InputLimits.FIELDS;
 
+  /** A longer row gets no digest. The quick parser takes none so long. */
+  private static final int MOST_DIGESTED_CHARS = 1 << 18;
+
+  private final @Nullable UnchangedRows unchanged;
+  private final RowCells row = new RowCells();
+  private long rowChars;
   private final ChunkBuilder records;
   private final LongFunction<String> positions;
 
@@ -54,7 +61,9 @@ final class TableRows extends AbstractBaseCsvCallbackHandler<TableRows> {
       ChunkBuilder records,
       @Nullable StrayQuotes strayQuotes,
       QuoteEvidence quotes,
-      LongFunction<String> positions) {
+      LongFunction<String> positions,
+      @Nullable UnchangedRows unchanged) {
+    this.unchanged = unchanged;
     this.quotes = quotes;
     this.records = records;
     this.strayQuotes = strayQuotes;
@@ -97,6 +106,10 @@ final class TableRows extends AbstractBaseCsvCallbackHandler<TableRows> {
             && columns.namesId(cell, new String(chars, start, nameLength));
     if (columns == null) {
       return;
+    }
+    rowChars += length;
+    if (unchanged != null && rowChars <= MOST_DIGESTED_CHARS) {
+      row.add(chars, start, length);
     }
     if (quoted && strayQuotes != null && !quotes.sound()) {
       watchQuoted(strayQuotes.delimiter(), chars, start, length);
@@ -150,6 +163,8 @@ final class TableRows extends AbstractBaseCsvCallbackHandler<TableRows> {
     if (filled) {
       keepRow();
     }
+    row.clear();
+    rowChars = 0;
     held.clear();
     multiline.clear();
     heldChars = 0;
@@ -181,7 +196,7 @@ final class TableRows extends AbstractBaseCsvCallbackHandler<TableRows> {
                 strayQuotes.delimiter(),
                 positions.apply(line()));
       }
-      keepRecord(columns, staged, held, line());
+      keepRecord(columns, staged, held, line(), rowChars <= MOST_DIGESTED_CHARS);
     }
   }
 
@@ -230,14 +245,15 @@ final class TableRows extends AbstractBaseCsvCallbackHandler<TableRows> {
       int from = i == 0 ? staged : 0;
       List<String> rest = lines.get(i).subList(from, lines.get(i).size());
       if (!StrayQuotes.isBlank(rest)) {
-        keepRecord(columns, from, rest, line() + i);
+        keepRecord(columns, from, rest, line() + i, false);
       }
     }
     return true;
   }
 
   /** Ends a row of so many cells that are staged, and the rest. */
-  private void keepRecord(TableHeader columns, int staged, List<String> rest, long line) {
+  private void keepRecord(
+      TableHeader columns, int staged, List<String> rest, long line, boolean digested) {
     try {
       int count = staged + rest.size();
       if (count != columns.size()) {
@@ -256,7 +272,11 @@ final class TableRows extends AbstractBaseCsvCallbackHandler<TableRows> {
       for (int i = 0; i < rest.size(); i++) {
         records.add(columns.column(staged + i), rest.get(i));
       }
-      records.endRecord();
+      if (unchanged != null && digested) {
+        row.beginIn(unchanged, columns).endRecord(0);
+      } else {
+        records.endRecord();
+      }
     } catch (BadRecord e) {
       List<String> cells = cells(staged, rest);
       // In a row of the wrong width, any cell may be the id, and rows may have run together.

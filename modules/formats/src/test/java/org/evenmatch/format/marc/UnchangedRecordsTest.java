@@ -17,6 +17,7 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import org.evenmatch.base.ByteReader;
 import org.evenmatch.base.Failure;
 import org.evenmatch.format.MarcSamples;
 import org.evenmatch.format.ReadOptions;
@@ -28,6 +29,8 @@ import org.evenmatch.record.KnownRecords;
 import org.evenmatch.record.RecordChunk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.marc4j.marc.Record;
 
 /**
@@ -40,7 +43,10 @@ class UnchangedRecordsTest {
   private record Stored(String id, String content) {}
 
   private final Map<String, Stored> stored = new HashMap<>();
+  private final Map<Long, KnownRecords.Row> rows = new HashMap<>();
+  private String fileName = "a.mrc";
   private int unparsed;
+  private int undigested;
   @TempDir Path scratch;
 
   @Test
@@ -76,6 +82,42 @@ class UnchangedRecordsTest {
           .isEqualTo(read(file, chosen, false));
     }
     assertThat(unparsed).isGreaterThan(2000);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void allButAFewRecordsOfAKnownTextGoUnparsed(RandomDumps kind) throws IOException {
+    fileName = kind.fileName();
+    byte[] file = kind.sound(20_000);
+    assertThat(read(file, OPTIONS, true).equals(read(file, OPTIONS, true))).isTrue();
+    assertThat(unparsed).isGreaterThanOrEqualTo(19_998);
+    assertThat(undigested).isZero();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void knownRecordsChangeNothingInAText(RandomDumps kind) throws IOException {
+    fileName = kind.fileName();
+    Random random = new Random(1);
+    for (int round = 0; round < 1000; round++) {
+      byte[] file = kind.random(random);
+      assertThat(read(file, OPTIONS, true))
+          .as("round %d", round)
+          .isEqualTo(read(file, OPTIONS, false));
+    }
+    assertThat(unparsed).isGreaterThan(1000);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"CSV", "JSONL"})
+  void theFullParserGivesTheSameDigests(RandomDumps kind) throws IOException {
+    fileName = kind.fileName();
+    read(kind.sound(100), OPTIONS, true);
+    String file = new String(kind.sound(100), StandardCharsets.ISO_8859_1);
+    read(
+        file.replaceFirst("\n", "\n\u00FF\n").getBytes(StandardCharsets.ISO_8859_1), OPTIONS, true);
+    assertThat(stored).hasSize(100);
+    assertThat(unparsed + undigested).isZero();
   }
 
   private static byte[] frame(Random random) {
@@ -122,7 +164,10 @@ class UnchangedRecordsTest {
         new RecordSink() {
           @Override
           public void accept(RecordChunk chunk) {
-            IntStream.range(0, chunk.rows()).forEach(row -> events.add(resolve(chunk, row)));
+            List<String> names = new ArrayList<>(chunk.fields().keySet());
+            names.remove(KnownRecords.DIGESTS);
+            IntStream.range(0, chunk.rows())
+                .forEach(row -> events.add(names + resolve(chunk, row)));
           }
 
           @Override
@@ -137,14 +182,11 @@ class UnchangedRecordsTest {
 
           @Override
           public KnownRecords known() {
-            return knowing
-                ? digest ->
-                    Optional.ofNullable(stored.get(key(digest, 0))).map(Stored::id).orElse(null)
-                : null;
+            return knowing ? new Known() : null;
           }
         };
     try {
-      RecordFiles.read("a.mrc", new ByteArrayInputStream(file), options, scratch, sink);
+      RecordFiles.read(fileName, new ByteArrayInputStream(file), options, scratch, sink);
     } catch (Failure refusal) {
       events.add(refusal.getMessage());
     }
@@ -156,6 +198,7 @@ class UnchangedRecordsTest {
     Map<String, List<String>> fields = new TreeMap<>();
     chunk.fields().forEach((name, column) -> fields.put(name, column.texts(row)));
     fields.remove(KnownRecords.DIGESTS);
+    fields.values().removeIf(List::isEmpty);
     String id = chunk.ids().text(row);
     String content =
         chunk.deletions().get(row) + " " + fields + Arrays.toString(chunk.originals().get(row));
@@ -168,8 +211,26 @@ class UnchangedRecordsTest {
         return id + stored.get(key).content();
       }
       stored.put(key, new Stored(id, content));
+      ByteReader halves = new ByteReader(HexFormat.of().parseHex(key));
+      rows.put(
+          halves.readLong(),
+          new KnownRecords.Row(id.getBytes(StandardCharsets.UTF_8), halves.readLong()));
+    } else {
+      undigested++;
     }
     return id + content;
+  }
+
+  private final class Known implements KnownRecords {
+    @Override
+    public String idOf(byte[] digest) {
+      return Optional.ofNullable(stored.get(key(digest, 0))).map(Stored::id).orElse(null);
+    }
+
+    @Override
+    public RowFinder rowFinder() {
+      return rows::get;
+    }
   }
 
   private static String key(byte[] bytes, int start) {

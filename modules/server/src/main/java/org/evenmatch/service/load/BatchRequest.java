@@ -84,7 +84,7 @@ record BatchRequest(
     LoadSink sink =
         new LoadSink(
                 writer, readers, rejects, maxShrink == null ? null : gaps, hasStoredTitle, budget)
-            .knowing(writer.known());
+            .knowing(writer.known(maxShrink != null));
     input.read(sink, fingerprint);
     gaps.finish();
     Batch batch =

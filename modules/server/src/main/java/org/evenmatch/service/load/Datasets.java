@@ -444,7 +444,7 @@ public final class Datasets {
                 pieces,
                 upload.id(),
                 countPiece.andThen(writer::append),
-                writer.known())) {
+                writer.known(request.maxShrink() != null))) {
       StagedBatch staged =
           request.write(upload, writer, readers, stored, titles(upload, request), budget);
       limit.check(staged.batch().parts().size());

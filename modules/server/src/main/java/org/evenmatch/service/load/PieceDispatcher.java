@@ -123,7 +123,8 @@ final class PieceDispatcher implements PieceReaders, AutoCloseable {
         neighbours().forEach(node -> threads.execute(() -> ask(node)));
       }
     }
-    PieceService.Request request = new PieceService.Request(upload, piece);
+    PieceService.Request request =
+        new PieceService.Request(upload, piece, known.rowFinder() != null);
     return threads.submit(() -> read(request, bytes).piece().asRead(kept));
   }
 

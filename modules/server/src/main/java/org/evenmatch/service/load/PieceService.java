@@ -29,7 +29,11 @@ final class PieceService {
   static final Operation<Request, Answer> READ =
       new Operation<>("dataset.piece", Request.class, Answer.class);
 
-  record Request(String upload, Piece piece) {}
+  record Request(String upload, Piece piece, boolean digestsRows) {
+    KnownRecords known() {
+      return digestsRows ? KnownRecords.FIRST_DUMP : KnownRecords.NONE;
+    }
+  }
 
   /** What a piece held, and an offer as for {@link #OFFER}. */
   record Answer(StoredPiece piece, int offer) {}
@@ -46,8 +50,7 @@ final class PieceService {
     this.own = own;
     rpc.serve(OFFER, this::offer);
     rpc.serveUpload(
-        READ,
-        (request, bytes) -> ComputeThreads.call(() -> read(request, bytes, KnownRecords.NONE)));
+        READ, (request, bytes) -> ComputeThreads.call(() -> read(request, bytes, request.known())));
   }
 
   int atOnce() {

@@ -95,8 +95,6 @@ abstract class NightsFixture extends DatasetsFixture {
     return result(job);
   }
 
-  
-
   /**
    * Builds on the parent's entities if they are kept, without the fallback that would hide a fault.
    */

@@ -23,7 +23,7 @@ import org.junit.jupiter.api.Test;
 class ParentsTest extends NightsFixture {
   private static final int RECORDS = 2000;
   private static final int GIANT = 6000;
-private static final int NIGHTS = Integer.getInteger("nights.count", 90);
+  private static final int NIGHTS = Integer.getInteger("nights.count", 90);
   private static final String JOB =
       "{dataset: d, fields: {k: {from: v, normalize: [fold]}}, blocking: [[k]], threshold: 1,"
           + " compare: [{field: id, levels: [{jaro_winkler: 0.8, weight: 2}]}]}";
@@ -97,7 +97,8 @@ private static final int NIGHTS = Integer.getInteger("nights.count", 90);
         IntStream.range(0, records)
             .mapToObj(id -> "a member of the giant " + id + "," + value + "\n")
             .collect(Collectors.joining("", "id,v\n", ""));
-    datasets.load("d", caller("k" + keys++), ReadOptions.DEFAULT.withSource("g"), null, csv(rows), null);
+    datasets.load(
+        "d", caller("k" + keys++), ReadOptions.DEFAULT.withSource("g"), null, csv(rows), null);
     return finishAlone(start(JOB.replace("threshold: 1", "threshold: 9"), true)).origin();
   }
 
