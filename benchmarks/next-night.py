@@ -14,8 +14,12 @@ import sys
 import tempfile
 from pathlib import Path
 
-from cost import OWN_LAUNCHER, SOURCE_PATTERN, Cluster, call, checksums, record_files
+from cost import OWN_LAUNCHER, SOURCE_PATTERN, Cluster, call, record_files
 from summary import max_over_mean
+
+
+def sorted_digest(file):
+    return call("bash", "-c", 'set -o pipefail; LC_ALL=C sort --buffer-size=2G "$0" | sha256sum', file)
 
 
 class Nights:
@@ -66,7 +70,7 @@ class Nights:
         matches = self.scratch / "matches.csv"
         self.cluster("pairs", self.jobs[-1], f"--min-score={self.report['threshold']}", "--out", matches)
         self.cluster.wait_until_quiet()
-        return self.report["scores"], checksums(matches, self.scratch / "entities.csv")
+        return self.report["scores"], sorted_digest(matches), sorted_digest(self.scratch / "entities.csv")
 
     def play(self, share, nights, check):
         self.load()

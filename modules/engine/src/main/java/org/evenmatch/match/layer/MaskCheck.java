@@ -1,5 +1,9 @@
 package org.evenmatch.match.layer;
 
+import org.evenmatch.score.CodePage;
+import org.evenmatch.base.Compression;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -72,13 +76,66 @@ record MaskCheck(List<MaskedFile> files) implements Work<Long> {
     if (masked.isEmpty()) {
       return page.codes().pairs();
     }
-    if (page.shape() instanceof PageShape.Rectangle rectangle) {
-      return unmasked(page, rectangle, masked);
-    }
-    long[] pairs = {0};
-    page.scan(_ -> true, (_, _, _) -> pairs[0]++);
-    return pairs[0];
+    return switch (page.shape()) {
+      case PageShape.Rectangle rectangle -> unmasked(page, rectangle, masked);
+      case PageShape.Triangles blocks -> page.codes().pairs() - pairsAt(maskedPlaces(blocks, masked), page.codes());
+      case PageShape.Listed _ -> throw new IllegalStateException("a part is a match file");
+    };
   }
+
+  /** The rising places that have a masked member. */
+  private static IntList maskedPlaces(PageShape.Triangles blocks, BitSet masked) {
+    IntList places = new IntArrayList();
+    int first = blocks.firstMember();
+    int place = 0;
+    int next = masked.nextSetBit(first);
+    for (int size : Compression.decompress(blocks.packedSizes())) {
+      int end = first + size;
+      if (next >= 0 && next < end) {
+        addMasked(first, end, place, masked, places);
+        next = masked.nextSetBit(end);
+      }
+      first = end;
+      place += size * (size - 1) / 2;
+    }
+    return places;
+  }
+
+  private static void addMasked(int first, int end, int firstPlace, BitSet masked, IntList places) {
+    for (int row = first, place = firstPlace; row < end; row++) {
+      for (int column = row + 1; column < end; column++, place++) {
+        if (masked.get(row) || masked.get(column)) {
+          places.add(place);
+        }
+      }
+    }
+  }
+
+  /** How many of some rising places hold a pair. */
+  private static int pairsAt(IntList places, CodePage codes) {
+    boolean[] skipped = new boolean[codes.outcomes().length];
+    for (int outcome = 0; outcome < skipped.length; outcome++) {
+      skipped[outcome] = !codes.hasPairs(outcome);
+    }
+    var counter =
+        new CodePage.RunVisitor() {
+          int next;
+          int pairs = places.size();
+
+          @Override
+          public void accept(int first, int end, int outcome) {
+            for (; next < places.size() && places.getInt(next) < end; next++) {
+              pairs -= places.getInt(next) >= first ? 1 : 0;
+            }
+          }
+        };
+    if (!places.isEmpty()) {
+      codes.scanRuns(skipped, counter);
+    }
+    return counter.pairs;
+  }
+
+  
 
   /** Most rectangles share no pair with another key, and their members alone give the count. */
   private static long unmasked(ResultFile.Page page, PageShape.Rectangle at, BitSet masked) {
