@@ -39,7 +39,7 @@ public record IncrementalFlow(MatchFlow full, Parent parent, Limits limits) impl
    * @param masked the masked versions or pairs, as a share of the live ones
    */
   public record Limits(double changed, int layers, double masked) {
-    public static final Limits DEFAULT = new Limits(0.05, 30, 0.1);
+    public static final Limits DEFAULT = new Limits(0.1, 30, 0.1);
   }
 
   public IncrementalFlow(MatchFlow full, Parent parent) {

@@ -1,17 +1,17 @@
 package org.evenmatch.match.layer;
 
-import org.evenmatch.score.CodePage;
-import org.evenmatch.base.Compression;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.evenmatch.base.Compression;
 import org.evenmatch.base.Failure;
 import org.evenmatch.dataset.FileShares;
 import org.evenmatch.result.MaskedFile;
 import org.evenmatch.result.PageShape;
 import org.evenmatch.result.ResultFile;
+import org.evenmatch.score.CodePage;
 import org.evenmatch.score.RowBits;
 import org.evenmatch.task.FlowContext;
 import org.evenmatch.task.Stage;
@@ -78,7 +78,8 @@ record MaskCheck(List<MaskedFile> files) implements Work<Long> {
     }
     return switch (page.shape()) {
       case PageShape.Rectangle rectangle -> unmasked(page, rectangle, masked);
-      case PageShape.Triangles blocks -> page.codes().pairs() - pairsAt(maskedPlaces(blocks, masked), page.codes());
+      case PageShape.Triangles blocks ->
+          page.codes().pairs() - pairsAt(maskedPlaces(blocks, masked), page.codes());
       case PageShape.Listed _ -> throw new IllegalStateException("a part is a match file");
     };
   }
@@ -134,8 +135,6 @@ record MaskCheck(List<MaskedFile> files) implements Work<Long> {
     }
     return counter.pairs;
   }
-
-  
 
   /** Most rectangles share no pair with another key, and their members alone give the count. */
   private static long unmasked(ResultFile.Page page, PageShape.Rectangle at, BitSet masked) {

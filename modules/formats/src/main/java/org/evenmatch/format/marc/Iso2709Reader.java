@@ -48,7 +48,7 @@ public final class Iso2709Reader {
     unchanged =
         known == null
             ? null
-            : new UnchangedRecords(known, piece.options(), records, marc, tally, new Frames());
+            : new UnchangedRecords(known, piece.options(), marc, tally, new Frames());
   }
 
   /**

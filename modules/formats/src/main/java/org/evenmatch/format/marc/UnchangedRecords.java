@@ -6,7 +6,6 @@ import org.evenmatch.format.Format;
 import org.evenmatch.format.Marc8Evidence;
 import org.evenmatch.format.Marc8Evidence.Verdict;
 import org.evenmatch.format.ReadOptions;
-import org.evenmatch.format.chunk.ChunkBuilder;
 import org.evenmatch.format.chunk.RecordDigest;
 import org.evenmatch.record.KnownRecords;
 import org.jspecify.annotations.Nullable;
@@ -48,7 +47,7 @@ final class UnchangedRecords {
   private record Known(String id, byte[] digest, @Nullable Verdict verdict, long offset) {}
 
   private final KnownRecords known;
-  private final ChunkBuilder records;
+
   private final MarcRecords marc;
   private final Marc8Evidence tally;
   private final Parser parser;
@@ -60,12 +59,11 @@ final class UnchangedRecords {
   UnchangedRecords(
       KnownRecords known,
       ReadOptions options,
-      ChunkBuilder records,
       MarcRecords marc,
       Marc8Evidence tally,
       Parser parser) {
     this.known = known;
-    this.records = records;
+
     this.marc = marc;
     this.tally = tally;
     this.parser = parser;
