@@ -1,0 +1,113 @@
+"""Sends requests to a cluster, and repeats them on other nodes until one answers."""
+
+import ssl
+import time
+import uuid
+from collections.abc import Mapping, Sequence
+from pathlib import Path
+from typing import Any
+from urllib.parse import quote
+
+import httpx
+import yaml
+
+_PAUSE_SECONDS = 0.2
+_LEAST_TRIES = 5
+
+
+class EvenmatchError(Exception):
+    """A request failed. `kind` is that of the HTTP API, and `answer` is all that the node said."""
+
+    def __init__(self, answer: Mapping[str, Any]) -> None:
+        super().__init__(answer["message"])
+        self.kind: str = answer["kind"]
+        self.answer = answer
+
+
+class Connection:
+    """The nodes and the credential of a connection file."""
+
+    def __init__(self, file: Path, patience: float, timeout: float) -> None:
+        # The usual loader would read some ids and addresses as numbers.
+        settings = yaml.load(file.read_text(encoding="utf-8"), yaml.BaseLoader)
+        needed = {"addresses", "authority", "certificate", "key"}
+        if not isinstance(settings, dict) or not all(settings.get(name) for name in needed):
+            raise ValueError(f"{file} is not a connection file: it needs {sorted(needed)}")
+        folder = file.parent
+        tls = ssl.create_default_context(cafile=folder / settings["authority"])
+        tls.load_cert_chain(folder / settings["certificate"], folder / settings["key"])
+        self._addresses: list[str] = settings["addresses"]
+        self._turn = 0
+        self._patience = patience
+        self._http = httpx.Client(
+            verify=tls,
+            trust_env=False,
+            timeout=httpx.Timeout(timeout, connect=5),
+            headers={"Evenmatch-Cluster": settings["cluster"]} if settings.get("cluster") else {},
+        )
+
+    def close(self) -> None:
+        self._http.close()
+
+    def send(
+        self,
+        method: str,
+        path: Sequence[str],
+        query: Mapping[str, Any] | None = None,
+        body: bytes | None = None,
+        key: str | None = None,
+    ) -> httpx.Response:
+        """Returns a whole, successful answer. A request that is not safe to repeat needs a key."""
+        # Dots are escaped too, so that a name such as ".." stays a name.
+        target = "/".join(quote(segment, safe="").replace(".", "%2E") for segment in path)
+        deadline = None
+        tries = 0
+        while True:
+            turn = self._turn
+            try:
+                response = self._http.request(
+                    method,
+                    f"https://{self._addresses[turn % len(self._addresses)]}/v1/{target}",
+                    params={name: it for name, it in (query or {}).items() if it is not None},
+                    content=body,
+                    headers={"Idempotency-Key": key} if key else {},
+                    # Every node's certificate has this name, whatever its address.
+                    extensions={"sni_hostname": "evenmatch"},
+                )
+                if response.is_success:
+                    return response
+                failure = EvenmatchError(response.json())
+                if response.status_code not in (421, 503):
+                    raise failure
+            except httpx.TransportError as error:
+                failure = EvenmatchError({"kind": "not_now", "message": f"no answer: {error!r}"})
+            self._turn = turn + 1
+            tries += 1
+            deadline = deadline or time.monotonic() + self._patience
+            if tries >= len(self._addresses) and time.monotonic() >= deadline:
+                raise failure
+            time.sleep(_PAUSE_SECONDS)
+
+    def change(
+        self, path: Sequence[str], query: Mapping[str, Any], body: bytes | None = None
+    ) -> dict[str, Any]:
+        """Applies a change once, and so that it cannot land on a later one if it is given up."""
+        key = str(uuid.uuid4())
+        position = self.send("GET", ["position"]).json()["position"]
+        upload = None
+        deadline = None
+        tries = 0
+        while True:
+            at = {"position": position}
+            try:
+                if upload:
+                    staged = [*path[:-1], "uploads", upload]
+                    return dict(self.send("POST", staged, at, key=key).json())
+                return dict(self.send("POST", path, {**query, **at}, body, key).json())
+            except EvenmatchError as failure:
+                tries += 1
+                deadline = deadline or time.monotonic() + self._patience
+                overtaken = "position" in failure.answer
+                if not overtaken or (tries >= _LEAST_TRIES and time.monotonic() >= deadline):
+                    raise
+                position, upload = failure.answer["position"], failure.answer.get("upload")

@@ -1,0 +1,96 @@
+"""Runs against the cluster that EVENMATCH_CLUSTER names. PythonClientIT starts one."""
+
+import os
+import socket
+from pathlib import Path
+
+import pyarrow as pa
+import pytest
+import yaml
+
+from evenmatch import Client, EvenmatchError
+
+BOOKS = pa.table({"id": [1, 2, 3], "title": ["Émile", "emile", "Candide"]})
+
+
+@pytest.fixture
+def client():
+    with Client() as opened:
+        yield opened
+
+
+def job_file(dataset):
+    return {
+        "dataset": dataset,
+        "fields": {"name": {"from": "title", "normalize": ["fold"]}},
+        "blocking": [["name"]],
+        "compare": [{"field": "name", "levels": [{"exact": True, "weight": 3}]}],
+    }
+
+
+def rows(table):
+    return sorted((tuple(row.values()) for row in table.to_pylist()), key=lambda row: row[0])
+
+
+def test_two_nights_from_tables_to_changes(client):
+    assert client.load("books.v1", BOOKS, source="a&b")["added"] == 3
+    job = client.run(job_file("books.v1"))
+    assert client.report(job)["pairs"] == 1
+    assert rows(client.pairs(job)) == [("a&b:1", "a&b:2", 3.0)]
+    assert client.pairs(job, min_score=4).num_rows == 0
+    assert [entity for _, entity in rows(client.entities(job))] == ["a&b:1", "a&b:1", "a&b:3"]
+    assert client.publish(job) == 1
+    lasting = dict(rows(client.published("books.v1")))
+    assert client.merged("books.v1", prefer=["a&b"]).num_rows == 2
+    found = client.match("books.v1", {"id": ["x"], "title": ["CANDIDE"]})
+    assert rows(found) == [("x", "a&b:3", lasting["a&b:3"], 3.0)]
+
+    assert client.delete("books.v1", ["3"], source="a&b")["removed"] == 1
+    client.publish(client.run(job_file("books.v1")))
+    assert rows(client.changes("books.v1", since=1)) == [("a&b:3", lasting["a&b:3"], "")]
+    assert client.changes("books.v1", since=0).num_rows == 2
+
+
+def test_one_id_is_not_taken_for_its_letters(client):
+    client.load("letters", {"id": ["1", "2", "12"], "title": ["a", "b", "c"]})
+    client.delete("letters", "12")
+    assert rows(client.records("letters")) == [("1", "a"), ("2", "b")]
+
+
+def test_a_refusal_has_its_kind_and_cause(client):
+    with pytest.raises(EvenmatchError, match="no column 'id'") as refused:
+        client.load("refused", {"title": ["a"]})
+    assert refused.value.kind == "bad_input"
+    with pytest.raises(EvenmatchError, match="no job") as refused:
+        client.pairs("job-999")
+    assert refused.value.kind == "not_found"
+
+
+def test_an_overtaken_load_lands_after_the_other(client, monkeypatch):
+    send = client._connection.send
+    paths = []
+
+    def overtaken(method, path, *more, **named):
+        paths.append(path)
+        if path[-1] == "batches":
+            with Client() as other:
+                other.load("race", {"id": ["1"], "title": ["first"]})
+        return send(method, path, *more, **named)
+
+    monkeypatch.setattr(client._connection, "send", overtaken)
+    client.load("race", {"id": ["1"], "title": ["second"]})
+    assert "uploads" in paths[-1]
+    assert rows(client.records("race")) == [("1", "second")]
+
+
+def test_a_dead_node_is_passed_over(tmp_path):
+    original = Path(os.environ["EVENMATCH_CLUSTER"])
+    settings = yaml.load(original.read_text(), yaml.BaseLoader)
+    for name in ("authority", "certificate", "key"):
+        settings[name] = str(original.parent / settings[name])
+    with socket.socket() as dead:
+        dead.bind(("127.0.0.1", 0))
+        settings["addresses"].insert(0, f"127.0.0.1:{dead.getsockname()[1]}")
+        (tmp_path / "cluster.yaml").write_text(yaml.safe_dump(settings))
+        with Client(tmp_path / "cluster.yaml") as client:
+            assert client.load("survivor", BOOKS)["live"] == 3
