@@ -38,9 +38,10 @@ class TutorialIT {
   }
 
   private static double figure(String output, String name) {
-    Matcher line = Pattern.compile("(?m)^" + name + " +([0-9.]+)$").matcher(output);
+    Matcher line =
+        Pattern.compile("(?m)^that match +(?<precision>\\S+) +(?<recall>\\S+)").matcher(output);
     assertThat(line.find()).as(output).isTrue();
-    return Double.parseDouble(line.group(1));
+    return Double.parseDouble(line.group(name));
   }
 
   private static List<String> sorted(Path table) throws IOException {
