@@ -133,6 +133,15 @@ public final class LayeredHistory {
                     .finish(layer, gone));
   }
 
+  /** Adds a member of the giant that is not among some records. */
+  void addUnchangedRecord(Map<String, Map<String, List<String>>> went) {
+    live.entrySet().stream()
+        .filter(record -> !went.containsKey(record.getKey()))
+        .filter(record -> record.getValue().get("key").contains("k0"))
+        .limit(1)
+        .forEach(record -> went.put(record.getKey(), record.getValue()));
+  }
+
   void deleteHalf() {
     night(size, 1, _ -> {});
   }

@@ -63,8 +63,7 @@ class NextLayerTest {
   @Test
   void aMaskThatTakesTooManyPairsIsRefused() {
     LayeredHistory history = new LayeredHistory(files, scratch, 4, 250, Model.NARROW);
-    assertThatThrownBy(
-            () -> history.spoiledNight(10, went -> went.put("r0", went.firstEntry().getValue())))
+    assertThatThrownBy(() -> history.spoiledNight(10, history::addUnchangedRecord))
         .hasMessageContaining("the mask leaves");
   }
 

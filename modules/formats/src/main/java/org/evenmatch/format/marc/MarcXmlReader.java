@@ -269,7 +269,7 @@ public final class MarcXmlReader extends DefaultHandler {
     KnownRecords known = records.sink().known();
     return known == null
         ? text
-        : new UnchangedXml(text, known, options, records, marcRecords, new Progress());
+        : new UnchangedXml(text, known, options, marcRecords, new Progress());
   }
 
   private final class Progress implements UnchangedXml.Parser {

@@ -7,7 +7,6 @@ import java.nio.ByteOrder;
 import java.util.List;
 import org.evenmatch.format.Format;
 import org.evenmatch.format.ReadOptions;
-import org.evenmatch.format.chunk.ChunkBuilder;
 import org.evenmatch.format.chunk.RecordDigest;
 import org.evenmatch.format.marc.RecordCutter.Stretch;
 import org.evenmatch.record.KnownRecords;
@@ -45,7 +44,7 @@ final class UnchangedXml extends Reader {
 
   private final RecordCutter cutter;
   private final KnownRecords known;
-  private final ChunkBuilder records;
+
   private final MarcRecords marc;
   private final Parser parser;
   private final RecordDigest digests;
@@ -64,15 +63,11 @@ final class UnchangedXml extends Reader {
   private @Nullable Known knownAhead;
 
   UnchangedXml(
-      Reader in,
-      KnownRecords known,
-      ReadOptions options,
-      ChunkBuilder records,
-      MarcRecords marc,
-      Parser parser) {
+      Reader in, KnownRecords known, ReadOptions options, MarcRecords marc, Parser parser) {
+
     this.cutter = new RecordCutter(in);
     this.known = known;
-    this.records = records;
+
     this.marc = marc;
     this.parser = parser;
     digests = new RecordDigest(options, Format.MARCXML, MarcRevisions.READER);
