@@ -1,17 +1,17 @@
 import module java.base;
 
-import org.evenmatch.client.ApiCall;
-import org.evenmatch.client.Client;
 import org.evenmatch.client.ConnectionFile;
 import org.evenmatch.security.Credentials;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 
 /**
  * Looks up published entities at a fixed rate, and checks every answer. Half go by a record, and
  * half by a lasting id. The n-th key is asked in proportion to 1/n. A look-up is timed from the
  * moment at which it was due, so waiting for an earlier one counts.
  *
- * <p>Arguments: CONNECTION_FILE DATASET PUBLISHED_TSV RATE SECONDS, or CONNECTION_FILE PATH for one
- * GET.
+ * <p>Arguments: CONNECTION_FILE DATASET PUBLISHED_TSV RATE WINDOWS. It prints a line after each
+ * window of ten seconds.
  */
 final class LookUpLoad {
   private static final int CALLERS = 100;
@@ -26,32 +26,33 @@ final class LookUpLoad {
     ConnectionFile file = ConnectionFile.read(Path.of(args[0]));
     SSLContext tls =
         Credentials.load(file.authority(), file.certificate(), file.key()).clientContext();
-    List<Client> nodes =
-        file.addresses().stream()
-            .map(node -> new Client(tls, List.of(node), null, Duration.ofSeconds(30)))
-            .toList();
-    if (args.length == 2) {
-      nodes.getFirst().json(ApiCall.get(args[1].split("/")));
-      return;
-    }
     List<String> keys = keys(Path.of(args[2]));
     int rate = Integer.parseInt(args[3]);
-    long[] nanos = new long[rate * Integer.parseInt(args[4])];
+    int size = rate * WINDOW_SECONDS;
+    long[][] nanos = new long[Integer.parseInt(args[4])][size];
+    AtomicIntegerArray answered = new AtomicIntegerArray(nanos.length);
     long start = System.nanoTime() + TimeUnit.SECONDS.toNanos(3);
     List<Callable<Boolean>> callers = new ArrayList<>();
     for (int number = 0; number < CALLERS; number++) {
       int caller = number;
+      URI node = URI.create("//" + file.addresses().get(caller % file.addresses().size()));
       callers.add(
           () -> {
-            Client node = nodes.get(caller % nodes.size());
-            SplittableRandom random = new SplittableRandom(caller + nanos.length);
-            lookUp(node, args[1], keys.getFirst(), true);
-            for (int at = caller; at < nanos.length; at += CALLERS) {
-              long due = start + at * 1_000_000_000L / rate;
-              TimeUnit.NANOSECONDS.sleep(due - System.nanoTime());
-              int rank = (int) Math.pow(keys.size(), random.nextDouble());
-              lookUp(node, args[1], keys.get(rank - 1), random.nextBoolean());
-              nanos[at] = System.nanoTime() - due;
+            try (Socket socket =
+                tls.getSocketFactory().createSocket(node.getHost(), node.getPort())) {
+              Connection connection = new Connection(socket, node.getAuthority(), args[1]);
+              SplittableRandom random = new SplittableRandom(caller + size);
+              connection.lookUp(keys.getFirst(), true);
+              for (int at = caller; at < nanos.length * size; at += CALLERS) {
+                long due = start + at * 1_000_000_000L / rate;
+                TimeUnit.NANOSECONDS.sleep(due - System.nanoTime());
+                int rank = (int) Math.pow(keys.size(), random.nextDouble());
+                connection.lookUp(keys.get(rank - 1), random.nextBoolean());
+                nanos[at / size][at % size] = System.nanoTime() - due;
+                if (answered.incrementAndGet(at / size) == size) {
+                  report(at / size, nanos[at / size]);
+                }
+              }
             }
             return true;
           });
@@ -61,7 +62,6 @@ final class LookUpLoad {
         caller.get();
       }
     }
-    report(nanos, rate);
   }
 
   private static List<String> keys(Path table) throws IOException {
@@ -84,27 +84,73 @@ final class LookUpLoad {
     }
   }
 
-  private static void lookUp(Client node, String dataset, String row, boolean byRecord) {
-    String[] ids = row.split("\t");
-    ApiCall call = ApiCall.get("datasets", dataset, "entity");
-    var entity = node.json(byRecord ? call.with("record", ids[0]) : call.with("id", ids[1]));
-    if (!entity.path("entity_id").asString().equals(ids[1])
-        || entity.path("members").valueStream().noneMatch(id -> id.asString().equals(ids[0]))) {
-      throw new IllegalStateException("WRONG: " + row + " gave " + entity);
-    }
+  private static void report(int window, long[] nanos) {
+    Arrays.sort(nanos);
+    System.out.printf(
+        "look-ups from second %d: median %.1f ms, slowest 1%% from %.1f, slowest %.0f%n",
+        window * WINDOW_SECONDS,
+        nanos[nanos.length / 2] / 1e6,
+        nanos[nanos.length * 99 / 100] / 1e6,
+        nanos[nanos.length - 1] / 1e6);
   }
 
-  private static void report(long[] nanos, int rate) {
-    int size = rate * WINDOW_SECONDS;
-    for (int first = 0; first + size <= nanos.length; first += size) {
-      Arrays.sort(nanos, first, first + size);
-      System.out.printf(
-          "%d a second from second %d: median %.1f ms, slowest 1%% from %.1f ms, slowest %.1f ms%n",
-          rate,
-          first / rate,
-          nanos[first + size / 2] / 1e6,
-          nanos[first + size * 99 / 100] / 1e6,
-          nanos[first + size - 1] / 1e6);
+  /** Just enough of HTTP/1.1. A client that fails over costs more for a request than a node. */
+  private static final class Connection {
+    private final OutputStream out;
+    private final InputStream in;
+    private final String host;
+    private final String dataset;
+
+    Connection(Socket socket, String host, String dataset) throws IOException {
+      socket.setTcpNoDelay(true);
+      socket.setSoTimeout(30_000);
+      out = socket.getOutputStream();
+      in = new BufferedInputStream(socket.getInputStream());
+      this.host = host;
+      this.dataset = dataset;
+    }
+
+    void lookUp(String row, boolean byRecord) throws IOException {
+      String[] ids = row.split("\t");
+      String query =
+          byRecord ? "record=" + URLEncoder.encode(ids[0], StandardCharsets.UTF_8) : "id=" + ids[1];
+      JsonNode entity =
+          JsonMapper.shared().readTree(get("/v1/datasets/" + dataset + "/entity?" + query));
+      if (!entity.path("entity_id").asString("").equals(ids[1])
+          || entity.path("members").valueStream().noneMatch(id -> id.asString().equals(ids[0]))) {
+        throw new IllegalStateException("WRONG: " + row + " gave " + entity);
+      }
+    }
+
+    private byte[] get(String path) throws IOException {
+      String request = "GET " + path + " HTTP/1.1\r\nHost: " + host + "\r\n\r\n";
+      out.write(request.getBytes(StandardCharsets.UTF_8));
+      int length = -1;
+      for (String header; !(header = line()).isEmpty(); ) {
+        if (header.startsWith("Content-Length: ")) {
+          length = Integer.parseInt(header.substring(header.indexOf(' ') + 1));
+        }
+      }
+      if (length >= 0) {
+        return in.readNBytes(length);
+      }
+      ByteArrayOutputStream chunks = new ByteArrayOutputStream();
+      while (length != 0) {
+        length = Integer.parseInt(line(), 16);
+        chunks.write(in.readNBytes(length));
+        line();
+      }
+      return chunks.toByteArray();
+    }
+
+    private String line() throws IOException {
+      StringBuilder line = new StringBuilder();
+      for (int next; (next = in.read()) != '\n'; line.append((char) next)) {
+        if (next < 0) {
+          throw new EOFException();
+        }
+      }
+      return line.toString().strip();
     }
   }
 }

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Prints what `publish` costs five warm local nodes, and how fast they answer look-ups. Linux only.
+"""Prints what `publish` and `merged` cost warm local nodes, and how fast they answer look-ups. Linux only.
 
 An input is options for `generate` in quotes, such as "--marc --scale 0.001", or a folder of MARC files.
 The figures are processor seconds, measured as by cost.py. The job's entities are charged apart.
@@ -7,7 +7,9 @@ The figures are processor seconds, measured as by cost.py. The job's entities ar
 import argparse
 import collections
 import itertools
+import json
 import os
+import random
 import re
 import shutil
 import signal
@@ -16,13 +18,22 @@ import sys
 import tempfile
 from pathlib import Path
 
+import latency
 from cost import OWN_LAUNCHER, SOURCE_PATTERN, Cluster, call, record_files
 
 CHANGES = 0.001
+SAMPLED = 0.0005
+# Of ten seconds each.
+QUIET_WINDOWS = 4
+BUSY_WINDOWS = 2
 
 
-def load(cluster, dataset, source, night, scratch):
-    """Loads a night's changes, and returns the job file. A folder's later nights only delete records."""
+def source_of(file):
+    return re.match(SOURCE_PATTERN, file.name)[1]
+
+
+def load(cluster, dataset, source, night, scratch, sample):
+    """Loads a night's changes, adds a few five-field records to a list, and returns the job file. A folder's later nights only delete records."""
     if Path(source).is_dir():
         if night == 0:
             cluster("load", dataset, *record_files(source), "--source-pattern", SOURCE_PATTERN)
@@ -36,7 +47,16 @@ def load(cluster, dataset, source, night, scratch):
     later = ["--night", night, "--changes", CHANGES] if night else []
     call(cluster.launcher, "generate", *source.split(), *later, "--dataset", dataset, "--out", out)
     folder = next(out.glob("night*"), out)
-    cluster("load", dataset, *record_files(folder / ("changes" if night else "records")), "--source-pattern", SOURCE_PATTERN)
+    files = record_files(folder / ("changes" if night else "records"))
+    cluster("load", dataset, *files, "--source-pattern", SOURCE_PATTERN)
+    for ids in folder.glob("deleted/*"):
+        cluster("delete", dataset, ids, "--source", source_of(ids))
+    draw = random.Random(1)
+    for file in (file for file in files if file.suffix == ".jsonl"):
+        with open(file, "rb") as lines:
+            drawn = [json.loads(line) for line in lines if draw.random() < SAMPLED]
+        sample.extend((f"{source_of(file)}:{record['id']}", record) for record in drawn)
+    draw.shuffle(sample)
     job_file = None if night else (out / "job.yaml").read_text()
     shutil.rmtree(out)
     return job_file
@@ -44,39 +64,44 @@ def load(cluster, dataset, source, night, scratch):
 
 def play(cluster, dataset, source, nights, scratch):
     job_file = full_job = None
+    sample = []
+    merged = ["merged", dataset, "--format", "marc" if "--marc" in source or Path(source).is_dir() else "csv", "--out", os.devnull]
     for night in range(nights + 1):
-        job_file = load(cluster, dataset, source, night, scratch) or job_file
+        job_file = load(cluster, dataset, source, night, scratch, sample) or job_file
         cluster.wait_until_quiet()
         costs = collections.defaultdict(collections.Counter)
         job = cluster.measure(costs["job"], "run", "-", input=job_file)
         start = cluster.seconds()
         # It has the entities computed, and exports none.
-        look_ups(cluster, f"jobs/{job}/entities/parts")
+        latency.Connection(cluster.folder)(f"jobs/{job}/entities/parts")
         costs["entities"].update(nodes=cluster.wait_until_quiet()[0] - start)
         cluster.measure(costs["publish"], "publish", job)
+        if nights:
+            cluster.measure(costs["merged"], *merged, *(["--since", night] if night else []))
         full_job = full_job or costs["job"]["nodes"]
         print(f"{source}, night {night}:",
               ", ".join(f"{step} {cost['nodes']:.1f} s ({cost['nodes'] / full_job:.0%})" for step, cost in costs.items()), flush=True)
-    return job_file
+    return job_file, job, sample
 
 
-def look_ups(cluster, *arguments):
-    root = Path(cluster.launcher).parent.parent
-    jar = next(jar for jar in (root / "target/evenmatch.jar", root / "evenmatch.jar") if jar.exists())
-    return call(Path(os.environ["JAVA_HOME"]) / "bin/java", "-XX:+UseSerialGC", "-cp", jar,
-                Path(__file__).with_name("LookUpLoad.java"), cluster.folder / "read-only.yaml", *arguments).strip()
-
-
-def serve(cluster, dataset, job_file, rate, scratch):
+def serve(cluster, dataset, job_file, options, scratch):
+    """Looks up entities for a time, and goes on while full jobs run."""
     table = scratch / "published.tsv"
     cluster("published", dataset, "--out", table)
-    print("look-ups:", look_ups(cluster, dataset, table, rate, 40), sep="\n", flush=True)
-    with subprocess.Popen([cluster.launcher, "run", "--full", "-"], env=cluster.environment, text=True,
-                          stdin=subprocess.PIPE, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) as job:
-        job.stdin.write(job_file)
-        job.stdin.close()
-        answer = look_ups(cluster, dataset, table, rate, 10)
-        print("during a job:" if job.poll() is None else "during and after a job:", answer, flush=True)
+    root = Path(cluster.launcher).parent.parent
+    jar = next(jar for jar in (root / "target/evenmatch.jar", root / "evenmatch.jar") if jar.exists())
+    command = [*(["taskset", "-c", options.client_cores] if options.client_cores else []),
+               Path(os.environ["JAVA_HOME"]) / "bin/java", "-XX:+UseSerialGC", "-cp", jar, Path(__file__).with_name("LookUpLoad.java"),
+               cluster.folder / "read-only.yaml", dataset, table, options.rate, QUIET_WINDOWS + BUSY_WINDOWS]
+    with subprocess.Popen(list(map(str, command)), stdout=subprocess.PIPE, text=True) as client:
+        for _ in range(QUIET_WINDOWS):
+            before = cluster.seconds()
+            print(client.stdout.readline().strip(), f"(nodes {cluster.seconds() - before:.0f} s)", flush=True)
+        while client.poll() is None:
+            cluster("drop", "job", cluster("run", "--full", "-", input=job_file).strip())
+        print("during jobs:", client.stdout.read(), sep="\n", end="", flush=True)
+    if client.returncode:
+        sys.exit("the look-ups failed")
 
 
 def main():
@@ -85,21 +110,30 @@ def main():
     parser.add_argument("--launcher", default=OWN_LAUNCHER, help="another build's bin/evenmatch")
     parser.add_argument("--nights", type=int, default=1, help="after the first, each with 0.1%% changed")
     parser.add_argument("--rate", type=int, help="then look up so many entities a second in the last input")
+    parser.add_argument("--client-cores", metavar="LIST", help="other cores for the client of --rate, as for taskset")
+    parser.add_argument("--requests", type=int, help="with --nights 0, then time so many matches, and other requests, in the last input")
+    parser.add_argument("--nodes", type=int, default=5, help="default: %(default)s")
+    parser.add_argument("--threads", default=2, help="of each node; default: %(default)s")
     parser.add_argument("--warm", default="--scale 0.001 --seed 2", metavar="INPUT", help="default: '%(default)s'")
     parser.add_argument("--port", default=7400, help="the first of ten ports")
     parser.add_argument("--memory", default="2g", help="of each node; default: %(default)s")
     options = parser.parse_args()
+    if options.requests and options.nights:
+        parser.error("--requests needs --nights 0")
 
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(143))
     with tempfile.TemporaryDirectory() as folder:
         scratch = Path(folder)
         cluster = Cluster(options.launcher, scratch / "cluster")
         try:
-            cluster.start("--base-port", options.port, "--threads", 2, "--memory", options.memory)
+            cluster.start("--base-port", options.port, "--nodes", options.nodes, "--tolerate", min(2, (options.nodes - 1) // 2),
+                          "--threads", options.threads, "--memory", options.memory)
             for number, source in enumerate([options.warm, *options.inputs]):
-                job_file = play(cluster, f"set{number}", source, options.nights, scratch)
+                job_file, job, sample = play(cluster, f"set{number}", source, options.nights, scratch)
+            if options.requests:
+                latency.measure(cluster.folder, f"set{number}", job, sample[:options.requests])
             if options.rate:
-                serve(cluster, f"set{number}", job_file, options.rate, scratch)
+                serve(cluster, f"set{number}", job_file, options, scratch)
         finally:
             cluster("cluster", "stop", "--dir", cluster.folder)
 
