@@ -39,13 +39,14 @@ public sealed interface CatalogueFile {
    * @param records a {@link RecordEntry} under each record's id
    * @param entities {@link EntityEntries} under each lasting id
    * @param largest the largest entities, largest first
+   * @param index the files of the search index
    */
   record Edition(
-      String jobFile, LayeredTable records, LayeredTable entities, List<EntitySize> largest)
+      String jobFile, LayeredTable records, LayeredTable entities, List<EntitySize> largest, List<FileRef> index)
       implements CatalogueFile {
     @Override
     public List<FileRef> files() {
-      return Stream.concat(records.files().stream(), entities.files().stream()).toList();
+      return Stream.of(records.files(), entities.files(), index).flatMap(List::stream).toList();
     }
   }
 

@@ -1,5 +1,6 @@
 package org.evenmatch.catalogue;
 
+import org.evenmatch.files.FileRef;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
@@ -59,7 +60,10 @@ public final class PublishedEntities {
     return edition.jobFile();
   }
 
-  public List<EntitySize> largest() {
+  /** The files of the search index. */
+public List<FileRef> index() { return edition.index(); }
+
+public List<EntitySize> largest() {
     return edition.largest();
   }
 

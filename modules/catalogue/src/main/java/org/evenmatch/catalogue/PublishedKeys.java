@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Where a published job's key hashes are, and how they were made.
  *
- * @param analysis the job's {@link StoredAnalysis}, of whose files only the hashes are kept
+ * @param analysis the job's {@link StoredAnalysis}, which is kept without the files that it lists
  * @param complete whether every live row of a hashed segment has hashes. A job that found no change
  *     keeps its parent's, although an undo may have revived equal rows that those lack.
  */
@@ -34,15 +34,6 @@ public record PublishedKeys(
             job.spec().keyHash(),
             job.manifest().revisions(),
             !Objects.equals(job.result().origin().changedRecords(), 0L));
-  }
-
-  /** The files that a publication must keep. */
-  public List<FileRef> files(FileSource files) {
-    Stream<FileRef> hashes =
-        StoredAnalysis.read(files, analysis).stream()
-            .flatMap(stored -> stored.hashes().values().stream())
-            .map(FileRange::file);
-    return Stream.concat(Stream.of(analysis), hashes).distinct().toList();
   }
 
   /** Empty if this release would give the job's records other keys. */

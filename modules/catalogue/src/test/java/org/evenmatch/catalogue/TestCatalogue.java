@@ -74,7 +74,7 @@ final class TestCatalogue {
     LocalFlows roomy = new LocalFlows(2, files);
     MatchResult result =
         (MatchResult) roomy.run(new MatchFlow(JOB, JobFile.parse(JOB), snapshot)).commit().result();
-    Manifest manifest = StoredResult.open(files, JOB, result).manifest();
+    StoredResult stored = StoredResult.open(files, JOB, result); Manifest manifest = stored.manifest();
     FileRef entities =
         (FileRef)
             roomy.run(new EntityFlow(snapshot, manifest, JOB, 1, List.of())).commit().result();
@@ -85,10 +85,10 @@ final class TestCatalogue {
             .orElse(null);
     // The issues pass the lengths of one and two bytes.
     int issue = 60 * (snapshots.size() + 1);
-    PublishedJob job = new PublishedJob("job-" + issue, batches.size(), batches.size());
+    PublishedJob job = new PublishedJob("job-" + issue, batches.size(), batches.size(), PublishedKeys.of(stored));
     snapshots.put(job.id(), snapshot);
     PreparedEdition next =
-        (PreparedEdition) run(new PublishFlow(issue, JOB, snapshot, entities, previous));
+        (PreparedEdition) run(new PublishFlow(issue, JOB, snapshot, entities, job.keys(), previous));
     listed.putAll(next.files(files));
     become(catalogue.publish(job, next, maxChurn, 0, files));
   }

@@ -256,7 +256,7 @@ public final class EngineCatalogue {
     return new PublishedRecords(
         jobOf(edition).snapshot(),
         entities,
-        PublishedRules.read(files, entities.jobFile(), edition.job().keys()),
+        PublishedRules.read(files, entities, edition.job().keys()),
         FileWork.Runner.here(files));
   }
 

@@ -1,5 +1,6 @@
 package org.evenmatch.embedded;
 
+import org.evenmatch.catalogue.PublishedKeys;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
@@ -250,7 +251,7 @@ public final class JobResult {
   }
 
   PublishFlow publishFlow(long issue, PublishFlow.@Nullable Previous previous) {
-    return new PublishFlow(issue, stored.yaml(), snapshot, entityDirectory(threshold()), previous);
+    return new PublishFlow(issue, stored.yaml(), snapshot, entityDirectory(threshold()), PublishedKeys.of(stored), previous);
   }
 
   IncrementalFlow.Parent asParent() {

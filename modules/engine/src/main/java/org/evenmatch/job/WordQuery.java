@@ -26,6 +26,30 @@ public final class WordQuery {
             .toList();
   }
 
+  /** Takes a folded word, whose bytes are only lent. */
+  public interface WordConsumer { void accept(byte[] utf8, int offset, int length); }
+
+  /** It changes whenever some text would give other words, or another ISBN. */
+  public static String revision() {
+    return Revisions.current("fold") + "." + Revisions.current("isbn");
+  }
+
+  /** Gives every word by which a row of the column can be found. */
+  public static void forEachWord(Column column, WordConsumer words) {
+    ByteWriter text = new ByteWriter();
+    for (int value = 0; value < column.values(); value++) {
+      text.truncate(0);
+      Fold.fold(column.bytes(), column.start(value), column.start(value + 1), text);
+      byte[] utf8 = text.array();
+      for (int start = 0, end = 0; start < text.size(); start = ++end) {
+        while (end < text.size() && utf8[end] != ' ') {
+          end++;
+        }
+        words.accept(utf8, start, end - start);
+      }
+    }
+  }
+
   /** The words may lie in different values of a list. */
   public boolean matches(Column column, int row) {
     folded.truncate(0);

@@ -1,5 +1,6 @@
 package org.evenmatch.catalogue.publish;
 
+import org.evenmatch.catalogue.index.IndexStages;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -51,9 +52,9 @@ final class EditionStages {
     targets = new AssignIds.Targets(records, entities, changes, changes.then(changes.count()));
   }
 
-  Flow.Commit run(long issue, List<Stage<?>> pairings, String jobFile) {
+  Flow.Commit run(long issue, List<Stage<?>> pairings, String jobFile, IndexStages index, List<FileRef> earlierIndex) {
     Stage<Long> assigned = assign(issue, pairings);
-    Supplier<CatalogueFile.Edition> edition = saveEdition(assigned, jobFile);
+    Supplier<CatalogueFile.Edition> edition = saveEdition(assigned, jobFile, index);
     Supplier<CatalogueFile.Changes> changes = saveChanges(assigned);
     CatalogueFile.Withdrawals withdrawals = saveWithdrawals(assigned);
     CatalogueFile.Changes changed = changes.get();
@@ -72,10 +73,11 @@ final class EditionStages {
             set.records(),
             set.entities(),
             changed.sources().values().stream().reduce(ChangeCounts.NONE, ChangeCounts::plus));
-    // The catalogue keeps the bases that the edition shares with the one before.
+    // The catalogue keeps the files that the edition shares with the one before.
     keep.removeAll(Set.copyOf(touched.records().base().files()));
     keep.removeAll(Set.copyOf(touched.entities().base().files()));
-    return new Flow.Commit(prepared, keep);
+    keep.removeAll(Set.copyOf(earlierIndex));
+return new Flow.Commit(prepared, keep);
   }
 
   private Stage<Long> assign(long issue, List<Stage<?>> pairings) {
@@ -89,7 +91,7 @@ final class EditionStages {
         shard -> new AssignIds(issue, shard, members, pairings.size(), targets));
   }
 
-  private Supplier<CatalogueFile.Edition> saveEdition(Stage<Long> assigned, String jobFile) {
+  private Supplier<CatalogueFile.Edition> saveEdition(Stage<Long> assigned, String jobFile, IndexStages index) {
     Stage<TableUpdate.Saved> records =
         stages.receive(
             "save-records",
@@ -129,7 +131,7 @@ final class EditionStages {
               .flatMap(shard -> shard.largest().stream())
               .sorted(SaveEntityTable.LARGEST_FIRST)
               .limit(SaveEntityTable.LARGEST)
-              .toList());
+              .toList(), index.finish());
     };
   }
 

@@ -1,5 +1,14 @@
 package org.evenmatch.catalogue.publish;
 
+import java.util.Map;
+import org.evenmatch.match.StoredAnalysis;
+import org.evenmatch.catalogue.PublishedEntities;
+import org.evenmatch.job.JobFile;
+import org.evenmatch.files.FileRange;
+import org.evenmatch.files.FileSource;
+import org.evenmatch.catalogue.PublishedKeys;
+import java.util.Optional;
+import org.evenmatch.catalogue.index.IndexStages;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -23,10 +32,11 @@ import org.jspecify.annotations.Nullable;
  *
  * @param issue for the new ids; higher than that of all ids that were ever published
  * @param entities the result of the job's {@code EntityFlow}
+ * @param keys the job's key hashes, if it has any
  * @param previous the latest publication, if there is one
  */
 public record PublishFlow(
-    long issue, String jobFile, Snapshot snapshot, FileRef entities, @Nullable Previous previous)
+    long issue, String jobFile, Snapshot snapshot, FileRef entities, @Nullable PublishedKeys keys, @Nullable Previous previous)
     implements Flow {
 
   /** A publication's edition, with the snapshot of its job. */
@@ -41,7 +51,9 @@ public record PublishFlow(
     List<EntityPart> parts =
         IntStream.range(0, count).mapToObj(part -> new EntityPart(entities, part, count)).toList();
     flow.phase("compare");
-    TouchedEntities touched =
+    List<FileRef> earlierIndex = previous == null ? List.of() : PublishedEntities.open(flow.files(), previous.edition()).index();
+IndexStages index = new IndexStages(flow, snapshot, keyHashes(flow.files()), earlierIndex);
+TouchedEntities touched =
         previous == null
             ? TouchedEntities.all(stages, parts, set.records())
             : TouchedEntities.since(flow, stages, parts, set.records(), previous, snapshot);
@@ -51,10 +63,14 @@ public record PublishFlow(
             ? List.of()
             : GreedyPairing.run(stages, touched.stage(), touched.members());
     flow.phase("save");
-    return new EditionStages(flow, stages, touched, set).run(issue, pairings, jobFile);
+    return new EditionStages(flow, stages, touched, set).run(issue, pairings, jobFile, index, earlierIndex);
   }
 
-  private String[] sources() {
+  private Map<String, FileRange> keyHashes(FileSource files) {
+  return Optional.ofNullable(keys).flatMap(stored -> stored.read(files, JobFile.parse(jobFile))).map(StoredAnalysis::hashes).orElse(Map.of());
+}
+
+private String[] sources() {
     return Stream.concat(Stream.of(snapshot), Stream.ofNullable(previous).map(Previous::snapshot))
         .flatMap(each -> each.batches().stream())
         .map(Batch::source)

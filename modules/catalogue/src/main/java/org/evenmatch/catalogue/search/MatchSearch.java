@@ -1,5 +1,7 @@
 package org.evenmatch.catalogue.search;
 
+import org.evenmatch.catalogue.index.IndexUnit;
+import java.util.function.Function;
 import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -29,8 +31,7 @@ import org.jspecify.annotations.Nullable;
 public final class MatchSearch {
   private static final int MOST_MATCHES = 250_000;
 
-  /** So many segments' hashes take a few milliseconds to probe. */
-  private static final int PROBED_TOGETHER = 16;
+  
 
   private record Found(int record, String id, double score, Segment segment, int row) {}
 
@@ -115,44 +116,17 @@ public final class MatchSearch {
     PublishedRules rules = published.rules();
     List<String> fields = List.copyOf(rules.job().loadedFields());
     long[] lows = keys.stream().mapToLong(Key::low).sorted().toArray();
-    List<SegmentSearch> unhashed = new ArrayList<>();
-    Map<String, List<Segment>> byHashFile = new LinkedHashMap<>();
-    for (Segment segment : published.segments()) {
-      FileRange hashes = rules.hashesOf(segment);
-      if (hashes == null) {
-        unhashed.add(new SegmentSearch.WithKeys(segment, fields, rules.jobFile(), lows));
-      } else {
-        byHashFile.computeIfAbsent(hashes.file().name(), _ -> new ArrayList<>()).add(segment);
-      }
-    }
-    int[] wanted = rules.hashesOf(keys);
-    List<List<Segment>> groups =
-        byHashFile.values().stream()
-            .flatMap(all -> all.stream().gather(Gatherers.windowFixed(PROBED_TOGETHER)))
-            .toList();
-    List<List<SegmentSearch>> probed =
-        Parallel.map(
-            groups, published.holders().atOnce(), group -> probe(published, group, wanted, fields));
-    return Stream.concat(probed.stream().flatMap(List::stream), unhashed.stream()).toList();
+Function<IndexUnit, int[]> rowsOf = rules.index().rowsWithAny(IndexUnit.termsOfKeys(rules.hashesOf(keys), rules.complete()), published.holders());
+List<SegmentSearch> searches = new ArrayList<>();
+for (Segment segment : published.segments()) {
+  IndexUnit unit = rules.indexedKeysOf(segment);
+  int[] rows = unit == null ? null : rowsOf.apply(unit);
+  if (rows == null) {
+    searches.add(new SegmentSearch.WithKeys(segment, fields, rules.jobFile(), lows));
+  } else if (rows.length > 0) {
+    searches.add(new SegmentSearch.At(segment, fields, rows));
   }
-
-  private static List<SegmentSearch> probe(
-      PublishedRecords published, List<Segment> segments, int[] wanted, List<String> fields) {
-    List<ProbeKeyHashes.Hashed> hashed =
-        segments.stream()
-            .map(
-                each ->
-                    new ProbeKeyHashes.Hashed(
-                        Objects.requireNonNull(published.rules().hashesOf(each)), each.rows()))
-            .toList();
-    List<int[]> rows =
-        published
-            .holders()
-            .run(new ProbeKeyHashes(hashed, wanted, published.rules().complete()))
-            .rows();
-    return IntStream.range(0, segments.size())
-        .filter(at -> rows.get(at).length > 0)
-        .<SegmentSearch>mapToObj(at -> new SegmentSearch.At(segments.get(at), fields, rows.get(at)))
-        .toList();
-  }
+}
+return searches;
+}
 }

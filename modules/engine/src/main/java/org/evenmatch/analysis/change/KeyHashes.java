@@ -107,6 +107,21 @@ public final class KeyHashes {
     return passing;
   }
 
+  /** Takes a key's hash with its row. */
+  public interface HashConsumer { void accept(long hash, int row); }
+
+  /** Gives all hashes, and one of two stand-ins for each row that has none stored. */
+  public void forEach(long forTooMany, long forUnknown, HashConsumer consumer) {
+    for (int row = 0, next = 0; row < counts.length; row++) {
+      if (counts[row] < 0) {
+        consumer.accept(counts[row] == TOO_MANY ? forTooMany : forUnknown, row);
+      }
+      for (int key = 0; key < counts[row]; key++) {
+        consumer.accept(hashes[next++], row);
+      }
+    }
+  }
+
   /** Adds unknown rows to these hashes. */
   public final class Extension {
     private final BitSet rows;

@@ -138,7 +138,7 @@ public final class Publications {
                 new Searchable(
                     new JobSnapshot(
                         cluster.metadata(), StoredCatalogue.pin(catalogue.dataset(), edition)),
-                    PublishedRules.read(files, entities.jobFile(), edition.job().keys())));
+                    PublishedRules.read(files, entities, edition.job().keys())));
     Snapshot snapshot = null;
     try {
       snapshot = opened.snapshot().get();

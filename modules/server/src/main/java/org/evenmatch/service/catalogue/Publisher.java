@@ -76,11 +76,10 @@ public final class Publisher {
       Metadata metadata, CommittedJobs committed, RunInfo run, Snapshot snapshot) {
     Request request = Wire.decode(run.input(), Request.class);
     Catalogue.Kept previous = request.previous();
-    return new PublishFlow(
+    StoredResult job = committed.open(run.pin()).stored();
+return new PublishFlow(
         Long.parseLong(run.id().substring(KIND.length() + 1)),
-        committed.open(run.pin()).yaml(),
-        snapshot,
-        request.entities(),
+        job.yaml(), snapshot, request.entities(), PublishedKeys.of(job),
         previous == null
             ? null
             : new PublishFlow.Previous(
@@ -153,14 +152,14 @@ public final class Publisher {
         catalogue -> new StoredCatalogue.Next(catalogue.drop()));
   }
 
-  /** An edition also keeps its job's key hashes. */
+  /** An edition also keeps its job's analysis, which numbers the big keys. */
   private Map<FileRef, List<FileRef>> filesOf(PreparedEdition next, PublishedJob job) {
     Map<FileRef, List<FileRef>> files = new LinkedHashMap<>(next.files(store));
     PublishedKeys keys = job.keys();
     if (keys != null) {
       files.merge(
           next.edition(),
-          keys.files(store),
+          List.of(keys.analysis()),
           (own, more) -> Stream.concat(own.stream(), more.stream()).toList());
     }
     return files;

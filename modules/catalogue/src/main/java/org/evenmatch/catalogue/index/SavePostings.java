@@ -1,0 +1,43 @@
+package org.evenmatch.catalogue.index;
+
+import java.util.ArrayList;
+import java.util.Iterator;
+import org.evenmatch.task.TaskContext;
+import org.evenmatch.task.Work;
+import org.evenmatch.score.measure.Postings;
+import java.util.List;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import org.evenmatch.files.FileSink;
+/** Indexes units of one kind, in as few files as its memory allows. */
+record SavePostings(List<IndexUnit> units, boolean withRows) implements Work<SavePostings.Saved> {
+  private static final long MOST_POSTINGS = 8 << 20;
+
+  /** In a list that grows, and in the file, with room left for a segment. */
+  private static final int HEAP_BYTES_EACH = 48;
+
+  /** A file, which has so many of the next units. */
+  record Outline(int units, int buckets) {}
+
+  record Saved(List<Outline> files) {}
+
+  @Override
+  public Saved run(TaskContext context) {
+    long most = Math.min(MOST_POSTINGS, context.memory() / HEAP_BYTES_EACH);
+    FileSink sink = context.sink();
+    List<Outline> saved = new ArrayList<>();
+    LongArrayList postings = new LongArrayList();
+    for (Iterator<IndexUnit> left = units.iterator(); left.hasNext(); ) {
+      int count = 0;
+      postings.clear();
+      while (left.hasNext() && count < Postings.MOST_UNITS && postings.size() <= most) {
+        int unit = count++;
+        left.next().forEachTerm(context.files(), (term, row) -> postings.add(Postings.posting(term, unit, row)));
+        context.progress(0);
+      }
+      byte[] file = Postings.encode(postings, withRows);
+      sink.save(file, file.length);
+      saved.add(new Outline(count, Postings.bucketsFor(postings.size())));
+    }
+    return new Saved(saved);
+  }
+}

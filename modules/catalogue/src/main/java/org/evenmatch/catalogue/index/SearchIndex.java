@@ -1,0 +1,93 @@
+package org.evenmatch.catalogue.index;
+
+import java.util.List;
+import org.evenmatch.base.Wire;
+import java.util.Map;
+import java.util.Arrays;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.evenmatch.base.Parallel;
+import org.evenmatch.base.ByteWriter;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import org.evenmatch.dataset.Segment;
+import org.evenmatch.files.FileWork;
+import org.evenmatch.files.FileRef;
+import java.util.stream.Stream;
+import it.unimi.dsi.fastutil.ints.IntList;
+import org.evenmatch.files.FileSink;
+import org.evenmatch.dataset.StoredFiles;
+import org.evenmatch.files.FileSource;
+import java.util.function.Predicate;
+import java.util.HashMap;
+import org.evenmatch.score.measure.Postings;
+import java.util.function.Function;
+/**
+ * Tells which segments of a publication may have some words, and which rows may have some keys. It
+ * only ever rules out: a search must read the units that it does not cover.
+ */
+public final class SearchIndex {
+  private static final int VERSION = 1;
+
+  /** A file, with the {@link IndexUnit#name names} of its units. */
+  record Piece(Postings postings, List<String> units) {}
+
+  private record Directory(List<Piece> pieces) {}
+
+  private final List<Piece> pieces;
+  private final Set<String> covered;
+
+  SearchIndex(List<Piece> pieces) {
+    this.pieces = pieces;
+    covered = pieces.stream().flatMap(piece -> piece.units().stream()).collect(Collectors.toSet());
+  }
+
+  /** Opens what {@link IndexStages#finish} returned. */
+  public static SearchIndex read(FileSource files, List<FileRef> stored) {
+    byte[] bytes = files.read(stored.getFirst());
+    StoredFiles.checkVersion(stored.getFirst(), bytes[0], VERSION);
+    return new SearchIndex(Wire.decode(Arrays.copyOfRange(bytes, 1, bytes.length), Directory.class).pieces());
+  }
+
+  /** Saves its directory, and returns that file and then all others. */
+  List<FileRef> save(FileSink sink) {
+    ByteWriter out = new ByteWriter();
+    out.writeByte(VERSION);
+    out.write(Wire.compress(new Directory(pieces)));
+    return Stream.concat(Stream.of(sink.save(out)), pieces.stream().map(piece -> piece.postings().file())).toList();
+  }
+
+  List<Piece> pieces() {
+    return pieces;
+  }
+
+  public boolean covers(IndexUnit unit) {
+    return covered.contains(unit.name());
+  }
+
+  /** Tells the segments that may have all of some {@link IndexUnit#termsOfWords terms}. */
+  public Predicate<Segment> segmentsWithAll(long[] terms, FileWork.Runner holders) {
+    Set<String> found = probe(false, terms, holders).keySet();
+    return segment -> {
+      IndexUnit unit = new IndexUnit(segment, null);
+      return found.contains(unit.name()) || !covers(unit);
+    };
+  }
+
+  /** Gives a covered unit's rows that may have any of some {@link IndexUnit#termsOfKeys terms}. */
+  public Function<IndexUnit, int[]> rowsWithAny(long[] terms, FileWork.Runner holders) {
+    Map<String, IntList> found = probe(true, terms, holders);
+    return unit -> found.getOrDefault(unit.name(), IntList.of()).toIntArray();
+  }
+
+  private Map<String, IntList> probe(boolean keys, long[] terms, FileWork.Runner holders) {
+    List<Piece> asked = pieces.stream().filter(piece -> piece.postings().withRows() == keys).toList();
+    List<Postings.Places> answers = Parallel.map(asked, holders.atOnce(), piece -> holders.run(new Postings.Probe(piece.postings(), terms, !keys)));
+    Map<String, IntList> rows = new HashMap<>();
+    for (int at = 0; at < asked.size(); at++) {
+      for (int place : answers.get(at).places()) {
+        rows.computeIfAbsent(asked.get(at).units().get(Postings.unit(place)), _ -> new IntArrayList()).add(Postings.row(place));
+      }
+    }
+    return rows;
+  }
+}
