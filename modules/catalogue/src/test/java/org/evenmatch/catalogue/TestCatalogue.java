@@ -1,5 +1,7 @@
 package org.evenmatch.catalogue;
 
+import org.evenmatch.match.IncrementalFlow;
+import org.jspecify.annotations.Nullable;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -46,7 +48,7 @@ final class TestCatalogue {
   private final long taskMemory;
   private final List<Batch> batches = new ArrayList<>();
   private final Map<String, Snapshot> snapshots = new HashMap<>();
-  private final Map<FileRef, List<FileRef>> listed = new HashMap<>();
+  private final Map<FileRef, List<FileRef>> listed = new HashMap<>(); private IncrementalFlow.@Nullable Parent parent;
 
   TestCatalogue(Path scratch, long taskMemory) {
     this.scratch = scratch;
@@ -72,8 +74,8 @@ final class TestCatalogue {
   void publish(double maxChurn) {
     Snapshot snapshot = new Snapshot(List.copyOf(batches));
     LocalFlows roomy = new LocalFlows(2, files);
-    MatchResult result =
-        (MatchResult) roomy.run(new MatchFlow(JOB, JobFile.parse(JOB), snapshot)).commit().result();
+    MatchFlow full = new MatchFlow(JOB, JobFile.parse(JOB), snapshot);
+MatchResult result = (MatchResult) roomy.run(parent == null ? full : new IncrementalFlow(full, parent)).commit().result();
     StoredResult stored = StoredResult.open(files, JOB, result); Manifest manifest = stored.manifest();
     FileRef entities =
         (FileRef)
@@ -86,7 +88,7 @@ final class TestCatalogue {
     // The issues pass the lengths of one and two bytes.
     int issue = 60 * (snapshots.size() + 1);
     PublishedJob job = new PublishedJob("job-" + issue, batches.size(), batches.size(), PublishedKeys.of(stored));
-    snapshots.put(job.id(), snapshot);
+    snapshots.put(job.id(), snapshot); parent = new IncrementalFlow.Parent(job.id(), JOB, result, snapshot);
     PreparedEdition next =
         (PreparedEdition) run(new PublishFlow(issue, JOB, snapshot, entities, job.keys(), previous));
     listed.putAll(next.files(files));

@@ -195,10 +195,11 @@ public final class EngineCatalogue {
    * Writes {@code id}, {@code entity_id} and the fields of the records that meet all terms.
    *
    * @param terms each as FIELD=TEXT
+   * @param isbn if not null, one that the field {@code isbn} must have, in any spelling
    * @param after if not null, the last id of the page before
    */
   public void find(
-      List<String> terms,
+      List<String> terms, @Nullable String isbn,
       @Nullable String after,
       long limit,
       TableFormat format,
@@ -206,7 +207,7 @@ public final class EngineCatalogue {
     if (limit < 1) {
       throw Failure.badInput("the limit must be at least 1, not " + limit);
     }
-    new WordSearch(searchable(), terms, after, limit).write(format, out);
+    new WordSearch(searchable(), terms, isbn, after, limit).write(format, out);
   }
 
   /**

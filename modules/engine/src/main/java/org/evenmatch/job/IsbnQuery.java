@@ -11,7 +11,7 @@ public final class IsbnQuery {
 
   /** Refuses a text that is not one valid ISBN. */
   public IsbnQuery(String typed) {
-    wanted = IdentifierScan.isbn().applyToAll(Normalizer.pool(Column.of(List.of(List.of(typed)))));
+    wanted = normalize(Normalizer.pool(Column.of(List.of(List.of(typed)))));
     if (wanted.values() != 1) {
       throw Failure.badInput(
           "'"
@@ -20,8 +20,14 @@ public final class IsbnQuery {
     }
   }
 
-  public BitSet rowsIn(Column column) {
-    Column isbns = IdentifierScan.isbn().applyToAll(column);
+  /** The ISBNs by which each row can be found, in one spelling. */
+public static Column normalize(Column column) { return IdentifierScan.isbn().applyToAll(column); }
+
+/** The wanted ISBN in that spelling. */
+public String normalized() { return wanted.text(0); }
+
+public BitSet rowsIn(Column column) {
+    Column isbns = normalize(column);
     BitSet rows = new BitSet();
     for (int row = 0; row < isbns.rows(); row++) {
       for (int value = isbns.rowStarts()[row]; value < isbns.rowStarts()[row + 1]; value++) {

@@ -17,7 +17,6 @@ import java.util.stream.Stream;
 import org.evenmatch.dataset.FileShares;
 import org.evenmatch.files.FileRange;
 import java.util.ArrayList;
-import org.evenmatch.score.measure.Postings;
 /** Makes a snapshot's {@link SearchIndex}, and reads only what an earlier index lacks. */
 public final class IndexStages {
   /** In rows. Every search asks every file, so tasks are large. */
@@ -77,7 +76,7 @@ public final class IndexStages {
     for (Stage.Accepted<SavePostings.Saved> task : stage.await()) {
       Iterator<FileRef> files = task.files().iterator();
       for (SavePostings.Outline file : task.summary().files()) {
-        pieces.add(new SearchIndex.Piece(new Postings(files.next(), file.buckets(), withRows), names.subList(next, next + file.units())));
+        pieces.add(new SearchIndex.Piece(new PostingsFile(files.next(), file.buckets(), withRows), names.subList(next, next + file.units())));
         next += file.units();
       }
     }

@@ -1,5 +1,6 @@
 package org.evenmatch.catalogue.index;
 
+import org.evenmatch.job.IsbnQuery;
 import org.evenmatch.dataset.RowReader;
 import org.evenmatch.record.Column;
 import java.util.List;

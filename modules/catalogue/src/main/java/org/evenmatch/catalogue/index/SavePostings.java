@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import org.evenmatch.task.TaskContext;
 import org.evenmatch.task.Work;
-import org.evenmatch.score.measure.Postings;
 import java.util.List;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import org.evenmatch.files.FileSink;
@@ -29,14 +28,14 @@ record SavePostings(List<IndexUnit> units, boolean withRows) implements Work<Sav
     for (Iterator<IndexUnit> left = units.iterator(); left.hasNext(); ) {
       int count = 0;
       postings.clear();
-      while (left.hasNext() && count < Postings.MOST_UNITS && postings.size() <= most) {
+      while (left.hasNext() && count < PostingsFile.MOST_UNITS && postings.size() <= most) {
         int unit = count++;
-        left.next().forEachTerm(context.files(), (term, row) -> postings.add(Postings.posting(term, unit, row)));
+        left.next().forEachTerm(context.files(), (term, row) -> postings.add(PostingsFile.posting(term, unit, row)));
         context.progress(0);
       }
-      byte[] file = Postings.encode(postings, withRows);
+      byte[] file = PostingsFile.encode(postings, withRows);
       sink.save(file, file.length);
-      saved.add(new Outline(count, Postings.bucketsFor(postings.size())));
+      saved.add(new Outline(count, PostingsFile.bucketsFor(postings.size())));
     }
     return new Saved(saved);
   }

@@ -19,7 +19,6 @@ import org.evenmatch.dataset.StoredFiles;
 import org.evenmatch.files.FileSource;
 import java.util.function.Predicate;
 import java.util.HashMap;
-import org.evenmatch.score.measure.Postings;
 import java.util.function.Function;
 /**
  * Tells which segments of a publication may have some words, and which rows may have some keys. It
@@ -29,7 +28,7 @@ public final class SearchIndex {
   private static final int VERSION = 1;
 
   /** A file, with the {@link IndexUnit#name names} of its units. */
-  record Piece(Postings postings, List<String> units) {}
+  record Piece(PostingsFile postings, List<String> units) {}
 
   private record Directory(List<Piece> pieces) {}
 
@@ -81,11 +80,11 @@ public final class SearchIndex {
 
   private Map<String, IntList> probe(boolean keys, long[] terms, FileWork.Runner holders) {
     List<Piece> asked = pieces.stream().filter(piece -> piece.postings().withRows() == keys).toList();
-    List<Postings.Places> answers = Parallel.map(asked, holders.atOnce(), piece -> holders.run(new Postings.Probe(piece.postings(), terms, !keys)));
+    List<PostingsFile.Places> answers = Parallel.map(asked, holders.atOnce(), piece -> holders.run(new PostingsFile.Probe(piece.postings(), terms, !keys)));
     Map<String, IntList> rows = new HashMap<>();
     for (int at = 0; at < asked.size(); at++) {
       for (int place : answers.get(at).places()) {
-        rows.computeIfAbsent(asked.get(at).units().get(Postings.unit(place)), _ -> new IntArrayList()).add(Postings.row(place));
+        rows.computeIfAbsent(asked.get(at).units().get(PostingsFile.unit(place)), _ -> new IntArrayList()).add(PostingsFile.row(place));
       }
     }
     return rows;

@@ -1,5 +1,6 @@
 package org.evenmatch.catalogue.index;
 
+import org.evenmatch.dataset.StoredFiles;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Arrays;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
@@ -20,7 +21,7 @@ import org.evenmatch.base.Packed;
  * posting := fingerprint unit row?      two bytes, one and two
  * </pre>
  */
-record Postings(FileRef file, int buckets, boolean withRows) {
+record PostingsFile(FileRef file, int buckets, boolean withRows) {
   static final int MOST_UNITS = 1 << Byte.SIZE;
 
   /** With so many in a bucket, one term in a thousand gives a needless place. */
@@ -38,7 +39,7 @@ record Postings(FileRef file, int buckets, boolean withRows) {
   record Places(int[] places) implements Packed {}
 
   /** Finds the places that may have all of some terms, or any of them. */
-  record Probe(Postings postings, long[] terms, boolean all) implements FileWork<Places> {
+  record Probe(PostingsFile postings, long[] terms, boolean all) implements FileWork<Places> {
     @Override
     public FileRef file() {
       return postings.file;
@@ -46,11 +47,7 @@ record Postings(FileRef file, int buckets, boolean withRows) {
 
     @Override
     public Places run(FileSource files) {
-      FileSource source = files;
-      if (terms.length > file().size() / READ_BYTES) {
-        byte[] whole = files.read(file());
-        source = (_, offset, length) -> Arrays.copyOfRange(whole, offset, offset + length);
-      }
+      FileSource source = terms.length > file().size() / READ_BYTES ? StoredFiles.prefetch(files, file()) : files;
       IntSet found = postings.find(source, terms[0]);
       for (int at = 1; at < terms.length && !(all && found.isEmpty()); at++) {
         IntSet next = postings.find(source, terms[at]);
