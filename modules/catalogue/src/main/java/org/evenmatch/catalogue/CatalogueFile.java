@@ -42,7 +42,11 @@ public sealed interface CatalogueFile {
    * @param index the files of the search index
    */
   record Edition(
-      String jobFile, LayeredTable records, LayeredTable entities, List<EntitySize> largest, List<FileRef> index)
+      String jobFile,
+      LayeredTable records,
+      LayeredTable entities,
+      List<EntitySize> largest,
+      List<FileRef> index)
       implements CatalogueFile {
     @Override
     public List<FileRef> files() {

@@ -1,6 +1,5 @@
 package org.evenmatch.catalogue;
 
-import org.evenmatch.files.FileRef;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
@@ -14,6 +13,7 @@ import org.evenmatch.catalogue.table.HashSpan;
 import org.evenmatch.catalogue.table.KeyedRow;
 import org.evenmatch.catalogue.table.LayeredTable;
 import org.evenmatch.catalogue.table.SortedTable;
+import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSource;
 
 /** The records and entities of one publication, opened for reading. Any thread may use it. */
@@ -61,9 +61,11 @@ public final class PublishedEntities {
   }
 
   /** The files of the search index. */
-public List<FileRef> index() { return edition.index(); }
+  public List<FileRef> index() {
+    return edition.index();
+  }
 
-public List<EntitySize> largest() {
+  public List<EntitySize> largest() {
     return edition.largest();
   }
 

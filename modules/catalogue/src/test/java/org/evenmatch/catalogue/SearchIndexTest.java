@@ -1,38 +1,39 @@
 package org.evenmatch.catalogue;
 
-import java.util.stream.IntStream;
-import org.evenmatch.catalogue.search.MatchSearch;
-import java.util.SplittableRandom;
-import java.io.OutputStream;
-import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import org.evenmatch.dataset.Segment;
-import java.io.IOException;
-import org.evenmatch.files.FileWork;
-import org.evenmatch.catalogue.search.PublishedRecords;
-import java.util.Objects;
-import org.evenmatch.catalogue.search.NewRecords;
-import org.evenmatch.files.FileRef;
-import org.evenmatch.catalogue.search.PublishedRules;
-import java.nio.charset.StandardCharsets;
-import org.evenmatch.runtime.MemoryPlan;
-import org.junit.jupiter.api.Test;
-import java.io.ByteArrayOutputStream;
-import org.evenmatch.files.FileSource;
-import org.junit.jupiter.params.provider.MethodSource;
-import org.evenmatch.catalogue.search.WordSearch;
-import java.util.function.Consumer;
-import java.util.ArrayList;
-import org.evenmatch.format.output.TableFormat;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.evenmatch.format.ReadOptions;
-import org.junit.jupiter.api.io.TempDir;
-import java.io.ByteArrayInputStream;
-import java.nio.file.Path;
-import java.util.concurrent.ConcurrentHashMap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.evenmatch.catalogue.TestCatalogue.row;
+
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.evenmatch.catalogue.search.MatchSearch;
+import org.evenmatch.catalogue.search.NewRecords;
+import org.evenmatch.catalogue.search.PublishedRecords;
+import org.evenmatch.catalogue.search.PublishedRules;
+import org.evenmatch.catalogue.search.WordSearch;
+import org.evenmatch.dataset.Segment;
+import org.evenmatch.files.FileRef;
+import org.evenmatch.files.FileSource;
+import org.evenmatch.files.FileWork;
+import org.evenmatch.format.ReadOptions;
+import org.evenmatch.format.output.TableFormat;
+import org.evenmatch.runtime.MemoryPlan;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 class SearchIndexTest {
   @TempDir private Path scratch;
@@ -53,7 +54,12 @@ class SearchIndexTest {
         history.add(history.get(night - 2));
       } else {
         for (String source : List.of("a", "b", "c", "d")) {
-          test.load(source, random.ints(night == 0 ? 400 : 3, 0, 400).mapToObj(id -> row(source + ":" + id, random.nextInt(20), random.nextInt(3))).toList());
+          test.load(
+              source,
+              random
+                  .ints(night == 0 ? 400 : 3, 0, 400)
+                  .mapToObj(id -> row(source + ":" + id, random.nextInt(20), random.nextInt(3)))
+                  .toList());
         }
         test.publish(100);
         history.add(Map.copyOf(test.live));
@@ -61,8 +67,10 @@ class SearchIndexTest {
       PublishedRecords published = open(test, test.files);
       for (int group = 0; group < 20; group++) {
         String value = Objects.requireNonNull(row("", group, random.nextInt(3)).value());
-        assertThat(find(published, "v=" + value)).containsExactlyInAnyOrderElementsOf(having(history.getLast(), value));
-        assertThat(match(published, value)).containsExactlyInAnyOrderElementsOf(having(history.getLast(), value.substring(0, 6)));
+        assertThat(find(published, "v=" + value))
+            .containsExactlyInAnyOrderElementsOf(having(history.getLast(), value));
+        assertThat(match(published, value))
+            .containsExactlyInAnyOrderElementsOf(having(history.getLast(), value.substring(0, 6)));
       }
     }
   }
@@ -71,7 +79,8 @@ class SearchIndexTest {
   void aSearchReadsOnlySegmentsThatHaveItsWordsOrKeysAndANightKeepsTheirIndex() throws IOException {
     TestCatalogue test = new TestCatalogue(scratch, 1 << 20);
     // One file has room for fewer segments.
-    IntStream.range(0, 300).forEach(at -> test.load("s" + at, List.of(row("s" + at + ":1", at, 0))));
+    IntStream.range(0, 300)
+        .forEach(at -> test.load("s" + at, List.of(row("s" + at + ":1", at, 0))));
     test.publish(100);
     List<FileRef> first = test.latest().index();
     test.load("t", List.of(row("t:1", 299, 0)));
@@ -79,14 +88,22 @@ class SearchIndexTest {
     assertThat(test.latest().index()).containsAnyElementsOf(first);
 
     Set<FileRef> read = ConcurrentHashMap.newKeySet();
-    PublishedRecords published = open(test, (file, offset, length) -> {
-      read.add(file);
-      return test.files.read(file, offset, length);
-    });
+    PublishedRecords published =
+        open(
+            test,
+            (file, offset, length) -> {
+              read.add(file);
+              return test.files.read(file, offset, length);
+            });
     assertThat(find(published, "v=100299 0")).containsExactly("s299:1", "t:1");
     assertThat(find(published, "id=s299")).containsExactly("s299:1");
     assertThat(match(published, "100299")).containsExactly("s299:1", "t:1");
-    assertThat(test.publishedSnapshot().batches().stream().flatMap(batch -> batch.segments().stream()).map(Segment::file).filter(read::contains)).hasSize(2);
+    assertThat(
+            test.publishedSnapshot().batches().stream()
+                .flatMap(batch -> batch.segments().stream())
+                .map(Segment::file)
+                .filter(read::contains))
+        .hasSize(2);
   }
 
   private static List<String> having(Map<String, String> live, String prefix) {
@@ -95,23 +112,39 @@ class SearchIndexTest {
 
   private static PublishedRecords open(TestCatalogue test, FileSource files) {
     PublishedKeys keys = test.catalogue.editions().getFirst().job().keys();
-    return new PublishedRecords(test.publishedSnapshot(), test.latest(), PublishedRules.read(files, test.latest(), keys), FileWork.Runner.here(files));
+    return new PublishedRecords(
+        test.publishedSnapshot(),
+        test.latest(),
+        PublishedRules.read(files, test.latest(), keys),
+        FileWork.Runner.here(files));
   }
 
   private static List<String> find(PublishedRecords published, String term) {
-    return column(0, out -> new WordSearch(published, List.of(term), null, null, Long.MAX_VALUE).write(TableFormat.CSV, out));
+    return column(
+        0,
+        out ->
+            new WordSearch(published, List.of(term), null, null, Long.MAX_VALUE)
+                .write(TableFormat.CSV, out));
   }
 
   private List<String> match(PublishedRecords published, String value) throws IOException {
     NewRecords records = new NewRecords(ReadOptions.DEFAULT);
     byte[] table = ("id,v\n1," + value + "\n").getBytes(StandardCharsets.UTF_8);
-    records.read("new.csv", new ByteArrayInputStream(table), scratch, MemoryPlan.of(256 << 20, 1).libraryBudget(1));
+    records.read(
+        "new.csv",
+        new ByteArrayInputStream(table),
+        scratch,
+        MemoryPlan.of(256 << 20, 1).libraryBudget(1));
     return column(1, out -> MatchSearch.write(published, records, null, TableFormat.CSV, out));
   }
 
   private static List<String> column(int number, Consumer<OutputStream> table) {
     ByteArrayOutputStream out = new ByteArrayOutputStream();
     table.accept(out);
-    return out.toString(StandardCharsets.UTF_8).lines().skip(1).map(row -> row.split(",", -1)[number]).toList();
+    return out.toString(StandardCharsets.UTF_8)
+        .lines()
+        .skip(1)
+        .map(row -> row.split(",", -1)[number])
+        .toList();
   }
 }

@@ -1,7 +1,5 @@
 package org.evenmatch.catalogue;
 
-import org.evenmatch.match.IncrementalFlow;
-import org.jspecify.annotations.Nullable;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -22,12 +20,14 @@ import org.evenmatch.entity.EntityFlow;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.MemoryFiles;
 import org.evenmatch.job.JobFile;
+import org.evenmatch.match.IncrementalFlow;
 import org.evenmatch.match.MatchFlow;
 import org.evenmatch.match.MatchResult;
 import org.evenmatch.match.StoredResult;
 import org.evenmatch.result.Manifest;
 import org.evenmatch.runtime.LocalFlows;
 import org.evenmatch.task.Flow;
+import org.jspecify.annotations.Nullable;
 
 /** A catalogue in memory. Records whose values start with the same six characters are an entity. */
 final class TestCatalogue {
@@ -48,7 +48,8 @@ final class TestCatalogue {
   private final long taskMemory;
   private final List<Batch> batches = new ArrayList<>();
   private final Map<String, Snapshot> snapshots = new HashMap<>();
-  private final Map<FileRef, List<FileRef>> listed = new HashMap<>(); private IncrementalFlow.@Nullable Parent parent;
+  private final Map<FileRef, List<FileRef>> listed = new HashMap<>();
+  private IncrementalFlow.@Nullable Parent parent;
 
   TestCatalogue(Path scratch, long taskMemory) {
     this.scratch = scratch;
@@ -75,8 +76,11 @@ final class TestCatalogue {
     Snapshot snapshot = new Snapshot(List.copyOf(batches));
     LocalFlows roomy = new LocalFlows(2, files);
     MatchFlow full = new MatchFlow(JOB, JobFile.parse(JOB), snapshot);
-MatchResult result = (MatchResult) roomy.run(parent == null ? full : new IncrementalFlow(full, parent)).commit().result();
-    StoredResult stored = StoredResult.open(files, JOB, result); Manifest manifest = stored.manifest();
+    MatchResult result =
+        (MatchResult)
+            roomy.run(parent == null ? full : new IncrementalFlow(full, parent)).commit().result();
+    StoredResult stored = StoredResult.open(files, JOB, result);
+    Manifest manifest = stored.manifest();
     FileRef entities =
         (FileRef)
             roomy.run(new EntityFlow(snapshot, manifest, JOB, 1, List.of())).commit().result();
@@ -87,10 +91,13 @@ MatchResult result = (MatchResult) roomy.run(parent == null ? full : new Increme
             .orElse(null);
     // The issues pass the lengths of one and two bytes.
     int issue = 60 * (snapshots.size() + 1);
-    PublishedJob job = new PublishedJob("job-" + issue, batches.size(), batches.size(), PublishedKeys.of(stored));
-    snapshots.put(job.id(), snapshot); parent = new IncrementalFlow.Parent(job.id(), JOB, result, snapshot);
+    PublishedJob job =
+        new PublishedJob("job-" + issue, batches.size(), batches.size(), PublishedKeys.of(stored));
+    snapshots.put(job.id(), snapshot);
+    parent = new IncrementalFlow.Parent(job.id(), JOB, result, snapshot);
     PreparedEdition next =
-        (PreparedEdition) run(new PublishFlow(issue, JOB, snapshot, entities, job.keys(), previous));
+        (PreparedEdition)
+            run(new PublishFlow(issue, JOB, snapshot, entities, job.keys(), previous));
     listed.putAll(next.files(files));
     become(catalogue.publish(job, next, maxChurn, 0, files));
   }

@@ -13,10 +13,11 @@ public final class StoredFiles {
 
   /** A source for one file, which fetches a small file once instead of range by range. */
   static FileSource prefetchIfSmall(FileSource files, FileRef file) {
-    return file.size() > SMALL_BYTES ? files : prefetch(files, file); }
+    return file.size() > SMALL_BYTES ? files : prefetch(files, file);
+  }
 
-/** A source for one file, which it fetches whole. */
-public static FileSource prefetch(FileSource files, FileRef file) {
+  /** A source for one file, which it fetches whole. */
+  public static FileSource prefetch(FileSource files, FileRef file) {
     byte[] whole = files.read(file);
     return (_, offset, length) -> Arrays.copyOfRange(whole, offset, offset + length);
   }

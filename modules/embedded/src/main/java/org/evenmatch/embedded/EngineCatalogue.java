@@ -199,7 +199,8 @@ public final class EngineCatalogue {
    * @param after if not null, the last id of the page before
    */
   public void find(
-      List<String> terms, @Nullable String isbn,
+      List<String> terms,
+      @Nullable String isbn,
       @Nullable String after,
       long limit,
       TableFormat format,

@@ -1,6 +1,5 @@
 package org.evenmatch.embedded;
 
-import org.evenmatch.catalogue.PublishedKeys;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
@@ -11,6 +10,7 @@ import java.util.Map;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.evenmatch.catalogue.PublishedKeys;
 import org.evenmatch.catalogue.export.MergeFlow;
 import org.evenmatch.catalogue.export.MergedExport;
 import org.evenmatch.catalogue.publish.PublishFlow;
@@ -251,7 +251,13 @@ public final class JobResult {
   }
 
   PublishFlow publishFlow(long issue, PublishFlow.@Nullable Previous previous) {
-    return new PublishFlow(issue, stored.yaml(), snapshot, entityDirectory(threshold()), PublishedKeys.of(stored), previous);
+    return new PublishFlow(
+        issue,
+        stored.yaml(),
+        snapshot,
+        entityDirectory(threshold()),
+        PublishedKeys.of(stored),
+        previous);
   }
 
   IncrementalFlow.Parent asParent() {

@@ -86,7 +86,8 @@ class EngineCatalogueTest {
           .contains(">" + id + "<", "\"003\">d<", "top", "bottom")
           .doesNotContain("cellar");
       assertThat(
-              text(out -> catalogue.find(List.of("title=EMMA"), null, "a:1", 9, TableFormat.CSV, out))
+              text(out ->
+                      catalogue.find(List.of("title=EMMA"), null, "a:1", 9, TableFormat.CSV, out))
                   .lines()
                   .skip(1))
           .singleElement()

@@ -188,13 +188,20 @@ public record EntitySet(
   private Optional<Entity> groupOf(FileSource files, Listing listing, String recordId, int limit) {
     IdView wanted = IdView.of(recordId);
     List<String> found = new ArrayList<>();
-    Consumer<PatchedPart.Row> seek = row -> { if (row.id.same(wanted)) { found.add(row.group.text()); } };
-PatchedPart part = part(IdView.partition(wanted.hash(), parts.size()));
-int first = listing.firstPage(pages);
-// A group is named after its first record, so that record's page is known.
-int own = first + EntityFile.pageOf(wanted, pages);
-part.read(files, own, own + 1, seek);
-if (found.isEmpty()) { part.read(files, first, first + pages, seek); }
+    Consumer<PatchedPart.Row> seek =
+        row -> {
+          if (row.id.same(wanted)) {
+            found.add(row.group.text());
+          }
+        };
+    PatchedPart part = part(IdView.partition(wanted.hash(), parts.size()));
+    int first = listing.firstPage(pages);
+    // A group is named after its first record, so that record's page is known.
+    int own = first + EntityFile.pageOf(wanted, pages);
+    part.read(files, own, own + 1, seek);
+    if (found.isEmpty()) {
+      part.read(files, first, first + pages, seek);
+    }
     return found.stream().findAny().map(entity -> describe(files, listing, entity, limit));
   }
 

@@ -21,12 +21,16 @@ public final class IsbnQuery {
   }
 
   /** The ISBNs by which each row can be found, in one spelling. */
-public static Column normalize(Column column) { return IdentifierScan.isbn().applyToAll(column); }
+  public static Column normalize(Column column) {
+    return IdentifierScan.isbn().applyToAll(column);
+  }
 
-/** The wanted ISBN in that spelling. */
-public String normalized() { return wanted.text(0); }
+  /** The wanted ISBN in that spelling. */
+  public String normalized() {
+    return wanted.text(0);
+  }
 
-public BitSet rowsIn(Column column) {
+  public BitSet rowsIn(Column column) {
     Column isbns = normalize(column);
     BitSet rows = new BitSet();
     for (int row = 0; row < isbns.rows(); row++) {

@@ -27,7 +27,9 @@ public final class WordQuery {
   }
 
   /** Takes a folded word, whose bytes are only lent. */
-  public interface WordConsumer { void accept(byte[] utf8, int offset, int length); }
+  public interface WordConsumer {
+    void accept(byte[] utf8, int offset, int length);
+  }
 
   /** It changes whenever some text would give other words, or another ISBN. */
   public static String revision() {

@@ -1,28 +1,29 @@
 package org.evenmatch.catalogue.index;
 
-import org.evenmatch.job.IsbnQuery;
-import org.evenmatch.dataset.RowReader;
-import org.evenmatch.record.Column;
-import java.util.List;
-import org.evenmatch.analysis.change.KeyHashes;
-import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
-import it.unimi.dsi.fastutil.longs.LongSet;
-import org.evenmatch.dataset.Segment;
-import org.evenmatch.record.RecordChunk;
-import org.evenmatch.job.WordQuery;
-import org.evenmatch.files.FileRef;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
-import org.evenmatch.files.FileRange;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import org.evenmatch.files.FileSource;
-import org.evenmatch.record.FieldNames;
 import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.Arrays;
+import java.util.List;
 import java.util.stream.LongStream;
+import org.evenmatch.analysis.change.KeyHashes;
+import org.evenmatch.dataset.RowReader;
+import org.evenmatch.dataset.Segment;
+import org.evenmatch.files.FileRange;
+import org.evenmatch.files.FileRef;
+import org.evenmatch.files.FileSource;
+import org.evenmatch.job.IsbnQuery;
+import org.evenmatch.job.WordQuery;
+import org.evenmatch.record.Column;
+import org.evenmatch.record.FieldNames;
+import org.evenmatch.record.RecordChunk;
+import org.jspecify.annotations.Nullable;
+
 /**
- * What is indexed as a whole: a segment's words, or its blocking keys. Stored files never change, so
- * units with one {@link #name} have the same terms in every publication.
+ * What is indexed as a whole: a segment's words, or its blocking keys. Stored files never change,
+ * so units with one {@link #name} have the same terms in every publication.
  *
  * @param keys the segment's {@link KeyHashes}, or null for its words
  */
@@ -59,8 +60,11 @@ public record IndexUnit(Segment segment, @Nullable FileRange keys) {
    * @param complete whether rows with unknown keys are known to be dead
    */
   public static long[] termsOfKeys(int[] hashes, boolean complete) {
-    return LongStream.concat(Arrays.stream(hashes).asLongStream(), complete ? LongStream.of(TOO_MANY_KEYS) : LongStream.of(TOO_MANY_KEYS, UNKNOWN_KEYS))
-        .map(HashCommon::murmurHash3).toArray();
+    return LongStream.concat(
+            Arrays.stream(hashes).asLongStream(),
+            complete ? LongStream.of(TOO_MANY_KEYS) : LongStream.of(TOO_MANY_KEYS, UNKNOWN_KEYS))
+        .map(HashCommon::murmurHash3)
+        .toArray();
   }
 
   String name() {
@@ -83,10 +87,14 @@ public record IndexUnit(Segment segment, @Nullable FileRange keys) {
       return;
     }
     KeyHashes hashes = KeyHashes.decode(keys.read(files), segment.rows());
-    hashes.forEach(TOO_MANY_KEYS, UNKNOWN_KEYS, (hash, row) -> terms.accept(HashCommon.murmurHash3(hash), row));
+    hashes.forEach(
+        TOO_MANY_KEYS,
+        UNKNOWN_KEYS,
+        (hash, row) -> terms.accept(HashCommon.murmurHash3(hash), row));
   }
 
-  private static void giveWords(@Nullable String field, Column column, LongSet words, TermConsumer terms) {
+  private static void giveWords(
+      @Nullable String field, Column column, LongSet words, TermConsumer terms) {
     words.clear();
     addWords(field, column, words);
     if (ISBN.equals(field)) {
@@ -97,6 +105,9 @@ public record IndexUnit(Segment segment, @Nullable FileRange keys) {
 
   private static void addWords(@Nullable String field, Column column, LongSet terms) {
     long ofField = field == null ? 0 : HASHER.hashCharsToLong(field);
-    WordQuery.forEachWord(column, (utf8, offset, length) -> terms.add(ofField ^ HASHER.hashBytesToLong(utf8, offset, length)));
+    WordQuery.forEachWord(
+        column,
+        (utf8, offset, length) ->
+            terms.add(ofField ^ HASHER.hashBytesToLong(utf8, offset, length)));
   }
 }

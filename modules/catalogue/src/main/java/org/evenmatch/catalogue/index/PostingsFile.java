@@ -1,20 +1,21 @@
 package org.evenmatch.catalogue.index;
 
-import org.evenmatch.dataset.StoredFiles;
-import it.unimi.dsi.fastutil.ints.IntSet;
-import java.util.Arrays;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Objects;
 import org.evenmatch.base.ByteReader;
 import org.evenmatch.base.ByteWriter;
-import org.evenmatch.files.FileWork;
-import java.util.Objects;
-import org.evenmatch.files.FileRef;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import org.evenmatch.files.FileSource;
 import org.evenmatch.base.Packed;
+import org.evenmatch.dataset.StoredFiles;
+import org.evenmatch.files.FileRef;
+import org.evenmatch.files.FileSource;
+import org.evenmatch.files.FileWork;
+
 /**
  * A stored hash table from terms to the places that may have them, in up to {@link #MOST_UNITS}
- * units. Only some bits of a term's hash are kept, so a place may be given needlessly. None is missed.
+ * units. Only some bits of a term's hash are kept, so a place may be given needlessly. None is
+ * missed.
  *
  * <pre>
  * file    := start* posting*            an int for each bucket, and one for the end
@@ -47,7 +48,8 @@ record PostingsFile(FileRef file, int buckets, boolean withRows) {
 
     @Override
     public Places run(FileSource files) {
-      FileSource source = terms.length > file().size() / READ_BYTES ? StoredFiles.prefetch(files, file()) : files;
+      FileSource source =
+          terms.length > file().size() / READ_BYTES ? StoredFiles.prefetch(files, file()) : files;
       IntSet found = postings.find(source, terms[0]);
       for (int at = 1; at < terms.length && !(all && found.isEmpty()); at++) {
         IntSet next = postings.find(source, terms[at]);
@@ -110,7 +112,8 @@ record PostingsFile(FileRef file, int buckets, boolean withRows) {
   }
 
   private IntSet find(FileSource files, long term) {
-    ByteReader bounds = new ByteReader(files.read(file, bucket(term, buckets) * Integer.BYTES, 2 * Integer.BYTES));
+    ByteReader bounds =
+        new ByteReader(files.read(file, bucket(term, buckets) * Integer.BYTES, 2 * Integer.BYTES));
     int start = bounds.readInt();
     byte[] bucket = files.read(file, start, bounds.readInt() - start);
     IntSet places = new IntOpenHashSet();

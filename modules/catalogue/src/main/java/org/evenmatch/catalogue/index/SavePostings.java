@@ -1,12 +1,13 @@
 package org.evenmatch.catalogue.index;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Iterator;
+import java.util.List;
+import org.evenmatch.files.FileSink;
 import org.evenmatch.task.TaskContext;
 import org.evenmatch.task.Work;
-import java.util.List;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import org.evenmatch.files.FileSink;
+
 /** Indexes units of one kind, in as few files as its memory allows. */
 record SavePostings(List<IndexUnit> units, boolean withRows) implements Work<SavePostings.Saved> {
   private static final long MOST_POSTINGS = 8 << 20;
@@ -30,7 +31,10 @@ record SavePostings(List<IndexUnit> units, boolean withRows) implements Work<Sav
       postings.clear();
       while (left.hasNext() && count < PostingsFile.MOST_UNITS && postings.size() <= most) {
         int unit = count++;
-        left.next().forEachTerm(context.files(), (term, row) -> postings.add(PostingsFile.posting(term, unit, row)));
+        left.next()
+            .forEachTerm(
+                context.files(),
+                (term, row) -> postings.add(PostingsFile.posting(term, unit, row)));
         context.progress(0);
       }
       byte[] file = PostingsFile.encode(postings, withRows);

@@ -1,25 +1,26 @@
 package org.evenmatch.catalogue.index;
 
-import java.util.List;
-import org.evenmatch.base.Wire;
-import java.util.Map;
-import java.util.Arrays;
-import java.util.Set;
-import java.util.stream.Collectors;
-import org.evenmatch.base.Parallel;
-import org.evenmatch.base.ByteWriter;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import org.evenmatch.dataset.Segment;
-import org.evenmatch.files.FileWork;
-import org.evenmatch.files.FileRef;
-import java.util.stream.Stream;
 import it.unimi.dsi.fastutil.ints.IntList;
-import org.evenmatch.files.FileSink;
-import org.evenmatch.dataset.StoredFiles;
-import org.evenmatch.files.FileSource;
-import java.util.function.Predicate;
+import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.evenmatch.base.ByteWriter;
+import org.evenmatch.base.Parallel;
+import org.evenmatch.base.Wire;
+import org.evenmatch.dataset.Segment;
+import org.evenmatch.dataset.StoredFiles;
+import org.evenmatch.files.FileRef;
+import org.evenmatch.files.FileSink;
+import org.evenmatch.files.FileSource;
+import org.evenmatch.files.FileWork;
+
 /**
  * Tells which segments of a publication may have some words, and which rows may have some keys. It
  * only ever rules out: a search must read the units that it does not cover.
@@ -44,7 +45,8 @@ public final class SearchIndex {
   public static SearchIndex read(FileSource files, List<FileRef> stored) {
     byte[] bytes = files.read(stored.getFirst());
     StoredFiles.checkVersion(stored.getFirst(), bytes[0], VERSION);
-    return new SearchIndex(Wire.decode(Arrays.copyOfRange(bytes, 1, bytes.length), Directory.class).pieces());
+    return new SearchIndex(
+        Wire.decode(Arrays.copyOfRange(bytes, 1, bytes.length), Directory.class).pieces());
   }
 
   /** Saves its directory, and returns that file and then all others. */
@@ -52,7 +54,9 @@ public final class SearchIndex {
     ByteWriter out = new ByteWriter();
     out.writeByte(VERSION);
     out.write(Wire.compress(new Directory(pieces)));
-    return Stream.concat(Stream.of(sink.save(out)), pieces.stream().map(piece -> piece.postings().file())).toList();
+    return Stream.concat(
+            Stream.of(sink.save(out)), pieces.stream().map(piece -> piece.postings().file()))
+        .toList();
   }
 
   List<Piece> pieces() {
@@ -79,12 +83,19 @@ public final class SearchIndex {
   }
 
   private Map<String, IntList> probe(boolean keys, long[] terms, FileWork.Runner holders) {
-    List<Piece> asked = pieces.stream().filter(piece -> piece.postings().withRows() == keys).toList();
-    List<PostingsFile.Places> answers = Parallel.map(asked, holders.atOnce(), piece -> holders.run(new PostingsFile.Probe(piece.postings(), terms, !keys)));
+    List<Piece> asked =
+        pieces.stream().filter(piece -> piece.postings().withRows() == keys).toList();
+    List<PostingsFile.Places> answers =
+        Parallel.map(
+            asked,
+            holders.atOnce(),
+            piece -> holders.run(new PostingsFile.Probe(piece.postings(), terms, !keys)));
     Map<String, IntList> rows = new HashMap<>();
     for (int at = 0; at < asked.size(); at++) {
       for (int place : answers.get(at).places()) {
-        rows.computeIfAbsent(asked.get(at).units().get(PostingsFile.unit(place)), _ -> new IntArrayList()).add(PostingsFile.row(place));
+        rows.computeIfAbsent(
+                asked.get(at).units().get(PostingsFile.unit(place)), _ -> new IntArrayList())
+            .add(PostingsFile.row(place));
       }
     }
     return rows;

@@ -1,6 +1,5 @@
 package org.evenmatch.catalogue.publish;
 
-import org.evenmatch.catalogue.index.IndexStages;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -11,6 +10,7 @@ import org.evenmatch.base.Failure;
 import org.evenmatch.catalogue.CatalogueFile;
 import org.evenmatch.catalogue.ChangeCounts;
 import org.evenmatch.catalogue.PreparedEdition;
+import org.evenmatch.catalogue.index.IndexStages;
 import org.evenmatch.catalogue.table.LayeredTable;
 import org.evenmatch.catalogue.table.ShardRange;
 import org.evenmatch.catalogue.table.SortedTable;
@@ -52,7 +52,12 @@ final class EditionStages {
     targets = new AssignIds.Targets(records, entities, changes, changes.then(changes.count()));
   }
 
-  Flow.Commit run(long issue, List<Stage<?>> pairings, String jobFile, IndexStages index, List<FileRef> earlierIndex) {
+  Flow.Commit run(
+      long issue,
+      List<Stage<?>> pairings,
+      String jobFile,
+      IndexStages index,
+      List<FileRef> earlierIndex) {
     Stage<Long> assigned = assign(issue, pairings);
     Supplier<CatalogueFile.Edition> edition = saveEdition(assigned, jobFile, index);
     Supplier<CatalogueFile.Changes> changes = saveChanges(assigned);
@@ -77,7 +82,7 @@ final class EditionStages {
     keep.removeAll(Set.copyOf(touched.records().base().files()));
     keep.removeAll(Set.copyOf(touched.entities().base().files()));
     keep.removeAll(Set.copyOf(earlierIndex));
-return new Flow.Commit(prepared, keep);
+    return new Flow.Commit(prepared, keep);
   }
 
   private Stage<Long> assign(long issue, List<Stage<?>> pairings) {
@@ -91,7 +96,8 @@ return new Flow.Commit(prepared, keep);
         shard -> new AssignIds(issue, shard, members, pairings.size(), targets));
   }
 
-  private Supplier<CatalogueFile.Edition> saveEdition(Stage<Long> assigned, String jobFile, IndexStages index) {
+  private Supplier<CatalogueFile.Edition> saveEdition(
+      Stage<Long> assigned, String jobFile, IndexStages index) {
     Stage<TableUpdate.Saved> records =
         stages.receive(
             "save-records",
@@ -131,7 +137,8 @@ return new Flow.Commit(prepared, keep);
               .flatMap(shard -> shard.largest().stream())
               .sorted(SaveEntityTable.LARGEST_FIRST)
               .limit(SaveEntityTable.LARGEST)
-              .toList(), index.finish());
+              .toList(),
+          index.finish());
     };
   }
 

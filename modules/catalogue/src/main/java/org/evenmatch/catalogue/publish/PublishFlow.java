@@ -1,23 +1,23 @@
 package org.evenmatch.catalogue.publish;
 
-import java.util.Map;
-import org.evenmatch.match.StoredAnalysis;
-import org.evenmatch.catalogue.PublishedEntities;
-import org.evenmatch.job.JobFile;
-import org.evenmatch.files.FileRange;
-import org.evenmatch.files.FileSource;
-import org.evenmatch.catalogue.PublishedKeys;
-import java.util.Optional;
-import org.evenmatch.catalogue.index.IndexStages;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.evenmatch.catalogue.Catalogue;
+import org.evenmatch.catalogue.PublishedEntities;
+import org.evenmatch.catalogue.PublishedKeys;
+import org.evenmatch.catalogue.index.IndexStages;
 import org.evenmatch.dataset.Batch;
 import org.evenmatch.dataset.Snapshot;
 import org.evenmatch.entity.EntitySet;
+import org.evenmatch.files.FileRange;
 import org.evenmatch.files.FileRef;
+import org.evenmatch.files.FileSource;
+import org.evenmatch.job.JobFile;
+import org.evenmatch.match.StoredAnalysis;
 import org.evenmatch.task.Flow;
 import org.evenmatch.task.FlowContext;
 import org.evenmatch.task.Stage;
@@ -36,7 +36,12 @@ import org.jspecify.annotations.Nullable;
  * @param previous the latest publication, if there is one
  */
 public record PublishFlow(
-    long issue, String jobFile, Snapshot snapshot, FileRef entities, @Nullable PublishedKeys keys, @Nullable Previous previous)
+    long issue,
+    String jobFile,
+    Snapshot snapshot,
+    FileRef entities,
+    @Nullable PublishedKeys keys,
+    @Nullable Previous previous)
     implements Flow {
 
   /** A publication's edition, with the snapshot of its job. */
@@ -51,9 +56,12 @@ public record PublishFlow(
     List<EntityPart> parts =
         IntStream.range(0, count).mapToObj(part -> new EntityPart(entities, part, count)).toList();
     flow.phase("compare");
-    List<FileRef> earlierIndex = previous == null ? List.of() : PublishedEntities.open(flow.files(), previous.edition()).index();
-IndexStages index = new IndexStages(flow, snapshot, keyHashes(flow.files()), earlierIndex);
-TouchedEntities touched =
+    List<FileRef> earlierIndex =
+        previous == null
+            ? List.of()
+            : PublishedEntities.open(flow.files(), previous.edition()).index();
+    IndexStages index = new IndexStages(flow, snapshot, keyHashes(flow.files()), earlierIndex);
+    TouchedEntities touched =
         previous == null
             ? TouchedEntities.all(stages, parts, set.records())
             : TouchedEntities.since(flow, stages, parts, set.records(), previous, snapshot);
@@ -63,14 +71,18 @@ TouchedEntities touched =
             ? List.of()
             : GreedyPairing.run(stages, touched.stage(), touched.members());
     flow.phase("save");
-    return new EditionStages(flow, stages, touched, set).run(issue, pairings, jobFile, index, earlierIndex);
+    return new EditionStages(flow, stages, touched, set)
+        .run(issue, pairings, jobFile, index, earlierIndex);
   }
 
   private Map<String, FileRange> keyHashes(FileSource files) {
-  return Optional.ofNullable(keys).flatMap(stored -> stored.read(files, JobFile.parse(jobFile))).map(StoredAnalysis::hashes).orElse(Map.of());
-}
+    return Optional.ofNullable(keys)
+        .flatMap(stored -> stored.read(files, JobFile.parse(jobFile)))
+        .map(StoredAnalysis::hashes)
+        .orElse(Map.of());
+  }
 
-private String[] sources() {
+  private String[] sources() {
     return Stream.concat(Stream.of(snapshot), Stream.ofNullable(previous).map(Previous::snapshot))
         .flatMap(each -> each.batches().stream())
         .map(Batch::source)

@@ -1,26 +1,19 @@
 package org.evenmatch.catalogue.search;
 
-import org.evenmatch.catalogue.index.IndexUnit;
-import java.util.function.Function;
 import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BiPredicate;
-import java.util.stream.Gatherers;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
+import java.util.function.Function;
 import org.evenmatch.analysis.Key;
 import org.evenmatch.base.Failure;
-import org.evenmatch.base.Parallel;
+import org.evenmatch.catalogue.index.IndexUnit;
 import org.evenmatch.dataset.Segment;
-import org.evenmatch.files.FileRange;
 import org.evenmatch.format.output.RowWriter;
 import org.evenmatch.format.output.TableFormat;
 import org.evenmatch.job.JobSpec;
@@ -30,8 +23,6 @@ import org.jspecify.annotations.Nullable;
 /** The pairs that the published job would find between new records and the published ones. */
 public final class MatchSearch {
   private static final int MOST_MATCHES = 250_000;
-
-  
 
   private record Found(int record, String id, double score, Segment segment, int row) {}
 
@@ -116,17 +107,21 @@ public final class MatchSearch {
     PublishedRules rules = published.rules();
     List<String> fields = List.copyOf(rules.job().loadedFields());
     long[] lows = keys.stream().mapToLong(Key::low).sorted().toArray();
-Function<IndexUnit, int[]> rowsOf = rules.index().rowsWithAny(IndexUnit.termsOfKeys(rules.hashesOf(keys), rules.complete()), published.holders());
-List<SegmentSearch> searches = new ArrayList<>();
-for (Segment segment : published.segments()) {
-  IndexUnit unit = rules.indexedKeysOf(segment);
-  int[] rows = unit == null ? null : rowsOf.apply(unit);
-  if (rows == null) {
-    searches.add(new SegmentSearch.WithKeys(segment, fields, rules.jobFile(), lows));
-  } else if (rows.length > 0) {
-    searches.add(new SegmentSearch.At(segment, fields, rows));
+    Function<IndexUnit, int[]> rowsOf =
+        rules
+            .index()
+            .rowsWithAny(
+                IndexUnit.termsOfKeys(rules.hashesOf(keys), rules.complete()), published.holders());
+    List<SegmentSearch> searches = new ArrayList<>();
+    for (Segment segment : published.segments()) {
+      IndexUnit unit = rules.indexedKeysOf(segment);
+      int[] rows = unit == null ? null : rowsOf.apply(unit);
+      if (rows == null) {
+        searches.add(new SegmentSearch.WithKeys(segment, fields, rules.jobFile(), lows));
+      } else if (rows.length > 0) {
+        searches.add(new SegmentSearch.At(segment, fields, rows));
+      }
+    }
+    return searches;
   }
-}
-return searches;
-}
 }

@@ -1,11 +1,11 @@
 package org.evenmatch.catalogue.search;
 
-import org.evenmatch.catalogue.index.SearchIndex;
-import org.evenmatch.catalogue.PublishedEntities;
-import org.evenmatch.catalogue.index.IndexUnit;
 import java.util.Collection;
 import org.evenmatch.analysis.Key;
+import org.evenmatch.catalogue.PublishedEntities;
 import org.evenmatch.catalogue.PublishedKeys;
+import org.evenmatch.catalogue.index.IndexUnit;
+import org.evenmatch.catalogue.index.SearchIndex;
 import org.evenmatch.dataset.RowReader;
 import org.evenmatch.dataset.Segment;
 import org.evenmatch.files.FileRange;
@@ -22,22 +22,28 @@ import org.jspecify.annotations.Nullable;
  * @param complete see {@link PublishedKeys#complete}
  */
 public record PublishedRules(
-    String jobFile, JobSpec job, @Nullable StoredAnalysis analysis, boolean complete, SearchIndex index) {
+    String jobFile,
+    JobSpec job,
+    @Nullable StoredAnalysis analysis,
+    boolean complete,
+    SearchIndex index) {
   public static PublishedRules read(
-      FileSource files, PublishedEntities published, @Nullable PublishedKeys keys) { String jobFile = published.jobFile();
+      FileSource files, PublishedEntities published, @Nullable PublishedKeys keys) {
+    String jobFile = published.jobFile();
     JobSpec job = JobFile.parse(jobFile);
     return new PublishedRules(
         jobFile,
         job,
         keys == null ? null : keys.read(files, job).orElse(null),
-        keys != null && keys.complete(), SearchIndex.read(files, published.index()));
+        keys != null && keys.complete(),
+        SearchIndex.read(files, published.index()));
   }
 
   /** Null also for a segment that a compaction has moved since the job. */
   @Nullable IndexUnit indexedKeysOf(Segment segment) {
-FileRange keys = analysis == null ? null : analysis.hashes().get(RowReader.nameOf(segment));
-IndexUnit unit = new IndexUnit(segment, keys);
-return keys != null && index.covers(unit) ? unit : null;
+    FileRange keys = analysis == null ? null : analysis.hashes().get(RowReader.nameOf(segment));
+    IndexUnit unit = new IndexUnit(segment, keys);
+    return keys != null && index.covers(unit) ? unit : null;
   }
 
   /** What stands for some keys in the stored hashes. */

@@ -1,8 +1,5 @@
 package org.evenmatch.catalogue.search;
 
-import java.util.function.Predicate;
-import org.evenmatch.catalogue.index.IndexUnit;
-import java.util.stream.LongStream;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.io.OutputStream;
 import java.util.ArrayList;
@@ -13,8 +10,11 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiPredicate;
 import java.util.function.ObjIntConsumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.evenmatch.base.Failure;
+import org.evenmatch.catalogue.index.IndexUnit;
 import org.evenmatch.dataset.RecordLookup;
 import org.evenmatch.dataset.RowReader;
 import org.evenmatch.dataset.Segment;
@@ -36,7 +36,11 @@ public final class WordSearch {
   private static final int CHECKED_AT_ONCE = 2048;
 
   /** Words or an ISBN that a field must have. A null field stands for the record's id. */
-  record Term(@Nullable String field, String text, boolean isbn) { LongStream indexed() { return isbn ? IndexUnit.termsOfIsbn(text) : IndexUnit.termsOfWords(field, text); } }
+  record Term(@Nullable String field, String text, boolean isbn) {
+    LongStream indexed() {
+      return isbn ? IndexUnit.termsOfIsbn(text) : IndexUnit.termsOfWords(field, text);
+    }
+  }
 
   private final PublishedRecords published;
   private final List<String> fields;
@@ -74,15 +78,22 @@ public final class WordSearch {
     if (after != null && start.isEmpty()) {
       throw Failure.notFound("the publication has no record " + after + " to go on after");
     }
-    Predicate<Segment> promising = published.rules().index().segmentsWithAll(parsed.stream().flatMapToLong(Term::indexed).toArray(), published.holders());
-for (Segment segment : published.segments()) {
+    Predicate<Segment> promising =
+        published
+            .rules()
+            .index()
+            .segmentsWithAll(
+                parsed.stream().flatMapToLong(Term::indexed).toArray(), published.holders());
+    for (Segment segment : published.segments()) {
       IntSet last = start.get(RowReader.nameOf(segment));
       if (last != null) {
         searches.clear();
       }
-      if (promising.test(segment)) { searches.add(
-          new SegmentSearch.WithWords(
-              segment, fields, parsed, last == null ? 0 : last.iterator().nextInt() + 1)); }
+      if (promising.test(segment)) {
+        searches.add(
+            new SegmentSearch.WithWords(
+                segment, fields, parsed, last == null ? 0 : last.iterator().nextInt() + 1));
+      }
     }
   }
 

@@ -108,7 +108,9 @@ public final class KeyHashes {
   }
 
   /** Takes a key's hash with its row. */
-  public interface HashConsumer { void accept(long hash, int row); }
+  public interface HashConsumer {
+    void accept(long hash, int row);
+  }
 
   /** Gives all hashes, and one of two stand-ins for each row that has none stored. */
   public void forEach(long forTooMany, long forUnknown, HashConsumer consumer) {

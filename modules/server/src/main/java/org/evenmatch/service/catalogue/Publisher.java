@@ -77,9 +77,12 @@ public final class Publisher {
     Request request = Wire.decode(run.input(), Request.class);
     Catalogue.Kept previous = request.previous();
     StoredResult job = committed.open(run.pin()).stored();
-return new PublishFlow(
+    return new PublishFlow(
         Long.parseLong(run.id().substring(KIND.length() + 1)),
-        job.yaml(), snapshot, request.entities(), PublishedKeys.of(job),
+        job.yaml(),
+        snapshot,
+        request.entities(),
+        PublishedKeys.of(job),
         previous == null
             ? null
             : new PublishFlow.Previous(
