@@ -100,6 +100,10 @@ final class Browser implements AutoCloseable {
     new Actions(driver).sendKeys(keys).perform();
   }
 
+  boolean scrolled() {
+    return Boolean.TRUE.equals(driver.executeScript("return scrollY > 0"));
+  }
+
   WebDriver.Navigation navigate() {
     return driver.navigate();
   }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.net.HttpURLConnection;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
@@ -11,6 +12,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.evenmatch.client.ApiCall;
 import org.evenmatch.client.Client;
 import org.evenmatch.client.PageProxy;
 import org.evenmatch.local.TestCluster;
@@ -41,7 +43,7 @@ class CataloguerPageIT {
   @BeforeAll
   static void publishTwoNights() throws IOException {
     browser = opened(new Browser());
-    cluster = opened(TestCluster.start(folder, 3));
+    cluster = opened(TestCluster.start(folder, 1));
     client = opened(cluster.connect("cluster.yaml"));
     proxy = opened(new PageProxy(client, 0));
     Files.writeString(
@@ -159,6 +161,7 @@ class CataloguerPageIT {
     browser.finishAtBothWidths("entity");
     browser.navigate().back();
     browser.await("1–20 of 25", "2 records ticked");
+    assertThat(browser.scrolled()).as("Back returns to the end of the list").isTrue();
     decide("Split off the ticked records");
     browser.await("Saved.");
     assertThat(overrides()).contains("split,\"[\"\"north:c11\"\",\"\"north:c34\"\"]\"");
@@ -178,7 +181,9 @@ class CataloguerPageIT {
   }
 
   private static String overrides() {
-    return cluster.run("overrides", "catalog").ok();
+    return client.call(
+        ApiCall.get("datasets", "catalog", "overrides"),
+        response -> new String(response.body().readAllBytes(), StandardCharsets.UTF_8));
   }
 
   @Test

@@ -24,6 +24,7 @@ export const get = async (path, parameters = {}) => (await call(path + queryText
 
 export async function post(path, body, key) {
   const headers = { "Content-Type": "application/json", "Idempotency-Key": key };
+  // The proxy keeps changes in order itself. A node that the browser reaches directly needs this.
   const { position } = await (await call("position")).json();
   return (await call(path + queryText({ position }), { method: "POST", headers, body })).json();
 }

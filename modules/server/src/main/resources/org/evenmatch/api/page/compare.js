@@ -43,7 +43,7 @@ function sideBySide(dataset, records, query) {
 
   // The address changes in place, so that a half-written decision stays.
   function change() {
-    history.replaceState(null, "", varied({ differences: only.checked }));
+    history.replaceState(history.state, "", varied({ differences: only.checked }));
     show();
   }
 

@@ -7,12 +7,13 @@ import { selection } from "./selection.js";
 const MOST_COUNTED = 1_000_000;
 
 /** An entity's members, of which the user can compare two or split some off. */
-export async function entityView(dataset, query) {
+export async function entityView(dataset, query, { publication }) {
   const asked = query.get("id") ?? "";
   const { entity_id: id, size, first, members } = await dataset.get("entity/members", { id: asked, ...range(query) });
   const records = await dataset.records([first, ...members]);
   const toForm = button("Split off…", () => form.querySelector("input").focus());
-  const ticked = selection(dataset, id, "Tick two records to compare them, or tick those that do not belong here.", toForm);
+  // In a later publication, the ticked records may belong to another entity.
+  const ticked = selection(dataset, `${id} ${publication}`, "Tick two records to compare them, or tick those that do not belong here.", toForm);
   const form = decisionForm(dataset, [["split", "Split off the ticked records"]], () => [...ticked.ids], ticked.clear);
 
   function item(record) {

@@ -8,6 +8,7 @@ import { link } from "./dom.js";
 import { homeView } from "./home.js";
 import { jobView } from "./job.js";
 import { tabs } from "./paging.js";
+import { noteScroll } from "./scroll.js";
 import { empty } from "./states.js";
 
 const RETRY_MILLIS = 3000;
@@ -26,6 +27,7 @@ function choose({ segments, query }) {
 }
 
 function route() {
+  const scrollBack = noteScroll(main);
   abandonReads();
   const place = here();
   const operating = ["cluster", "job"].includes(place.segments[0]);
@@ -37,7 +39,7 @@ function route() {
   main.replaceChildren(...current.parts);
   // The keyboard goes on from the new view's start, as it would on a new page.
   (main.querySelector("h1") ?? main).focus({ preventScroll: true });
-  scrollTo(0, 0);
+  scrollBack();
   if (current.refresh) poll(current, true);
 }
 

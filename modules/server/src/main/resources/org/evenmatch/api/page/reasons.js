@@ -9,6 +9,9 @@ import { sentence } from "./states.js";
 
 const MAIN_REASONS = 4;
 
+/** These only raise the cost of another difference, which is the one to name. */
+const INCIDENTAL = ["fingerprint", "description"];
+
 const bare = (text) => text.normalize("NFKD").toLowerCase().replace(/\p{Diacritic}/gu, "").replace(/[\s\p{P}]+/gu, " ").trim();
 
 /** A record's values in a topic's fields, without those that an earlier field's value contains. */
@@ -23,8 +26,8 @@ function valuesOf(record, fields) {
 function wording(label, [a, b], weight) {
   if (a.length === 0 && b.length === 0) return `no ${label} in either record`;
   if (a.length === 0 || b.length === 0) return `${label} in only one record`;
+  if (weight < 0 && a.join() !== b.join()) return `different ${label}`;
   if (bare(a.join(" ")) === bare(b.join(" "))) return `same ${label}`;
-  if (weight < 0) return `different ${label}`;
   return a.some((value) => b.includes(value)) || /^(IS[BS]N|LCCN|DOI|OCLC)/.test(label) ? `shared ${label}` : `similar ${label}`;
 }
 
@@ -36,8 +39,8 @@ export function findings(reasons, records) {
   const marc = records.every(isMarc);
   const topics = new Map();
   for (const { fields, weight } of reasons.toSorted((a, b) => Math.abs(b.weight) - Math.abs(a.weight))) {
-    // A fingerprint differs whenever anything else does.
-    const causes = marc && weight < 0 && fields.length > 1 ? fields.filter((name) => name !== "fingerprint") : fields;
+    const telling = fields.filter((name) => !(marc && weight < 0 && INCIDENTAL.includes(name)));
+    const causes = telling.length ? telling : fields;
     for (const name of causes) {
       const label = fieldLabel(name, marc);
       const topic = topics.get(label) ?? { fields: [], weight: 0 };

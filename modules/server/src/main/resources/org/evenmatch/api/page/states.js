@@ -15,7 +15,7 @@ export function later(load, waiting = "Loading…") {
   async function fill() {
     place.replaceChildren(el("p", { class: "waiting", role: "status" }, waiting));
     const content = await load().catch((error) => el("div", { class: "empty failure", role: "alert" },
-      el("b", {}, error.status === 404 ? "Not found" : "This could not be shown"),
+      el("b", {}, { 400: "Check what you entered", 404: "Not found" }[error.status] ?? "This could not be shown"),
       note(error.message),
       !isFinal(error) && button("Try again", fill)));
     place.replaceChildren(...el("div", {}, content).childNodes);
