@@ -32,12 +32,17 @@ async function largest(dataset, query) {
   return [el("ul", { class: "rows" }, entities.map(item)), countedPager(query, total)];
 }
 
+/** A job's pairs never change, and the nearest take seconds to find. */
+const nearestSeen = new Map();
+
 async function nearest(dataset, query, { job }) {
   const below = query.get("list") === "misses";
-  const found = await get(`jobs/${job}/pairs/nearest`, { below }).catch((error) => {
+  const key = `${job} ${below}`;
+  const found = nearestSeen.get(key) ?? await get(`jobs/${job}/pairs/nearest`, { below }).catch((error) => {
     if (error.status !== 404) throw error;
   });
   if (!found) return empty("The pairs are gone", `They were dropped with ${job}. The next published job brings new ones.`);
+  nearestSeen.set(key, found);
   if (found.pairs.length === 0) return empty(below ? "No pair was found below the threshold" : "No match was found");
   const { offset, limit } = range(query);
   const pairs = found.pairs.slice(offset, offset + limit);

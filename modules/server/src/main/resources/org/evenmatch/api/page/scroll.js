@@ -1,16 +1,15 @@
 // Back returns to where the user was in a list. The browser cannot do that, as a view's rows come later.
 
-const positions = new Map();
 let entry = null;
 
 history.scrollRestoration = "manual";
 
 /** Call it before a view is replaced, and call its result afterwards. */
 export function noteScroll(main) {
-  positions.set(entry, scrollY);
+  sessionStorage.setItem(`scroll ${entry}`, scrollY);
   entry = history.state ?? crypto.randomUUID();
   history.replaceState(entry, "");
-  const top = positions.get(entry) ?? 0;
+  const top = Number(sessionStorage.getItem(`scroll ${entry}`));
   return () => {
     main.style.minHeight = top ? `${top + innerHeight - main.offsetTop}px` : "";
     scrollTo(0, top);
