@@ -16,7 +16,7 @@ None of the rejected ones was built.
 | A proxy with the secret in the path | Chosen. The page uses relative addresses, and sends no referrer. |
 
 The browser is opened on a private file that redirects, because a command line is visible to other
-users. The proxy passes on only GET, and inherits the client's moves between nodes.
+users. The proxy passes on only GET (and, [later](cataloguer-page.md), overrides), and inherits the client's moves between nodes.
 
 ## The page
 
