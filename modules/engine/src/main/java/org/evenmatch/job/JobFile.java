@@ -32,8 +32,10 @@ public final class JobFile {
           "token_overlap",
           "first_words",
           "within");
+  private static final List<String> COMPARISON_KEYS =
+      List.of("field", "levels", "else", "fixed", "fixed_else");
   private static final List<String> LEVEL_KEYS =
-      Stream.concat(CONDITIONS.stream(), Stream.of("weight", "field")).toList();
+      Stream.concat(CONDITIONS.stream(), Stream.of("weight", "field", "fixed")).toList();
 
   /** A place that names a field which must have been loaded, unless it may be and is derived. */
   private record Reference(Node node, String name, boolean mayBeDerived) {}
@@ -273,7 +275,10 @@ public final class JobFile {
 
   private Comparison comparison(Node node) {
     Map<String, Node> comparison =
-        yaml.mapping(node, "a comparison", List.of("field", "levels", "else"), "field", "levels");
+        yaml.mapping(node, "a comparison", COMPARISON_KEYS, "field", "levels");
+    // Only training reads these marks, from the text.
+    yaml.flag(comparison.get("fixed"), "'fixed'");
+    yaml.flag(comparison.get("fixed_else"), "'fixed_else'");
     return new Comparison(
         reference(comparison.get("field"), "'field'", null),
         yaml
@@ -288,6 +293,7 @@ public final class JobFile {
   private Stream<Comparison.Level> level(Node node) {
     Map<String, Node> level = yaml.mapping(node, "a level", LEVEL_KEYS, "weight");
     double weight = yaml.number(level.remove("weight"), "'weight'");
+    yaml.flag(level.remove("fixed"), "'fixed'");
     Node fieldNode = level.remove("field");
     String field = fieldNode == null ? null : reference(fieldNode, "'field'", null);
     if (level.size() != 1 && node instanceof MappingNode) {
