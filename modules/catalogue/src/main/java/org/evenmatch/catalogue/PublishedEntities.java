@@ -13,6 +13,7 @@ import org.evenmatch.catalogue.table.HashSpan;
 import org.evenmatch.catalogue.table.KeyedRow;
 import org.evenmatch.catalogue.table.LayeredTable;
 import org.evenmatch.catalogue.table.SortedTable;
+import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSource;
 
 /** The records and entities of one publication, opened for reading. Any thread may use it. */
@@ -57,6 +58,11 @@ public final class PublishedEntities {
   /** The rules of the published job. */
   public String jobFile() {
     return edition.jobFile();
+  }
+
+  /** The files of the search index. */
+  public List<FileRef> index() {
+    return edition.index();
   }
 
   public List<EntitySize> largest() {

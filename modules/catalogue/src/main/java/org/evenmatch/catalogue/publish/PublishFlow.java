@@ -1,14 +1,23 @@
 package org.evenmatch.catalogue.publish;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.evenmatch.catalogue.Catalogue;
+import org.evenmatch.catalogue.PublishedEntities;
+import org.evenmatch.catalogue.PublishedKeys;
+import org.evenmatch.catalogue.index.IndexStages;
 import org.evenmatch.dataset.Batch;
 import org.evenmatch.dataset.Snapshot;
 import org.evenmatch.entity.EntitySet;
+import org.evenmatch.files.FileRange;
 import org.evenmatch.files.FileRef;
+import org.evenmatch.files.FileSource;
+import org.evenmatch.job.JobFile;
+import org.evenmatch.match.StoredAnalysis;
 import org.evenmatch.task.Flow;
 import org.evenmatch.task.FlowContext;
 import org.evenmatch.task.Stage;
@@ -23,10 +32,16 @@ import org.jspecify.annotations.Nullable;
  *
  * @param issue for the new ids; higher than that of all ids that were ever published
  * @param entities the result of the job's {@code EntityFlow}
+ * @param keys the job's key hashes, if it has any
  * @param previous the latest publication, if there is one
  */
 public record PublishFlow(
-    long issue, String jobFile, Snapshot snapshot, FileRef entities, @Nullable Previous previous)
+    long issue,
+    String jobFile,
+    Snapshot snapshot,
+    FileRef entities,
+    @Nullable PublishedKeys keys,
+    @Nullable Previous previous)
     implements Flow {
 
   /** A publication's edition, with the snapshot of its job. */
@@ -41,6 +56,11 @@ public record PublishFlow(
     List<EntityPart> parts =
         IntStream.range(0, count).mapToObj(part -> new EntityPart(entities, part, count)).toList();
     flow.phase("compare");
+    List<FileRef> earlierIndex =
+        previous == null
+            ? List.of()
+            : PublishedEntities.open(flow.files(), previous.edition()).index();
+    IndexStages index = new IndexStages(flow, snapshot, keyHashes(flow.files()), earlierIndex);
     TouchedEntities touched =
         previous == null
             ? TouchedEntities.all(stages, parts, set.records())
@@ -51,7 +71,15 @@ public record PublishFlow(
             ? List.of()
             : GreedyPairing.run(stages, touched.stage(), touched.members());
     flow.phase("save");
-    return new EditionStages(flow, stages, touched, set).run(issue, pairings, jobFile);
+    return new EditionStages(flow, stages, touched, set)
+        .run(issue, pairings, jobFile, index, earlierIndex);
+  }
+
+  private Map<String, FileRange> keyHashes(FileSource files) {
+    return Optional.ofNullable(keys)
+        .flatMap(stored -> stored.read(files, JobFile.parse(jobFile)))
+        .map(StoredAnalysis::hashes)
+        .orElse(Map.of());
   }
 
   private String[] sources() {
