@@ -33,6 +33,7 @@ class LayersTest {
           "entity",
           "io",
           "evaluate",
+          "train",
           "catalogue",
           "embedded",
           "metadata",

@@ -82,6 +82,7 @@ public final class Main {
     COMMANDS.put("review", ReviewCommand.class);
     COMMANDS.put("override", OverrideCommand.class);
     COMMANDS.put("overrides", OverridesCommand.class);
+    COMMANDS.put("train", TrainCommand.class);
     COMMANDS.put("evaluate", EvaluateCommand.class);
     COMMANDS.put("verify", VerifyCommand.class);
 

@@ -160,4 +160,12 @@ public record Column(int rows, int[] rowStarts, int[] valueStarts, byte[] bytes)
     }
     return starts;
   }
+
+  /** Writes one row, for {@link ColumnBuilder#readRow}. */
+  public void writeRow(int row, ByteWriter out) {
+    out.writeVar(count(row));
+    for (int value = rowStarts[row]; value < rowStarts[row + 1]; value++) {
+      out.writeSized(bytes, start(value), length(value));
+    }
+  }
 }

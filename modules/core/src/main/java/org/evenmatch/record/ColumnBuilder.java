@@ -159,6 +159,16 @@ public final class ColumnBuilder {
     values += source.values();
   }
 
+  /** Adds a row that {@link Column#writeRow} wrote. */
+  public void readRow(ByteReader in) {
+    for (int left = in.readVarInt(); left > 0; left--) {
+      int length = in.readVarInt();
+      add(in.array(), in.position(), length);
+      in.skip(length);
+    }
+    endRow();
+  }
+
   public int rows() {
     return rows;
   }

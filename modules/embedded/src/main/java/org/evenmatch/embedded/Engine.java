@@ -20,6 +20,7 @@ import org.evenmatch.dataset.RecordLookup;
 import org.evenmatch.dataset.Snapshot;
 import org.evenmatch.dataset.override.Decision;
 import org.evenmatch.dataset.override.DecisionGraph;
+import org.evenmatch.evaluate.Labels;
 import org.evenmatch.files.FileWork;
 import org.evenmatch.format.ReadOptions;
 import org.evenmatch.format.Reject;
@@ -28,11 +29,15 @@ import org.evenmatch.format.read.RecordFiles;
 import org.evenmatch.io.RecordExport;
 import org.evenmatch.job.JobFamily;
 import org.evenmatch.job.JobFile;
+import org.evenmatch.job.JobSpec;
 import org.evenmatch.match.IncrementalFlow;
 import org.evenmatch.match.MatchFlow;
 import org.evenmatch.match.Origin;
 import org.evenmatch.runtime.LocalRunner;
 import org.evenmatch.task.Flow;
+import org.evenmatch.train.Trainer;
+import org.evenmatch.train.Training;
+import org.evenmatch.train.TrainingFlow;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -93,9 +98,11 @@ public final class Engine implements AutoCloseable {
   private final SequencedSet<Decision> overrides = new LinkedHashSet<>();
   private final DecisionGraph decided = new DecisionGraph();
   private final Map<JobFamily, JobResult> latest = new HashMap<>();
+  private final long memory;
   private int jobs;
 
   private Engine(Settings settings) throws IOException {
+    memory = settings.memory();
     workspace = new EngineResources(settings);
     batches = new LocalBatches(workspace, workspace.streams());
     catalogue = new EngineCatalogue(workspace);
@@ -227,6 +234,21 @@ public final class Engine implements AutoCloseable {
         new JobResult(workspace, "job-" + ++jobs, flow, overrides(), parent, finished, start);
     latest.put(family, result);
     return result;
+  }
+
+  /** Fits a job file's weights, prior, threshold and entity rules to the records so far. */
+  public Training train(String jobFile) {
+    return train(jobFile, null);
+  }
+
+  /** The same, from labels unless they are null. */
+  public synchronized Training train(String jobFile, @Nullable Labels labels) {
+    Snapshot snapshot = batches.snapshot();
+    JobSpec job = JobFile.parse(jobFile, snapshot.fields());
+    Trainer trainer = new Trainer(jobFile, labels);
+    Flow flow = new TrainingFlow(trainer.request(), job, snapshot);
+    Object drawn = workspace.run(flow, snapshot, (_, _) -> {}).commit().result();
+    return trainer.fit(workspace.files(), (TrainingFlow.Drawn) drawn, memory);
   }
 
   /**

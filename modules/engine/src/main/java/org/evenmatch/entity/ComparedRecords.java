@@ -34,7 +34,7 @@ final class ComparedRecords {
   static void write(
       Column[] fields, @Nullable PreparedChunk keys, long salt, int row, ByteWriter out) {
     for (Column field : fields) {
-      write(field, row, out);
+      field.writeRow(row, out);
     }
     if (keys == null) {
       out.writeVar(0);
@@ -45,22 +45,10 @@ final class ComparedRecords {
         row, (_, _, high, low) -> out.writeLong(low ^ HashCommon.murmurHash3(high ^ salt)));
   }
 
-  static void write(Column field, int row, ByteWriter out) {
-    out.writeVar(field.count(row));
-    for (int value = field.rowStarts()[row]; value < field.rowStarts()[row + 1]; value++) {
-      out.writeSized(field.bytes(), field.start(value), field.length(value));
-    }
-  }
-
   /** Adds a record that {@link #write} wrote, as the next row. */
   void add(ByteReader in) {
     for (ColumnBuilder field : fields) {
-      for (int left = in.readVarInt(); left > 0; left--) {
-        int length = in.readVarInt();
-        field.add(in.array(), in.position(), length);
-        in.skip(length);
-      }
-      field.endRow();
+      field.readRow(in);
     }
     int first = keys.size();
     for (int left = in.readVarInt(); left > 0; left--) {

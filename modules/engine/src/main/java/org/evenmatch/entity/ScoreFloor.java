@@ -74,7 +74,7 @@ final class ScoreFloor {
     for (int row = 0; row < rows; row++) {
       values.truncate(0);
       for (Column field : fields) {
-        ComparedRecords.write(field, row, values);
+        field.writeRow(row, values);
       }
       numbers[row] = seen.add(values.array(), 0, values.size());
     }

@@ -6,12 +6,12 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.function.Consumer;
 
 /** Disjoint sets of the numbers from zero, with path halving. */
-final class UnionFind {
+public final class UnionFind {
   private int[] parents = new int[0];
   private int size;
 
   /** Adds sets of one until there are this many numbers. */
-  void growTo(int count) {
+  public void growTo(int count) {
     parents = IntArrays.grow(parents, count);
     for (; size < count; size++) {
       parents[size] = size;
@@ -23,7 +23,7 @@ final class UnionFind {
   }
 
   /** The lowest number in the set. */
-  int root(int number) {
+  public int root(int number) {
     int at = number;
     while (parents[at] != at) {
       parents[at] = parents[parents[at]];
@@ -56,7 +56,7 @@ final class UnionFind {
     }
   }
 
-  void unite(int a, int b) {
+  public void unite(int a, int b) {
     if (parents[a] != parents[b]) {
       int rootA = root(a);
       int rootB = root(b);

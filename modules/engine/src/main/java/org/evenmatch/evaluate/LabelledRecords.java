@@ -1,6 +1,7 @@
 package org.evenmatch.evaluate;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.evenmatch.base.Failure;
@@ -49,10 +50,18 @@ public final class LabelledRecords {
 
   /** Refuses labels that are for other records, or that leave it open which one they mean. */
   public void check() {
-    labels.requireKnown(number -> records[number] != null);
+    check(labels.size());
+  }
+
+  /** The same, if it was given all the records of only the labels' first ids. */
+  public void check(int first) {
+    labels.requireKnown(first, number -> records[number] != null);
     rivals.forEach(
         (rival, number) -> {
           String record = records[number];
+          if (record == null && number >= first) {
+            return;
+          }
           if (record == null) {
             throw Failure.badInput(
                 "the labels' id %s may be %s, which they also have; spell each id in one way"
@@ -89,6 +98,11 @@ public final class LabelledRecords {
     return Failure.badInput(
         "the labels' id %s may be %s or %s; name each column's source with --source"
             .formatted(labels.id(number), id(number), rival));
+  }
+
+  /** The ways in which labels may spell a record's id. */
+  public static List<String> spellings(String id) {
+    return List.of(Labels.trimmed(id), withoutSource(id));
   }
 
   private static String withoutSource(String id) {

@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -16,6 +17,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntPredicate;
+import java.util.function.ObjLongConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.evenmatch.base.Failure;
@@ -52,7 +54,14 @@ public final class Labels {
   private static final Set<String> YES = Set.of("1", "1.0", "true", "yes", "match");
   private static final Set<String> NO = Set.of("0", "0.0", "false", "no", "non-match", "nonmatch");
 
-  private final Path file;
+  /** What an id or an entity costs in the tables, besides its characters. */
+  private static final int HEAP_PER_CELL = 100;
+
+  private interface Table {
+    void read(ObjLongConsumer<List<String>> rows) throws IOException;
+  }
+
+  private final String file;
   private final List<String> sources;
   private final Numbering ids = new Numbering();
   private final LongSet matches = new LongOpenHashSet();
@@ -70,17 +79,28 @@ public final class Labels {
 
   private final long truePairs;
   private long rows;
+  private long memoryLeft;
   private List<String> header = List.of();
   private LabelColumns columns = new LabelColumns(Kind.TRUE_PAIRS, 0, 1, 1);
 
   /** One source goes before all ids, and two go before those of the first and second column. */
   public Labels(Path file, List<String> sources) throws IOException {
+    this(file.toString(), sources, Long.MAX_VALUE, rows -> SmallTables.read(file, rows));
+  }
+
+  /** The same from a stream. Labels that need more than {@code memory} bytes are refused. */
+  public Labels(String file, InputStream in, List<String> sources, long memory) throws IOException {
+    this(file, sources, memory, rows -> SmallTables.read(file, in, rows));
+  }
+
+  private Labels(String file, List<String> sources, long memory, Table table) throws IOException {
     if (sources.size() > 2) {
       throw Failure.badInput("--source can be given once or twice");
     }
     this.file = file;
     this.sources = sources;
-    SmallTables.read(file, this::add);
+    memoryLeft = memory;
+    table.read(this::add);
     if (rows == 0) {
       throw Failure.badInput(file + " has no rows below its header");
     }
@@ -150,22 +170,22 @@ public final class Labels {
     }
   }
 
-  /** Refuses the labels if most ids of a column, or one such as NULL, name no record. */
-  void requireKnown(IntPredicate known) {
+  /** Refuses the labels if most of the first ids of a column, or one such as NULL, name no record. */
+  void requireKnown(int first, IntPredicate known) {
     for (int side = 0; side < sides.size(); side++) {
-      List<String> unknown =
-          sides.get(side).stream().filter(known.negate()).mapToObj(this::id).toList();
+      BitSet checked = sides.get(side).get(0, first);
+      List<String> unknown = checked.stream().filter(known.negate()).mapToObj(this::id).toList();
       Optional<String> missing = unknown.stream().filter(Labels::meansMissing).findAny();
       if (missing.isPresent()) {
         throw Failure.badInput(missingValue(columns.id(side), missing.get()));
       }
-      if (2L * unknown.size() > sides.get(side).cardinality()) {
+      if (2L * unknown.size() > checked.cardinality()) {
         throw Failure.badInput(
             "%s: %d of the %d ids in the column '%s' name no record of the job, such as %s; %s"
                 .formatted(
                     file,
                     unknown.size(),
-                    sides.get(side).cardinality(),
+                    checked.cardinality(),
                     header.get(columns.id(side)),
                     Collections.min(unknown),
                     side == 1 && columns.kind() == Kind.TRUE_PAIRS
@@ -185,6 +205,16 @@ public final class Labels {
     return columns.kind();
   }
 
+  /** Whether they are all the true pairs, so that every other pair is a non-match. */
+  public boolean coversAllPairs() {
+    return kind() == Kind.TRUE_PAIRS;
+  }
+
+  /** Whether they judge only the pairs that are {@link #listed}. */
+  public boolean listsPairs() {
+    return kind() == Kind.LABELLED_PAIRS;
+  }
+
   /** The number of distinct ids. */
   public int size() {
     return ids.texts.size();
@@ -194,7 +224,7 @@ public final class Labels {
     return ids.numbers.getOrDefault(id, NONE);
   }
 
-  String id(int number) {
+  public String id(int number) {
     return ids.texts.get(number);
   }
 
@@ -274,6 +304,12 @@ public final class Labels {
       throw bad(line, "the row has " + row.size() + " values but the header has " + header.size());
     }
     rows++;
+    for (String cell : row) {
+      memoryLeft -= HEAP_PER_CELL + cell.length();
+    }
+    if (memoryLeft < 0) {
+      throw bad(line, "the labels do not fit in the node's memory; send only the rows above this one");
+    }
     int first = addId(row, 0, line);
     if (columns.kind() == Kind.ENTITIES) {
       int entity = entityNames.add(cell(row, columns.label(), line));

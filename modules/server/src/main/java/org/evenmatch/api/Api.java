@@ -75,6 +75,7 @@ public final class Api implements AutoCloseable {
             new CredentialRoutes(() -> services.cluster().metadata(), datasets).routes(),
             new OverrideRoutes(services.overrides(), datasets).routes(),
             new JobRoutes(services.runs(), services.jobs()).routes(),
+            new LabelRoutes(services).routes(),
             new ResultRoutes(services).routes(),
             new RecordRoutes(services).routes(),
             new CatalogueRoutes(services, datasets).routes(),

@@ -1,5 +1,6 @@
 package org.evenmatch.api;
 
+import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -181,29 +182,46 @@ final class ApiRequest {
           running.transfer(() -> read.write(body.readNBytes(SHORT_TEXT_BYTES)));
         }
       }
-      byte[] bytes = read.toByteArray();
-      if (bytes.length <= MAX_TEXT_BYTES) {
-        try {
-          return StandardCharsets.UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString();
-        } catch (CharacterCodingException _) {
-          throw Failure.badInput("the text is not UTF-8");
-        }
-      }
+      return text(new ByteArrayInputStream(read.toByteArray()));
     }
-    throw new HttpFailure(
+    throw tooLong();
+  }
+
+  /** A short text in UTF-8. */
+  static String text(InputStream in) throws IOException {
+    byte[] bytes = in.readNBytes(MAX_TEXT_BYTES + 1);
+    if (bytes.length > MAX_TEXT_BYTES) {
+      throw tooLong();
+    }
+    try {
+      return StandardCharsets.UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString();
+    } catch (CharacterCodingException _) {
+      throw Failure.badInput("the text is not UTF-8");
+    }
+  }
+
+  private static HttpFailure tooLong() {
+    return new HttpFailure(
         413,
         Failure.badInput("the request is over the limit of " + (MAX_TEXT_BYTES >> 20) + " MiB"));
   }
 
+  boolean isMultipart() {
+    return contentType().toLowerCase(Locale.ROOT).startsWith("multipart/");
+  }
+
+  private String contentType() {
+    return Objects.requireNonNullElse(request.getHeaders().get(HttpHeader.CONTENT_TYPE), "");
+  }
+
   /** The files of a multipart body, or else the body as one file. */
   Iterator<Datasets.File> files() throws IOException {
-    String type = Objects.requireNonNullElse(request.getHeaders().get(HttpHeader.CONTENT_TYPE), "");
-    if (!type.toLowerCase(Locale.ROOT).startsWith("multipart/")) {
+    if (!isMultipart()) {
       String name = Objects.requireNonNullElse(optional("file"), "request");
       byte[] footer = body.readNBytes(integer("footer_bytes", 0, 0, ParquetFooter.MAX_BYTES));
       return List.of(new Datasets.File(name, body, footer)).iterator();
     }
-    String boundary = MultiPart.extractBoundary(type);
+    String boundary = MultiPart.extractBoundary(contentType());
     if (boundary == null || boundary.isEmpty()) {
       throw Failure.badInput("the multipart request has no boundary");
     }

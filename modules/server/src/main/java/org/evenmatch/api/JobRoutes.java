@@ -90,7 +90,8 @@ final class JobRoutes {
   private Object drop(ApiRequest request) {
     String id = request.variable("job");
     // The drop's own answer cannot tell an unknown job: it may be that of this node's second try.
-    runs.drop(runs.status(id.startsWith(Jobs.PREVIEW + "-") ? id : job(request)).run().id());
+    boolean passing = id.startsWith(Jobs.PREVIEW + "-") || id.startsWith(Jobs.TRAINING + "-");
+    runs.drop(runs.status(passing ? id : job(request)).run().id());
     return Map.of("dropped", id);
   }
 

@@ -50,6 +50,8 @@ public final class Node implements AutoCloseable {
             Jobs::matchFlow,
             Jobs.PREVIEW,
             (run, snapshot) -> Jobs.previewFlow(run, snapshot.get()),
+            Jobs.TRAINING,
+            (run, snapshot) -> Jobs.trainingFlow(run, snapshot.get()),
             Entities.KIND,
             (run, pinned) -> Entities.flow(committed, run, pinned),
             RecordExports.KIND,

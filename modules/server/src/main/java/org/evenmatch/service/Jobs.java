@@ -5,9 +5,11 @@ import java.time.Duration;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.Wire;
 import org.evenmatch.dataset.Snapshot;
+import org.evenmatch.evaluate.Labels;
 import org.evenmatch.execution.coordinator.FlowFactory;
 import org.evenmatch.execution.coordinator.RunClient;
 import org.evenmatch.execution.coordinator.RunStatus;
@@ -32,11 +34,16 @@ import org.evenmatch.metadata.RefuseStart;
 import org.evenmatch.metadata.Run;
 import org.evenmatch.metadata.RunInfo;
 import org.evenmatch.task.Flow;
+import org.evenmatch.train.Trainer;
+import org.evenmatch.train.Training;
+import org.evenmatch.train.TrainingFlow;
+import org.jspecify.annotations.Nullable;
 
 /** Submits and previews jobs, and reports on them. */
 public final class Jobs {
   public static final String MATCH = "job";
   public static final String PREVIEW = "preview";
+  public static final String TRAINING = "training";
 
   private static final int PREVIEW_TRIES = 5;
 
@@ -55,7 +62,7 @@ public final class Jobs {
 
   public static Flow matchFlow(RunInfo run, FlowFactory.Pinned pinned) {
     Snapshot snapshot = pinned.get();
-    MatchFlow full = new MatchFlow(yaml(run), spec(run, snapshot), snapshot);
+    MatchFlow full = new MatchFlow(yaml(run), spec(yaml(run), snapshot), snapshot);
     if (run.inputRuns().isEmpty()) {
       boolean asked = pinned.read(run.id(), Run::kinship).filter(kin -> !kin.builds()).isPresent();
       return asked ? full.because(Origin.ASKED) : full;
@@ -70,7 +77,12 @@ public final class Jobs {
   }
 
   public static Flow previewFlow(RunInfo run, Snapshot snapshot) {
-    return new PreviewFlow(yaml(run), spec(run, snapshot), snapshot);
+    return new PreviewFlow(yaml(run), spec(yaml(run), snapshot), snapshot);
+  }
+
+  public static Flow trainingFlow(RunInfo run, Snapshot snapshot) {
+    TrainingFlow.Request request = Wire.decode(run.input(), TrainingFlow.Request.class);
+    return new TrainingFlow(request, spec(request.jobFile(), snapshot), snapshot);
   }
 
   static String yaml(RunInfo run) {
@@ -78,8 +90,8 @@ public final class Jobs {
   }
 
   /** The data set may have been replaced between the check at submission and the snapshot. */
-  private static JobSpec spec(RunInfo run, Snapshot snapshot) {
-    return JobCheck.parse(yaml(run), _ -> DatasetFields.Answer.of(snapshot));
+  private static JobSpec spec(String yaml, Snapshot snapshot) {
+    return JobCheck.parse(yaml, _ -> DatasetFields.Answer.of(snapshot));
   }
 
   /**
@@ -88,7 +100,8 @@ public final class Jobs {
    * @param full whether it must build on no earlier job
    */
   public String submit(String key, String yaml, boolean full) {
-    return start(key, yaml, input -> startOrRefuse(key, yaml, input, full));
+    byte[] input = yaml.getBytes(StandardCharsets.UTF_8);
+    return start(key, input, () -> startOrRefuse(key, yaml, input, full));
   }
 
   /**
@@ -98,17 +111,34 @@ public final class Jobs {
    */
   public Optional<Preview> preview(
       String key, String yaml, boolean withMatrix, Duration wait, Runnable beforeReading) {
+    return collect(PREVIEW, key, yaml, yaml.getBytes(StandardCharsets.UTF_8), wait, run -> {
+      PreviewFlow.Result result = Wire.decode(CommittedJobs.result(run), PreviewFlow.Result.class);
+      beforeReading.run();
+      return Preview.of(
+          result.findings(),
+          withMatrix ? PreviewFlow.Matrix.read(files, result.matrix()) : null,
+          JobFile.parse(yaml),
+          FileWork.Runner.here(files),
+          cluster.metadata().query(new PinnedSnapshot(run.pin())));
+    });
+  }
+
+  /** Has the cluster draw a sample, and fits the job to it here, in so many bytes of heap. */
+  public Optional<Training> train(String key, String yaml, @Nullable Labels labels, long memory, Duration wait) {
+    Trainer trainer = new Trainer(yaml, labels);
+    return collect(TRAINING, key, yaml, Wire.encode(trainer.request()), wait,
+        run -> trainer.fit(files, Wire.decode(CommittedJobs.result(run), TrainingFlow.Drawn.class), memory));
+  }
+
+  /** Starts a run, reads its result and drops it. Empty if the run outlasts the wait. */
+  private <T> Optional<T> collect(String kind, String key, String yaml, byte[] input, Duration wait, Function<RunInfo, T> reader) {
     for (int tried = 1; ; tried++) {
       // Its own space of keys, or it would take a job of the same key for itself, and drop it.
-      String own = PREVIEW + " " + key;
-      // A preview is dropped with its answer, so a repeat must run it again.
-      String id =
-          start(
-              own,
-              yaml,
-              input -> FindRun.Answer.of(runs.start(own, PREVIEW, check(yaml).dataset(), input)));
+      String own = kind + " " + key;
+      // The run is dropped with its answer, so a repeat must run it again.
+      String id = start(own, input, () -> FindRun.Answer.of(runs.start(own, kind, check(yaml).dataset(), input)));
       try {
-        return collect(id, yaml, withMatrix, wait, beforeReading);
+        return readAndDrop(runs.await(id, wait), reader);
       } catch (Failure failure) {
         // Another attempt under this key may have collected the run first, and dropped it.
         if (failure.kind() != Failure.Kind.NOT_FOUND) {
@@ -121,22 +151,12 @@ public final class Jobs {
     }
   }
 
-  private Optional<Preview> collect(
-      String id, String yaml, boolean withMatrix, Duration wait, Runnable beforeReading) {
-    RunInfo run = runs.await(id, wait);
+  private <T> Optional<T> readAndDrop(RunInfo run, Function<RunInfo, T> reader) {
     if (!run.state().ended()) {
       return Optional.empty();
     }
     try {
-      PreviewFlow.Result result = Wire.decode(CommittedJobs.result(run), PreviewFlow.Result.class);
-      beforeReading.run();
-      return Optional.of(
-          Preview.of(
-              result.findings(),
-              withMatrix ? PreviewFlow.Matrix.read(files, result.matrix()) : null,
-              JobFile.parse(yaml),
-              FileWork.Runner.here(files),
-              cluster.metadata().query(new PinnedSnapshot(run.pin()))));
+      return Optional.of(reader.apply(run));
     } finally {
       runs.drop(run.id());
     }
@@ -185,12 +205,11 @@ public final class Jobs {
         opened.snapshot().get());
   }
 
-  private String start(String key, String yaml, Function<byte[], FindRun.Answer> starter) {
-    byte[] input = yaml.getBytes(StandardCharsets.UTF_8);
+  private String start(String key, byte[] input, Supplier<FindRun.Answer> starter) {
     // A repeat gets its run even if the data set has changed since, and no longer fits the file.
     FindRun.Answer run = cluster.metadata().query(new FindRun(key));
     if (run.id() == null) {
-      run = starter.apply(input);
+      run = starter.get();
     }
     if (!run.isOf(input)) {
       throw Failure.badInput(

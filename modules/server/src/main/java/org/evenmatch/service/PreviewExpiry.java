@@ -13,7 +13,7 @@ import org.evenmatch.metadata.RunInfo;
  */
 final class PreviewExpiry {
   private static final Set<String> KINDS =
-      Set.of(Jobs.PREVIEW, RecordExports.KIND, RecordExports.MERGED);
+      Set.of(Jobs.PREVIEW, Jobs.TRAINING, RecordExports.KIND, RecordExports.MERGED);
   private static final Duration ROUND = Duration.ofSeconds(20);
 
   private final Leadership leadership;

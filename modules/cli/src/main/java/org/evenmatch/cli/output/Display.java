@@ -32,6 +32,15 @@ public final class Display {
 
   /** Prints rows under a header. A column whose heading starts with '>' is aligned right. */
   public static void table(List<String> header, List<List<String>> rows) {
+    System.out.print(aligned(header, rows));
+  }
+
+  /** The same on standard error. */
+  public static void noteTable(List<String> header, List<List<String>> rows) {
+    System.err.print(aligned(header, rows));
+  }
+
+  private static String aligned(List<String> header, List<List<String>> rows) {
     List<List<String>> lines = new ArrayList<>();
     lines.add(header.stream().map(name -> name.replace(">", "")).toList());
     rows.forEach(row -> lines.add(row.stream().map(cell -> safe(cell, false)).toList()));
@@ -49,7 +58,7 @@ public final class Display {
       }
       all.append(text.toString().stripTrailing()).append('\n');
     }
-    System.out.print(all);
+    return all.toString();
   }
 
   public static String count(JsonNode number) {

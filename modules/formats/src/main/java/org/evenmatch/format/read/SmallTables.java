@@ -35,19 +35,22 @@ public final class SmallTables {
    * names, and their rows count from 2. Any other file is read by {@link #readCsv}.
    */
   public static void read(Path file, ObjLongConsumer<List<String>> rows) throws IOException {
-    String name = file.toString();
     try (InputStream in = Files.newInputStream(file)) {
-      if (Format.find(name).filter(TYPED::contains).isEmpty()) {
-        readCsv(name, in, rows);
-        return;
-      }
-      RecordFiles.read(
-          String.valueOf(file.getFileName()),
-          in,
-          new ReadOptions(null, "(row)", null, null, null, 0),
-          Path.of(System.getProperty("java.io.tmpdir")),
-          new RowSink(name, rows));
+      read(file.toString(), in, rows);
     }
+  }
+
+  public static void read(String name, InputStream in, ObjLongConsumer<List<String>> rows) throws IOException {
+    if (Format.find(name).filter(TYPED::contains).isEmpty()) {
+      readCsv(name, in, rows);
+      return;
+    }
+    RecordFiles.read(
+        name.substring(name.lastIndexOf('/') + 1),
+        in,
+        new ReadOptions(null, "(row)", null, null, null, 0),
+        Path.of(System.getProperty("java.io.tmpdir")),
+        new RowSink(name, rows));
   }
 
   /** Turns chunks back into rows. The fields of the first are the header. */

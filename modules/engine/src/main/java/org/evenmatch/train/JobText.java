@@ -1,0 +1,100 @@
+package org.evenmatch.train;
+
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.evenmatch.job.Comparison;
+import org.evenmatch.job.EntityRules;
+import org.evenmatch.job.ScoreModel;
+
+/**
+ * A job file as the user wrote it: which weights are fixed, and where new ones go. A comparison's
+ * {@code else} counts as its last level.
+ */
+final class JobText {
+  /** A weight of this or less is a veto, and is fixed without a mark. */
+  private static final double VETO = -100;
+
+  /** A weight that is marked as fixed is a veto from here down. */
+  private static final double MARKED_VETO = -20;
+
+  private final String text;
+  private final ScoreModel model;
+  private final List<YamlEditor.Item> comparisons;
+
+  /** The text must be that of a valid job with this model. */
+  JobText(String jobFile, ScoreModel model) {
+    this.model = model;
+    // Comparisons that share their levels get different weights.
+    text = YamlEditor.withoutAliases(jobFile, Set.of("compare", "prior", "threshold", "entities"));
+    comparisons = new YamlEditor(text).root().list("compare");
+  }
+
+  double weight(int comparison, int level) {
+    Comparison own = model.comparisons().get(comparison);
+    return isElse(comparison, level) ? own.otherwise() : own.levels().get(level).weight();
+  }
+
+  boolean isFixed(int comparison, int level) {
+    YamlEditor.Item own = comparisons.get(comparison);
+    return weight(comparison, level) <= VETO || own.flag("fixed")
+        || (isElse(comparison, level) ? own.flag("fixed_else") : own.list("levels").get(level).flag("fixed"));
+  }
+
+  boolean isVeto(int comparison, int level) {
+    return isFixed(comparison, level) && weight(comparison, level) <= MARKED_VETO;
+  }
+
+  String condition(int comparison, int level) {
+    return isElse(comparison, level) ? "else"
+        : comparisons.get(comparison).list("levels").get(level).entries().entrySet().stream()
+            .filter(entry -> !Set.of("weight", "fixed").contains(entry.getKey()))
+            .map(entry -> (entry.getKey() + " " + entry.getValue().inline()).replace(" true", ""))
+            .collect(Collectors.joining(", "));
+  }
+
+  private boolean isElse(int comparison, int level) {
+    return level == model.comparisons().get(comparison).levels().size();
+  }
+
+  /** The job file with other weights. */
+  String withWeights(double prior, double[][] weights) {
+    YamlEditor editor = new YamlEditor(text);
+    for (int c = 0; c < weights.length; c++) {
+      YamlEditor.Item comparison = editor.root().list("compare").get(c);
+      for (int level = 0; level < weights[c].length; level++) {
+        if (weights[c][level] == weight(c, level)) {
+          continue;
+        }
+        if (isElse(c, level)) {
+          editor.set(comparison, "else", number(weights[c][level]));
+        } else {
+          editor.set(comparison.list("levels").get(level), "weight", number(weights[c][level]));
+        }
+      }
+    }
+    editor.set(editor.root(), "prior", number(prior));
+    return editor.edited();
+  }
+
+  /** A job file with another threshold and other rules. */
+  static String withRules(String jobFile, double threshold, EntityRules rules) {
+    YamlEditor editor = new YamlEditor(jobFile);
+    String limit = number(rules.apartBelow());
+    YamlEditor.Item entities = editor.root().entries().get("entities");
+    if (entities == null || entities.entries().isEmpty()) {
+      editor.set(editor.root(), "threshold", number(threshold));
+      editor.set(editor.root(), "entities", "{apart_below: %s, one_per_source: %s}".formatted(limit, rules.onePerSource()));
+    } else {
+      editor.set(entities, "apart_below", limit);
+      editor.set(entities, "one_per_source", String.valueOf(rules.onePerSource()));
+      editor.set(editor.root(), "threshold", number(threshold));
+    }
+    return editor.edited();
+  }
+
+  private static String number(double value) {
+    return BigDecimal.valueOf(value).stripTrailingZeros().toPlainString();
+  }
+}

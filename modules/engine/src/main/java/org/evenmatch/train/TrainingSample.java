@@ -1,0 +1,97 @@
+package org.evenmatch.train;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+import org.evenmatch.base.ByteReader;
+import org.evenmatch.base.ByteWriter;
+import org.evenmatch.job.Keys;
+import org.evenmatch.record.Column;
+import org.evenmatch.record.ColumnBuilder;
+
+/**
+ * The drawn records, in the order of their ids' hashes.
+ *
+ * @param sources each record's source as a number, or {@link #NO_SOURCE}
+ * @param fields the compared fields, as a scorer takes them
+ * @param keys the hashes of each record's keys
+ * @param rules the rule of each of those keys
+ * @param random the records that were drawn at random
+ */
+record TrainingSample(
+    Column ids, int[] sources, Column[] fields, long[][] keys, int[][] rules, int[] random) {
+  static final int NO_SOURCE = -1;
+
+  static void write(SampleDesign design, Column ids, Column[] fields, Keys keys, int row, ByteWriter out) {
+    long hash = SampleDesign.hash(ids, row);
+    out.writeInt(0);
+    out.writeLong(hash);
+    out.writeByte(design.drawsAtRandom(hash) ? 1 : 0);
+    ids.writeRow(row, out);
+    for (Column field : fields) {
+      field.writeRow(row, out);
+    }
+    SampleDesign.forEachKey(keys, row, key -> {
+      out.writeVar(keys.rules()[key]);
+      out.writeLong(keys.high()[key]);
+    });
+    ByteWriter.setInt(out.array(), 0, out.size() - Integer.BYTES);
+  }
+
+  static TrainingSample read(byte[] bytes, int fieldCount, List<String> sourceNames) {
+    List<ByteReader> records = new ArrayList<>();
+    for (ByteReader in = new ByteReader(bytes); in.hasMore(); ) {
+      int length = in.readInt();
+      records.add(new ByteReader(bytes, in.position(), length));
+      in.skip(length);
+    }
+    records.sort(Comparator.comparingLong(in -> ByteReader.longAt(bytes, in.position())));
+
+    ColumnBuilder ids = new ColumnBuilder();
+    List<ColumnBuilder> fields = Stream.generate(ColumnBuilder::new).limit(fieldCount).toList();
+    long[][] keys = new long[records.size()][];
+    int[][] rules = new int[records.size()][];
+    IntList random = new IntArrayList();
+    for (int row = 0; row < records.size(); row++) {
+      ByteReader in = records.get(row);
+      in.skip(Long.BYTES);
+      if (in.readByte() == 1) {
+        random.add(row);
+      }
+      ids.readRow(in);
+      fields.forEach(field -> field.readRow(in));
+      LongList ownKeys = new LongArrayList();
+      IntList ownRules = new IntArrayList();
+      while (in.hasMore()) {
+        ownRules.add(in.readVarInt());
+        ownKeys.add(in.readLong());
+      }
+      keys[row] = ownKeys.toLongArray();
+      rules[row] = ownRules.toIntArray();
+    }
+    Column built = ids.build();
+    int[] sources = new int[records.size()];
+    Arrays.setAll(sources, row -> source(built.text(row), sourceNames));
+    return new TrainingSample(built, sources, fields.stream().map(ColumnBuilder::build).toArray(Column[]::new), keys, rules, random.toIntArray());
+  }
+
+  private static int source(String id, List<String> sortedNames) {
+    String name = id.substring(0, Math.max(0, id.indexOf(':')));
+    return Math.max(NO_SOURCE, Collections.binarySearch(sortedNames, name));
+  }
+
+  int size() {
+    return sources.length;
+  }
+
+  boolean sameSource(int one, int other) {
+    return sources[one] != NO_SOURCE && sources[one] == sources[other];
+  }
+}
