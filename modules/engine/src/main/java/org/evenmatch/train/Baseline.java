@@ -87,9 +87,13 @@ final class Baseline {
     return rule != LevelPattern.NO_RULE && keyed[rule][comparison];
   }
 
-  /** Whether no level holds, unless the job file gives all of them less than its {@code else}. */
+  /** False if the job file gives all of a comparison's levels less than its {@code else}. */
+  boolean rewardsAgreement(int comparison) {
+    return !penalty[comparison];
+  }
+
   boolean disagrees(LevelPattern pattern, int comparison) {
-    return !penalty[comparison] && pattern.levels()[comparison] == otherwise(comparison);
+    return rewardsAgreement(comparison) && pattern.levels()[comparison] == otherwise(comparison);
   }
 
   /** The natural log odds of a match, if fields were independent and a record had one duplicate. */

@@ -15,6 +15,7 @@ final class LatentClasses {
   private final Baseline baseline;
   private final boolean[][] byChance;
   private final boolean byRule;
+  private final boolean anchored;
 
   /** By class, comparison and level. */
   private final double[][][] shares;
@@ -27,12 +28,14 @@ final class LatentClasses {
    *
    * @param byChance by class, the comparisons that keep the shares of random pairs
    * @param byRule whether each blocking rule has its own mix of classes
+   * @param anchored whether the first class must stay one of pairs that rarely disagree
    * @param start a pattern's first probability of each class
    */
-  LatentClasses(Baseline baseline, List<LevelPattern> patterns, boolean[][] byChance, boolean byRule, Function<LevelPattern, double[]> start, int rounds) {
+  LatentClasses(Baseline baseline, List<LevelPattern> patterns, boolean[][] byChance, boolean byRule, boolean anchored, Function<LevelPattern, double[]> start, int rounds) {
     this.baseline = baseline;
     this.byChance = byChance;
     this.byRule = byRule;
+    this.anchored = anchored;
     shares = new double[byChance.length][][];
     sizes = new double[byChance.length][];
     maximize(patterns, patterns.stream().map(start).toList());
@@ -58,6 +61,11 @@ final class LatentClasses {
     }
     for (int k = 0; k < count(); k++) {
       for (int c = 0; c < baseline.comparisons(); c++) {
+        if (k == 0 && anchored && baseline.rewardsAgreement(c)) {
+          int otherwise = baseline.otherwise(c);
+          double agreeing = Arrays.stream(shares[k][c], 0, otherwise).sum();
+          shares[k][c][otherwise] = Math.min(shares[k][c][otherwise], Double.parseDouble(System.getProperty("a", "0.05")) * agreeing);
+        }
         Baseline.normalize(shares[k][c]);
         if (byChance[k][c]) {
           shares[k][c] = baseline.chance[c];

@@ -33,6 +33,9 @@ final class MatchFinder {
   /** Classes of non-matches have about as many rivals as chance gives, and matches almost none. */
   private static final double MOST_RIVALS = 0.55;
 
+  /** A class is tested as if it had up to so many more rivals, the larger it is. */
+  private static final double MOST_DOUBT = 10;
+
   /** Look-alikes have many times the partners that matches have. */
   private static final double MOST_PARTNERS = 5;
 
@@ -65,6 +68,8 @@ final class MatchFinder {
       BitSet matches = matchClasses(classes);
       if (v.contains(byRule ? "c" : "a")) fits.add(refit(classes, matches, byRule, false));
       if (v.contains(byRule ? "d" : "b")) fits.add(refit(classes, matches, byRule, true));
+      if (byRule && v.contains("e")) fits.add(refit(classes, matches, false, false));
+      if (byRule && v.contains("f")) fits.add(refit(classes, matches, false, true));
     }
     double[] median = new double[pairs.patterns.size()];
     Arrays.setAll(median, p -> {
@@ -116,7 +121,7 @@ final class MatchFinder {
       posterior[free + pattern.rule()] = 1 - likely;
       return posterior;
     };
-    return new LatentClasses(baseline, fitted, flags(count, (k, c) -> k >= free && !baseline.selects(k - free, c)), byRule, start, ROUNDS);
+    return new LatentClasses(baseline, fitted, flags(count, (k, c) -> k >= free && !baseline.selects(k - free, c)), byRule, true, start, ROUNDS);
   }
 
   /**
@@ -133,7 +138,7 @@ final class MatchFinder {
       return posterior;
     };
     boolean[][] byChance = flags(classes.count(), (k, c) -> !matches.get(k) && classes.agreement(k, c) < LOST);
-    LatentClasses refitted = new LatentClasses(baseline, fitted, byChance, byRule, start, ROUNDS / 2);
+    LatentClasses refitted = new LatentClasses(baseline, fitted, byChance, byRule, false, start, ROUNDS / 2);
     return share(posteriors(refitted), matches);
   }
 
@@ -157,12 +162,15 @@ final class MatchFinder {
           .anyMatch(c -> classes.agreement(k, c) < LOST && classes.agreement(likely[0], c) > 2 * LOST);
       matches.set(k, k == likely[0] || (evidence[k] > 0 && !lostField));
     }
+    if (Boolean.getBoolean("dbg")) for (int k : descending(evidence).toArray()) System.err.printf("%n k%d n %.0f ev %.1f %s %s", k, sizes[k], evidence[k], matches.get(k), IntStream.range(0, baseline.comparisons()).mapToObj(c -> "%.2f".formatted(classes.agreement(k, c))).toList());
     for (int k : likely) {
-      if (Boolean.getBoolean("dbg")) System.err.printf("%n k%d n %.0f ev %.1f %s %s", k, sizes[k], evidence[k], matches.get(k), IntStream.range(0, baseline.comparisons()).mapToObj(c -> "%.2f".formatted(classes.agreement(k, c))).toList());
       if (!matches.get(k)) {
         double[] own = Arrays.stream(posteriors).mapToDouble(posterior -> posterior[k]).toArray();
         double[] known = share(posteriors, matches);
-        matches.set(k, rivals(own, known) < MOST_RIVALS && partners(own) < MOST_PARTNERS * (1 + partners(known)));
+        // Pairs that beat the best class's mean count too, whichever class they are in.
+        Arrays.setAll(known, p -> baseline.evidence(pairs.patterns.get(p)) > evidence[likely[0]] ? 1 : known[p]);
+        double doubt = Math.min(MOST_DOUBT, 1 + 3 * sizes[k] / sum(sizes, matches));
+        matches.set(k, rivals(own, known, doubt) < MOST_RIVALS && partners(own) < MOST_PARTNERS * (1 + partners(known)));
       }
     }
     return matches;
@@ -172,7 +180,7 @@ final class MatchFinder {
    * How often both records of a class's pairs have known matches of their own, and none in common,
    * as a multiple of how often two random records do. Without enough data it tends to 1.
    */
-  private double rivals(double[] own, double[] known) {
+  private double rivals(double[] own, double[] known, double doubt) {
     UnionFind groups = new UnionFind();
     groups.growTo(pairs.sample.size());
     double[] matched = new double[pairs.sample.size()];
@@ -184,7 +192,7 @@ final class MatchFinder {
       }
     }
     double matchedShare = Math.min(1, Arrays.stream(matched).sum() / keyShare / baseline.records);
-    double seen = 1;
+    double seen = doubt;
     double expected = seen;
     for (int pair = 0; pair < pairs.size(); pair++) {
       int left = pairs.left(pair);

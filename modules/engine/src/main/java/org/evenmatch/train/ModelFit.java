@@ -22,7 +22,7 @@ final class ModelFit {
   private static final double LN_2 = StrictMath.log(2);
 
   /** Weights are multiples of this, so that their sums are exact and they are short to read. */
-  private static final double STEP = 0.125;
+  private static final double STEP = 0.25;
 
   private static final double LEAST_MATCHES = 3;
 
