@@ -1,5 +1,9 @@
 package org.evenmatch.consensus;
 
+import java.util.stream.Stream;
+import org.evenmatch.durability.MemberExpiry;
+import org.evenmatch.membership.Cluster;
+import org.evenmatch.rpc.Operation;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -32,6 +36,9 @@ final class LeaderLifecycle implements AutoCloseable {
 
   /** Most nodes never vote, and each wake-up costs an idle node time. */
   static final Duration NON_VOTER_CHECK = Duration.ofSeconds(1);
+
+  static final Operation<Rpc.Nothing, Cluster.Votes> VOTES =
+      new Operation<>("leader.votes", Rpc.Nothing.class, Cluster.Votes.class);
 
   private static final Duration CHECK = Duration.ofMillis(100);
   private static final Duration KEEP_VOTERS = Duration.ofMillis(250);
@@ -89,11 +96,19 @@ final class LeaderLifecycle implements AutoCloseable {
                 .filter(replica -> replica.voting() && replica.name().equals(log))
                 .map(RaftReplica::term)
                 .orElse(0L));
-    rpc.serve(LeadershipTransfer.REACH, LeadershipTransfer.Sample::reached);
+    rpc.serve(VOTES, _ -> votes(activeTerm().replica()));
+rpc.serve(LeadershipTransfer.REACH, LeadershipTransfer.Sample::reached);
   }
 
   boolean leading() {
     return activeTerm != null;
+  }
+
+  private Cluster.Votes votes(RaftReplica replica) {
+    Stream<String> followers = new Followers(replica).caughtUp().stream().map(Voter::name);
+    return new Cluster.Votes(
+        replica.voters().current().size(),
+        Stream.concat(Stream.of(heartbeatSender.self().member().name()), followers).toList());
   }
 
   private ActiveTerm activeTerm() {
@@ -173,6 +188,10 @@ final class LeaderLifecycle implements AutoCloseable {
         "checkpoints",
         KEEP_VOTERS,
         () -> checkpoints.saveIfDue(session, ref.generation(), membership.view().peers()));
+    session.repeat(
+        "expiry",
+        MemberExpiry.GAP,
+        new MemberExpiry(session, membership, address -> link.announce(address, () -> {}))::step);
     duties.forEach((name, duty) -> start(next, name, duty));
   }
 

@@ -1,5 +1,6 @@
 package org.evenmatch.consensus;
 
+import org.evenmatch.rpc.Rpc;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -206,6 +207,11 @@ public final class LiveCluster implements Cluster, AutoCloseable {
     return peers().stream()
         .filter(peer -> peer.member().address().equals(address))
         .max(Comparator.comparing(Peer::up));
+  }
+
+  @Override
+  public Votes votes() {
+    return callPatiently(LeaderLifecycle.VOTES, new Rpc.Nothing());
   }
 
   @Override

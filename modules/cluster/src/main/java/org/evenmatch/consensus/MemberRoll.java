@@ -23,6 +23,7 @@ final class MemberRoll {
   private final LogSummary log;
   private final List<String> addresses;
   private final List<String> expected;
+ private final List<String> expired;
   private final int tolerate;
 
   /** The last search's witnesses, which the next sample might miss. */
@@ -36,11 +37,13 @@ final class MemberRoll {
     addresses = table.storage().stream().map(Member::address).toList();
     expected =
         table.storage().stream().filter(it -> !table.draining(it.id())).map(Member::name).toList();
-    tolerate = table.tolerate();
+    expired = table.expired().stream().map(Member::address).toList();
+tolerate = table.tolerate();
   }
 
-  List<String> all() {
-    return addresses;
+  /** With the expired members, which may have joined again after this log's end. */
+ List<String> all() {
+ return Stream.concat(addresses.stream(), expired.stream()).toList();
   }
 
   /** The addresses for the next search. */

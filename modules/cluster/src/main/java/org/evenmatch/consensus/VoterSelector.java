@@ -1,5 +1,6 @@
 package org.evenmatch.consensus;
 
+import org.evenmatch.durability.DurabilityPolicy;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -21,13 +22,15 @@ final class VoterSelector {
 
   private final List<String> voters;
   private final List<Peer> peers;
-  private final Map<String, String> zones = new HashMap<>();
+  private final Map<String, String> ids = new HashMap<>();
+ private final DurabilityPolicy policy;
 
   /** Takes the voters' names and all members. */
   VoterSelector(List<String> voters, List<Peer> peers) {
     this.voters = voters;
     this.peers = Peer.storage(peers);
-    this.peers.forEach(peer -> zones.put(peer.member().name(), peer.member().zone()));
+    this.peers.forEach(peer -> ids.put(peer.member().name(), peer.member().id()));
+ policy = DurabilityPolicy.spreadingOver(this.peers.stream().map(Peer::member).toList());
   }
 
   /**
@@ -46,15 +49,15 @@ final class VoterSelector {
         return spare(unfit, voter).map(peer -> new Change(voter, peer));
       }
     }
-    boolean zoned = new HashSet<>(zones.values()).size() > 1;
+    
     return voters.stream()
-        .filter(voter -> !voter.equals(leader) && zoned)
-        .max(Comparator.comparingLong(voter -> crowd(zones.get(voter), null)))
+        .filter(voter -> !voter.equals(leader) )
+        .max(Comparator.comparingLong(voter -> crowd(voter, null)))
         .flatMap(
             voter ->
                 spare(unfit, voter)
                     .filter(
-                        peer -> crowd(peer.member().zone(), voter) < crowd(zones.get(voter), voter))
+                        peer -> crowd(peer.member().name(), voter) < crowd(voter, voter))
                     .map(peer -> new Change(voter, peer)));
   }
 
@@ -69,7 +72,7 @@ final class VoterSelector {
         .max(
             Comparator.comparing((String voter) -> !active.contains(voter))
                 .thenComparing(unfit::contains)
-                .thenComparingLong(voter -> crowd(zones.get(voter), null)))
+                .thenComparingLong(voter -> crowd(voter, null)))
         .orElseThrow();
   }
 
@@ -80,13 +83,16 @@ final class VoterSelector {
         .filter(peer -> !voters.contains(peer.member().name()))
         .filter(peer -> !unfit.contains(peer.member().name()))
         .min(
-            Comparator.comparingLong((Peer peer) -> crowd(peer.member().zone(), leaving))
+            Comparator.comparingLong((Peer peer) -> crowd(peer.member().name(), leaving))
                 .thenComparingLong(peer -> -peer.freeBytes()));
   }
 
-  private long crowd(@Nullable String zone, @Nullable String leaving) {
-    return voters.stream()
-        .filter(voter -> !voter.equals(leaving) && Objects.equals(zones.get(voter), zone))
-        .count();
+  private long crowd(String name, @Nullable String leaving) {
+    return policy.crowding(
+        id(name), voters.stream().filter(voter -> !voter.equals(leaving)).map(this::id).toList());
+  }
+
+  private String id(String name) {
+    return ids.getOrDefault(name, name);
   }
 }

@@ -38,6 +38,14 @@ public interface Cluster {
     }
   }
 
+  /**
+   * The voters, as the leader knows them.
+   *
+   * @param seats how many there are
+   * @param caughtUp the names of those that could confirm a write now
+   */
+  record Votes(int seats, List<String> caughtUp) {}
+
   /** The cluster's id. A forced recovery changes it while the node runs. */
   String id();
 
@@ -55,6 +63,9 @@ public interface Cluster {
 
   /** The leader as last heard of. Empty while this node has no contact with one. */
   Optional<Peer> leader();
+
+  /** Asks the leader for its voters, since one that is up may still be catching up. */
+  Votes votes();
 
   /** The number of machines whose loss the cluster survives. Files have one copy more. */
   int tolerate();

@@ -46,7 +46,8 @@ public final class Grid {
     own = found;
   }
 
-  static boolean isOneRow(int members) {
+  /** Whether so many members all call each other directly. */
+ public static boolean isOneRow(int members) {
     return members <= directUpTo();
   }
 

@@ -204,7 +204,9 @@ public final class HeartbeatSender implements AutoCloseable {
       throw Failure.badInput(reason);
     }
     if (answer.difference().length > 0) {
-      view = (answer.whole() ? MemberView.EMPTY : view).plus(answer.difference());
+      MemberView next = (answer.whole() ? MemberView.EMPTY : view).plus(answer.difference());
+      // A node that has expired joins again with its next heartbeat. Its services expect it listed.
+      view = joined.isDone() && next.peer(folder.nodeId()).isEmpty() ? view : next;
       List<String> gateways = GatewaySelector.of(folder.nodeId(), view.peers());
       link.reroute(route -> route.among(gateways));
     }

@@ -53,6 +53,9 @@ public final class MembershipTracker implements AutoCloseable {
   /** By a member's id and another process that claims it, the member's heartbeats since. */
   private final Map<String, Map<String, Integer>> claims = new ConcurrentHashMap<>();
 
+  /** When each member's last heartbeat came, or when this leader first listed it. */
+  private final Map<String, Long> heardAt = new ConcurrentHashMap<>();
+
   private volatile PublishedView published = new PublishedView(MemberView.EMPTY);
   private volatile boolean awaitsMembers;
   private volatile boolean closed;
@@ -109,6 +112,12 @@ public final class MembershipTracker implements AutoCloseable {
     return detector.holdsLog(id);
   }
 
+  /** A member that counts as down for its disk or its links still sends heartbeats. */
+  public boolean isSilentFor(String id, Duration time) {
+    Long heard = heardAt.get(id);
+    return heard != null && Threads.passed(time, heard);
+  }
+
   /** Does not wait. */
   public CompletableFuture<HeartbeatRequest.Answer> heartbeat(HeartbeatRequest heartbeat) {
     Member member = heartbeat.member();
@@ -129,6 +138,7 @@ public final class MembershipTracker implements AutoCloseable {
   private CompletableFuture<HeartbeatRequest.Answer> hold(HeartbeatRequest heartbeat) {
     PublishedView before = published;
     detector.heard(heartbeat);
+ heardAt.put(heartbeat.member().id(), System.nanoTime());
     Map<String, Integer> claimants = claims.get(heartbeat.member().id());
     if (claimants != null) {
       claimants.replaceAll((_, heard) -> Math.min(heard + 1, HEARTBEATS_OF_AN_ORIGINAL));
@@ -244,6 +254,8 @@ public final class MembershipTracker implements AutoCloseable {
   }
 
   private void publish(MemberView next) {
+    heardAt.keySet().removeIf(id -> next.peer(id).isEmpty());
+    next.peers().forEach(peer -> heardAt.putIfAbsent(peer.member().id(), System.nanoTime()));
     synchronized (recent) {
       recent.putLast(next.digest(), next);
       if (recent.size() > VIEWS_KEPT) {

@@ -1,14 +1,14 @@
 package org.evenmatch.metadata;
 
-/** Starts or stops emptying a member. Answers whether it is a member. */
+/** Starts or stops emptying a member, which may have expired. Answers whether there is one. */
 public record DrainMember(String id, boolean on) implements Command<Boolean> {
   @Override
   public Boolean apply(ClusterState state) {
-    state.members().find(id).ifPresent(member -> state.members().drain(member, on));
+    state.members().known(id).ifPresent(member -> state.members().drain(member, on));
     if (!on) {
       state.files().locations().setDrained(id, false);
     }
-    return state.members().contains(id);
+    return state.members().known(id).isPresent();
   }
 
   @Override

@@ -1,5 +1,6 @@
 package org.evenmatch.metadata;
 
+import java.util.Set;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.ArrayList;
@@ -26,6 +27,13 @@ public final class FileLocations {
    */
   public record Ledger(long turn, String boot) {}
 
+  /** So many files have just these holders. */
+  public record Placement(List<String> holders, int files) {
+    public List<String> holdersAmong(Set<String> nodes) {
+      return nodes.containsAll(holders) ? holders : holders.stream().filter(nodes::contains).toList();
+    }
+  }
+
   private static final Ledger NEW_LEDGER = new Ledger(0, "");
 
   @JsonProperty private int copies = 1;
@@ -37,6 +45,14 @@ public final class FileLocations {
   @JsonInclude(JsonInclude.Include.NON_EMPTY)
   private final TreeSet<String> drained = new TreeSet<>();
 
+  /**
+   * A new ledger's first turn. It is above every turn of an expired node, so no change from before
+   * an expiry counts after the node's return. It is 0 until a node expires.
+   */
+  @JsonProperty
+  @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+  private long firstTurn;
+
   private final FileIndex files = new FileIndex();
 
   /** Catches up with a change of members. Every command that adds or removes one calls this. */
@@ -46,7 +62,8 @@ public final class FileLocations {
         .filter(node -> !members.contains(node))
         .toList()
         .forEach(this::forgetHolder);
-    members.storage().forEach(member -> ledgers.putIfAbsent(member.id(), NEW_LEDGER));
+    members.storage().forEach(member -> ledgers.putIfAbsent(member.id(), new Ledger(firstTurn, "")));
+ drained.removeIf(node -> !members.draining(node));
   }
 
   /** Sets how many holders a new file needs: one more than the losses tolerated. */
@@ -58,6 +75,22 @@ public final class FileLocations {
   public void forgetHolder(String node) {
     departed.add(node);
     drained.remove(node);
+    dropLedger(node);
+  }
+
+  /** Expires a member. Its copies stop counting, until it has joined again and claimed them. */
+  public void expire(String node, MemberTable members) {
+    members.expire(node);
+    firstTurn = Math.max(firstTurn, ledger(node).turn() + 1);
+    dropLedger(node);
+  }
+
+  /** Expired nodes are not listed. Logs without an expiry count strangers, as they always have. */
+  private boolean hasLeft(String node) {
+    return departed.contains(node) || (firstTurn > 0 && !ledgers.containsKey(node));
+  }
+
+  private void dropLedger(String node) {
     ledgers.remove(node);
     for (String name : files.heldBy(node)) {
       removeHolder(name, node);
@@ -100,6 +133,21 @@ public final class FileLocations {
     return files.heldBy(node);
   }
 
+  /** The size of one copy of every file. */
+  public long bytes() {
+    return files.bytes();
+  }
+
+  /** The size of the files that a node holds, in constant time. */
+  public long bytesOn(String node) {
+    return files.bytesOn(node);
+  }
+
+  /** Each distinct list of holders, in no order. Copysets keep them far fewer than the files. */
+  public List<Placement> placements() {
+    return files.placements();
+  }
+
   /** The {@link #digest} of {@link #heldBy}, in constant time. */
   public long digestOf(String node) {
     return files.digestOf(node);
@@ -126,7 +174,7 @@ public final class FileLocations {
   /** Takes a node's next turn, or returns false if the change is late, doubled or a stranger's. */
   boolean takeTurn(String node, long turn, @Nullable String boot) {
     Ledger ledger = ledger(node);
-    if (ledger.turn() != turn || departed.contains(node)) {
+    if (ledger.turn() != turn || hasLeft(node)) {
       return false;
     }
     ledgers.put(node, new Ledger(turn + 1, boot == null ? ledger.boot() : boot));
@@ -147,7 +195,7 @@ public final class FileLocations {
   FileRef admit(FileRef file) {
     List<String> members = new ArrayList<>(file.holders().size());
     for (String node : file.holders()) {
-      if (!departed.contains(node) && !isDrained(node) && !members.contains(node)) {
+      if (!hasLeft(node) && !isDrained(node) && !members.contains(node)) {
         members.add(node);
       }
     }

@@ -1,5 +1,8 @@
 package org.evenmatch.metadata;
 
+import java.util.stream.Stream;
+import java.util.Objects;
+import java.util.ArrayList;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.Collection;
@@ -9,7 +12,10 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
 
-/** The nodes that have joined. A storage node's id never comes back once it has left. */
+/**
+ * The nodes that have joined. A storage node that was removed or replaced never comes back under
+ * its id. One that has expired is no member either, but may join again.
+ */
 public final class MemberTable {
   /** What has become of a node id. */
   public enum Standing {
@@ -20,7 +26,10 @@ public final class MemberTable {
     REMOVED
   }
 
-  @JsonProperty private final TreeMap<String, Member> members = new TreeMap<>();
+  /** Beyond these, the earliest to expire are forgotten. They can still join, as new nodes do. */
+ static final int EXPIRED_KEPT = 1000;
+
+ @JsonProperty private final TreeMap<String, Member> members = new TreeMap<>();
   @JsonProperty private final TreeSet<String> draining = new TreeSet<>();
   @JsonProperty private final TreeMap<String, Standing> departed = new TreeMap<>();
 
@@ -28,6 +37,11 @@ public final class MemberTable {
   @JsonProperty
   @JsonInclude(JsonInclude.Include.NON_EMPTY)
   private final TreeSet<String> dismissed = new TreeSet<>();
+
+  /** In the order of their expiry. They keep their names, and stay draining if they were. */
+  @JsonProperty
+  @JsonInclude(JsonInclude.Include.NON_EMPTY)
+  private final List<Member> expired = new ArrayList<>();
 
   @JsonProperty private int tolerate;
   @JsonProperty private long version;
@@ -48,7 +62,7 @@ public final class MemberTable {
     return List.copyOf(dismissed);
   }
 
-  /** False once the node has been removed, or replaced by a wiped node of the same name. */
+  /** False once the node has expired, been removed, or been replaced by a wiped node of its name. */
   public boolean contains(String id) {
     return members.containsKey(id);
   }
@@ -57,8 +71,21 @@ public final class MemberTable {
     return Optional.ofNullable(members.get(id));
   }
 
+  /** The member, or the expired one, of this name. */
   public Optional<Member> named(String name) {
-    return members.values().stream().filter(member -> member.name().equals(name)).findAny();
+    return Stream.concat(members.values().stream(), expired.stream())
+        .filter(member -> member.name().equals(name))
+        .findAny();
+  }
+
+  /** The dead storage nodes that no longer count as members. */
+  public List<Member> expired() {
+    return List.copyOf(expired);
+  }
+
+  /** The member, or the expired one, of this id. */
+  Optional<Member> known(String id) {
+    return find(id).or(() -> expired.stream().filter(it -> it.id().equals(id)).findAny());
   }
 
   public boolean draining(String id) {
@@ -97,7 +124,8 @@ public final class MemberTable {
       named(member.name())
           .filter(old -> !old.id().equals(member.id()))
           .ifPresent(old -> depart(old, Standing.REPLACED));
-      members.put(member.id(), member);
+      expired.removeIf(it -> it.id().equals(member.id()));
+members.put(member.id(), member);
       version++;
     }
     return standing;
@@ -106,7 +134,7 @@ public final class MemberTable {
   /** Renames the holder of a name that another member has moved to, until it joins again. */
   void makeWayFor(Member moved) {
     named(moved.name())
-        .filter(old -> contains(moved.id()) && !old.id().equals(moved.id()))
+        .filter(old -> known(moved.id()).isPresent() && !old.id().equals(moved.id()))
         .map(old -> old.renamed(old.id(), old.name() + "-" + old.id()))
         .ifPresent(this::join);
   }
@@ -120,7 +148,16 @@ public final class MemberTable {
     version++;
   }
 
+  void expire(String id) {
+    expired.add(Objects.requireNonNull(members.remove(id)));
+    if (expired.size() > EXPIRED_KEPT) {
+      draining.remove(expired.removeFirst().id());
+    }
+    version++;
+  }
+
   void depart(Member member, Standing standing) {
+    expired.remove(member);
     members.remove(member.id());
     draining.remove(member.id());
     if (member.stores()) {

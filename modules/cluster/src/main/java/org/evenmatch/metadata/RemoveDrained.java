@@ -7,14 +7,14 @@ public record RemoveDrained(String id) implements Command<Boolean> {
     if (state.files().locations().isDrained(id)) {
       remove(id, state);
     }
-    return !state.members().contains(id);
+    return state.members().known(id).isEmpty();
   }
 
   /** Removes a member for good. Its copies stop counting. */
   public static void remove(String id, ClusterState state) {
     state
         .members()
-        .find(id)
+        .known(id)
         .ifPresent(member -> state.members().depart(member, MemberTable.Standing.REMOVED));
     state.files().locations().follow(state.members());
   }

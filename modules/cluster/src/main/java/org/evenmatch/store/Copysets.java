@@ -1,5 +1,6 @@
 package org.evenmatch.store;
 
+import org.evenmatch.durability.DurabilityPolicy;
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -30,7 +31,7 @@ public final class Copysets {
   private final List<Member> members;
   private final Set<String> spared;
   private final List<Member> starts;
-  private final Map<String, Member> byId = new HashMap<>();
+  private final DurabilityPolicy policy;
   private final List<List<Member>> rings = new ArrayList<>();
   private final List<Map<String, Integer>> positions = new ArrayList<>();
   private final int zones;
@@ -43,7 +44,7 @@ public final class Copysets {
   Copysets(List<Member> members, Set<String> spared) {
     this.members = members;
     this.spared = spared;
-    members.forEach(member -> byId.put(member.id(), member));
+    policy = DurabilityPolicy.spreadingOver(members);
     Collection<List<Member>> byZone =
         members.stream().collect(Collectors.groupingBy(Member::zone)).values();
     zones = byZone.size();
@@ -68,7 +69,8 @@ public final class Copysets {
             .map(Member::id)
             .filter(GatewaySelector.withVoters(all)::contains)
             .collect(Collectors.toSet());
-    Set<String> toSpare = busy.size() * MEMBERS_PER_SPARED_ONE <= peers.size() ? busy : Set.of();
+    int up = (int) peers.stream().filter(Cluster.Peer::up).count();
+ Set<String> toSpare = busy.size() * MEMBERS_PER_SPARED_ONE <= up ? busy : Set.of();
     return current.equals(members) && toSpare.equals(spared)
         ? this
         : new Copysets(current, toSpare);
@@ -95,7 +97,7 @@ public final class Copysets {
     for (int step = 0; step < order.size() && lowest > 2L * (chosen.size() / zones); step++) {
       Member member = order.get((from + step) % order.size());
       if (!chosen.contains(member.id()) && usable.test(member.id())) {
-        long cost = 2 * inZone(member.id(), chosen) + (spared.contains(member.id()) ? 1 : 0);
+        long cost = 2L * policy.crowding(member.id(), chosen) + (spared.contains(member.id()) ? 1 : 0);
         if (cost < lowest) {
           best = member.id();
           lowest = cost;
@@ -118,15 +120,9 @@ public final class Copysets {
     return members.size();
   }
 
-  /** How many of some nodes share a node's zone. */
-  long inZone(String node, Collection<String> nodes) {
-    return nodes.stream().filter(other -> zone(other).equals(zone(node))).count();
-  }
-
-  String zone(String node) {
-    Member member = byId.get(node);
-    return member == null ? "" : member.zone();
-  }
+  boolean spares(String node) {
+ return spared.contains(node);
+ }
 
   private static List<Member> ring(Collection<List<Member>> byZone, int number) {
     record RingPosition(Member member, long hash, double angle) {}

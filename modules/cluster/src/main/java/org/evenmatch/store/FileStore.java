@@ -1,5 +1,8 @@
 package org.evenmatch.store;
 
+import java.util.HashSet;
+import org.evenmatch.durability.AssessSurvival;
+import org.evenmatch.durability.Survival;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -112,7 +115,13 @@ public final class FileStore implements RunFiles, AutoCloseable {
 
   /** Has every holder verify its copies in place, and repair the bad ones soon after. */
   public ReplicaReport check(List<FileRef> files) {
-    return inspector.inspect(locate(files), true);
+    List<FileRef> located = locate(files);
+    ReplicaReport report = inspector.inspect(located, true);
+    // A copy that has moved away since it was located is not missing.
+    Set<FileRef> asked = new HashSet<>(located);
+    List<FileRef> moved =
+        lookup.find(report.missing()).known().stream().filter(it -> !asked.contains(it)).toList();
+    return moved.isEmpty() ? report : report.updatedBy(inspector.inspect(moved, true));
   }
 
   /**
@@ -150,13 +159,13 @@ public final class FileStore implements RunFiles, AutoCloseable {
     var _ = enforcer.restore(List.copyOf(kept));
   }
 
-  /** The number of files with too few copies on nodes that are up and have checked their disks. */
-  public long underReplicated() {
+  /** What the cluster survives, with the nodes that this one sees as up. */
+ public Survival survival() {
     Map<String, String> boots =
         cluster.storage().stream()
             .filter(Peer::up)
             .collect(Collectors.toMap(peer -> peer.member().id(), Peer::boot));
-    return cluster.metadata().query(new CountShortFiles(boots, null));
+    return cluster.metadata().query(new AssessSurvival(boots, cluster.votes()));
   }
 
   @Override

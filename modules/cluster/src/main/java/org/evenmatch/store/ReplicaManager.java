@@ -1,5 +1,6 @@
 package org.evenmatch.store;
 
+import org.evenmatch.durability.DurabilityPolicy;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -56,12 +57,17 @@ final class ReplicaManager {
     return gain(new ReplicaFetcher(disk, reader, gently, FETCH_TIME).fetch(files));
   }
 
-  /** Deletes this node's copies of files, as far as enough other holders verify theirs. */
+  /**
+   * Deletes this node's copies of files, as far as the holders that must stay verify theirs. The
+   * table lets a copy go only while it counts all of those, so two trims cannot empty a zone.
+   */
   List<String> trim(List<FileRef> files) {
     List<FileRef> others = files.stream().map(file -> file.without(self)).toList();
+    DurabilityPolicy policy = new DurabilityPolicy(cluster.tolerate(), cluster.peers());
     return reporter.giveUp(
         inspector.inspect(others, true).files().stream()
-            .filter(file -> file.holders().size() > cluster.tolerate())
+            .map(file -> file.heldBy(policy.successors(self, file.holders())))
+            .filter(file -> !file.holders().isEmpty())
             .toList());
   }
 

@@ -1,5 +1,7 @@
 package org.evenmatch.store;
 
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.Cache;
 import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
@@ -27,12 +29,17 @@ final class ReplicaReader implements FileSource {
   private static final Duration HASTY = Duration.ofSeconds(2);
   private static final Duration PATIENT = Duration.ofSeconds(15);
   private static final String BAD_COPY = "its copy is missing or damaged";
+ private static final int MOVED_FILES = 8192;
 
-  private final StoreNodes nodes;
+ private final StoreNodes nodes;
   private final Rpc rpc;
   private final ReplicaDisk disk;
   private final FileLookup lookup;
   private final Consumer<String> onBadLocalCopy;
+
+  /** The holders of files that have moved since their hints were written down, by name. */
+  private final Cache<String, List<String>> moved =
+      Caffeine.newBuilder().maximumSize(MOVED_FILES).executor(Runnable::run).build();
 
   ReplicaReader(
       StoreNodes nodes,
@@ -50,7 +57,8 @@ final class ReplicaReader implements FileSource {
   @Override
   public byte[] read(FileRef file, int offset, int length) {
     Objects.checkFromIndexSize(offset, /* size= */ length, /* length= */ file.size());
-    return new Read(file, offset, length).run();
+    List<String> holders = moved.getIfPresent(file.name());
+    return new Read(holders == null ? file : file.heldBy(holders), offset, length).run();
   }
 
   private final class Read {
@@ -71,6 +79,11 @@ final class ReplicaReader implements FileSource {
         from(nodes.self(), HASTY);
       }
       if (fromUntried(file.holders(), nodes::isTrusted)) {
+        if (problems.containsValue(BAD_COPY)) {
+          moved.put(
+              file.name(),
+              file.holders().stream().filter(it -> !BAD_COPY.equals(problems.get(it))).toList());
+        }
         return bytes;
       }
       Set<String> holders = new LinkedHashSet<>(file.holders());
@@ -83,7 +96,10 @@ final class ReplicaReader implements FileSource {
           throw new DamagedFile(
               file.name(), "file " + file.name() + " is gone: its job or data was dropped");
         }
-        found.known().forEach(current -> holders.addAll(current.holders()));
+        for (FileRef current : found.known()) {
+          holders.addAll(current.holders());
+          moved.put(file.name(), current.holders());
+        }
       } catch (Failure e) {
         if (e.kind() != Failure.Kind.NOT_NOW) {
           throw e;

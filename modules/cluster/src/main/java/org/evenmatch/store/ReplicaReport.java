@@ -1,5 +1,6 @@
 package org.evenmatch.store;
 
+import java.util.Set;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -23,6 +24,21 @@ public record ReplicaReport(List<FileRef> files, int required, List<Fault> fault
 
   /** A copy that is not known to be good. {@code node} is the holder's name. */
   public record Fault(String file, String node, Problem problem) {}
+
+  /** The names of the files of which a holder had no copy. */
+  List<String> missing() {
+    return faults.stream().filter(it -> it.problem == Problem.MISSING).map(Fault::file).distinct().toList();
+  }
+
+  /** This report, with a later one in its place for the files that have all their copies again. */
+  ReplicaReport updatedBy(ReplicaReport later) {
+    List<FileRef> whole = later.files.stream().filter(it -> it.holders().size() >= required).toList();
+    Set<String> names = Set.copyOf(StoreOperations.names(whole));
+    return new ReplicaReport(
+        FileLookup.updated(files, whole),
+        required,
+        faults.stream().filter(it -> it.problem != Problem.MISSING || !names.contains(it.file)).toList());
+  }
 
   /** A line for each copy that is missing or damaged, and for each node that is out of reach. */
   public List<String> describeFaults() {

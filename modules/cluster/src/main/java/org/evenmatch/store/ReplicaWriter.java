@@ -1,5 +1,6 @@
 package org.evenmatch.store;
 
+import org.evenmatch.durability.DurabilityPolicy;
 import java.io.ByteArrayInputStream;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -77,7 +78,8 @@ final class ReplicaWriter {
     private final String start;
     private final int ring;
     private final Operation<StoreOperations.Put, Rpc.Nothing> operation;
-    private final CompletionService<Outcome> outcomes = new ExecutorCompletionService<>(threads);
+    private final DurabilityPolicy policy = nodes.policy();
+ private final CompletionService<Outcome> outcomes = new ExecutorCompletionService<>(threads);
     private final Map<String, Future<Outcome>> tried = new LinkedHashMap<>();
     private final Map<String, Failure> problems = new LinkedHashMap<>();
     private final Set<String> stored = new HashSet<>();
@@ -99,10 +101,10 @@ final class ReplicaWriter {
     List<String> run() {
       long timeout = LAG.toNanos() + LAG_NANOS_PER_BYTE * size;
       try {
-        while (stored.size() < nodes.copies()) {
+        while (!policy.isDurable(stored)) {
           addTargets();
           if (tried.size() == stored.size() + problems.size()) {
-            throw nodes.tooFewCopies(stored.size(), problems);
+            throw nodes.tooFewCopies(stored, problems);
           }
           Future<Outcome> done = outcomes.poll(timeout, TimeUnit.NANOSECONDS);
           if (done == null) {
@@ -128,7 +130,7 @@ final class ReplicaWriter {
     }
 
     private void addTargets() {
-      while (chosen.size() < nodes.copies() && tried.size() < nodes.copies() + SPARE_TARGETS) {
+      while (!policy.isDurable(chosen) && tried.size() < policy.copies() + SPARE_TARGETS) {
         String node = nodes.next(start, ring, chosen, tried.keySet()).orElse(null);
         if (node == null) {
           return;

@@ -159,7 +159,7 @@ final class ReplicationEnforcer {
   }
 
   private boolean isShort(FileRef file) {
-    return lasting(file).size() < nodes.copies();
+    return !nodes.policy().isDurable(lasting(file));
   }
 
   /** The holders but for draining ones, which can serve as sources only. */
@@ -211,9 +211,9 @@ final class ReplicationEnforcer {
       if (isShort(file)) {
         String target =
             nodes
-                .next(holders.getFirst(), file.name().hashCode(), holders, problems.keySet())
+                .next(holders.getFirst(), file.name().hashCode(), lasting(file), problems.keySet())
                 .filter(_ -> problems.size() < ReplicaWriter.SPARE_TARGETS)
-                .orElseThrow(() -> nodes.tooFewCopies(lasting(file).size(), problems));
+                .orElseThrow(() -> nodes.tooFewCopies(lasting(file), problems));
         byTarget.computeIfAbsent(target, _ -> new ArrayList<>()).add(file);
       }
     }

@@ -1,5 +1,7 @@
 package org.evenmatch.store;
 
+import java.util.OptionalLong;
+import org.evenmatch.metadata.ClusterState;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -39,7 +41,12 @@ final class ReplicationMonitor {
   private static final Duration TICK = Duration.ofMillis(100);
   private static final Duration IDLE_GAP = Duration.ofMillis(500);
   private static final Duration LONGEST_GAP = Duration.ofSeconds(10);
-  private static final Duration SURVEY_GAP = Duration.ofMinutes(1);
+  
+/** The least time between two searches for files to move. */
+ private static final Duration SURVEY_GAP = Duration.ofSeconds(1);
+
+/** Those searches get a hundredth of the leader's time at most. */
+ private static final int SURVEY_REST_FACTOR = 100;
 
   private record Plan(List<Order> orders, boolean busy) {}
 
@@ -49,9 +56,9 @@ final class ReplicationMonitor {
   private final OrderTracker urgent;
   private final OrderTracker routine;
   private final Map<String, Long> absentSince = new HashMap<>();
-  private Set<String> zones = Set.of();
-  private Set<String> crowded = new LinkedHashSet<>();
-  private long surveyedAt;
+  private final Map<String, String> leaving = new HashMap<>();
+ private final Set<String> crowded = new LinkedHashSet<>();
+ private OptionalLong surveyDueAt = OptionalLong.empty();
 
   ReplicationMonitor(Cluster cluster, StoreNodes nodes, Rpc rpc) {
     this.cluster = cluster;
@@ -87,12 +94,12 @@ final class ReplicationMonitor {
         leadership.read(
             state -> {
               ReplicationPlanner planner =
-                  new ReplicationPlanner(state.files().locations(), peers, copysets);
-              List<Order> orders =
-                  new ArrayList<>(planner.plan(awaited(planner, peers, now), hurried, usual));
+                  new ReplicationPlanner(state.files().locations(), peers, copysets, leaving);
+              Set<String> awaited = awaited(planner, peers, now);
+              List<Order> orders = new ArrayList<>(planner.plan(awaited, hurried, usual));
               if (urgent.isIdle() && orders.stream().allMatch(Order::trim)) {
-                survey(planner, now);
-                orders.addAll(planner.spread(crowded, usual));
+                boolean calm = orders.isEmpty() && routine.isIdle() && awaited.isEmpty();
+                orders.addAll(improve(planner, usual, calm && mayBalance(state), now));
               }
               return new Plan(orders, state.files().hasOpenOwners());
             });
@@ -119,7 +126,8 @@ final class ReplicationMonitor {
   }
 
   private Set<String> awaited(ReplicationPlanner planner, List<Peer> peers, long now) {
-    Set<String> awaited = new HashSet<>();
+    absentSince.keySet().removeIf(id -> !nodes.isMember(id));
+Set<String> awaited = new HashSet<>();
     for (Peer peer : peers) {
       String id = peer.member().id();
       if (planner.isLive(id)) {
@@ -131,14 +139,31 @@ final class ReplicationMonitor {
     return awaited;
   }
 
-  /** Looks for files in too few zones when the zones have changed, and now and then. */
-  private void survey(ReplicationPlanner planner, long now) {
-    Set<String> present = planner.zones();
-    if (!present.equals(zones) || now - surveyedAt > SURVEY_GAP.toNanos()) {
-      zones = present;
-      surveyedAt = now;
-      crowded = new LinkedHashSet<>(planner.crowded());
+  /** Once no file lacks a copy, files go to the zones that they lack, and then to emptier nodes. */
+  private List<Order> improve(ReplicationPlanner planner, Pending usual, boolean balance, long now) {
+    long start = System.nanoTime();
+    boolean due = now - surveyDueAt.orElse(now) >= 0;
+    if (due) {
+      crowded.addAll(planner.crowded());
     }
+    List<Order> orders = planner.spread(crowded, usual);
+    if (due && balance && orders.isEmpty()) {
+      orders = planner.balance(usual);
+      if (!orders.isEmpty()) {
+        // The next round may follow as soon as this one has ended.
+        start = System.nanoTime();
+      }
+    }
+    if (due) {
+      long rest = SURVEY_REST_FACTOR * (System.nanoTime() - start);
+      surveyDueAt = OptionalLong.of(now + Math.clamp(rest, SURVEY_GAP.toNanos(), LONGEST_GAP.toNanos()));
+    }
+    return orders;
+  }
+
+  /** A run's working files would distort the shares, and moves would take its time. */
+  private static boolean mayBalance(ClusterState state) {
+    return state.runs().unfinished().isEmpty() && !state.recoveryMayBeUndone();
   }
 
   private List<String> send(Order order, List<FileRef> files, boolean busy) {

@@ -1,5 +1,6 @@
 package org.evenmatch.store;
 
+import org.evenmatch.durability.DurabilityPolicy;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -55,12 +56,31 @@ public final class ReplicationPlanner {
 
   private final FileLocations table;
   private final Copysets copysets;
+ private final DurabilityPolicy policy;
+ private final Balancer balancer;
+ private final Map<String, String> leaving;
+ private final Set<String> counting = new HashSet<>();
   private final Map<String, Peer> peers = new HashMap<>();
 
   public ReplicationPlanner(FileLocations table, List<Peer> peers, Copysets copysets) {
+    this(table, peers, copysets, new HashMap<>());
+  }
+
+  /**
+   * A planner that carries on with the moves of earlier ones.
+   *
+   * @param leaving by the name of each file of the last {@link #balance} round, the node it leaves
+   */
+  public ReplicationPlanner(
+      FileLocations table, List<Peer> peers, Copysets copysets, Map<String, String> leaving) {
     this.table = table;
     this.copysets = copysets;
+    this.leaving = leaving;
     peers.forEach(peer -> this.peers.put(peer.member().id(), peer));
+    List<Peer> live = peers.stream().filter(it -> isLive(it.member().id()) && !it.draining()).toList();
+    live.forEach(peer -> counting.add(peer.member().id()));
+    policy = new DurabilityPolicy(table.requiredCopies() - 1, peers, it -> counts(it.member().id()));
+    balancer = new Balancer(table, policy, live, copysets::spares);
   }
 
   /** Whether a node is up and has compared its disk with the table since it started. */
@@ -138,9 +158,9 @@ public final class ReplicationPlanner {
       }
       List<String> counted = counted(file);
       long expected = counted.size() + file.holders().stream().filter(awaited::contains).count();
-      if (counted.size() > table.requiredCopies()) {
-        trims.computeIfAbsent(spare(counted), _ -> new ArrayList<>()).add(file.heldBy(counted));
-      } else if (expected < table.requiredCopies()) {
+      if (counted.size() > policy.copies()) {
+        trims.computeIfAbsent(spare(file, counted), _ -> new ArrayList<>()).add(file.heldBy(counted));
+      } else if (expected < policy.copies()) {
         target(file, 0, counted, routine::isRested)
             .ifPresent(node -> fetches.computeIfAbsent(node, _ -> new ArrayList<>()).add(file));
       }
@@ -166,53 +186,58 @@ public final class ReplicationPlanner {
   }
 
   private boolean endangers(int survivors) {
-    int missing = table.requiredCopies() - survivors;
+    int missing = policy.copies() - survivors;
     return missing >= 2 || (missing == 1 && survivors <= 1);
   }
 
-  /** The zones that can take copies. */
-  Set<String> zones() {
-    return peers.keySet().stream()
-        .filter(this::counts)
-        .map(copysets::zone)
-        .collect(Collectors.toSet());
-  }
-
-  /** The names of the files that could be in more zones. This reads the whole table. */
-  List<String> crowded() {
-    int zones = zones().size();
-    return zones < 2 ? List.of() : table.namesWhere(file -> isCrowded(file, zones));
+  /** The names of the files that could be in more zones. If there are any, it reads all files. */
+  public List<String> crowded() {
+    if (policy.zones() < 2) {
+      return List.of();
+    }
+    Set<List<String>> sets =
+        table.placements().stream()
+            .filter(placement -> isCrowded(placement.holdersAmong(counting)))
+            .map(FileLocations.Placement::holders)
+            .collect(Collectors.toSet());
+    return sets.isEmpty() ? List.of() : table.namesWhere(file -> sets.contains(file.holders()));
   }
 
   /**
    * Plans a copy in a further zone for crowded files, whose spare one {@link #plan} then trims.
    * Names that need none are removed.
    */
-  List<Order> spread(Set<String> crowded, Pending routine) {
-    int zones = zones().size();
+  public List<Order> spread(Set<String> crowded, Pending routine) {
     Map<String, List<FileRef>> fetches = new TreeMap<>();
     for (String name : crowded.stream().limit(SPREAD_AT_ONCE).toList()) {
       FileRef file = table.find(name).orElse(null);
-      if (file == null || !isCrowded(file, zones)) {
+      if (file == null || !isCrowded(counted(file))) {
         crowded.remove(name);
-      } else if (!routine.bars(file) && counted(file).size() == table.requiredCopies()) {
+      } else if (!routine.bars(file) && counted(file).size() == policy.copies()) {
         List<String> holders = counted(file);
-        target(
-                file,
-                0,
-                holders,
-                node -> routine.isRested(node) && copysets.inZone(node, holders) == 0)
+        target(file, 0, holders, node -> routine.isRested(node) && policy.crowding(node, holders) == 0)
             .ifPresent(node -> fetches.computeIfAbsent(node, _ -> new ArrayList<>()).add(file));
       }
     }
     return orders(fetches, /* trim= */ false, /* urgent= */ false);
   }
 
-  private boolean isCrowded(FileRef file, int zones) {
-    List<String> holders = counted(file);
-    return holders.size() >= table.requiredCopies()
-        && holders.stream().map(copysets::zone).distinct().count()
-            < Math.min(table.requiredCopies(), zones);
+  /**
+   * Starts a round of moves from fuller to emptier nodes, when no other order is due or under way.
+   * A move is only a fetch. Once the table counts the new copy, {@link #plan} trims the old one.
+   */
+  public List<Order> balance(Pending routine) {
+    leaving.clear();
+    Map<String, List<FileRef>> fetches = new TreeMap<>();
+    for (Balancer.Move move : balancer.plan(routine::isRested)) {
+      leaving.put(move.file().name(), move.from());
+      fetches.computeIfAbsent(move.to(), _ -> new ArrayList<>()).add(move.file());
+    }
+    return orders(fetches, /* trim= */ false, /* urgent= */ false);
+  }
+
+  private boolean isCrowded(List<String> holders) {
+    return holders.size() >= policy.copies() && !policy.isHealed(holders);
   }
 
   private boolean isUp(String node) {
@@ -226,7 +251,7 @@ public final class ReplicationPlanner {
   }
 
   private boolean counts(String node) {
-    return isLive(node) && !Objects.requireNonNull(peers.get(node)).draining();
+    return counting.contains(node);
   }
 
   private List<String> counted(FileRef file) {
@@ -253,9 +278,9 @@ public final class ReplicationPlanner {
     return copysets.next(start, hash, counted, node -> counts(node) && fit.test(node));
   }
 
-  /** The newest copy in the most crowded zone, which keeps the holders that readers know of. */
-  private String spare(List<String> holders) {
-    return Collections.max(
-        holders.reversed(), Comparator.comparingLong(node -> copysets.inZone(node, holders)));
+  private String spare(FileRef file, List<String> holders) {
+    List<String> spares = policy.spares(holders);
+    String mover = leaving.get(file.name());
+    return balancer.trim(file, mover != null && spares.contains(mover) ? List.of(mover) : spares);
   }
 }

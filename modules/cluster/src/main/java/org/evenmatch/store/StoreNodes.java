@@ -1,5 +1,7 @@
 package org.evenmatch.store;
 
+import java.util.ArrayList;
+import org.evenmatch.durability.DurabilityPolicy;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashSet;
@@ -23,7 +25,8 @@ final class StoreNodes {
   private final String self;
   private final Map<String, Long> doubtedUntil = new ConcurrentHashMap<>();
   private Copysets copysets = new Copysets(List.of());
-  private List<Peer> peersOfCopysets = List.of();
+  private DurabilityPolicy policy = new DurabilityPolicy(0, List.of());
+ private List<Peer> peersOfCopysets = List.of();
 
   StoreNodes(Cluster cluster) {
     this.cluster = cluster;
@@ -35,16 +38,26 @@ final class StoreNodes {
   }
 
   int copies() {
-    return cluster.tolerate() + 1;
+    return policy().copies();
   }
 
   synchronized Copysets copysets() {
+    refresh();
+    return copysets;
+  }
+
+  synchronized DurabilityPolicy policy() {
+    refresh();
+    return policy;
+  }
+
+  private void refresh() {
     List<Peer> peers = cluster.peers();
-    if (!peers.equals(peersOfCopysets)) {
+    if (!peers.equals(peersOfCopysets) || policy.copies() <= cluster.tolerate()) {
       copysets = copysets.updated(peers);
+      policy = new DurabilityPolicy(cluster.tolerate(), peers);
       peersOfCopysets = peers;
     }
-    return copysets;
   }
 
   String address(String node) {
@@ -93,7 +106,8 @@ final class StoreNodes {
   /** The node for one more copy. Liveness may be stale, so nodes that seem down are only last. */
   Optional<String> next(String start, int ring, Collection<String> chosen, Set<String> tried) {
     Copysets sets = copysets();
-    Predicate<String> open = node -> !tried.contains(node) && takesFiles(node);
+    DurabilityPolicy rules = policy();
+ Predicate<String> open = node -> !tried.contains(node) && takesFiles(node) && rules.helps(node, chosen);
     return sets.next(start, ring, chosen, open.and(this::isTrusted))
         .or(() -> sets.next(start, ring, chosen, open.and(this::isUp)))
         .or(() -> sets.next(start, ring, chosen, open));
@@ -119,22 +133,26 @@ final class StoreNodes {
   }
 
   /** The refusal when a file cannot have all its copies: DISK_FULL if full disks alone bar it. */
-  Failure tooFewCopies(int stored, Map<String, Failure> problems) {
+  Failure tooFewCopies(Collection<String> stored, Map<String, Failure> problems) {
     List<Peer> peers = cluster.storage();
     Map<String, String> messages = new LinkedHashMap<>();
     problems.forEach((node, problem) -> messages.put(node, problem.getMessage()));
-    long notFull =
-        problems.values().stream().filter(p -> p.kind() != Failure.Kind.DISK_FULL).count();
-    boolean full = notFull < problems.size() && stored + notFull < copies();
+    List<String> notFull = new ArrayList<>(stored);
+    problems.forEach(
+        (node, problem) -> {
+          if (problem.kind() != Failure.Kind.DISK_FULL) {
+            notFull.add(node);
+          }
+        });
+    boolean full = notFull.size() < stored.size() + problems.size() && !policy().isDurable(notFull);
+    String need =
+        policy().needsAnotherZone(stored)
+            ? "a copy outside zone '%s' and can have none".formatted(policy().zone(notFull.getFirst()))
+            : "%d copies and can have only %d".formatted(copies(), stored.size());
     return new Failure(
         full ? Failure.Kind.DISK_FULL : Failure.Kind.NOT_NOW,
-        "a file needs %d copies and can have only %d: %d of %d nodes are up%s"
-            .formatted(
-                copies(),
-                stored,
-                peers.stream().filter(Peer::up).count(),
-                peers.size(),
-                describe(messages)));
+        "a file needs %s: %d of %d nodes are up%s"
+            .formatted(need, peers.stream().filter(Peer::up).count(), peers.size(), describe(messages)));
   }
 
   /** The first few nodes' problems, each after a semicolon. */

@@ -63,7 +63,7 @@ final class StoreOperations {
       new Operation<>("store.holdsSame", Holding.class, Boolean.class);
 
   private static final int BATCH_FILES = 2048;
-  private static final long BATCH_BYTES = 64 << 20;
+  static final long BATCH_BYTES = 64 << 20;
 
   private StoreOperations() {}
 
@@ -77,9 +77,14 @@ final class StoreOperations {
         bytes = 0;
       }
       batches.getLast().add(file);
-      bytes += Math.max(file.size(), BATCH_BYTES / BATCH_FILES);
+      bytes += weight(file);
     }
     return batches;
+  }
+
+  /** How much of a batch a file takes up. */
+  static long weight(FileRef file) {
+    return Math.max(file.size(), BATCH_BYTES / BATCH_FILES);
   }
 
   static List<String> names(Collection<FileRef> files) {

@@ -219,6 +219,14 @@ public final class FakeCluster implements AutoCloseable {
     }
 
     @Override
+    public Votes votes() {
+      int seats = 2 * tolerate + 1;
+      return new Votes(
+          seats,
+          storage().stream().filter(Peer::up).limit(seats).map(it -> it.member().name()).toList());
+    }
+
+    @Override
     public String id() {
       return "c1";
     }

@@ -69,7 +69,7 @@ class ReplicaManagerTest {
     repairAll();
     fixture.auditAll();
     assertThat(fixture.holders(file)).isEmpty();
-    assertThat(fixture.store("n0").underReplicated()).isEqualTo(1);
+    assertThat(fixture.store("n0").survival().shortFiles()).isEqualTo(1);
     assertThat(file.holders()).allMatch(node -> Files.exists(fixture.path(node, file)));
 
     fixture.flip(second, file, 30_000);
@@ -81,12 +81,12 @@ class ReplicaManagerTest {
   void aRestartedNodesCopiesCountOnlyOnceItHasCheckedItsDisk() throws IOException {
     Files.delete(fixture.path(second, file));
     fixture.start(second);
-    assertThat(fixture.store("n0").underReplicated()).isEqualTo(1);
+    assertThat(fixture.store("n0").survival().shortFiles()).isEqualTo(1);
 
     fixture.full.add(second);
     fixture.auditAll();
     assertThat(fixture.holders(file)).containsExactly("n0", third);
-    assertThat(fixture.store("n0").underReplicated()).isEqualTo(1);
+    assertThat(fixture.store("n0").survival().shortFiles()).isEqualTo(1);
   }
 
   @Test
@@ -97,7 +97,7 @@ class ReplicaManagerTest {
           new ChangeCopies(second, turn, "old", List.of(file.name()), List.of(), List.of()));
     }
     assertThat(fixture.holders(file)).containsExactly("n0", third);
-    assertThat(fixture.store("n0").underReplicated()).isEqualTo(1);
+    assertThat(fixture.store("n0").survival().shortFiles()).isEqualTo(1);
   }
 
   @Test
@@ -228,10 +228,10 @@ class ReplicaManagerTest {
     long turn = fixture.cluster.read(state -> state.files().locations().ledger(second).turn());
     fixture.cluster.submit(
         new ChangeCopies(second, turn, "earlier", List.of(), List.of(), List.of()));
-    assertThat(fixture.store("n0").underReplicated()).isEqualTo(1);
+    assertThat(fixture.store("n0").survival().shortFiles()).isEqualTo(1);
 
     fixture.auditAll();
-    assertThat(fixture.store("n0").underReplicated()).isZero();
+    assertThat(fixture.store("n0").survival().shortFiles()).isZero();
   }
 
   @Test

@@ -45,7 +45,7 @@ class ReplicationMonitorTest {
   void deadNodesCopiesAreMadeAgainAndTrimmedWhenTheyReturn() {
     fixture.kill("n1");
     fixture.kill("n2");
-    assertThat(fixture.store("n0").underReplicated()).isPositive();
+    assertThat(fixture.store("n0").survival().shortFiles()).isPositive();
     fixture.cluster.setLeader("n3");
     awaitThreeCopies();
     fixture.start("n1");
@@ -99,7 +99,7 @@ class ReplicationMonitorTest {
     eventually(
         "three copies of each file",
         () ->
-            fixture.store("n0").underReplicated() == 0
+            fixture.store("n0").survival().shortFiles() == 0
                 && files.stream().allMatch(file -> fixture.goodCopies(file).size() == 3));
   }
 

@@ -1,5 +1,7 @@
 package org.evenmatch.api;
 
+import java.util.Optional;
+import org.evenmatch.durability.Survival;
 import java.util.ArrayList;
 import java.util.List;
 import org.evenmatch.base.Failure;
@@ -24,8 +26,18 @@ final class ClusterRoutes {
       long memoryBytes,
       long freeBytes) {}
 
+  
+
+  /** Only a leader can tell what the cluster survives. */
   private record ClusterView(
-      String servedBy, int tolerate, @Nullable Long underReplicated, List<NodeView> nodes) {}
+      String servedBy,
+      int tolerate,
+      @Nullable Long underReplicated,
+      Survival.@Nullable Losses survives,
+      boolean healed,
+      String problem,
+      List<String> expired,
+      List<NodeView> nodes) {}
 
   private final Cluster cluster;
   private final FileStore store;
@@ -96,8 +108,16 @@ final class ClusterRoutes {
               member.memory(),
               peer.freeBytes()));
     }
+    Optional<Survival> survival = leader.isEmpty() ? Optional.empty() : Optional.of(store.survival());
     return new ClusterView(
-        name(), cluster.tolerate(), leader.isEmpty() ? null : store.underReplicated(), nodes);
+        name(),
+        cluster.tolerate(),
+        survival.map(Survival::shortFiles).orElse(null),
+        survival.map(Survival::losses).orElse(null),
+        survival.filter(Survival::healed).isPresent(),
+        survival.map(Survival::unhealed).orElse("no leader is in reach"),
+        survival.map(Survival::expired).orElse(List.of()),
+        nodes);
   }
 
   private String name() {

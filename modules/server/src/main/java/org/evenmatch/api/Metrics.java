@@ -1,5 +1,6 @@
 package org.evenmatch.api;
 
+import org.evenmatch.durability.Survival;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
@@ -27,7 +28,7 @@ import org.evenmatch.rpc.Rpc;
  * thousand nodes does not send it a thousand queries.
  */
 final class Metrics {
-  /** A scrape makes two queries, and Prometheus gives it up after 10 s. */
+  /** A scrape makes three queries, and Prometheus gives it up after 10 s. */
   private static final Duration QUERY_LIMIT = Duration.ofSeconds(2);
 
   private final PrometheusRegistry registry = new PrometheusRegistry();
@@ -68,9 +69,17 @@ final class Metrics {
     counter("cpu_seconds_total", "Processor time of the node.", Metrics::cpuSeconds);
     leaderGauge(
         "files",
-        "Files with too few live copies.",
+        "Files that lack a live copy, or a copy in some zone.",
         "state",
-        () -> Map.of("short_of_copies", services.store().underReplicated()));
+        () -> Map.of("short_of_copies", services.store().survival().shortFiles()));
+    leaderGauge(
+        "survives",
+        "How many more the cluster can lose.",
+        "unit",
+        () -> {
+          Survival.Losses losses = services.store().survival().losses();
+          return Map.of("machines", losses.machines(), "zones", losses.zones());
+        });
     leaderGauge("nodes", "Members of the cluster.", "state", this::nodes);
     leaderGauge("voters", "Voters of the cluster.", "state", this::voters);
     leaderGauge("jobs", "Jobs that have not been dropped.", "state", this::jobs);

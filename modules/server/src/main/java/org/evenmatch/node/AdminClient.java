@@ -1,5 +1,8 @@
 package org.evenmatch.node;
 
+import java.util.Optional;
+import org.evenmatch.durability.AssessSurvival;
+import org.evenmatch.durability.Survival;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collection;
@@ -227,16 +230,15 @@ public final class AdminClient {
         });
   }
 
-  /** The files with too few copies on nodes that are up, or -1 if no leader can count them. */
-  public long underReplicated(ClusterReport report) {
-    if (report.leader().isEmpty()) {
-      return -1;
-    }
-    String leader = report.leader().orElseThrow().self().member().address();
+  /** What the cluster survives, or empty if no leader can tell. */
+  public Optional<Survival> survival(ClusterReport report) {
     try {
-      return metadataAt(leader).query(new CountShortFiles(report.boots(_ -> true), null));
+      return report
+          .leader()
+          .map(leader -> metadataAt(leader.self().member().address()))
+          .map(leader -> leader.query(new AssessSurvival(report.boots(_ -> true), report.votes())));
     } catch (Failure noLongerLeading) {
-      return -1;
+      return Optional.empty();
     }
   }
 

@@ -1,5 +1,8 @@
 package org.evenmatch.node;
 
+import org.evenmatch.membership.Cluster;
+import org.evenmatch.metadata.Member;
+import org.evenmatch.durability.DurabilityPolicy;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -167,7 +170,7 @@ public record ClusterReport(
     return strangers.isEmpty() ? "no node answers" : stranger();
   }
 
-  /** What the cluster lacks of a leader, all its voters and so many nodes, or empty. */
+  /** What the cluster lacks of a leader, all its voters in their zones and so many nodes, or empty. */
   public String shortfall(int nodes) {
     if (leader().isEmpty()) {
       return "the cluster has no leader: " + trouble();
@@ -175,13 +178,25 @@ public record ClusterReport(
     if (members().isEmpty()) {
       return "the leader has not listed the members yet";
     }
-    int wanted = 2 * leader().orElseThrow().tolerate() + 1;
-    long voting = answers.values().stream().filter(this::voting).count();
+    DurabilityPolicy policy = new DurabilityPolicy(leader().orElseThrow().tolerate(), members());
+    List<String> voting = voting().map(Member::id).toList();
     long up = members().stream().filter(this::up).count();
     if (up < nodes) {
       return up + " of " + nodes + " nodes are up";
     }
-    return voting >= wanted ? "" : voting + " of " + wanted + " voters are up to date";
+    
+    return policy.votesLack(voting);
+  }
+
+  /** The voters, of which those that are {@link #voting} have caught up. */
+  Cluster.Votes votes() {
+    List<String> caughtUp = voting().map(Member::name).toList();
+    int listed = (int) members().stream().filter(Peer::voter).count();
+    return new Cluster.Votes(Math.max(listed, caughtUp.size()), caughtUp);
+  }
+
+  private Stream<Member> voting() {
+    return answers.values().stream().filter(this::voting).map(node -> node.self().member());
   }
 
   /** The id of the cluster that answers, or empty if no node has joined one. */

@@ -1,5 +1,6 @@
 package org.evenmatch.node;
 
+import org.evenmatch.durability.FindMember;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
@@ -31,7 +32,7 @@ public final class Decommission {
   /** Returns the node's id once nothing depends on it any more. */
   public String drain(Duration timeout) {
     ClusterReport report = admin.awaitLeader();
-    String id = find(report).member().id();
+    String id = id();
     int needed = 2 * report.leader().orElseThrow().tolerate() + 1;
     List<String> up = List.copyOf(report.boots(_ -> true).keySet());
     String stranded = stranded(report, id);
@@ -54,7 +55,7 @@ public final class Decommission {
   }
 
   public void cancel() {
-    admin.metadata().submit(new DrainMember(find(admin.awaitLeader()).member().id(), false));
+    admin.metadata().submit(new DrainMember(id(), false));
   }
 
   public void remove(Duration timeout) {
@@ -72,8 +73,7 @@ public final class Decommission {
     if (report.leader().isEmpty()) {
       return report.shortfall(0);
     }
-    Peer node = find(report);
-    if (!node.member().id().equals(id)) {
+    if (!id().equals(id)) {
       throw Failure.notNow(name + " has been wiped meanwhile; run this command again");
     }
     if (admin.metadata().query(new TakesWork(id))) {
@@ -85,7 +85,8 @@ public final class Decommission {
       String stranded = stranded(report, id);
       return stranded.isEmpty() ? files + " files still need " + name : stranded;
     }
-    return node.voter() ? name + " is still a voter" : report.shortfall(0);
+    boolean votes = report.members().stream().anyMatch(it -> it.voter() && it.member().id().equals(id));
+ return votes ? name + " is still a voter" : report.shortfall(0);
   }
 
   /** What would be lost with a node that is down, or nothing. Only the operator may give it up. */
@@ -120,10 +121,7 @@ public final class Decommission {
     return !peer.draining() && !peer.member().id().equals(leaving);
   }
 
-  private Peer find(ClusterReport report) {
-    return report.members().stream()
-        .filter(peer -> peer.member().name().equals(name))
-        .findAny()
-        .orElseThrow(() -> Failure.notFound("the cluster has no node named " + name));
-  }
+  private String id() {
+ return admin.metadata().query(new FindMember(name)).id();
+ }
 }

@@ -1,5 +1,7 @@
 package org.evenmatch.cli.admin;
 
+import org.evenmatch.local.LocalCluster;
+import org.evenmatch.durability.Survival;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.io.IOException;
@@ -27,25 +29,27 @@ import tools.jackson.databind.json.JsonMapper;
 @Command(
     name = "status",
     description =
-        "Shows the nodes, the voters, the leader, and the files that are short of copies.",
+        "Shows the nodes, the voters, the leader, and how many more machines and zones the cluster survives.",
     footer = {"%nExample:", "  evenmatch cluster status --dir demo --json"})
 final class ClusterStatusCommand implements Callable<Integer> {
   /** The process id and the folder are known for local nodes only. */
   record Row(
       String name,
-      String address,
-      @Nullable Long pid,
-      @Nullable String dir,
-      boolean up,
+      String address, String zone, @Nullable Long pid, @Nullable String dir, boolean up,
       boolean voter,
       boolean leader,
       boolean draining,
       @JsonProperty("disk_fault") @JsonInclude(JsonInclude.Include.NON_NULL)
           @Nullable String diskFault) {}
 
-  /** Only a leader can count the files. Without one, the count is -1. */
+  /** Only a leader can tell what the cluster survives. Without one, the count of files is -1. */
   record Status(
-      List<Row> nodes, @JsonProperty("under_replicated") long underReplicated, String problem) {}
+      List<Row> nodes,
+      @JsonProperty("under_replicated") long underReplicated,
+      Survival.@Nullable Losses survives,
+      boolean healed,
+      List<String> expired,
+      String problem) {}
 
   @Mixin private ClusterOptions target;
 
@@ -55,23 +59,32 @@ final class ClusterStatusCommand implements Callable<Integer> {
   @Option(
       names = "--wait",
       paramLabel = "SECONDS",
-      description = "First wait until all members are up and all voters have caught up.")
+      description = "First wait until all members are up or have expired, and the cluster has healed.")
   private @Nullable Integer wait;
+
+ private Optional<Survival> awaited = Optional.empty();
 
   @Override
   public Integer call() throws IOException {
     AdminClient admin = target.admin();
-    ClusterReport first =
+    Optional<LocalCluster> local = target.local();
+ ClusterReport first =
         wait == null
             ? admin.report()
-            : admin.await(Duration.ofSeconds(wait), now -> missing(admin, now));
+            : admin.await(Duration.ofSeconds(wait), now -> missing(admin, now, local));
     ClusterReport report = first.leader().isPresent() ? first : admin.reportOfAll();
     List<Row> rows =
-        target
-            .local()
-            .map(local -> local.nodes().stream().map(node -> row(report, node)).toList())
+        local.map(cluster -> cluster.nodes().stream().map(node -> row(report, node)).toList())
             .orElseGet(() -> report.members().stream().map(peer -> row(report, peer)).toList());
-    Status status = new Status(rows, admin.underReplicated(report), problem(report, rows));
+    Optional<Survival> survival = wait == null ? admin.survival(report) : awaited;
+    Status status =
+        new Status(
+            rows,
+            survival.map(Survival::shortFiles).orElse(-1L),
+            survival.map(Survival::losses).orElse(null),
+            survival.filter(Survival::healed).isPresent(),
+            survival.map(Survival::expired).orElse(List.of()),
+            problem(report, rows, survival.map(Survival::unhealed).orElseGet(() -> report.shortfall(0))));
     if (json) {
       System.out.println(JsonMapper.shared().writeValueAsString(status));
     } else {
@@ -81,10 +94,18 @@ final class ClusterStatusCommand implements Callable<Integer> {
   }
 
   /** The leader may not know yet of a node that has just stopped. */
-  private static String missing(AdminClient admin, ClusterReport report) {
-    String shortfall = report.shortfall(report.members().size());
+  private String missing(AdminClient admin, ClusterReport report, Optional<LocalCluster> local) {
+ // A local node that has expired and is starting again is no member yet.
+    long running =
+        local.stream().flatMap(cluster -> cluster.nodes().stream()).filter(node -> node.process().isPresent()).count();
+    String shortfall = report.shortfall(Math.max((int) running, report.members().size()));
     if (!shortfall.isEmpty()) {
       return shortfall;
+    }
+    awaited = admin.survival(report);
+    String unhealed = awaited.map(Survival::unhealed).orElse("the leader does not answer");
+    if (!unhealed.isEmpty()) {
+      return unhealed;
     }
     ClusterReport all = admin.reportOfAll();
     return all.shortfall(all.members().size());
@@ -118,24 +139,20 @@ final class ClusterStatusCommand implements Callable<Integer> {
     boolean up =
         report.leader().isPresent() ? member.filter(report::up).isPresent() : answer != null;
     return new Row(
-        name,
-        address,
-        pid,
-        dir,
-        up && diskFault == null,
+        name, address, member.map(peer -> peer.member().zone()).orElse(""), pid, dir, up && diskFault == null,
         voter,
         answer != null && report.leader().equals(Optional.of(answer)),
         member.filter(Peer::draining).isPresent(),
         diskFault);
   }
 
-  private static String problem(ClusterReport report, List<Row> rows) {
+  private static String problem(ClusterReport report, List<Row> rows, String unhealed) {
     Stream<String> disks =
         rows.stream()
             .filter(row -> row.diskFault() != null)
             .map(row -> "the disk of " + row.name() + " " + row.diskFault());
     return Stream.concat(
-            Stream.of(report.shortfall(0), report.answers().isEmpty() ? "" : report.stranger()),
+            Stream.of(unhealed, report.answers().isEmpty() ? "" : report.stranger()),
             disks)
         .filter(problem -> !problem.isEmpty())
         .collect(Collectors.joining("; "));
@@ -151,6 +168,13 @@ final class ClusterStatusCommand implements Callable<Integer> {
     Display.table(List.of("NODE", "ADDRESS", "STATE", "ROLE", "PID"), rows);
     if (status.underReplicated() >= 0) {
       System.out.println("Files short of copies: " + status.underReplicated());
+    }
+    if (status.survives() != null) {
+      System.out.println("More machines that it can lose: " + status.survives().machines());
+      System.out.println("More zones that it can lose: " + status.survives().zones());
+    }
+    if (!status.expired().isEmpty()) {
+      System.out.println("Dead members that have expired: " + status.expired().size());
     }
     if (!status.problem().isEmpty()) {
       System.out.println("Problem: " + status.problem());
