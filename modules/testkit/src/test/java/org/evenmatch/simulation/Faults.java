@@ -32,7 +32,7 @@ final class Faults {
   }
 
   void start() {
-    for (int i = world.profile == FaultProfile.STORM ? world.random.nextInt(1, 4) : 1; i > 0; i--) {
+    for (int i = world.profile.hasEveryFault() ? world.random.nextInt(1, 4) : 1; i > 0; i--) {
       String request = "request" + i;
       usersWaiting++;
       world.later(world.upTo(8 * World.SECOND), () -> startRun(request));
@@ -63,11 +63,11 @@ final class Faults {
 
   private void started(String id) {
     usersWaiting--;
-    if (world.profile == FaultProfile.STORM && world.random.nextInt(4) == 0) {
+    if (world.profile.hasEveryFault() && world.random.nextInt(4) == 0) {
       Command<RunInfo> cancel = new AbortRun(id, null, RunFigures.NONE, world.now);
       user.later(
           world.upTo(20 * World.SECOND), () -> world.log.submit(user, cancel, _ -> maybeDrop(id)));
-    } else if (world.profile == FaultProfile.STORM && world.random.nextInt(3) == 0) {
+    } else if (world.profile.hasEveryFault() && world.random.nextInt(3) == 0) {
       readers.readAndDrop(id, () -> maybeDrop(id));
     }
   }
@@ -116,7 +116,11 @@ final class Faults {
       return;
     }
     harmed = world.invariants.allFilesWhole() ? 0 : harmed;
-    switch (world.profile == FaultProfile.IMPURE ? 0 : world.random.nextInt(10)) {
+    if (world.hasZones() && world.random.nextInt(4) == 0) {
+ loseZone(node.zone);
+ return;
+ }
+ switch (world.profile == FaultProfile.IMPURE ? 0 : world.random.nextInt(10)) {
       case 0, 1 -> restart(node, "crash");
       case 2, 3 -> pause(node);
       case 4 -> suspect(node);
@@ -179,9 +183,24 @@ final class Faults {
   private void wipe(SimNode node) {
     if (harmed < 2) {
       harmed++;
-      stop(node, "wipe");
-      world.nodes.remove(node.id);
-      world.later(world.upTo(8 * World.SECOND), () -> world.join(node.name));
+      replaceDisk(node, "wipe");
+    }
+  }
+
+  private void replaceDisk(SimNode node, String why) {
+    stop(node, why);
+    world.nodes.remove(node.id);
+    world.later(world.upTo(8 * World.SECOND), () -> world.join(node.name));
+  }
+
+  /** The status is taken at its word: if it says that a zone may go, the disks go too. */
+  private void loseZone(String zone) {
+    List<SimNode> nodes = world.nodes.values().stream().filter(it -> it.zone.equals(zone)).toList();
+    if (world.fleet.status().losses().zones() > 0 && nodes.stream().allMatch(SimNode::awake)) {
+      harmed = 2;
+      nodes.forEach(node -> replaceDisk(node, "zone wiped"));
+    } else {
+      nodes.stream().filter(SimNode::awake).forEach(node -> restart(node, "zone down"));
     }
   }
 

@@ -205,7 +205,10 @@ final class Invariants {
             file -> realHolders(file) != World.COPIES || file.holders().size() != World.COPIES)) {
       return "a file has too few or too many copies";
     }
-    long copies = world.nodes.values().stream().mapToLong(node -> node.disk.size()).sum();
+    if (world.hasZones() && world.fleet.unsettled() != null) {
+ return world.fleet.unsettled();
+ }
+ long copies = world.nodes.values().stream().mapToLong(node -> node.disk.size()).sum();
     long kept =
         results.keySet().stream()
             .filter(id -> world.log.state.runs().find(id).isPresent())

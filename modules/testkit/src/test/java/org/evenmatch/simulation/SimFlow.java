@@ -1,5 +1,6 @@
 package org.evenmatch.simulation;
 
+import org.evenmatch.durability.DurabilityPolicy;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -199,10 +200,10 @@ final class SimFlow {
   /** Waits until the replication monitor has given every kept file its live copies. */
   private boolean commit() {
     boolean whole = sizes.keySet().stream().allMatch(schedule::complete);
-    for (FileRef file : keep) {
+    DurabilityPolicy policy = world.fleet.policy();
+ for (FileRef file : keep) {
       FileRef current = file.heldBy(world.log.state.files().holders(file.name()));
-      int copies = leader.node.replicaManager.inspect(current).holders().size();
-      if (copies < World.COPIES) {
+      if (!policy.isDurable(leader.node.replicaManager.inspect(current).holders())) {
         lost.suspect(file.name(), false, world.now);
         whole = false;
       }

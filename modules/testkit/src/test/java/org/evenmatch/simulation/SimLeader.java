@@ -1,5 +1,7 @@
 package org.evenmatch.simulation;
 
+import java.util.HashMap;
+import org.evenmatch.metadata.FileLocations;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -25,7 +27,8 @@ final class SimLeader implements Scheduler.Listener {
   private final Map<String, SimFlow> flows = new TreeMap<>();
   private List<Cluster.Peer> peers = List.of();
   private Copysets copysets = new Copysets(List.of());
-  private boolean resigned;
+  private final Map<String, String> leaving = new HashMap<>();
+ private boolean resigned;
 
   SimLeader(World world, SimNode node) {
     this.world = world;
@@ -59,7 +62,7 @@ final class SimLeader implements Scheduler.Listener {
     if (resigned) {
       return false;
     }
-    List<Cluster.Peer> latest = world.nodes.values().stream().map(SimNode::peer).toList();
+    List<Cluster.Peer> latest = world.fleet.peers();
     if (!latest.equals(peers)) {
       peers = latest;
       scheduler.setNodes(
@@ -86,14 +89,10 @@ final class SimLeader implements Scheduler.Listener {
   }
 
   private boolean heal() {
-    if (!resigned
-        && !world.log.state.files().locations().unsettled(upNodes()::contains).isEmpty()) {
+    FileLocations table = world.log.state.files().locations();
+    if (!resigned && (world.hasZones() || !table.unsettled(upNodes()::contains).isEmpty())) {
       copysets = copysets.updated(peers);
-      ReplicationPlanner planner =
-          new ReplicationPlanner(world.log.state.files().locations(), peers, copysets);
-      for (ReplicationPlanner.Order order :
-          planner.plan(
-              Set.of(), ReplicationPlanner.Pending.NONE, ReplicationPlanner.Pending.NONE)) {
+      for (ReplicationPlanner.Order order : orders(new ReplicationPlanner(table, peers, copysets, leaving))) {
         SimNode target = world.nodes.get(order.node());
         if (target != null) {
           SimReplicaManager replicaManager = target.replicaManager;
@@ -101,7 +100,25 @@ final class SimLeader implements Scheduler.Listener {
         }
       }
     }
+    if (!resigned && world.hasZones()) {
+      world.fleet.expire(peers);
+    }
     return !resigned;
+  }
+
+  /** Unlike a real leader, this one also moves files beside runs and beside other orders. */
+  private List<ReplicationPlanner.Order> orders(ReplicationPlanner planner) {
+    ReplicationPlanner.Pending none = ReplicationPlanner.Pending.NONE;
+    List<ReplicationPlanner.Order> orders = planner.plan(Set.of(), none, none);
+    if (orders.isEmpty() && world.hasZones()) {
+      orders = planner.spread(new TreeSet<>(planner.crowded()), none);
+      orders.forEach(_ -> world.count("spread"));
+    }
+    if (orders.isEmpty() && world.hasZones()) {
+      orders = planner.balance(none);
+      orders.forEach(_ -> world.count("balanced"));
+    }
+    return orders;
   }
 
   @Override

@@ -10,7 +10,8 @@ import org.evenmatch.metadata.Member;
 final class SimNode {
   final String id;
   final String name;
-  final double speed;
+  final String zone;
+ final double speed;
 
   /** The content of each stored file. */
   final TreeMap<String, Long> disk = new TreeMap<>();
@@ -34,11 +35,12 @@ final class SimNode {
     this.world = world;
     this.id = id;
     this.name = name;
+ this.zone = world.hasZones() ? "zone" + name.charAt(name.length() - 1) % 3 : "";
     this.speed = world.random.nextBoolean() ? 1 : world.random.nextDouble(0.25, 1);
   }
 
   Member member() {
-    return new Member(id, name, name, "", 1, 1 << 30);
+    return new Member(id, name, name, zone, 1, 1 << 30);
   }
 
   Cluster.Peer peer() {
@@ -54,7 +56,10 @@ final class SimNode {
     boot = "boot" + boots++;
     worker = new SimWorker(world, this);
     replicaManager = new SimReplicaManager(world, this);
-    if (world.now == 0) {
+    if (world.hasZones()) {
+ world.fleet.keepJoined(this);
+ }
+ if (world.now == 0) {
       notice();
     }
     noticeLater();

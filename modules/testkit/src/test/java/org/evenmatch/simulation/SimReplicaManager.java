@@ -1,5 +1,6 @@
 package org.evenmatch.simulation;
 
+import org.evenmatch.durability.DurabilityPolicy;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -38,12 +39,18 @@ final class SimReplicaManager {
   FileRef save(String owner, long content) {
     List<SimNode> reachable =
         new ArrayList<>(world.nodes.values().stream().filter(SimNode::awake).toList());
+ reachable.removeIf(other -> !world.log.state.members().contains(other.id));
     if (reachable.size() < World.COPIES) {
       throw Failure.notNow("too few nodes");
     }
     String name = FileNames.of(owner, node.id + node.boot + "-" + saved++);
     List<String> holders = new ArrayList<>();
-    while (holders.size() < World.COPIES) {
+    DurabilityPolicy policy = world.fleet.policy();
+    while (!policy.isDurable(holders)) {
+      reachable.removeIf(other -> !policy.helps(other.id, holders));
+      if (reachable.isEmpty()) {
+        throw Failure.notNow("too few zones");
+      }
       SimNode holder = reachable.remove(world.random.nextInt(reachable.size()));
       holder.disk.put(name, content);
       holders.add(holder.id);
@@ -75,8 +82,8 @@ final class SimReplicaManager {
 
   void obey(ReplicationPlanner.Order order) {
     if (order.trim()) {
-      List<FileRef> witnessed =
-          order.files().stream().map(f -> inspect(f.without(node.id))).toList();
+      DurabilityPolicy policy = world.fleet.policy();
+      List<FileRef> witnessed = order.files().stream().map(f -> inspect(f.without(node.id))).map(f -> f.heldBy(policy.successors(node.id, f.holders()))).toList();
       change(new Change(null, List.of(), List.of(), witnessed));
       return;
     }
@@ -96,7 +103,10 @@ final class SimReplicaManager {
     DiskAudit audit =
         DiskAudit.of(
             onDisk, new CompareCopies(node.id, FileLocations.digest(onDisk)).read(world.log.state));
-    if (vouched && audit.missing().isEmpty() && audit.unlisted().isEmpty()) {
+    if (world.hasZones()) {
+ vouched = world.log.state.files().locations().ledger(node.id).boot().equals(node.boot);
+ }
+ if (vouched && audit.missing().isEmpty() && audit.unlisted().isEmpty()) {
       return true;
     }
     FindFiles.Found found = new FindFiles(audit.unlisted()).read(world.log.state);

@@ -11,7 +11,8 @@ class SimulationTest {
     assertThat(Simulation.play(0, 300))
         .containsKeys("dropped", "doubled", "late", "crash", "pause", "election", "power loss")
         .containsKeys("wipe", "old disk", "lost file", "rewind", "trimmed", "false suspicion")
-        .containsKeys("committed", "cancelled", "failed", "drop", "read");
+        .containsKeys("zone down", "zone wiped", "spread", "balanced", "expired copy", "rejoin")
+.containsKeys("committed", "cancelled", "failed", "drop", "read");
   }
 
   @Test

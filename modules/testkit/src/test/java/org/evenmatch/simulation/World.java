@@ -21,7 +21,8 @@ final class World {
   final SplittableRandom random;
   final FaultProfile profile;
   final SimLog log = new SimLog(this);
-  final Invariants invariants = new Invariants(this);
+  final SimFleet fleet = new SimFleet(this);
+ final Invariants invariants = new Invariants(this);
 
   /** The current machines, by id. */
   final TreeMap<String, SimNode> nodes = new TreeMap<>();
@@ -39,7 +40,7 @@ final class World {
   World(long seed, FaultProfile profile) {
     random = new SplittableRandom(seed);
     this.profile = profile;
-    unreliability = profile == FaultProfile.STORM ? random.nextDouble(0.15) : 0;
+    unreliability = profile.hasEveryFault() ? random.nextDouble(0.15) : 0;
   }
 
   /** Plays the seed to its end, and returns the final state. */
@@ -67,8 +68,12 @@ final class World {
     }
   }
 
-  boolean stormy() {
-    return !profile.fair() && now < STORM_NANOS;
+  boolean hasZones() {
+ return profile == FaultProfile.FLEET;
+ }
+
+ boolean stormy() {
+    return !profile.fair() && now < (hasZones() ? 3 : 1) * STORM_NANOS;
   }
 
   /** Adds a machine with an empty disk, in place of any other of this name. */
