@@ -17,7 +17,7 @@ final class ClusterRoutes {
   private record NodeView(
       String name,
       String address,
-      String zone,
+      String zone, String role,
       boolean up,
       boolean voter,
       boolean leader,
@@ -99,7 +99,7 @@ final class ClusterRoutes {
           new NodeView(
               member.name(),
               member.address(),
-              member.zone(),
+              member.zone(), member.role().label(),
               peer.up(),
               peer.voter(),
               member.id().equals(leader),

@@ -188,6 +188,15 @@ public record ClusterReport(
     return policy.votesLack(voting);
   }
 
+  /** As {@link #shortfall}, where every storage node must be up. */
+  public String shortfallOfStorage() {
+    List<Peer> storage = Peer.storage(members());
+    long up = storage.stream().filter(this::up).count();
+    return leader().isPresent() && up < storage.size()
+        ? up + " of " + storage.size() + " nodes are up"
+        : shortfall(0);
+  }
+
   /** The voters, of which those that are {@link #voting} have caught up. */
   Cluster.Votes votes() {
     List<String> caughtUp = voting().map(Member::name).toList();

@@ -1,5 +1,6 @@
 package org.evenmatch.node;
 
+import org.evenmatch.metadata.Member;
 import org.evenmatch.durability.FindMember;
 import java.time.Duration;
 import java.util.List;
@@ -32,7 +33,8 @@ public final class Decommission {
   /** Returns the node's id once nothing depends on it any more. */
   public String drain(Duration timeout) {
     ClusterReport report = admin.awaitLeader();
-    String id = id();
+    Member member = member();
+ String id = member.id();
     int needed = 2 * report.leader().orElseThrow().tolerate() + 1;
     List<String> up = List.copyOf(report.boots(_ -> true).keySet());
     String stranded = stranded(report, id);
@@ -40,7 +42,7 @@ public final class Decommission {
       throw Failure.notNow(stranded);
     }
     long left = admin.metadata().submit(new StartDrain(id, up));
-    if (left < needed) {
+    if (left < needed && member.stores()) {
       throw Failure.notNow(
           "without %s only %d nodes would be up, and the cluster needs %d; add a node first"
               .formatted(name, left, needed));
@@ -55,7 +57,7 @@ public final class Decommission {
   }
 
   public void cancel() {
-    admin.metadata().submit(new DrainMember(id(), false));
+    admin.metadata().submit(new DrainMember(member().id(), false));
   }
 
   public void remove(Duration timeout) {
@@ -73,7 +75,7 @@ public final class Decommission {
     if (report.leader().isEmpty()) {
       return report.shortfall(0);
     }
-    if (!id().equals(id)) {
+    if (!member().id().equals(id)) {
       throw Failure.notNow(name + " has been wiped meanwhile; run this command again");
     }
     if (admin.metadata().query(new TakesWork(id))) {
@@ -121,7 +123,7 @@ public final class Decommission {
     return !peer.draining() && !peer.member().id().equals(leaving);
   }
 
-  private String id() {
- return admin.metadata().query(new FindMember(name)).id();
+  private Member member() {
+ return admin.metadata().query(new FindMember(name));
  }
 }

@@ -1109,7 +1109,16 @@ components:
       properties:
         served_by: {type: string}
         tolerate: {type: integer}
-        under_replicated: {type: [integer, "null"], description: Null while there is no leader to count them.}
+        under_replicated: {type: [integer, "null"], description: "The files that lack a live copy, or a copy in a zone that could have one. Null while there is no leader to count them."}
+        survives:
+          type: [object, "null"]
+          description: How many more machines, or else whole zones, the cluster can lose now. Null while there is no leader.
+          properties:
+            machines: {type: integer}
+            zones: {type: integer}
+        healed: {type: boolean, description: "Whether all files and votes are where they should be, and no lost zone is missed."}
+        problem: {type: string, description: "Why the cluster has not healed, or empty."}
+        expired: {type: array, items: {type: string}, description: The names of the dead members that no longer count.}
         nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
     Node:
       type: object
@@ -1117,6 +1126,7 @@ components:
         name: {type: string}
         address: {type: string}
         zone: {type: string}
+        role: {enum: [storage, compute]}
         up: {type: boolean}
         voter: {type: boolean}
         leader: {type: boolean}

@@ -55,7 +55,7 @@ final class SimReplicaManager {
       holder.disk.put(name, content);
       holders.add(holder.id);
     }
-    return new FileRef(name, Long.BYTES, holders);
+    return new FileRef(name, world.hasZones() ? 1 << 20 : Long.BYTES, holders);
   }
 
   long read(String name) {

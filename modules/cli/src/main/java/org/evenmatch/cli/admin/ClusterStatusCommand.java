@@ -1,5 +1,6 @@
 package org.evenmatch.cli.admin;
 
+import org.evenmatch.metadata.Member;
 import org.evenmatch.local.LocalCluster;
 import org.evenmatch.durability.Survival;
 import com.fasterxml.jackson.annotation.JsonInclude;
@@ -32,10 +33,10 @@ import tools.jackson.databind.json.JsonMapper;
         "Shows the nodes, the voters, the leader, and how many more machines and zones the cluster survives.",
     footer = {"%nExample:", "  evenmatch cluster status --dir demo --json"})
 final class ClusterStatusCommand implements Callable<Integer> {
-  /** The process id and the folder are known for local nodes only. */
+  /** The process id and the folder are known for local nodes only, and the zone and the role for members and for nodes that answer. */
   record Row(
       String name,
-      String address, String zone, @Nullable Long pid, @Nullable String dir, boolean up,
+      String address, @Nullable String zone, @Nullable String role, @Nullable Long pid, @Nullable String dir, boolean up,
       boolean voter,
       boolean leader,
       boolean draining,
@@ -59,7 +60,7 @@ final class ClusterStatusCommand implements Callable<Integer> {
   @Option(
       names = "--wait",
       paramLabel = "SECONDS",
-      description = "First wait until all members are up or have expired, and the cluster has healed.")
+      description = "First wait until all storage nodes are up or have expired, and the cluster has healed.")
   private @Nullable Integer wait;
 
  private Optional<Survival> awaited = Optional.empty();
@@ -95,20 +96,22 @@ final class ClusterStatusCommand implements Callable<Integer> {
 
   /** The leader may not know yet of a node that has just stopped. */
   private String missing(AdminClient admin, ClusterReport report, Optional<LocalCluster> local) {
- // A local node that has expired and is starting again is no member yet.
-    long running =
-        local.stream().flatMap(cluster -> cluster.nodes().stream()).filter(node -> node.process().isPresent()).count();
-    String shortfall = report.shortfall(Math.max((int) running, report.members().size()));
+ String shortfall = report.shortfallOfStorage();
     if (!shortfall.isEmpty()) {
       return shortfall;
+    }
+    // A local node that has expired and is starting again is no member yet.
+    for (LocalNode node : local.map(LocalCluster::nodes).orElse(List.of())) {
+      if (node.process().isPresent() && !row(report, node).up()) {
+        return node.name() + " is not up";
+      }
     }
     awaited = admin.survival(report);
     String unhealed = awaited.map(Survival::unhealed).orElse("the leader does not answer");
     if (!unhealed.isEmpty()) {
       return unhealed;
     }
-    ClusterReport all = admin.reportOfAll();
-    return all.shortfall(all.members().size());
+    return admin.reportOfAll().shortfallOfStorage();
   }
 
   private static Row row(ClusterReport report, LocalNode node) {
@@ -134,12 +137,13 @@ final class ClusterStatusCommand implements Callable<Integer> {
             : report.leader().isPresent()
                 ? listed && report.voting(answer)
                 : listed || answer.holdsLog();
-    String diskFault =
-        (answer == null ? member : Optional.of(answer.self())).map(Peer::diskFault).orElse(null);
+    Optional<Peer> self = answer == null ? member : Optional.of(answer.self());
+ String diskFault = self.map(Peer::diskFault).orElse(null);
     boolean up =
         report.leader().isPresent() ? member.filter(report::up).isPresent() : answer != null;
     return new Row(
-        name, address, member.map(peer -> peer.member().zone()).orElse(""), pid, dir, up && diskFault == null,
+        name, address, self.map(peer -> peer.member().zone()).orElse(null),
+ self.map(peer -> peer.member().role().label()).orElse(null), pid, dir, up && diskFault == null,
         voter,
         answer != null && report.leader().equals(Optional.of(answer)),
         member.filter(Peer::draining).isPresent(),
@@ -162,7 +166,8 @@ final class ClusterStatusCommand implements Callable<Integer> {
     List<List<String>> rows = new ArrayList<>();
     for (Row row : status.nodes()) {
       String state = !row.up() ? "down" : row.draining() ? "draining" : "up";
-      String role = row.leader() ? "leader" : row.voter() ? "voter" : "worker";
+      String other = Member.Role.COMPUTE.label().equals(row.role()) ? "compute" : "worker";
+ String role = row.leader() ? "leader" : row.voter() ? "voter" : other;
       rows.add(List.of(row.name(), row.address(), state, role, Objects.toString(row.pid(), "-")));
     }
     Display.table(List.of("NODE", "ADDRESS", "STATE", "ROLE", "PID"), rows);
