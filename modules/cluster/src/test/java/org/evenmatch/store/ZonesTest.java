@@ -1,0 +1,84 @@
+package org.evenmatch.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.evenmatch.store.StoreFixture.bytes;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.evenmatch.base.Failure;
+import org.evenmatch.files.FileRef;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Nodes n0 to n2 share a zone and a file. Two more zones join after that. */
+class ZonesTest {
+  private static final List<String> OTHERS = List.of("e1", "e2", "w1");
+
+  @TempDir Path root;
+  private StoreFixture fixture;
+  private FileRef file;
+
+  @BeforeEach
+  void start() {
+    fixture = new StoreFixture(root, 3, false);
+    file = fixture.adopt(fixture.save("n0", bytes(9)));
+    fixture.zones.putAll(Map.of("e1", "east", "e2", "east", "w1", "west"));
+    OTHERS.forEach(fixture::start);
+  }
+
+  @AfterEach
+  void stop() {
+    fixture.close();
+  }
+
+  @Test
+  void aSaveNeverSettlesForOneZone() {
+    fixture.atReserve.addAll(OTHERS);
+    assertThatThrownBy(() -> fixture.save("n0", bytes(9)))
+        .hasMessageContaining("a copy outside zone")
+        .hasFieldOrPropertyWithValue("kind", Failure.Kind.DISK_FULL);
+
+    // The writer now doubts all nodes of the other zones.
+    fixture.atReserve.clear();
+    assertThat(fixture.save("n0", bytes(9)).holders()).hasSize(3).containsAnyElementsOf(OTHERS);
+  }
+
+  @Test
+  void savesGoOnInTwoZonesWhileOneIsDown() {
+    List.of("e1", "e2").forEach(fixture::kill);
+    assertThat(fixture.save("n0", bytes(9)).holders()).hasSize(3).contains("w1");
+  }
+
+  @Test
+  void aCommitFirstCopiesAFileOutOfItsOnlyZone() {
+    assertThat(fixture.store("n0").restore(List.of(file)).getFirst().holders())
+        .containsAnyElementsOf(OTHERS);
+  }
+
+  @Test
+  void aStaleOrderDoesNotTrimAZonesOnlyCopy() {
+    ReplicaManager west = fixture.store("w1").replicas();
+    west.fetch(List.of(file), false);
+
+    assertThat(west.trim(List.of(file))).isEmpty();
+    assertThat(fixture.goodCopies(file)).contains("w1");
+  }
+
+  @Test
+  void aReaderAsksTheFormerHoldersOfAMovedFileOnlyOnce() {
+    OTHERS.forEach(node -> fixture.store(node).replicas().fetch(List.of(file), false));
+    FileStore reader = fixture.start("n3");
+    fixture.start("n4").replicas().fetch(List.of(file), false);
+    file.holders().forEach(it -> fixture.store(it).replicas().trim(reader.locate(List.of(file))));
+    assertThat(fixture.holders(file)).doesNotContainAnyElementsOf(file.holders());
+    assertThat(reader.read(file)).isEqualTo(bytes(9));
+
+    fixture.calls.clear();
+    assertThat(reader.read(file)).isEqualTo(bytes(9));
+    assertThat(fixture.calls).hasSize(1);
+  }
+}
