@@ -1,5 +1,6 @@
 package org.evenmatch.consensus;
 
+import java.util.Collection;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -102,12 +103,8 @@ final class FastElection {
     if (!timedOut(own) || !voters.stable()) {
       return;
     }
-    Map<String, Contact> answers = new HashMap<>();
-    Threads.askAll(
-            voters.current().stream().filter(voter -> !voter.equals(leader)).toList(),
-            voter -> rpc.call(voter.address(), CONTACT, voter.id(), ANSWER))
-        .forEach((voter, contact) -> answers.put(voter.id(), contact));
-    answers.put(replica.name().id(), own);
+    Map<String, Contact> answers = contacts(voters.current().stream().filter(voter -> !voter.equals(leader)).toList());
+ answers.put(replica.name().id(), own);
     int turn = order(answers, own.term, voters.current().size()).indexOf(replica.name().id());
     if (turn >= 0) {
       Threads.sleep(STAGGER.multipliedBy(2L * turn));
@@ -115,6 +112,14 @@ final class FastElection {
         stand(replica, leader);
       }
     }
+  }
+
+  /** By id, the contacts of those voters that answer. */
+  private Map<String, Contact> contacts(List<Voter> voters) {
+    Map<String, Contact> answers = new HashMap<>();
+    Threads.askAll(voters, voter -> rpc.call(voter.address(), CONTACT, voter.id(), ANSWER))
+        .forEach((voter, contact) -> answers.put(voter.id(), contact));
+    return answers;
   }
 
   /** The ids of the voters that miss the leader, longest log first, if they are a majority. */
@@ -152,7 +157,7 @@ final class FastElection {
     term = latest;
   }
 
-  private static void succeed(RaftReplica replica, Voter leader) {
+  private void succeed(RaftReplica replica, Voter leader) {
     long start = System.nanoTime();
     List<Voter> voters = replica.voters().all().distinct().toList();
     Map<Voter, Address.Reach> reach =
@@ -174,7 +179,25 @@ final class FastElection {
             .filter(voter -> reach.get(voter) != Address.Reach.REFUSES)
             .count();
     Threads.sleep(STAGGER.multipliedBy(ahead).minus(Threads.since(start)));
-    stand(replica, leader);
+    List<Voter> others =
+        voters.stream()
+            .filter(voter -> !voter.id().equals(self) && reach.get(voter) == Address.Reach.ACCEPTS)
+            .toList();
+    if (mayWin(replica.contact(), contacts(others).values(), reached, voters.size())) {
+      stand(replica, leader);
+    }
+  }
+
+  /**
+   * Whether a majority of the voters could still vote for this one. A voter that already stands, or
+   * has a longer log, will not. After the loss of a zone each vote is needed, so a second candidate
+   * would cost everyone a whole time-out.
+   *
+   * @param reached the number of running voters, this one included
+   */
+  static boolean mayWin(Contact own, Collection<Contact> others, long reached, int voters) {
+    long against = others.stream().filter(it -> it.term > own.term || it.index > own.index).count();
+    return 2 * (reached - against) > voters;
   }
 
   private static void stand(RaftReplica replica, Voter leader) {

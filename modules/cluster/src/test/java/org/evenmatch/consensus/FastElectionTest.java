@@ -19,6 +19,16 @@ final class FastElectionTest {
   }
 
   @Test
+  void ofThreeSurvivorsNoneStandsAgainstACandidateOrALongerLog() {
+    Contact candidate = new Contact(TERM + 1, 100, 0);
+    Contact longer = new Contact(TERM, 101, 4000);
+    assertThat(FastElection.mayWin(MISSES, List.of(MISSES, candidate), 3, 5)).isFalse();
+    assertThat(FastElection.mayWin(MISSES, List.of(MISSES, longer), 3, 5)).isFalse();
+    assertThat(FastElection.mayWin(longer, List.of(MISSES), 3, 5)).isTrue();
+    assertThat(FastElection.mayWin(MISSES, List.of(MISSES, MISSES, longer), 4, 5)).isTrue();
+  }
+
+  @Test
   void aNewLeaderAndOneThatWasSlowGetLonger() {
     long second = 1_000_000_000;
     LeaderTimeout timeout = new LeaderTimeout();
