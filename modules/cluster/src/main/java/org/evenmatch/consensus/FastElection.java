@@ -1,7 +1,7 @@
 package org.evenmatch.consensus;
 
-import java.util.Collection;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -103,8 +103,9 @@ final class FastElection {
     if (!timedOut(own) || !voters.stable()) {
       return;
     }
-    Map<String, Contact> answers = contacts(voters.current().stream().filter(voter -> !voter.equals(leader)).toList());
- answers.put(replica.name().id(), own);
+    Map<String, Contact> answers =
+        contacts(voters.current().stream().filter(voter -> !voter.equals(leader)).toList());
+    answers.put(replica.name().id(), own);
     int turn = order(answers, own.term, voters.current().size()).indexOf(replica.name().id());
     if (turn >= 0) {
       Threads.sleep(STAGGER.multipliedBy(2L * turn));

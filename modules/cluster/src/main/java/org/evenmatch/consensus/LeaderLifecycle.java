@@ -1,9 +1,5 @@
 package org.evenmatch.consensus;
 
-import java.util.stream.Stream;
-import org.evenmatch.durability.MemberExpiry;
-import org.evenmatch.membership.Cluster;
-import org.evenmatch.rpc.Operation;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -13,9 +9,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.consensus.Voters.Voter;
+import org.evenmatch.durability.MemberExpiry;
 import org.evenmatch.membership.Address;
+import org.evenmatch.membership.Cluster;
 import org.evenmatch.membership.DataFolder;
 import org.evenmatch.membership.HeartbeatRequest;
 import org.evenmatch.membership.HeartbeatSender;
@@ -25,6 +24,7 @@ import org.evenmatch.membership.Leadership;
 import org.evenmatch.membership.MembershipTracker;
 import org.evenmatch.membership.Threads;
 import org.evenmatch.metadata.Query;
+import org.evenmatch.rpc.Operation;
 import org.evenmatch.rpc.Rpc;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -97,7 +97,7 @@ final class LeaderLifecycle implements AutoCloseable {
                 .map(RaftReplica::term)
                 .orElse(0L));
     rpc.serve(VOTES, _ -> votes(activeTerm().replica()));
-rpc.serve(LeadershipTransfer.REACH, LeadershipTransfer.Sample::reached);
+    rpc.serve(LeadershipTransfer.REACH, LeadershipTransfer.Sample::reached);
   }
 
   boolean leading() {

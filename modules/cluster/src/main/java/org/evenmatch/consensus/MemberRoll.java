@@ -23,7 +23,7 @@ final class MemberRoll {
   private final LogSummary log;
   private final List<String> addresses;
   private final List<String> expected;
- private final List<String> expired;
+  private final List<String> expired;
   private final int tolerate;
 
   /** The last search's witnesses, which the next sample might miss. */
@@ -38,12 +38,12 @@ final class MemberRoll {
     expected =
         table.storage().stream().filter(it -> !table.draining(it.id())).map(Member::name).toList();
     expired = table.expired().stream().map(Member::address).toList();
-tolerate = table.tolerate();
+    tolerate = table.tolerate();
   }
 
   /** With the expired members, which may have joined again after this log's end. */
- List<String> all() {
- return Stream.concat(addresses.stream(), expired.stream()).toList();
+  List<String> all() {
+    return Stream.concat(addresses.stream(), expired.stream()).toList();
   }
 
   /** The addresses for the next search. */

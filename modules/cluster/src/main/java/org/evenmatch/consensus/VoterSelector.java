@@ -1,14 +1,12 @@
 package org.evenmatch.consensus;
 
-import org.evenmatch.durability.DurabilityPolicy;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import org.evenmatch.durability.DurabilityPolicy;
 import org.evenmatch.membership.Cluster.Peer;
 import org.jspecify.annotations.Nullable;
 
@@ -23,14 +21,14 @@ final class VoterSelector {
   private final List<String> voters;
   private final List<Peer> peers;
   private final Map<String, String> ids = new HashMap<>();
- private final DurabilityPolicy policy;
+  private final DurabilityPolicy policy;
 
   /** Takes the voters' names and all members. */
   VoterSelector(List<String> voters, List<Peer> peers) {
     this.voters = voters;
     this.peers = Peer.storage(peers);
     this.peers.forEach(peer -> ids.put(peer.member().name(), peer.member().id()));
- policy = DurabilityPolicy.spreadingOver(this.peers.stream().map(Peer::member).toList());
+    policy = DurabilityPolicy.spreadingOver(this.peers.stream().map(Peer::member).toList());
   }
 
   /**
@@ -49,15 +47,14 @@ final class VoterSelector {
         return spare(unfit, voter).map(peer -> new Change(voter, peer));
       }
     }
-    
+
     return voters.stream()
-        .filter(voter -> !voter.equals(leader) )
+        .filter(voter -> !voter.equals(leader))
         .max(Comparator.comparingLong(voter -> crowd(voter, null)))
         .flatMap(
             voter ->
                 spare(unfit, voter)
-                    .filter(
-                        peer -> crowd(peer.member().name(), voter) < crowd(voter, voter))
+                    .filter(peer -> crowd(peer.member().name(), voter) < crowd(voter, voter))
                     .map(peer -> new Change(voter, peer)));
   }
 

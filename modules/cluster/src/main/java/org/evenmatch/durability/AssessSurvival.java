@@ -27,7 +27,9 @@ public record AssessSurvival(Map<String, String> boots, Cluster.Votes votes)
     MemberTable members = state.members();
     FileLocations files = state.files().locations();
     List<Peer> peers =
-        members.storage().stream().map(it -> peer(members, it, boots.containsKey(it.id()))).toList();
+        members.storage().stream()
+            .map(it -> peer(members, it, boots.containsKey(it.id())))
+            .toList();
     DurabilityPolicy policy = new DurabilityPolicy(members.tolerate(), peers);
     Set<String> live =
         boots.keySet().stream()
@@ -60,7 +62,11 @@ public record AssessSurvival(Map<String, String> boots, Cluster.Votes votes)
       unhealed = lostZone(members, peers);
     }
     List<String> expired = members.expired().stream().map(Member::name).sorted().toList();
-    return new Survival(new Survival.Losses(Math.max(0, machines), Math.max(0, zones)), shortFiles, unhealed, expired);
+    return new Survival(
+        new Survival.Losses(Math.max(0, machines), Math.max(0, zones)),
+        shortFiles,
+        unhealed,
+        expired);
   }
 
   /** No healing makes up for a zone, so its nodes are missed even after they have expired. */

@@ -11,8 +11,8 @@ import org.evenmatch.membership.Cluster.Peer;
 import org.evenmatch.metadata.Member;
 
 /**
- * The rules for copies and votes. Placing, confirming, healing, balancing, expiry and the status all
- * ask this class, each with its own view of the members. Nodes are named by their ids.
+ * The rules for copies and votes. Placing, confirming, healing, balancing, expiry and the status
+ * all ask this class, each with its own view of the members. Nodes are named by their ids.
  *
  * <p>A file has two bars to clear. It is <i>durable</i>, and may be confirmed, once it survives the
  * losses that the cluster promises to survive. It is <i>healed</i> once its copies are also in as

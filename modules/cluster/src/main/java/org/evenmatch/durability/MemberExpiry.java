@@ -24,7 +24,9 @@ public final class MemberExpiry {
   private static final Logger LOG = LoggerFactory.getLogger(MemberExpiry.class);
   private static final int MISSED_HEARTBEATS = 10;
 
-  /** Any change of members gives most nodes of a grid new neighbours, which a job should not pay. */
+  /**
+   * Any change of members gives most nodes of a grid new neighbours, which a job should not pay.
+   */
   private static final Duration IN_A_BUSY_GRID = Duration.ofMinutes(10);
 
   private final Leadership leadership;
@@ -60,7 +62,9 @@ public final class MemberExpiry {
         .forEach(member -> LOG.info("node {} has expired, as no file needs it", member.name()));
   }
 
-  /** Calls one in turn, so that a node that returns finds the cluster even if its seeds are gone. */
+  /**
+   * Calls one in turn, so that a node that returns finds the cluster even if its seeds are gone.
+   */
   private void callExpired() {
     List<Member> expired = leadership.read(state -> state.members().expired());
     if (!expired.isEmpty()) {

@@ -9,12 +9,11 @@ import java.util.List;
  * @param unhealed what is still to be healed, or empty if nothing is
  * @param expired the names of the dead members that the cluster no longer counts
  */
-public record Survival(
-    Losses losses, long shortFiles, String unhealed, List<String> expired) {
+public record Survival(Losses losses, long shortFiles, String unhealed, List<String> expired) {
   /** So many more machines, or else so many more whole zones, whichever they are. */
- public record Losses(int machines, int zones) {}
+  public record Losses(int machines, int zones) {}
 
-public boolean healed() {
+  public boolean healed() {
     return unhealed.isEmpty();
   }
 }

@@ -47,7 +47,7 @@ public final class Grid {
   }
 
   /** Whether so many members all call each other directly. */
- public static boolean isOneRow(int members) {
+  public static boolean isOneRow(int members) {
     return members <= directUpTo();
   }
 

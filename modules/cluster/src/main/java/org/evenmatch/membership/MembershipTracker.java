@@ -138,7 +138,7 @@ public final class MembershipTracker implements AutoCloseable {
   private CompletableFuture<HeartbeatRequest.Answer> hold(HeartbeatRequest heartbeat) {
     PublishedView before = published;
     detector.heard(heartbeat);
- heardAt.put(heartbeat.member().id(), System.nanoTime());
+    heardAt.put(heartbeat.member().id(), System.nanoTime());
     Map<String, Integer> claimants = claims.get(heartbeat.member().id());
     if (claimants != null) {
       claimants.replaceAll((_, heard) -> Math.min(heard + 1, HEARTBEATS_OF_AN_ORIGINAL));

@@ -20,9 +20,9 @@ final class FileIndex {
     final String node;
     final Set<String> names = new HashSet<>();
     long digest;
- long bytes;
+    long bytes;
 
- Held(String node) {
+    Held(String node) {
       this.node = node;
     }
   }
@@ -40,8 +40,8 @@ final class FileIndex {
   private final Map<String, FileRef> byName = new HashMap<>();
   private final Map<String, Held> byHolder = new HashMap<>();
   private final Map<Integer, Set<String>> byCount = new HashMap<>();
- private final Map<List<String>, Group> groups = new HashMap<>();
- private long bytes;
+  private final Map<List<String>, Group> groups = new HashMap<>();
+  private long bytes;
 
   static long hash(String name) {
     return Hashing.xxh3_64().hashCharsToLong(name);
@@ -101,7 +101,7 @@ final class FileIndex {
       Held held = byHolder.computeIfAbsent(file.holders().get(i), Held::new);
       held.names.add(name);
       held.digest += hash;
- held.bytes += file.size();
+      held.bytes += file.size();
       holders[i] = held.node; // All files share one string for a node.
     }
     Group group = groups.computeIfAbsent(List.of(holders), Group::new);
@@ -123,7 +123,7 @@ final class FileIndex {
       Held held = Objects.requireNonNull(byHolder.get(node));
       held.names.remove(name);
       held.digest -= hash;
- held.bytes -= file.size();
+      held.bytes -= file.size();
       if (held.names.isEmpty()) {
         byHolder.remove(node);
       }

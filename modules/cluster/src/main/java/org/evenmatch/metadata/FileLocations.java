@@ -1,12 +1,12 @@
 package org.evenmatch.metadata;
 
-import java.util.Set;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
@@ -30,7 +30,9 @@ public final class FileLocations {
   /** So many files have just these holders. */
   public record Placement(List<String> holders, int files) {
     public List<String> holdersAmong(Set<String> nodes) {
-      return nodes.containsAll(holders) ? holders : holders.stream().filter(nodes::contains).toList();
+      return nodes.containsAll(holders)
+          ? holders
+          : holders.stream().filter(nodes::contains).toList();
     }
   }
 
@@ -63,8 +65,10 @@ public final class FileLocations {
         .filter(node -> !members.contains(node))
         .toList()
         .forEach(this::forgetHolder);
-    members.storage().forEach(member -> ledgers.putIfAbsent(member.id(), new Ledger(firstTurn, "")));
- drained.removeIf(node -> !members.draining(node));
+    members
+        .storage()
+        .forEach(member -> ledgers.putIfAbsent(member.id(), new Ledger(firstTurn, "")));
+    drained.removeIf(node -> !members.draining(node));
   }
 
   /** Sets how many holders a new file needs: one more than the losses tolerated. */

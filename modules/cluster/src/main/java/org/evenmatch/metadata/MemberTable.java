@@ -1,16 +1,16 @@
 package org.evenmatch.metadata;
 
-import java.util.stream.Stream;
-import java.util.Objects;
-import java.util.ArrayList;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /**
  * The nodes that have joined. A storage node that was removed or replaced never comes back under
@@ -27,9 +27,9 @@ public final class MemberTable {
   }
 
   /** Beyond these, the earliest to expire are forgotten. They can still join, as new nodes do. */
- static final int EXPIRED_KEPT = 1000;
+  static final int EXPIRED_KEPT = 1000;
 
- @JsonProperty private final TreeMap<String, Member> members = new TreeMap<>();
+  @JsonProperty private final TreeMap<String, Member> members = new TreeMap<>();
   @JsonProperty private final TreeSet<String> draining = new TreeSet<>();
   @JsonProperty private final TreeMap<String, Standing> departed = new TreeMap<>();
 
@@ -62,7 +62,9 @@ public final class MemberTable {
     return List.copyOf(dismissed);
   }
 
-  /** False once the node has expired, been removed, or been replaced by a wiped node of its name. */
+  /**
+   * False once the node has expired, been removed, or been replaced by a wiped node of its name.
+   */
   public boolean contains(String id) {
     return members.containsKey(id);
   }
@@ -125,7 +127,7 @@ public final class MemberTable {
           .filter(old -> !old.id().equals(member.id()))
           .ifPresent(old -> depart(old, Standing.REPLACED));
       expired.removeIf(it -> it.id().equals(member.id()));
-members.put(member.id(), member);
+      members.put(member.id(), member);
       version++;
     }
     return standing;

@@ -81,7 +81,8 @@ final class Balancer {
   private final Map<String, Load> loads = new HashMap<>();
 
   /** Takes the nodes whose copies count. The {@code spared} ones give files, but take none. */
-  Balancer(FileLocations table, DurabilityPolicy policy, List<Peer> live, Predicate<String> spared) {
+  Balancer(
+      FileLocations table, DurabilityPolicy policy, List<Peer> live, Predicate<String> spared) {
     this.table = table;
     this.policy = policy;
     Map<String, Double> shares =

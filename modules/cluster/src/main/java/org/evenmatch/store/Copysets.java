@@ -1,6 +1,5 @@
 package org.evenmatch.store;
 
-import org.evenmatch.durability.DurabilityPolicy;
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -12,6 +11,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.evenmatch.durability.DurabilityPolicy;
 import org.evenmatch.membership.Cluster;
 import org.evenmatch.membership.GatewaySelector;
 import org.evenmatch.metadata.Member;
@@ -70,7 +70,7 @@ public final class Copysets {
             .filter(GatewaySelector.withVoters(all)::contains)
             .collect(Collectors.toSet());
     int up = (int) peers.stream().filter(Cluster.Peer::up).count();
- Set<String> toSpare = busy.size() * MEMBERS_PER_SPARED_ONE <= up ? busy : Set.of();
+    Set<String> toSpare = busy.size() * MEMBERS_PER_SPARED_ONE <= up ? busy : Set.of();
     return current.equals(members) && toSpare.equals(spared)
         ? this
         : new Copysets(current, toSpare);
@@ -97,7 +97,8 @@ public final class Copysets {
     for (int step = 0; step < order.size() && lowest > 2L * (chosen.size() / zones); step++) {
       Member member = order.get((from + step) % order.size());
       if (!chosen.contains(member.id()) && usable.test(member.id())) {
-        long cost = 2L * policy.crowding(member.id(), chosen) + (spared.contains(member.id()) ? 1 : 0);
+        long cost =
+            2L * policy.crowding(member.id(), chosen) + (spared.contains(member.id()) ? 1 : 0);
         if (cost < lowest) {
           best = member.id();
           lowest = cost;
@@ -121,8 +122,8 @@ public final class Copysets {
   }
 
   boolean spares(String node) {
- return spared.contains(node);
- }
+    return spared.contains(node);
+  }
 
   private static List<Member> ring(Collection<List<Member>> byZone, int number) {
     record RingPosition(Member member, long hash, double angle) {}

@@ -1,14 +1,12 @@
 package org.evenmatch.store;
 
-import java.util.HashSet;
-import org.evenmatch.durability.AssessSurvival;
-import org.evenmatch.durability.Survival;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -20,13 +18,14 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import org.evenmatch.base.Failure;
+import org.evenmatch.durability.AssessSurvival;
+import org.evenmatch.durability.Survival;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSink;
 import org.evenmatch.files.RunFiles;
 import org.evenmatch.membership.Cluster;
 import org.evenmatch.membership.Cluster.Peer;
 import org.evenmatch.membership.Leadership;
-import org.evenmatch.metadata.CountShortFiles;
 import org.evenmatch.metadata.PinnedFiles;
 import org.evenmatch.metadata.Reference;
 import org.evenmatch.metadata.SwapReferences;
@@ -160,7 +159,7 @@ public final class FileStore implements RunFiles, AutoCloseable {
   }
 
   /** What the cluster survives, with the nodes that this one sees as up. */
- public Survival survival() {
+  public Survival survival() {
     Map<String, String> boots =
         cluster.storage().stream()
             .filter(Peer::up)

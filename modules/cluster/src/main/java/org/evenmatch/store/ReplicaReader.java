@@ -1,7 +1,7 @@
 package org.evenmatch.store;
 
-import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
@@ -29,9 +29,9 @@ final class ReplicaReader implements FileSource {
   private static final Duration HASTY = Duration.ofSeconds(2);
   private static final Duration PATIENT = Duration.ofSeconds(15);
   private static final String BAD_COPY = "its copy is missing or damaged";
- private static final int MOVED_FILES = 8192;
+  private static final int MOVED_FILES = 8192;
 
- private final StoreNodes nodes;
+  private final StoreNodes nodes;
   private final Rpc rpc;
   private final ReplicaDisk disk;
   private final FileLookup lookup;

@@ -1,10 +1,10 @@
 package org.evenmatch.store;
 
-import java.util.Set;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.evenmatch.files.FileRef;
 
@@ -27,17 +27,24 @@ public record ReplicaReport(List<FileRef> files, int required, List<Fault> fault
 
   /** The names of the files of which a holder had no copy. */
   List<String> missing() {
-    return faults.stream().filter(it -> it.problem == Problem.MISSING).map(Fault::file).distinct().toList();
+    return faults.stream()
+        .filter(it -> it.problem == Problem.MISSING)
+        .map(Fault::file)
+        .distinct()
+        .toList();
   }
 
   /** This report, with a later one in its place for the files that have all their copies again. */
   ReplicaReport updatedBy(ReplicaReport later) {
-    List<FileRef> whole = later.files.stream().filter(it -> it.holders().size() >= required).toList();
+    List<FileRef> whole =
+        later.files.stream().filter(it -> it.holders().size() >= required).toList();
     Set<String> names = Set.copyOf(StoreOperations.names(whole));
     return new ReplicaReport(
         FileLookup.updated(files, whole),
         required,
-        faults.stream().filter(it -> it.problem != Problem.MISSING || !names.contains(it.file)).toList());
+        faults.stream()
+            .filter(it -> it.problem != Problem.MISSING || !names.contains(it.file))
+            .toList());
   }
 
   /** A line for each copy that is missing or damaged, and for each node that is out of reach. */

@@ -1,6 +1,5 @@
 package org.evenmatch.store;
 
-import org.evenmatch.durability.DurabilityPolicy;
 import java.io.ByteArrayInputStream;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -21,6 +20,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.evenmatch.base.Failure;
+import org.evenmatch.durability.DurabilityPolicy;
 import org.evenmatch.files.FileNames;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.rpc.Operation;
@@ -79,7 +79,7 @@ final class ReplicaWriter {
     private final int ring;
     private final Operation<StoreOperations.Put, Rpc.Nothing> operation;
     private final DurabilityPolicy policy = nodes.policy();
- private final CompletionService<Outcome> outcomes = new ExecutorCompletionService<>(threads);
+    private final CompletionService<Outcome> outcomes = new ExecutorCompletionService<>(threads);
     private final Map<String, Future<Outcome>> tried = new LinkedHashMap<>();
     private final Map<String, Failure> problems = new LinkedHashMap<>();
     private final Set<String> stored = new HashSet<>();

@@ -1,7 +1,5 @@
 package org.evenmatch.store;
 
-import java.util.OptionalLong;
-import org.evenmatch.metadata.ClusterState;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -9,6 +7,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -18,6 +17,7 @@ import org.evenmatch.membership.Cluster.Peer;
 import org.evenmatch.membership.Leadership;
 import org.evenmatch.membership.Retry;
 import org.evenmatch.membership.Threads;
+import org.evenmatch.metadata.ClusterState;
 import org.evenmatch.rpc.Rpc;
 import org.evenmatch.store.ReplicationPlanner.Order;
 import org.evenmatch.store.ReplicationPlanner.Pending;
@@ -41,12 +41,12 @@ final class ReplicationMonitor {
   private static final Duration TICK = Duration.ofMillis(100);
   private static final Duration IDLE_GAP = Duration.ofMillis(500);
   private static final Duration LONGEST_GAP = Duration.ofSeconds(10);
-  
-/** The least time between two searches for files to move. */
- private static final Duration SURVEY_GAP = Duration.ofSeconds(1);
 
-/** Those searches get a hundredth of the leader's time at most. */
- private static final int SURVEY_REST_FACTOR = 100;
+  /** The least time between two searches for files to move. */
+  private static final Duration SURVEY_GAP = Duration.ofSeconds(1);
+
+  /** Those searches get a hundredth of the leader's time at most. */
+  private static final int SURVEY_REST_FACTOR = 100;
 
   private record Plan(List<Order> orders, boolean busy) {}
 
@@ -57,8 +57,8 @@ final class ReplicationMonitor {
   private final OrderTracker routine;
   private final Map<String, Long> absentSince = new HashMap<>();
   private final Map<String, String> leaving = new HashMap<>();
- private final Set<String> crowded = new LinkedHashSet<>();
- private OptionalLong surveyDueAt = OptionalLong.empty();
+  private final Set<String> crowded = new LinkedHashSet<>();
+  private OptionalLong surveyDueAt = OptionalLong.empty();
 
   ReplicationMonitor(Cluster cluster, StoreNodes nodes, Rpc rpc) {
     this.cluster = cluster;
@@ -127,7 +127,7 @@ final class ReplicationMonitor {
 
   private Set<String> awaited(ReplicationPlanner planner, List<Peer> peers, long now) {
     absentSince.keySet().removeIf(id -> !nodes.isMember(id));
-Set<String> awaited = new HashSet<>();
+    Set<String> awaited = new HashSet<>();
     for (Peer peer : peers) {
       String id = peer.member().id();
       if (planner.isLive(id)) {
@@ -140,7 +140,8 @@ Set<String> awaited = new HashSet<>();
   }
 
   /** Once no file lacks a copy, files go to the zones that they lack, and then to emptier nodes. */
-  private List<Order> improve(ReplicationPlanner planner, Pending usual, boolean balance, long now) {
+  private List<Order> improve(
+      ReplicationPlanner planner, Pending usual, boolean balance, long now) {
     long start = System.nanoTime();
     boolean due = now - surveyDueAt.orElse(now) >= 0;
     if (due) {
@@ -156,7 +157,8 @@ Set<String> awaited = new HashSet<>();
     }
     if (due) {
       long rest = SURVEY_REST_FACTOR * (System.nanoTime() - start);
-      surveyDueAt = OptionalLong.of(now + Math.clamp(rest, SURVEY_GAP.toNanos(), LONGEST_GAP.toNanos()));
+      surveyDueAt =
+          OptionalLong.of(now + Math.clamp(rest, SURVEY_GAP.toNanos(), LONGEST_GAP.toNanos()));
     }
     return orders;
   }

@@ -1,20 +1,17 @@
 package org.evenmatch.store;
 
-import org.evenmatch.durability.DurabilityPolicy;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.evenmatch.durability.DurabilityPolicy;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.membership.Cluster.Peer;
 import org.evenmatch.metadata.FileLocations;
@@ -56,10 +53,10 @@ public final class ReplicationPlanner {
 
   private final FileLocations table;
   private final Copysets copysets;
- private final DurabilityPolicy policy;
- private final Balancer balancer;
- private final Map<String, String> leaving;
- private final Set<String> counting = new HashSet<>();
+  private final DurabilityPolicy policy;
+  private final Balancer balancer;
+  private final Map<String, String> leaving;
+  private final Set<String> counting = new HashSet<>();
   private final Map<String, Peer> peers = new HashMap<>();
 
   public ReplicationPlanner(FileLocations table, List<Peer> peers, Copysets copysets) {
@@ -77,9 +74,11 @@ public final class ReplicationPlanner {
     this.copysets = copysets;
     this.leaving = leaving;
     peers.forEach(peer -> this.peers.put(peer.member().id(), peer));
-    List<Peer> live = peers.stream().filter(it -> isLive(it.member().id()) && !it.draining()).toList();
+    List<Peer> live =
+        peers.stream().filter(it -> isLive(it.member().id()) && !it.draining()).toList();
     live.forEach(peer -> counting.add(peer.member().id()));
-    policy = new DurabilityPolicy(table.requiredCopies() - 1, peers, it -> counts(it.member().id()));
+    policy =
+        new DurabilityPolicy(table.requiredCopies() - 1, peers, it -> counts(it.member().id()));
     balancer = new Balancer(table, policy, live, copysets::spares);
   }
 
@@ -159,7 +158,9 @@ public final class ReplicationPlanner {
       List<String> counted = counted(file);
       long expected = counted.size() + file.holders().stream().filter(awaited::contains).count();
       if (counted.size() > policy.copies()) {
-        trims.computeIfAbsent(spare(file, counted), _ -> new ArrayList<>()).add(file.heldBy(counted));
+        trims
+            .computeIfAbsent(spare(file, counted), _ -> new ArrayList<>())
+            .add(file.heldBy(counted));
       } else if (expected < policy.copies()) {
         target(file, 0, counted, routine::isRested)
             .ifPresent(node -> fetches.computeIfAbsent(node, _ -> new ArrayList<>()).add(file));
@@ -215,7 +216,11 @@ public final class ReplicationPlanner {
         crowded.remove(name);
       } else if (!routine.bars(file) && counted(file).size() == policy.copies()) {
         List<String> holders = counted(file);
-        target(file, 0, holders, node -> routine.isRested(node) && policy.crowding(node, holders) == 0)
+        target(
+                file,
+                0,
+                holders,
+                node -> routine.isRested(node) && policy.crowding(node, holders) == 0)
             .ifPresent(node -> fetches.computeIfAbsent(node, _ -> new ArrayList<>()).add(file));
       }
     }

@@ -1,8 +1,7 @@
 package org.evenmatch.store;
 
-import java.util.ArrayList;
-import org.evenmatch.durability.DurabilityPolicy;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -14,6 +13,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.evenmatch.base.Failure;
+import org.evenmatch.durability.DurabilityPolicy;
 import org.evenmatch.membership.Cluster;
 import org.evenmatch.membership.Cluster.Peer;
 
@@ -26,7 +26,7 @@ final class StoreNodes {
   private final Map<String, Long> doubtedUntil = new ConcurrentHashMap<>();
   private Copysets copysets = new Copysets(List.of());
   private DurabilityPolicy policy = new DurabilityPolicy(0, List.of());
- private List<Peer> peersOfCopysets = List.of();
+  private List<Peer> peersOfCopysets = List.of();
 
   StoreNodes(Cluster cluster) {
     this.cluster = cluster;
@@ -107,7 +107,8 @@ final class StoreNodes {
   Optional<String> next(String start, int ring, Collection<String> chosen, Set<String> tried) {
     Copysets sets = copysets();
     DurabilityPolicy rules = policy();
- Predicate<String> open = node -> !tried.contains(node) && takesFiles(node) && rules.helps(node, chosen);
+    Predicate<String> open =
+        node -> !tried.contains(node) && takesFiles(node) && rules.helps(node, chosen);
     return sets.next(start, ring, chosen, open.and(this::isTrusted))
         .or(() -> sets.next(start, ring, chosen, open.and(this::isUp)))
         .or(() -> sets.next(start, ring, chosen, open));
@@ -147,12 +148,14 @@ final class StoreNodes {
     boolean full = notFull.size() < stored.size() + problems.size() && !policy().isDurable(notFull);
     String need =
         policy().needsAnotherZone(stored)
-            ? "a copy outside zone '%s' and can have none".formatted(policy().zone(notFull.getFirst()))
+            ? "a copy outside zone '%s' and can have none"
+                .formatted(policy().zone(notFull.getFirst()))
             : "%d copies and can have only %d".formatted(copies(), stored.size());
     return new Failure(
         full ? Failure.Kind.DISK_FULL : Failure.Kind.NOT_NOW,
         "a file needs %s: %d of %d nodes are up%s"
-            .formatted(need, peers.stream().filter(Peer::up).count(), peers.size(), describe(messages)));
+            .formatted(
+                need, peers.stream().filter(Peer::up).count(), peers.size(), describe(messages)));
   }
 
   /** The first few nodes' problems, each after a semicolon. */

@@ -3,6 +3,7 @@ package org.evenmatch.consensus;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import org.evenmatch.consensus.FastElection.Contact;
 import org.junit.jupiter.api.Test;

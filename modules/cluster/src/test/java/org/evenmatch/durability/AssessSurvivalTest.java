@@ -77,7 +77,8 @@ class AssessSurvivalTest {
     int fewest = Integer.MAX_VALUE;
     for (int units = 1; units < 256; units++) {
       int lost = units;
-      Predicate<String> lives = it -> !fleet.down.contains(it) && ((lost >> unit.applyAsInt(it)) & 1) == 0;
+      Predicate<String> lives =
+          it -> !fleet.down.contains(it) && ((lost >> unit.applyAsInt(it)) & 1) == 0;
       if (voters.stream().filter(lives).count() < 3
           || files.stream().anyMatch(holders -> holders.stream().noneMatch(lives))) {
         fewest = Math.min(fewest, Integer.bitCount(lost));

@@ -60,7 +60,10 @@ public final class FleetState {
   public List<Peer> peers() {
     MemberTable members = state.members();
     return members.all().stream()
-        .map(it -> new Peer(it, BOOT, !down.contains(it.id()), false, members.draining(it.id()), 1L << 40))
+        .map(
+            it ->
+                new Peer(
+                    it, BOOT, !down.contains(it.id()), false, members.draining(it.id()), 1L << 40))
         .toList();
   }
 

@@ -35,7 +35,8 @@ class BalancerTest {
       Random random = new Random(seed);
       int zones = 1 + seed % 5;
       fleet = new FleetState("a0");
-      IntStream.range(1, 5).forEach(node -> fleet.join(Character.toString('a' + node % zones) + node));
+      IntStream.range(1, 5)
+          .forEach(node -> fleet.join(Character.toString('a' + node % zones) + node));
       load(500, random);
       for (int node = random.nextInt(5, 30); node >= 5; node--) {
         fleet.join(Character.toString('a' + random.nextInt(zones)) + node);
@@ -79,7 +80,10 @@ class BalancerTest {
     for (int round = 0; round < 100; round++) {
       ReplicationPlanner planner =
           new ReplicationPlanner(
-              fleet.files(), fleet.peers(), new Copysets(List.of()).updated(fleet.peers()), leaving);
+              fleet.files(),
+              fleet.peers(),
+              new Copysets(List.of()).updated(fleet.peers()),
+              leaving);
       List<Order> orders = planner.plan(Set.of(), Pending.NONE, Pending.NONE);
       orders = orders.isEmpty() ? planner.balance(Pending.NONE) : orders;
       if (orders.isEmpty()) {
@@ -101,8 +105,9 @@ class BalancerTest {
     List<String> nodes = fleet.peers().stream().map(peer -> peer.member().id()).toList();
     Map<String, Double> shares = fleet.policy().shares(nodes);
     return nodes.stream()
-        .mapToDouble(it -> fleet.files().bytesOn(it) / shares.get(it.substring(0, 1)))
-        .max()
-        .orElseThrow() / fleet.files().bytes();
+            .mapToDouble(it -> fleet.files().bytesOn(it) / shares.get(it.substring(0, 1)))
+            .max()
+            .orElseThrow()
+        / fleet.files().bytes();
   }
 }

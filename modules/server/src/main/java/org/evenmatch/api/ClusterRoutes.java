@@ -1,10 +1,10 @@
 package org.evenmatch.api;
 
-import java.util.Optional;
-import org.evenmatch.durability.Survival;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.evenmatch.base.Failure;
+import org.evenmatch.durability.Survival;
 import org.evenmatch.membership.Cluster;
 import org.evenmatch.metadata.Member;
 import org.evenmatch.store.FileStore;
@@ -17,7 +17,8 @@ final class ClusterRoutes {
   private record NodeView(
       String name,
       String address,
-      String zone, String role,
+      String zone,
+      String role,
       boolean up,
       boolean voter,
       boolean leader,
@@ -25,8 +26,6 @@ final class ClusterRoutes {
       int threads,
       long memoryBytes,
       long freeBytes) {}
-
-  
 
   /** Only a leader can tell what the cluster survives. */
   private record ClusterView(
@@ -99,7 +98,8 @@ final class ClusterRoutes {
           new NodeView(
               member.name(),
               member.address(),
-              member.zone(), member.role().label(),
+              member.zone(),
+              member.role().label(),
               peer.up(),
               peer.voter(),
               member.id().equals(leader),
@@ -108,7 +108,8 @@ final class ClusterRoutes {
               member.memory(),
               peer.freeBytes()));
     }
-    Optional<Survival> survival = leader.isEmpty() ? Optional.empty() : Optional.of(store.survival());
+    Optional<Survival> survival =
+        leader.isEmpty() ? Optional.empty() : Optional.of(store.survival());
     return new ClusterView(
         name(),
         cluster.tolerate(),

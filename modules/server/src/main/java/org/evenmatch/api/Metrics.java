@@ -1,6 +1,5 @@
 package org.evenmatch.api;
 
-import org.evenmatch.durability.Survival;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
@@ -16,6 +15,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.Waits;
+import org.evenmatch.durability.Survival;
 import org.evenmatch.execution.coordinator.RunClient;
 import org.evenmatch.execution.worker.Worker;
 import org.evenmatch.membership.Cluster;

@@ -1,8 +1,5 @@
 package org.evenmatch.node;
 
-import org.evenmatch.membership.Cluster;
-import org.evenmatch.metadata.Member;
-import org.evenmatch.durability.DurabilityPolicy;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -13,10 +10,13 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.evenmatch.consensus.NodeStatus;
+import org.evenmatch.durability.DurabilityPolicy;
+import org.evenmatch.membership.Cluster;
 import org.evenmatch.membership.Cluster.Peer;
 import org.evenmatch.membership.ClusterIds;
 import org.evenmatch.membership.Hello;
 import org.evenmatch.metadata.Ancestry;
+import org.evenmatch.metadata.Member;
 
 /**
  * What the nodes that answered say about the cluster.
@@ -170,7 +170,9 @@ public record ClusterReport(
     return strangers.isEmpty() ? "no node answers" : stranger();
   }
 
-  /** What the cluster lacks of a leader, all its voters in their zones and so many nodes, or empty. */
+  /**
+   * What the cluster lacks of a leader, all its voters in their zones and so many nodes, or empty.
+   */
   public String shortfall(int nodes) {
     if (leader().isEmpty()) {
       return "the cluster has no leader: " + trouble();
@@ -184,7 +186,7 @@ public record ClusterReport(
     if (up < nodes) {
       return up + " of " + nodes + " nodes are up";
     }
-    
+
     return policy.votesLack(voting);
   }
 

@@ -1,18 +1,18 @@
 package org.evenmatch.node;
 
-import org.evenmatch.metadata.Member;
-import org.evenmatch.durability.FindMember;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
+import org.evenmatch.durability.FindMember;
 import org.evenmatch.membership.Cluster.Peer;
 import org.evenmatch.metadata.CountShortFiles;
 import org.evenmatch.metadata.DrainMember;
 import org.evenmatch.metadata.FindStranded;
 import org.evenmatch.metadata.FinishDrain;
+import org.evenmatch.metadata.Member;
 import org.evenmatch.metadata.RemoveDrained;
 import org.evenmatch.metadata.StartDrain;
 import org.evenmatch.metadata.TakesWork;
@@ -34,7 +34,7 @@ public final class Decommission {
   public String drain(Duration timeout) {
     ClusterReport report = admin.awaitLeader();
     Member member = member();
- String id = member.id();
+    String id = member.id();
     int needed = 2 * report.leader().orElseThrow().tolerate() + 1;
     List<String> up = List.copyOf(report.boots(_ -> true).keySet());
     String stranded = stranded(report, id);
@@ -87,8 +87,9 @@ public final class Decommission {
       String stranded = stranded(report, id);
       return stranded.isEmpty() ? files + " files still need " + name : stranded;
     }
-    boolean votes = report.members().stream().anyMatch(it -> it.voter() && it.member().id().equals(id));
- return votes ? name + " is still a voter" : report.shortfall(0);
+    boolean votes =
+        report.members().stream().anyMatch(it -> it.voter() && it.member().id().equals(id));
+    return votes ? name + " is still a voter" : report.shortfall(0);
   }
 
   /** What would be lost with a node that is down, or nothing. Only the operator may give it up. */
@@ -124,6 +125,6 @@ public final class Decommission {
   }
 
   private Member member() {
- return admin.metadata().query(new FindMember(name));
- }
+    return admin.metadata().query(new FindMember(name));
+  }
 }

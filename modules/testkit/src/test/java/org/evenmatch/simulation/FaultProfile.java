@@ -12,24 +12,24 @@ enum FaultProfile {
   IMPURE,
   /** Every fault. */
   STORM,
- /** Every fault in three zones, which fail too. Members expire, and files move to even out. */
- FLEET;
+  /** Every fault in three zones, which fail too. Members expire, and files move to even out. */
+  FLEET;
 
- /** The weathers in which a seed is played. */
+  /** The weathers in which a seed is played. */
   static List<FaultProfile> of(long seed) {
     if (seed % 5 == 3) {
- return List.of(STORM, FLEET);
- }
- return seed % 50 == 2
+      return List.of(STORM, FLEET);
+    }
+    return seed % 50 == 2
         ? List.of(STORM, STALL)
         : List.of(seed % 10 == 0 ? CALM : seed % 10 == 1 ? IMPURE : STORM);
   }
 
   boolean hasEveryFault() {
- return this == STORM || this == FLEET;
- }
+    return this == STORM || this == FLEET;
+  }
 
- /** Whether the promise of even comparisons holds. */
+  /** Whether the promise of even comparisons holds. */
   boolean fair() {
     return this == CALM || this == STALL;
   }

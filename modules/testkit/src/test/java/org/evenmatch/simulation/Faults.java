@@ -117,10 +117,10 @@ final class Faults {
     }
     harmed = world.invariants.allFilesWhole() ? 0 : harmed;
     if (world.hasZones() && world.random.nextInt(4) == 0) {
- loseZone(node.zone);
- return;
- }
- switch (world.profile == FaultProfile.IMPURE ? 0 : world.random.nextInt(10)) {
+      loseZone(node.zone);
+      return;
+    }
+    switch (world.profile == FaultProfile.IMPURE ? 0 : world.random.nextInt(10)) {
       case 0, 1 -> restart(node, "crash");
       case 2, 3 -> pause(node);
       case 4 -> suspect(node);

@@ -206,9 +206,9 @@ final class Invariants {
       return "a file has too few or too many copies";
     }
     if (world.hasZones() && world.fleet.unsettled() != null) {
- return world.fleet.unsettled();
- }
- long copies = world.nodes.values().stream().mapToLong(node -> node.disk.size()).sum();
+      return world.fleet.unsettled();
+    }
+    long copies = world.nodes.values().stream().mapToLong(node -> node.disk.size()).sum();
     long kept =
         results.keySet().stream()
             .filter(id -> world.log.state.runs().find(id).isPresent())

@@ -1,6 +1,5 @@
 package org.evenmatch.simulation;
 
-import org.evenmatch.durability.DurabilityPolicy;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -14,6 +13,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.evenmatch.base.Failure;
+import org.evenmatch.durability.DurabilityPolicy;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.metadata.AbortRun;
 import org.evenmatch.metadata.AcceptAttempts;
@@ -201,7 +201,7 @@ final class SimFlow {
   private boolean commit() {
     boolean whole = sizes.keySet().stream().allMatch(schedule::complete);
     DurabilityPolicy policy = world.fleet.policy();
- for (FileRef file : keep) {
+    for (FileRef file : keep) {
       FileRef current = file.heldBy(world.log.state.files().holders(file.name()));
       if (!policy.isDurable(leader.node.replicaManager.inspect(current).holders())) {
         lost.suspect(file.name(), false, world.now);

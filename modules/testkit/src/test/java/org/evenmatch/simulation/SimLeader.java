@@ -1,7 +1,6 @@
 package org.evenmatch.simulation;
 
 import java.util.HashMap;
-import org.evenmatch.metadata.FileLocations;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -10,6 +9,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import org.evenmatch.membership.Cluster;
+import org.evenmatch.metadata.FileLocations;
 import org.evenmatch.schedule.Assignments;
 import org.evenmatch.schedule.Scheduler;
 import org.evenmatch.schedule.WorkerReport;
@@ -28,7 +28,7 @@ final class SimLeader implements Scheduler.Listener {
   private List<Cluster.Peer> peers = List.of();
   private Copysets copysets = new Copysets(List.of());
   private final Map<String, String> leaving = new HashMap<>();
- private boolean resigned;
+  private boolean resigned;
 
   SimLeader(World world, SimNode node) {
     this.world = world;
@@ -92,7 +92,8 @@ final class SimLeader implements Scheduler.Listener {
     FileLocations table = world.log.state.files().locations();
     if (!resigned && (world.hasZones() || !table.unsettled(upNodes()::contains).isEmpty())) {
       copysets = copysets.updated(peers);
-      for (ReplicationPlanner.Order order : orders(new ReplicationPlanner(table, peers, copysets, leaving))) {
+      for (ReplicationPlanner.Order order :
+          orders(new ReplicationPlanner(table, peers, copysets, leaving))) {
         SimNode target = world.nodes.get(order.node());
         if (target != null) {
           SimReplicaManager replicaManager = target.replicaManager;

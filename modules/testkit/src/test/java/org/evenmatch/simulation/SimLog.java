@@ -52,11 +52,11 @@ final class SimLog {
       snapshotIndex = entries.size();
     }
     entries.add(command);
- world.fleet.before(command);
+    world.fleet.before(command);
     Optional<R> answer = tryOn(state, command);
     answer.ifPresent(value -> world.invariants.applied(command, value));
     answer.ifPresent(world.fleet::after);
- return answer;
+    return answer;
   }
 
   /** Sends a command again and again until an answer gets through. */

@@ -11,7 +11,7 @@ final class SimNode {
   final String id;
   final String name;
   final String zone;
- final double speed;
+  final double speed;
 
   /** The content of each stored file. */
   final TreeMap<String, Long> disk = new TreeMap<>();
@@ -35,7 +35,7 @@ final class SimNode {
     this.world = world;
     this.id = id;
     this.name = name;
- this.zone = world.hasZones() ? "zone" + name.charAt(name.length() - 1) % 3 : "";
+    this.zone = world.hasZones() ? "zone" + name.charAt(name.length() - 1) % 3 : "";
     this.speed = world.random.nextBoolean() ? 1 : world.random.nextDouble(0.25, 1);
   }
 
@@ -57,9 +57,9 @@ final class SimNode {
     worker = new SimWorker(world, this);
     replicaManager = new SimReplicaManager(world, this);
     if (world.hasZones()) {
- world.fleet.keepJoined(this);
- }
- if (world.now == 0) {
+      world.fleet.keepJoined(this);
+    }
+    if (world.now == 0) {
       notice();
     }
     noticeLater();

@@ -1,10 +1,10 @@
 package org.evenmatch.simulation;
 
-import org.evenmatch.durability.DurabilityPolicy;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import org.evenmatch.base.Failure;
+import org.evenmatch.durability.DurabilityPolicy;
 import org.evenmatch.files.FileNames;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.metadata.ChangeCopies;
@@ -39,7 +39,7 @@ final class SimReplicaManager {
   FileRef save(String owner, long content) {
     List<SimNode> reachable =
         new ArrayList<>(world.nodes.values().stream().filter(SimNode::awake).toList());
- reachable.removeIf(other -> !world.log.state.members().contains(other.id));
+    reachable.removeIf(other -> !world.log.state.members().contains(other.id));
     if (reachable.size() < World.COPIES) {
       throw Failure.notNow("too few nodes");
     }
@@ -83,7 +83,11 @@ final class SimReplicaManager {
   void obey(ReplicationPlanner.Order order) {
     if (order.trim()) {
       DurabilityPolicy policy = world.fleet.policy();
-      List<FileRef> witnessed = order.files().stream().map(f -> inspect(f.without(node.id))).map(f -> f.heldBy(policy.successors(node.id, f.holders()))).toList();
+      List<FileRef> witnessed =
+          order.files().stream()
+              .map(f -> inspect(f.without(node.id)))
+              .map(f -> f.heldBy(policy.successors(node.id, f.holders())))
+              .toList();
       change(new Change(null, List.of(), List.of(), witnessed));
       return;
     }
@@ -104,9 +108,9 @@ final class SimReplicaManager {
         DiskAudit.of(
             onDisk, new CompareCopies(node.id, FileLocations.digest(onDisk)).read(world.log.state));
     if (world.hasZones()) {
- vouched = world.log.state.files().locations().ledger(node.id).boot().equals(node.boot);
- }
- if (vouched && audit.missing().isEmpty() && audit.unlisted().isEmpty()) {
+      vouched = world.log.state.files().locations().ledger(node.id).boot().equals(node.boot);
+    }
+    if (vouched && audit.missing().isEmpty() && audit.unlisted().isEmpty()) {
       return true;
     }
     FindFiles.Found found = new FindFiles(audit.unlisted()).read(world.log.state);

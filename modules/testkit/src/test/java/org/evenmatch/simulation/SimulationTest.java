@@ -12,7 +12,7 @@ class SimulationTest {
         .containsKeys("dropped", "doubled", "late", "crash", "pause", "election", "power loss")
         .containsKeys("wipe", "old disk", "lost file", "rewind", "trimmed", "false suspicion")
         .containsKeys("zone down", "zone wiped", "spread", "balanced", "expired copy", "rejoin")
-.containsKeys("committed", "cancelled", "failed", "drop", "read");
+        .containsKeys("committed", "cancelled", "failed", "drop", "read");
   }
 
   @Test

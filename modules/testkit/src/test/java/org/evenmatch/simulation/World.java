@@ -22,7 +22,7 @@ final class World {
   final FaultProfile profile;
   final SimLog log = new SimLog(this);
   final SimFleet fleet = new SimFleet(this);
- final Invariants invariants = new Invariants(this);
+  final Invariants invariants = new Invariants(this);
 
   /** The current machines, by id. */
   final TreeMap<String, SimNode> nodes = new TreeMap<>();
@@ -69,10 +69,10 @@ final class World {
   }
 
   boolean hasZones() {
- return profile == FaultProfile.FLEET;
- }
+    return profile == FaultProfile.FLEET;
+  }
 
- boolean stormy() {
+  boolean stormy() {
     return !profile.fair() && now < (hasZones() ? 3 : 1) * STORM_NANOS;
   }
 

@@ -1,8 +1,5 @@
 package org.evenmatch.cli.admin;
 
-import org.evenmatch.metadata.Member;
-import org.evenmatch.local.LocalCluster;
-import org.evenmatch.durability.Survival;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.io.IOException;
@@ -16,8 +13,11 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.evenmatch.cli.output.Display;
 import org.evenmatch.consensus.NodeStatus;
+import org.evenmatch.durability.Survival;
+import org.evenmatch.local.LocalCluster;
 import org.evenmatch.local.LocalNode;
 import org.evenmatch.membership.Cluster.Peer;
+import org.evenmatch.metadata.Member;
 import org.evenmatch.node.AdminClient;
 import org.evenmatch.node.ClusterReport;
 import org.jspecify.annotations.Nullable;
@@ -33,10 +33,18 @@ import tools.jackson.databind.json.JsonMapper;
         "Shows the nodes, the voters, the leader, and how many more machines and zones the cluster survives.",
     footer = {"%nExample:", "  evenmatch cluster status --dir demo --json"})
 final class ClusterStatusCommand implements Callable<Integer> {
-  /** The process id and the folder are known for local nodes only, and the zone and the role for members and for nodes that answer. */
+  /**
+   * The process id and the folder are known for local nodes only, and the zone and the role for
+   * members and for nodes that answer.
+   */
   record Row(
       String name,
-      String address, @Nullable String zone, @Nullable String role, @Nullable Long pid, @Nullable String dir, boolean up,
+      String address,
+      @Nullable String zone,
+      @Nullable String role,
+      @Nullable Long pid,
+      @Nullable String dir,
+      boolean up,
       boolean voter,
       boolean leader,
       boolean draining,
@@ -60,22 +68,24 @@ final class ClusterStatusCommand implements Callable<Integer> {
   @Option(
       names = "--wait",
       paramLabel = "SECONDS",
-      description = "First wait until all storage nodes are up or have expired, and the cluster has healed.")
+      description =
+          "First wait until all storage nodes are up or have expired, and the cluster has healed.")
   private @Nullable Integer wait;
 
- private Optional<Survival> awaited = Optional.empty();
+  private Optional<Survival> awaited = Optional.empty();
 
   @Override
   public Integer call() throws IOException {
     AdminClient admin = target.admin();
     Optional<LocalCluster> local = target.local();
- ClusterReport first =
+    ClusterReport first =
         wait == null
             ? admin.report()
             : admin.await(Duration.ofSeconds(wait), now -> missing(admin, now, local));
     ClusterReport report = first.leader().isPresent() ? first : admin.reportOfAll();
     List<Row> rows =
-        local.map(cluster -> cluster.nodes().stream().map(node -> row(report, node)).toList())
+        local
+            .map(cluster -> cluster.nodes().stream().map(node -> row(report, node)).toList())
             .orElseGet(() -> report.members().stream().map(peer -> row(report, peer)).toList());
     Optional<Survival> survival = wait == null ? admin.survival(report) : awaited;
     Status status =
@@ -85,7 +95,10 @@ final class ClusterStatusCommand implements Callable<Integer> {
             survival.map(Survival::losses).orElse(null),
             survival.filter(Survival::healed).isPresent(),
             survival.map(Survival::expired).orElse(List.of()),
-            problem(report, rows, survival.map(Survival::unhealed).orElseGet(() -> report.shortfall(0))));
+            problem(
+                report,
+                rows,
+                survival.map(Survival::unhealed).orElseGet(() -> report.shortfall(0))));
     if (json) {
       System.out.println(JsonMapper.shared().writeValueAsString(status));
     } else {
@@ -96,7 +109,7 @@ final class ClusterStatusCommand implements Callable<Integer> {
 
   /** The leader may not know yet of a node that has just stopped. */
   private String missing(AdminClient admin, ClusterReport report, Optional<LocalCluster> local) {
- String shortfall = report.shortfallOfStorage();
+    String shortfall = report.shortfallOfStorage();
     if (!shortfall.isEmpty()) {
       return shortfall;
     }
@@ -138,12 +151,17 @@ final class ClusterStatusCommand implements Callable<Integer> {
                 ? listed && report.voting(answer)
                 : listed || answer.holdsLog();
     Optional<Peer> self = answer == null ? member : Optional.of(answer.self());
- String diskFault = self.map(Peer::diskFault).orElse(null);
+    String diskFault = self.map(Peer::diskFault).orElse(null);
     boolean up =
         report.leader().isPresent() ? member.filter(report::up).isPresent() : answer != null;
     return new Row(
-        name, address, self.map(peer -> peer.member().zone()).orElse(null),
- self.map(peer -> peer.member().role().label()).orElse(null), pid, dir, up && diskFault == null,
+        name,
+        address,
+        self.map(peer -> peer.member().zone()).orElse(null),
+        self.map(peer -> peer.member().role().label()).orElse(null),
+        pid,
+        dir,
+        up && diskFault == null,
         voter,
         answer != null && report.leader().equals(Optional.of(answer)),
         member.filter(Peer::draining).isPresent(),
@@ -156,8 +174,7 @@ final class ClusterStatusCommand implements Callable<Integer> {
             .filter(row -> row.diskFault() != null)
             .map(row -> "the disk of " + row.name() + " " + row.diskFault());
     return Stream.concat(
-            Stream.of(unhealed, report.answers().isEmpty() ? "" : report.stranger()),
-            disks)
+            Stream.of(unhealed, report.answers().isEmpty() ? "" : report.stranger()), disks)
         .filter(problem -> !problem.isEmpty())
         .collect(Collectors.joining("; "));
   }
@@ -167,7 +184,7 @@ final class ClusterStatusCommand implements Callable<Integer> {
     for (Row row : status.nodes()) {
       String state = !row.up() ? "down" : row.draining() ? "draining" : "up";
       String other = Member.Role.COMPUTE.label().equals(row.role()) ? "compute" : "worker";
- String role = row.leader() ? "leader" : row.voter() ? "voter" : other;
+      String role = row.leader() ? "leader" : row.voter() ? "voter" : other;
       rows.add(List.of(row.name(), row.address(), state, role, Objects.toString(row.pid(), "-")));
     }
     Display.table(List.of("NODE", "ADDRESS", "STATE", "ROLE", "PID"), rows);
