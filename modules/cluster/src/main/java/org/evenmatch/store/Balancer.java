@@ -25,6 +25,28 @@ final class Balancer {
   /** One copy that {@code to} fetches, and that {@code from} then gives up. */
   record Move(FileRef file, String from, String to) {}
 
+  /**
+   * The nodes that a round's files may go to. Each is tried if those before it yield no move.
+   *
+   * <p>No rule on zones can bar a move within a zone, so those come first. The rules may bar all of
+   * a full node's files from the nodes below their share. A <i>detour</i> then gives them to nodes
+   * that have their share already, and that can pass other files on.
+   */
+  private enum Reach {
+    OWN_ZONE,
+    OTHER_ZONES,
+    DETOUR_IN_OWN_ZONE,
+    DETOUR_IN_OTHER_ZONES;
+
+    boolean staysInZone() {
+      return this == OWN_ZONE || this == DETOUR_IN_OWN_ZONE;
+    }
+
+    boolean isDetour() {
+      return this == DETOUR_IN_OWN_ZONE || this == DETOUR_IN_OTHER_ZONES;
+    }
+  }
+
   /** A node is even while it is within this part of its share, or within {@link #SLACK_BYTES}. */
   private static final double TOLERANCE = 0.1;
 
@@ -59,12 +81,13 @@ final class Balancer {
       return Math.max(SLACK_BYTES, (long) (TOLERANCE * share));
     }
 
-    boolean isUneven() {
-      return Math.abs(excess) > slack();
+    /** Whether it holds too much, or too little and can take more. */
+ boolean isUneven() {
+ return excess > slack() || takesUpTo(-slack());
     }
 
-    boolean wantsMore() {
-      return takes && excess < 0 && incoming < StoreOperations.BATCH_BYTES;
+    boolean takesUpTo(long level) {
+ return takes && excess < level && incoming < StoreOperations.BATCH_BYTES;
     }
 
     /** A small disk is not filled to relieve a larger one. */
@@ -102,20 +125,31 @@ final class Balancer {
    * @param rested whether a node or a file may be given an order
    */
   List<Move> plan(Predicate<String> rested) {
+    for (Reach reach : Reach.values()) {
+      List<Move> moves = plan(rested, reach);
+      if (!moves.isEmpty()) {
+        return moves;
+      }
+    }
+    return List.of();
+  }
+
+  private List<Move> plan(Predicate<String> rested, Reach reach) {
     List<Load> nodes =
-        new ArrayList<>(loads.values().stream().filter(load -> rested.test(load.id)).toList());
+        loads.values().stream().filter(load -> rested.test(load.id)).toList();
     List<Move> moves = new ArrayList<>();
     Set<String> moving = new HashSet<>();
     int read = 0;
     for (Load from : nodes.stream().sorted(BY_EXCESS.reversed()).toList()) {
-      if (from.excess <= 0 || read > FILES_READ || nodes.stream().noneMatch(Load::isUneven)) {
+      if (from.excess <= 0 || read > FILES_READ || (!from.isUneven() && nodes.stream().noneMatch(it -> it.takesUpTo(-it.slack())))) {
         break;
       }
-      List<Load> targets = targets(from, nodes);
+      long level = reach.isDetour() && from.isUneven() ? from.excess / 2 : 0;
+ List<Load> targets = targets(from, nodes, reach, level);
       List<FileRef> files = targets.isEmpty() ? List.of() : movable(from, rested);
       read += files.size();
       for (Load to : targets) {
-        for (int i = 0; i < files.size() && from.excess > 0 && to.wantsMore(); i++) {
+        for (int i = 0; i < files.size() && from.excess > level && to.takesUpTo(level); i++) {
           FileRef file = files.get(i);
           if (GAP_PER_BYTE * file.size() < from.excess - to.excess
               && policy.allowsMove(file.holders(), from.id, to.id)
@@ -144,17 +178,18 @@ final class Balancer {
     return chosen.id;
   }
 
-  /** Any file can move within its zone, so the nodes of that zone come first. */
-  private List<Load> targets(Load from, List<Load> nodes) {
+  
+  /** The emptiest of each zone come first, since one zone may be barred to all of the files. */
+ private List<Load> targets(Load from, List<Load> nodes, Reach reach, long level) {
     String zone = policy.zone(from.id);
-    return nodes.stream()
-        .filter(to -> to.wantsMore() && (from.isUneven() || to.isUneven()))
+    List<Load> open = nodes.stream().filter(to -> to.takesUpTo(level) && (from.isUneven() || to.isUneven()))
         .filter(to -> to.hasRoomBeside(from))
-        .sorted(
-            Comparator.comparing((Load to) -> !to.peer.member().zone().equals(zone))
-                .thenComparing(BY_EXCESS))
-        .limit(TARGETS)
+        .filter(to -> to.peer.member().zone().equals(zone) == reach.staysInZone()).sorted(BY_EXCESS)
         .toList();
+    Map<String, Integer> seen = new HashMap<>();
+    Map<Load, Integer> ranks = new HashMap<>();
+    open.forEach(to -> ranks.put(to, seen.merge(to.peer.member().zone(), 1, Integer::sum)));
+    return open.stream().sorted(Comparator.comparingInt(to -> ranks.getOrDefault(to, 0))).limit(TARGETS).toList();
   }
 
   /** Files with the same holders stand together and so move together, which makes few new sets. */

@@ -29,6 +29,7 @@ class AssessSurvivalTest {
     assertThat(assess(CROWDED).shortFiles()).isZero();
     assertThat(assess(CROWDED).unhealed()).contains("too few zones");
 
+    fleet.down.clear();
     fleet.join("c1");
     assertThat(assess(CROWDED).unhealed()).contains("too many of the voters");
     assertThat(assess(SPREAD).unhealed()).isEqualTo("1 file is short of copies");

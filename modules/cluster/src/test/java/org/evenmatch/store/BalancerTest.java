@@ -31,7 +31,7 @@ class BalancerTest {
 
   @Test
   void anyClusterEndsEvenAndInAllItsZones() {
-    for (int seed = 0; seed < Integer.getInteger("seeds", 40); seed++) {
+    for (int seed = 0; seed < Integer.getInteger("balancer.seeds", 300); seed++) {
       Random random = new Random(seed);
       int zones = 1 + seed % 5;
       fleet = new FleetState("a0");
