@@ -195,10 +195,12 @@ public final class EngineCatalogue {
    * Writes {@code id}, {@code entity_id} and the fields of the records that meet all terms.
    *
    * @param terms each as FIELD=TEXT
+   * @param isbn if not null, one that the field {@code isbn} must have, in any spelling
    * @param after if not null, the last id of the page before
    */
   public void find(
       List<String> terms,
+      @Nullable String isbn,
       @Nullable String after,
       long limit,
       TableFormat format,
@@ -206,7 +208,7 @@ public final class EngineCatalogue {
     if (limit < 1) {
       throw Failure.badInput("the limit must be at least 1, not " + limit);
     }
-    new WordSearch(searchable(), terms, null, after, limit).write(format, out);
+    new WordSearch(searchable(), terms, isbn, after, limit).write(format, out);
   }
 
   /**
@@ -256,7 +258,7 @@ public final class EngineCatalogue {
     return new PublishedRecords(
         jobOf(edition).snapshot(),
         entities,
-        PublishedRules.read(files, entities.jobFile(), edition.job().keys()),
+        PublishedRules.read(files, entities, edition.job().keys()),
         FileWork.Runner.here(files));
   }
 

@@ -4,21 +4,16 @@ import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BiPredicate;
-import java.util.stream.Gatherers;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
+import java.util.function.Function;
 import org.evenmatch.analysis.Key;
 import org.evenmatch.base.Failure;
-import org.evenmatch.base.Parallel;
+import org.evenmatch.catalogue.index.IndexUnit;
 import org.evenmatch.dataset.Segment;
-import org.evenmatch.files.FileRange;
 import org.evenmatch.format.output.RowWriter;
 import org.evenmatch.format.output.TableFormat;
 import org.evenmatch.job.JobSpec;
@@ -28,9 +23,6 @@ import org.jspecify.annotations.Nullable;
 /** The pairs that the published job would find between new records and the published ones. */
 public final class MatchSearch {
   private static final int MOST_MATCHES = 250_000;
-
-  /** So many segments' hashes take a few milliseconds to probe. */
-  private static final int PROBED_TOGETHER = 16;
 
   private record Found(int record, String id, double score, Segment segment, int row) {}
 
@@ -115,44 +107,21 @@ public final class MatchSearch {
     PublishedRules rules = published.rules();
     List<String> fields = List.copyOf(rules.job().loadedFields());
     long[] lows = keys.stream().mapToLong(Key::low).sorted().toArray();
-    List<SegmentSearch> unhashed = new ArrayList<>();
-    Map<String, List<Segment>> byHashFile = new LinkedHashMap<>();
+    Function<IndexUnit, int[]> rowsOf =
+        rules
+            .index()
+            .rowsWithAny(
+                IndexUnit.termsOfKeys(rules.hashesOf(keys), rules.complete()), published.holders());
+    List<SegmentSearch> searches = new ArrayList<>();
     for (Segment segment : published.segments()) {
-      FileRange hashes = rules.hashesOf(segment);
-      if (hashes == null) {
-        unhashed.add(new SegmentSearch.WithKeys(segment, fields, rules.jobFile(), lows));
-      } else {
-        byHashFile.computeIfAbsent(hashes.file().name(), _ -> new ArrayList<>()).add(segment);
+      IndexUnit unit = rules.indexedKeysOf(segment);
+      int[] rows = unit == null ? null : rowsOf.apply(unit);
+      if (rows == null) {
+        searches.add(new SegmentSearch.WithKeys(segment, fields, rules.jobFile(), lows));
+      } else if (rows.length > 0) {
+        searches.add(new SegmentSearch.At(segment, fields, rows));
       }
     }
-    int[] wanted = rules.hashesOf(keys);
-    List<List<Segment>> groups =
-        byHashFile.values().stream()
-            .flatMap(all -> all.stream().gather(Gatherers.windowFixed(PROBED_TOGETHER)))
-            .toList();
-    List<List<SegmentSearch>> probed =
-        Parallel.map(
-            groups, published.holders().atOnce(), group -> probe(published, group, wanted, fields));
-    return Stream.concat(probed.stream().flatMap(List::stream), unhashed.stream()).toList();
-  }
-
-  private static List<SegmentSearch> probe(
-      PublishedRecords published, List<Segment> segments, int[] wanted, List<String> fields) {
-    List<ProbeKeyHashes.Hashed> hashed =
-        segments.stream()
-            .map(
-                each ->
-                    new ProbeKeyHashes.Hashed(
-                        Objects.requireNonNull(published.rules().hashesOf(each)), each.rows()))
-            .toList();
-    List<int[]> rows =
-        published
-            .holders()
-            .run(new ProbeKeyHashes(hashed, wanted, published.rules().complete()))
-            .rows();
-    return IntStream.range(0, segments.size())
-        .filter(at -> rows.get(at).length > 0)
-        .<SegmentSearch>mapToObj(at -> new SegmentSearch.At(segments.get(at), fields, rows.get(at)))
-        .toList();
+    return searches;
   }
 }
