@@ -82,12 +82,12 @@ final class Balancer {
     }
 
     /** Whether it holds too much, or too little and can take more. */
- boolean isUneven() {
- return excess > slack() || takesUpTo(-slack());
+    boolean isUneven() {
+      return excess > slack() || takesUpTo(-slack());
     }
 
     boolean takesUpTo(long level) {
- return takes && excess < level && incoming < StoreOperations.BATCH_BYTES;
+      return takes && excess < level && incoming < StoreOperations.BATCH_BYTES;
     }
 
     /** A small disk is not filled to relieve a larger one. */
@@ -135,17 +135,18 @@ final class Balancer {
   }
 
   private List<Move> plan(Predicate<String> rested, Reach reach) {
-    List<Load> nodes =
-        loads.values().stream().filter(load -> rested.test(load.id)).toList();
+    List<Load> nodes = loads.values().stream().filter(load -> rested.test(load.id)).toList();
     List<Move> moves = new ArrayList<>();
     Set<String> moving = new HashSet<>();
     int read = 0;
     for (Load from : nodes.stream().sorted(BY_EXCESS.reversed()).toList()) {
-      if (from.excess <= 0 || read > FILES_READ || (!from.isUneven() && nodes.stream().noneMatch(it -> it.takesUpTo(-it.slack())))) {
+      if (from.excess <= 0
+          || read > FILES_READ
+          || (!from.isUneven() && nodes.stream().noneMatch(it -> it.takesUpTo(-it.slack())))) {
         break;
       }
       long level = reach.isDetour() && from.isUneven() ? from.excess / 2 : 0;
- List<Load> targets = targets(from, nodes, reach, level);
+      List<Load> targets = targets(from, nodes, reach, level);
       List<FileRef> files = targets.isEmpty() ? List.of() : movable(from, rested);
       read += files.size();
       for (Load to : targets) {
@@ -178,18 +179,23 @@ final class Balancer {
     return chosen.id;
   }
 
-  
   /** The emptiest of each zone come first, since one zone may be barred to all of the files. */
- private List<Load> targets(Load from, List<Load> nodes, Reach reach, long level) {
+  private List<Load> targets(Load from, List<Load> nodes, Reach reach, long level) {
     String zone = policy.zone(from.id);
-    List<Load> open = nodes.stream().filter(to -> to.takesUpTo(level) && (from.isUneven() || to.isUneven()))
-        .filter(to -> to.hasRoomBeside(from))
-        .filter(to -> to.peer.member().zone().equals(zone) == reach.staysInZone()).sorted(BY_EXCESS)
-        .toList();
+    List<Load> open =
+        nodes.stream()
+            .filter(to -> to.takesUpTo(level) && (from.isUneven() || to.isUneven()))
+            .filter(to -> to.hasRoomBeside(from))
+            .filter(to -> to.peer.member().zone().equals(zone) == reach.staysInZone())
+            .sorted(BY_EXCESS)
+            .toList();
     Map<String, Integer> seen = new HashMap<>();
     Map<Load, Integer> ranks = new HashMap<>();
     open.forEach(to -> ranks.put(to, seen.merge(to.peer.member().zone(), 1, Integer::sum)));
-    return open.stream().sorted(Comparator.comparingInt(to -> ranks.getOrDefault(to, 0))).limit(TARGETS).toList();
+    return open.stream()
+        .sorted(Comparator.comparingInt(to -> ranks.getOrDefault(to, 0)))
+        .limit(TARGETS)
+        .toList();
   }
 
   /** Files with the same holders stand together and so move together, which makes few new sets. */
