@@ -1,5 +1,6 @@
 package org.evenmatch.cli;
 
+import org.evenmatch.cli.output.ResultFolder;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.charset.CharacterCodingException;
@@ -56,16 +57,17 @@ import picocli.CommandLine.Parameters;
 final class DedupeCommand implements Callable<Integer> {
   @Parameters(
       arity = "1..*",
-      paramLabel = "FILE",
+      paramLabel = "FILE",converter = InputPaths.Checked.class,
       description = "Each is a source named after it: north.mrc gives ids such as north:42.")
-  private List<Path> files;
+  private List<String> inputNames;
+
+private List<Path> files = List.of();
 
   @Option(
       names = "--out",
       required = true,
       paramLabel = "DIR",
-      description = "A new or empty folder.")
-  private Path out;
+      converter = InputPaths.Checked.class,description = "A new or empty folder, here or as s3://BUCKET/PREFIX.") private String out;
 
   @Option(
       names = "--job",
@@ -93,7 +95,8 @@ final class DedupeCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     Thread.ofPlatform().daemon().start(new FutureTask<>(DedupeCommand::linkCompression));
-    List<Format> formats = new ArrayList<>();
+    files = InputPaths.open(inputNames);
+List<Format> formats = new ArrayList<>();
     for (Path file : files) {
       if (!Files.isReadable(file)) {
         throw Failure.badInput(file + " is not a readable file");
@@ -107,8 +110,7 @@ final class DedupeCommand implements Callable<Integer> {
     }
     String yaml = jobText(formats);
     merged.check(sourceNames(files));
-    Files.createDirectories(out.toAbsolutePath().resolve("..").normalize());
-    try (AtomicOutput folder = AtomicOutput.folder(out);
+    try (ResultFolder folder = new ResultFolder(out);
         Engine engine = Engine.open()) {
       // Its tasks would go on writing files until the process ends.
       Runtime.getRuntime().addShutdownHook(new Thread(() -> Uncheck.run(engine::close)));

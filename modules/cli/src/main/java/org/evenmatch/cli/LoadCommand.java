@@ -46,8 +46,9 @@ final class LoadCommand implements Callable<Integer> {
       index = "1..*",
       arity = "1..*",
       paramLabel = "FILE",
-      description = "Later files and rows replace earlier ones. - is standard input.")
-  private List<Path> files;
+      converter = InputPaths.Checked.class,description = "Files, folders or s3:// URLs. Later files and rows replace earlier ones. - is standard input.") private List<String> names;
+
+private List<Path> files = List.of();
 
   @Option(names = "--source", paramLabel = "NAME", description = "Makes each id NAME:id.")
   private @Nullable String source;
@@ -92,7 +93,8 @@ final class LoadCommand implements Callable<Integer> {
         > (sourcePerFile ? 0 : 1)) {
       throw Failure.badInput("give only one of --source, --source-per-file and --source-pattern");
     }
-    if (sourcePerFile || sourcePattern != null) {
+    files = InputPaths.open(names);
+if (sourcePerFile || sourcePattern != null) {
       return loadSources(
           sourcePattern == null
               ? SourceFiles.perFile(files)

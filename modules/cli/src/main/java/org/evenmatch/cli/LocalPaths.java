@@ -1,5 +1,6 @@
 package org.evenmatch.cli;
 
+import java.net.URL;
 import java.nio.file.Path;
 import java.util.regex.Pattern;
 import picocli.CommandLine.ITypeConverter;
@@ -16,8 +17,9 @@ final class LocalPaths implements ITypeConverter<String> {
   /** Keeps the text, for an option to which a final slash matters. */
   @Override
   public String convert(String text) {
-    if (URL.matcher(text).lookingAt()) {
-      throw new TypeConversionException("give a path on this machine, not a URL");
+    return requireNoUrl(text, "give a path on this machine, not a URL"); }
+
+static String requireNoUrl(String text, String advice) { if (URL.matcher(text).lookingAt()) { throw new TypeConversionException(advice);
     }
     return text;
   }

@@ -58,7 +58,9 @@ public final class Main {
     COMMANDS.put("node", NodeCommand.class);
     COMMANDS.put("credentials", CredentialsCommand.class);
 
-    // Data sets.
+    COMMANDS.put("backup", BackupCommand.class);
+COMMANDS.put("restore", RestoreCommand.class);
+// Data sets.
     COMMANDS.put("load", LoadCommand.class);
     COMMANDS.put("delete", DeleteCommand.class);
     COMMANDS.put("undo", UndoCommand.class);

@@ -1,5 +1,6 @@
 package org.evenmatch.cli;
 
+import org.evenmatch.cli.output.ResultFolder;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -50,7 +51,7 @@ final class MergedFile {
    * Adds the file to the folder, and publishes the folder even if the records are refused. That
    * refusal is only a warning unless the user asked for the file.
    */
-  void writeAndPublish(JobResult result, TableFormat usual, AtomicOutput folder)
+  void writeAndPublish(JobResult result, TableFormat usual, ResultFolder folder)
       throws IOException {
     boolean asked = format != null || !prefer.isEmpty();
     if (NONE.equalsIgnoreCase(format) || !(asked || result.hasOriginals())) {

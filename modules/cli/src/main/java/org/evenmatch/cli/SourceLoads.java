@@ -1,5 +1,6 @@
 package org.evenmatch.cli;
 
+import org.evenmatch.format.input.InputFolders;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -220,7 +221,7 @@ final class SourceLoads {
   /** A pipe or a folder may be of any size. */
   private long bytesOf(String name) {
     return filesOf(name).stream()
-        .mapToLong(file -> Files.isRegularFile(file) ? file.toFile().length() : BYTES_AT_ONCE)
+        .mapToLong(file -> Files.isRegularFile(file) ? InputFolders.size(file) : BYTES_AT_ONCE)
         .sum();
   }
 
@@ -233,7 +234,7 @@ final class SourceLoads {
     return filesOf(name).size() == 1
         && Files.isRegularFile(file)
         && Files.isReadable(file)
-        && file.toFile().length()
+        && InputFolders.size(file)
             <= (onlyTiny || compressed ? TINY_BYTES : InputLimits.BUNDLED_FILE_BYTES);
   }
 

@@ -1,5 +1,8 @@
 package org.evenmatch.cli;
 
+import org.evenmatch.storage.BucketUrl;
+import org.evenmatch.storage.BucketFolder;
+import org.evenmatch.storage.BucketStore;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -38,9 +41,9 @@ final class TableOutput {
   @Option(
       names = "--out",
       paramLabel = "PATH",
-      converter = LocalPaths.class,
+      converter = InputPaths.Checked.class,
       description =
-          "The file to write, gzipped if it ends in .gz. A path that ends in / or names an empty folder gets a folder of"
+          "The file or s3:// URL to write, gzipped if it ends in .gz. A path that ends in / or names an empty folder gets a folder of"
               + " parts, written in parallel. Either appears whole or not at all.")
   private @Nullable String out;
 
@@ -80,12 +83,13 @@ final class TableOutput {
       export.writeTo(new StandardOutput());
       return;
     }
-    Path path = Path.of(out);
+    if (BucketUrl.isOne(out)) { upload(export, BucketUrl.parse(out)); return; }
+Path path = Path.of(out);
     if (toFolder()) {
       try (AtomicOutput output = AtomicOutput.folder(path)) {
         int parts = export.writeInto(output.path());
         output.publish();
-        Display.note("Wrote " + parts + (parts == 1 ? " part" : " parts") + " into " + out);
+        noteParts(parts);
       }
     } else if (OpenOutputs.isOne(path)) {
       writeFile(export::writeTo, OpenOutputs.open(path), path);
@@ -94,7 +98,23 @@ final class TableOutput {
     }
   }
 
-  /** Writes a table into a file that appears whole or not at all. */
+  private void upload(Export export, BucketUrl url) throws IOException {
+if (url.isFolder()) {
+  try (BucketFolder folder = new BucketFolder(new BucketStore(url, System.getenv()))) {
+    int parts = export.writeInto(folder::write);
+    folder.publish();
+    noteParts(parts);
+  }
+} else {
+  new BucketStore(url.root(), System.getenv()).write(url.key(), object -> writeFile(export::writeTo, object, Path.of(url.key())));
+}
+}
+
+private void noteParts(int parts) {
+Display.note("Wrote " + parts + (parts == 1 ? " part" : " parts") + " into " + out);
+}
+
+/** Writes a table into a file that appears whole or not at all. */
   private static void save(Export export, Path path) throws IOException {
     try (AtomicOutput output = AtomicOutput.file(path)) {
       writeFile(export::writeTo, Files.newOutputStream(output.path()), path);
@@ -122,7 +142,7 @@ final class TableOutput {
   }
 
   private boolean toFolder() {
-    return out != null && (out.endsWith("/") || Files.isDirectory(Path.of(out)));
+    return out != null && (BucketUrl.isOne(out) ? BucketUrl.parse(out).isFolder() : out.endsWith("/") || Files.isDirectory(Path.of(out)));
   }
 
   /** Reports the faults that {@code System.out} swallows. */

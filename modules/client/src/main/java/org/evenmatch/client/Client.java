@@ -1,5 +1,7 @@
 package org.evenmatch.client;
 
+import org.apache.commons.io.function.Uncheck;
+import java.io.OutputStream;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -41,6 +43,11 @@ public final class Client implements AutoCloseable {
   /** Takes downloaded bytes. */
   public interface Sink {
     void accept(byte[] bytes, int length);
+
+/** Writes to a stream, whose faults are then not taken for the network's. */
+static Sink of(OutputStream out) {
+  return (bytes, length) -> Uncheck.run(() -> out.write(bytes, 0, length));
+}
   }
 
   private interface Attempts<T> extends Reader<T> {
@@ -90,7 +97,18 @@ public final class Client implements AutoCloseable {
     return call(call, ApiResponse::json);
   }
 
-  /** Drops a job. Fails as NOT_FOUND if there is none. */
+  /** The same, at one of these addresses if one answers. */
+public JsonNode json(ApiCall call, List<String> nodes) {
+  return call(call, nodes, ApiResponse::json);
+}
+
+/** The id of the cluster, which is the only one to take this client's calls. */
+public String cluster() {
+  json(ApiCall.get("position"));
+  return dialer.cluster();
+}
+
+/** Drops a job. Fails as NOT_FOUND if there is none. */
   public void dropJob(String job) {
     // A repeated DELETE takes 404 for an earlier attempt's success, so the job must be seen first.
     // A preview can be dropped too, but has no status.
@@ -100,9 +118,9 @@ public final class Client implements AutoCloseable {
     json(ApiCall.delete("jobs", job));
   }
 
-  public <T> T call(ApiCall call, Reader<T> reader) {
-    return repeat(
-        List.of(),
+  public <T> T call(ApiCall call, Reader<T> reader) { return call(call, List.of(), reader); }
+
+private <T> T call(ApiCall call, List<String> nodes, Reader<T> reader) { return repeat(nodes,
         new Attempts<T>() {
           @Override
           public ApiCall next() {

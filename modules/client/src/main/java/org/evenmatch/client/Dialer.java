@@ -66,7 +66,9 @@ final class Dialer implements AutoCloseable {
     }
   }
 
-  /** Sends a request that only the meant cluster takes, and learns from the answer. */
+  String cluster() { return cluster; }
+
+/** Sends a request that only the meant cluster takes, and learns from the answer. */
   ApiResponse exchange(NodeConnection connection, ApiCall call) throws IOException {
     ApiResponse response = connection.exchange(call, cluster);
     learn(connection.told());

@@ -1,6 +1,8 @@
 package org.evenmatch.client;
 
+import org.evenmatch.storage.ObjectStore;
 import java.io.IOException;
+import org.apache.commons.io.function.IOBiConsumer;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -56,12 +58,12 @@ public final class Export {
     if (format.equals(new OutputFormat.Marc(MarcFormat.MARC))) {
       // One part after another, as a long record's continuation must follow it.
       for (int part = 0; part < parts.size(); part++) {
-        client.download(part(part), parts.get(part), sink(out));
+        client.download(part(part), parts.get(part), Client.Sink.of(out));
       }
       return;
     }
     if (!(format instanceof TableFormat rows) || rows == TableFormat.PARQUET) {
-      client.download(table, List.of(), sink(out));
+      client.download(table, List.of(), Client.Sink.of(out));
       return;
     }
     boolean csv = format != TableFormat.JSONL && format != TableFormat.JSON;
@@ -76,12 +78,15 @@ public final class Export {
 
   /** Writes one file for each part, and returns their number. */
   public int writeInto(Path folder) {
+return writeInto((name, content) -> { try (OutputStream out = Files.newOutputStream(folder.resolve(name))) { content.writeTo(out); } });
+}
+
+/** The same for any place that takes named files. */
+public int writeInto(IOBiConsumer<String, ObjectStore.Content> folder) {
     forEachPart(
         (call, part, nodes) -> {
           String name = String.format(Locale.ROOT, "part-%05d%s", part, format.extension());
-          try (OutputStream out = Files.newOutputStream(folder.resolve(name))) {
-            client.download(call, nodes, sink(out));
-          }
+          folder.accept(name, out -> client.download(call, nodes, Client.Sink.of(out)));
         });
     return parts.size();
   }
@@ -121,13 +126,4 @@ public final class Export {
     }
   }
 
-  private static Client.Sink sink(OutputStream out) {
-    return (bytes, length) -> {
-      try {
-        out.write(bytes, 0, length);
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
-      }
-    };
-  }
 }

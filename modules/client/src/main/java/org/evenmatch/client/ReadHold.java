@@ -5,8 +5,8 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import org.evenmatch.base.Failure;
 
-/** Renews a reader's hold on a job or an export until it is closed, and then releases it. */
-final class ReadHold implements AutoCloseable {
+/** Renews a reader's hold on a job, an export or a backup until it is closed, and then releases it. */
+public final class ReadHold implements AutoCloseable {
   private static final Duration RENEWAL = Duration.ofSeconds(15);
 
   /** A hold that is not released lapses by itself, so the release is not worth a long wait. */
@@ -17,7 +17,7 @@ final class ReadHold implements AutoCloseable {
   private final Thread holder;
 
   /** Takes the segments of the hold's path. */
-  ReadHold(Client client, String... path) {
+  public ReadHold(Client client, String... path) {
     this.client = client;
     ApiCall renew = ApiCall.post(path);
     ApiCall release = ApiCall.delete(path);

@@ -91,7 +91,7 @@ public final class UploadBody implements ApiCall.Body, AutoCloseable {
   public ApiCall in(ApiCall call) {
     if (isBare()
         && parts.getFirst().spool() == null
-        && parts.getFirst().file().toFile().length() >= LARGE_BYTES) {
+        && InputFolders.size(parts.getFirst().file()) >= LARGE_BYTES) {
       try {
         footer = ParquetFooter.of(parts.getFirst().file());
       } catch (IOException e) {

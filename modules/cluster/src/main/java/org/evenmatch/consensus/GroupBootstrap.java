@@ -191,7 +191,7 @@ final class GroupBootstrap {
     }
 
     Ancestry ancestry = members.ancestry().child(quorum.best().end(), starter.generation(), forced);
-    starter.start(folder.hello(), quorum.successors(), quorum.reports(), begin(latest, ancestry));
+    starter.start(folder.hello(), quorum.successors(), quorum.reports(), begin(latest, ancestry, quorum.restored()));
     witnesses.clear();
     roll = Optional.empty();
     return Arrays.equals(latest, logged) ? Outcome.FROM_LOG : Outcome.FROM_CHECKPOINT;
@@ -239,9 +239,10 @@ final class GroupBootstrap {
   }
 
   /** The decoded state must be garbage before this node's server loads it, as two may not fit. */
-  private static byte[] begin(byte[] encoded, Ancestry ancestry) {
+  private static byte[] begin(byte[] encoded, Ancestry ancestry, boolean restored) {
     ClusterState state = Wire.decode(encoded, ClusterState.class);
     state.resume(ancestry, Instant.now().getEpochSecond());
-    return Wire.compress(state);
+    if (restored) { state.backups().noteGoingBack(); }
+return Wire.compress(state);
   }
 }

@@ -1,5 +1,6 @@
 package org.evenmatch.consensus;
 
+import java.util.Collection;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * smallest heap counts. Measuring takes long, and waits until enough has been logged to matter.
  * Only the log's writer uses it, between entries, so a measurement misses no admitted command.
  */
-final class StateLimit {
+public final class StateLimit {
   /** Below this, the keys that the cluster remembers could use up the limit. */
   private static final long LEAST_BYTES = 32 << 20;
 
@@ -63,7 +64,7 @@ final class StateLimit {
       if (size <= limit || mayHaveShrunk()) {
         measured = state.read(Census::of);
         size = state.read(StateLimit::size);
-        limit = state.read(StateLimit::limit);
+        limit = state.read(now -> bytesFor(now.members().all()));
         measuredAt = System.nanoTime();
         loggedSince = 0;
       }
@@ -102,8 +103,9 @@ final class StateLimit {
             .sum();
   }
 
-  private static long limit(ClusterState state) {
+  /** The most that the state of a cluster with these members may take. */
+public static long bytesFor(Collection<Member> members) {
     return Math.max(
-        LEAST_BYTES, MemoryPlan.outsideBudget(Member.smallestHeap(state.members().all())));
+        LEAST_BYTES, MemoryPlan.outsideBudget(Member.smallestHeap(members)));
   }
 }

@@ -1,24 +1,57 @@
 package org.evenmatch.metadata;
 
+import com.fasterxml.jackson.annotation.JsonCreator;
 import java.util.Objects;
 import java.util.stream.Stream;
 
-/** Everything that the voters agree on. A snapshot is this record, encoded by {@code Wire}. */
-public record ClusterState(
-    MemberTable members,
-    FileTable files,
-    DatasetTable datasets,
-    RunTable runs,
-    RequestTable requests,
-    CredentialTable credentials) {
-  public ClusterState {
+import com.fasterxml.jackson.annotation.JsonValue;
+/** Everything that the voters agree on. A snapshot is its tables, encoded by {@code Wire}. */
+public final class ClusterState {
+  record Tables(MemberTable members, FileTable files, DatasetTable datasets, RunTable runs, RequestTable requests, CredentialTable credentials, BackupTable backups) {
+    Tables {
     if (Stream.of(members, files, datasets, runs).anyMatch(Objects::isNull)) {
       throw new IllegalArgumentException("a table is missing");
     }
-    requests =
-        Objects.requireNonNullElseGet(requests, () -> OldKeyHistories.migrate(datasets, runs));
+    requests = Objects.requireNonNullElseGet(requests, () -> OldKeyHistories.migrate(datasets, runs));
     credentials = Objects.requireNonNullElseGet(credentials, CredentialTable::new);
+    backups = Objects.requireNonNullElseGet(backups, BackupTable::new);
+    }
   }
+
+  @JsonValue private Tables tables;
+
+  @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
+  ClusterState(Tables tables) {
+    this.tables = tables;
+  }
+
+  public MemberTable members() {
+ return tables.members;
+}
+
+  public FileTable files() {
+ return tables.files;
+}
+
+  public DatasetTable datasets() {
+ return tables.datasets;
+}
+
+  public RunTable runs() {
+ return tables.runs;
+}
+
+  public RequestTable requests() {
+ return tables.requests;
+}
+
+  public CredentialTable credentials() {
+ return tables.credentials;
+}
+
+  public BackupTable backups() {
+ return tables.backups;
+}
 
   /** The state of a new cluster that is to survive the loss of so many machines. */
   public static ClusterState tolerating(int machines) {
@@ -29,7 +62,7 @@ public record ClusterState(
 
   /** Makes this the first state of a cluster. */
   public void begin(Ancestry ancestry) {
-    members.descend(ancestry);
+    members().descend(ancestry);
   }
 
   /**
@@ -38,37 +71,53 @@ public record ClusterState(
    * remember more.
    */
   public void resume(Ancestry ancestry, long epochSecond) {
-    boolean forced = ancestry.forced() != members.ancestry().forced();
+    boolean forced = ancestry.forced() != members().ancestry().forced();
     boolean undoable = forced || recoveryMayBeUndone();
     if (forced) {
-      runs.skipTo(ancestry.forced() / Ancestry.FORCED_STEP);
+backups().noteGoingBack();
+      runs().skipTo(ancestry.forced() / Ancestry.FORCED_STEP);
     }
-    runs.skipNumbersTo(epochSecond);
-    datasets.skipPositionsTo(epochSecond);
-    runs.recoveredAt = undoable ? Long.valueOf(datasets.sequence()) : null;
+    runs().skipNumbersTo(epochSecond);
+    datasets().skipPositionsTo(epochSecond);
+    runs().recoveredAt = undoable ? Long.valueOf(datasets().sequence()) : null;
     begin(ancestry);
   }
 
-  /**
+  /** Goes on with a backup's tables, but for those that describe this cluster itself. */
+void takeOver(ClusterState backup, boolean withCredentials) {
+  tables = new Tables(members(), backup.files(), backup.datasets(), backup.runs(), backup.requests(), withCredentials ? backup.credentials() : credentials(), backups());
+}
+
+/** Gives up the ids and positions that any history may have used before a second. */
+void skipTo(long epochSecond) {
+  runs().skipNumbersTo(epochSecond);
+  datasets().skipPositionsTo(epochSecond);
+}
+
+/** A second whose ids and positions are above all of this state's, whatever the clocks said. */
+long unusedSecond() {
+  return 1 + Math.max(runs().nextNumber() / RunTable.RUNS_PER_SECOND, datasets().sequence() / DatasetTable.CHANGES_PER_SECOND);
+}
+
+/**
    * Whether users have changed nothing since a forced start. The operator may then still go back to
    * a log that it superseded, so nothing is compacted, checkpointed or deleted.
    */
   public boolean recoveryMayBeUndone() {
-    return Objects.equals(runs.recoveredAt, datasets.sequence());
+    return Objects.equals(runs().recoveredAt, datasets().sequence());
   }
 
   /** Bounds the answers to requests by half of what the state may take. */
   public void trimRequests() {
-    requests.trim(() -> Member.smallestHeap(members.all()) / 8);
+    requests().trim(() -> Member.smallestHeap(members().all()) / 8);
   }
 
   public static ClusterState empty() {
-    return new ClusterState(
-        new MemberTable(),
+    return new ClusterState(new Tables(new MemberTable(),
         new FileTable(),
         new DatasetTable(),
         new RunTable(),
         new RequestTable(),
-        new CredentialTable());
+        new CredentialTable(), new BackupTable()));
   }
 }

@@ -36,7 +36,7 @@ public final class DatasetTable extends OldKeyHistories.OfDatasets {
   static final long OPENING_CHANGES = 50_000;
 
   /** More than any history keeps up on average. */
-  private static final long CHANGES_PER_SECOND = 10_000;
+  static final long CHANGES_PER_SECOND = 10_000;
 
   private static final int GAPS_KEPT = 100;
 

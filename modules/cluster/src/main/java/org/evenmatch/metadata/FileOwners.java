@@ -1,5 +1,8 @@
 package org.evenmatch.metadata;
 
+import java.util.stream.Stream;
+import java.util.List;
+import java.util.Collections;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -74,7 +77,14 @@ final class FileOwners {
     }
   }
 
-  boolean anyOpen() {
+  /** Closes the owners of another history, but for those that are open here. */
+void closeThoseOf(FileOwners other) {
+  horizon = Collections.max(List.of(horizon, other.horizon));
+  other.latestRuns.forEach((kind, number) -> latestRuns.merge(kind, number, Math::max));
+  Stream.concat(other.closed.stream(), other.open.stream()).filter(owner -> !isOpen(owner)).forEach(this::close);
+}
+
+boolean anyOpen() {
     return !open.isEmpty();
   }
 }

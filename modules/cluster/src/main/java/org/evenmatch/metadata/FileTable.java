@@ -1,5 +1,6 @@
 package org.evenmatch.metadata;
 
+import java.util.function.Predicate;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
@@ -25,12 +26,12 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>An owner is open, then closed for ever. Only an open owner gains files, and others can keep
  * only files that live. So a file that is garbage once stays garbage, and acting on that knowledge
- * late is safe.
+ * late is safe. Only a {@link Restoration} can bring a name back, with the same content.
  */
 public final class FileTable {
   private final FileOwners owners;
-  private final FileLocations locations;
-  private final FileRetention retention;
+  private FileLocations locations;
+private FileRetention retention;
 
   @JsonProperty private final FileReferences references;
   @JsonProperty private final NamedReferences named;
@@ -199,7 +200,48 @@ public final class FileTable {
     references.replace(kept).forEach(this::remove);
   }
 
-  /** The file with its current holders, if it lives. */
+  /**
+ * Has the keeper {@code prefix + id} refer to all files of closed owners too, and returns those. It
+ * leaves out what only keepers with this prefix keep, or overlapping holds would never free it.
+ */
+List<FileRef> holdAll(String prefix, String id) {
+  Set<String> unneeded = references.keptOnlyBy(references.keepers(prefix));
+  List<String> names = live.keySet().stream().filter(this::isClosed).flatMap(owner -> namesOf(owner).stream()).filter(name -> !unneeded.contains(name)).sorted().toList();
+  String keeper = prefix + id;
+  var _ = references.replace(Map.of(keeper, Stream.concat(references.of(keeper).stream(), names.stream()).toList()));
+  return names.stream().map(name -> find(name).orElseThrow()).toList();
+}
+
+/** Ends some of the {@linkplain #holdAll holds}. */
+void releaseHolds(String prefix, Predicate<String> ended) {
+  references.keepers(prefix).stream().filter(ended).forEach(keeper -> references.replace(Map.of(keeper, List.of())).forEach(this::remove));
+}
+
+/** Lets a file of a backup live, although its owner is closed. */
+void revive(FileRef file) {
+  if (holders(file.name()).isEmpty()) {
+    add(locations.admit(file));
+  }
+}
+
+/**
+ * Makes a backup's table that of the cluster whose table has its files' copies. All other files of
+ * that cluster become garbage. A refusal changes nothing.
+ */
+void takeCopiesOf(FileTable cluster) {
+  for (FileRef file : locations.all()) {
+    var _ = cluster.locations.admit(cluster.find(file.name()).filter(copy -> copy.size() == file.size())
+      .orElseThrow(() -> Failure.badInput("file " + file.name() + " of the backup has not arrived")));
+  }
+  cluster.locations.namesWhere(file -> !lives(file.name())).forEach(cluster::remove);
+  owners.closeThoseOf(cluster.owners);
+  locations = cluster.locations;
+  retention = cluster.retention;
+  // A checkpoint is due at once, as no older log has any of this.
+  retention.countCompaction(Set.of());
+}
+
+/** The file with its current holders, if it lives. */
   public Optional<FileRef> find(String name) {
     return locations.find(name);
   }

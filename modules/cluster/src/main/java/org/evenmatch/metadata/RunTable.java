@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** Runs, with their decisions, accepted attempts and results. A run's id owns its files. */
 public final class RunTable extends OldKeyHistories.OfRuns {
   /** More than a cluster starts in the long run. */
-  private static final long RUNS_PER_SECOND = 100;
+  static final long RUNS_PER_SECOND = 100;
 
   @JsonProperty private long started;
 

@@ -1,5 +1,8 @@
 package org.evenmatch.store;
 
+import java.util.function.Consumer;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Map;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -46,6 +49,9 @@ final class ReplicaDisk {
   private final Sync sync;
   private final StoredBytes.Opener uncached = StoredBytes.uncached();
   private final AtomicLong writes = new AtomicLong();
+
+/** The names placed since the last {@link #garbageCollector}, each with its lock. */
+private final Map<String, Boolean> placed = new ConcurrentHashMap<>();
 
   ReplicaDisk(Path folder) {
     this(folder, (channel, _) -> channel.force(true));
@@ -98,7 +104,8 @@ final class ReplicaDisk {
         }
         sync.force(file, draft);
       }
-      Files.move(draft, target, StandardCopyOption.ATOMIC_MOVE);
+      placed.put(name, true);
+Files.move(draft, target, StandardCopyOption.ATOMIC_MOVE);
     } catch (IOException e) {
       Failure.Kind kind = DiskSpace.ranOut(e) ? Failure.Kind.DISK_FULL : Failure.Kind.NOT_NOW;
       throw new Failure(kind, "cannot store file " + name + ": " + e, e);
@@ -206,7 +213,16 @@ final class ReplicaDisk {
     delete(path(name));
   }
 
-  /** Makes sure of copies that were placed, by this process or by one that died. */
+  /**
+ * Deletes copies unless they are placed after this call. A restore may bring a name back between
+ * the news that it is garbage and its deletion. One thread calls this.
+ */
+Consumer<String> garbageCollector() {
+  placed.clear();
+  return name -> placed.computeIfAbsent(name, _ -> { delete(name); return null; });
+}
+
+/** Makes sure of copies that were placed, by this process or by one that died. */
   void syncNames() {
     try {
       syncFolder(copies);

@@ -79,7 +79,8 @@ public final class Api implements AutoCloseable {
             new RecordRoutes(services).routes(),
             new CatalogueRoutes(services, datasets).routes(),
             new SearchRoutes(services).routes(),
-            Assets.routes())
+            new BackupRoutes(services).routes(),
+Assets.routes())
         .flatMap(List::stream)
         .map(route -> route.changes() ? needingDisk(route, services) : route)
         .toList();

@@ -163,7 +163,9 @@ final class ApiRequest {
     return Long.parseLong(position);
   }
 
-  /** The whole body, as UTF-8. */
+  InputStream body() { return body; }
+
+/** The whole body, as UTF-8. */
   String text() throws IOException {
     String text = textWithinShare();
     giveShareBack();

@@ -145,7 +145,7 @@ public final class AtomicOutput implements AutoCloseable {
     }
   }
 
-  private static List<Path> children(Path folder) throws IOException {
+  static List<Path> children(Path folder) throws IOException {
     try (Stream<Path> children = Files.list(folder)) {
       return children.toList();
     }

@@ -1,5 +1,7 @@
 package org.evenmatch.format.parquet;
 
+import java.nio.channels.SeekableByteChannel;
+import java.nio.file.Files;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -25,7 +27,7 @@ public final class ParquetFooter {
 
   /** The footer with its trailer; or no bytes if the file has none, or too large a one. */
   public static byte[] of(Path file) throws IOException {
-    try (FileChannel channel = FileChannel.open(file)) {
+    try (SeekableByteChannel channel = Files.newByteChannel(file)) {
       if (channel.size() < TRAILER) {
         return new byte[0];
       }
@@ -52,7 +54,7 @@ public final class ParquetFooter {
     return ByteBuffer.allocate(bytes.remaining()).put(bytes).put((int) at, STRUCT).flip();
   }
 
-  private static ByteBuffer last(FileChannel file, int length) throws IOException {
+  private static ByteBuffer last(SeekableByteChannel file, int length) throws IOException {
     ByteBuffer bytes = ByteBuffer.allocate(length);
     IOUtils.readFully(file.position(file.size() - length), bytes);
     return bytes.flip();

@@ -107,11 +107,12 @@ public final class Publisher {
                 return new StoredCatalogue.Next(catalogue);
               }
               // Retries and rivals share a run, and so does a second try with a higher limit.
+// A restored run is not shared, as a lost publication may have issued its ids.
               String key =
                   KIND
                       + " "
                       + jobId
-                      + " after "
+                      + " in " + cluster.id() + " after "
                       + (catalogue.hasPublications()
                           ? catalogue.latest().number()
                           : "none " + catalogue.lastNumber());
@@ -194,7 +195,7 @@ public final class Publisher {
                 ? receipt
                 : apply(
                     stored,
-                    step.apply(stored.toChange(cluster.id(), clock.millis())),
+                    step.apply(stored.toChange(cluster, clock.millis())),
                     caller,
                     request);
       } catch (Failure failure) {

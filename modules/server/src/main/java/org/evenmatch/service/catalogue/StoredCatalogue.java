@@ -1,5 +1,7 @@
 package org.evenmatch.service.catalogue;
 
+import org.evenmatch.metadata.BackupTable;
+import org.evenmatch.membership.Cluster;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -52,10 +54,9 @@ record StoredCatalogue(Catalogue catalogue, @Nullable String cluster, long seen)
    * The catalogue to change. A restore or a recovery gives the cluster another id, and may have
    * lost publications whose numbers users hold, so numbers then go on from the clock.
    */
-  Catalogue toChange(String clusterNow, long millis) {
-    return cluster == null || cluster.equals(clusterNow)
-        ? catalogue
-        : catalogue.skipping(millis / 10);
+  Catalogue toChange(Cluster now, long millis) {
+ boolean wentBack = cluster == null ? now.metadata().query(new BackupTable.WentBack()) : !cluster.equals(now.id());
+ return wentBack ? catalogue.skipping(millis / 10) : catalogue;
   }
 
   /** The name under which changes to the catalogue are ordered. */

@@ -1,5 +1,6 @@
 package org.evenmatch.service.load;
 
+import org.evenmatch.metadata.Restoration;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -73,7 +74,7 @@ final class UploadCleaner {
     if (abandoned.isEmpty() && round % ROUNDS_BETWEEN_CHECKS == 0) {
       abandoned = findAbandoned();
     }
-    if (!abandoned.isEmpty() || leadership.read(state -> state.datasets().mayRelease())) {
+    if (!abandoned.isEmpty() || leadership.read(state -> state.datasets().mayRelease() || Restoration.isOvertaken(state))) {
       tidy(abandoned);
     }
   }

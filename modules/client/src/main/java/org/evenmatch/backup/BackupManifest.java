@@ -1,0 +1,56 @@
+package org.evenmatch.backup;
+
+import tools.jackson.core.JacksonException;
+import java.io.ByteArrayInputStream;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+import org.evenmatch.base.Json;
+import java.util.List;
+import java.util.zip.GZIPOutputStream;
+import java.util.zip.GZIPInputStream;
+import tools.jackson.databind.json.JsonMapper;
+import org.evenmatch.base.Failure;
+import java.util.Optional;
+/**
+ * What one backup consists of. It is stored as gzipped JSON, whose checksum covers all of it.
+ *
+ * @param version that of this layout, and of the keys in a {@link BackupPlace}
+ * @param number rises with the moments of one cluster
+ * @param format the version of {@code state}, which only nodes read
+ */
+public record BackupManifest(int version, String cluster, long number, String time, int format, byte[] state, List<File> files) {
+  static final int VERSION = 1;
+
+  static final JsonMapper MAPPER = Json.builder().build();
+
+  /** A stored file, with the {@linkplain ObjectStore.Entry tag} that it had when it was checked. */
+  public record File(String name, int size, long crc32c, @Nullable String tag) {}
+
+  private record Head(int version) {}
+
+  public long bytes() {
+    return files.stream().mapToLong(File::size).sum();
+  }
+
+  void writeTo(OutputStream out) throws IOException {
+    try (OutputStream packed = new GZIPOutputStream(out, 1 << 16)) {
+      Json.write(this, packed);
+    }
+  }
+
+  /** Empty if the bytes are damaged. Throws BAD_INPUT for a version of a later release. */
+  static Optional<BackupManifest> decode(byte[] stored) {
+    try (InputStream in = new GZIPInputStream(new ByteArrayInputStream(stored))) {
+      byte[] json = in.readAllBytes();
+      int version = MAPPER.readValue(json, Head.class).version();
+      if (version != VERSION) {
+        throw Failure.badInput("the backup has version " + version + ", which needs a later release of Evenmatch");
+      }
+      return Optional.of(MAPPER.readValue(json, BackupManifest.class));
+    } catch (IOException | JacksonException _) {
+      return Optional.empty();
+    }
+  }
+}

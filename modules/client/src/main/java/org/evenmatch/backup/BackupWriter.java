@@ -1,0 +1,219 @@
+package org.evenmatch.backup;
+
+import org.evenmatch.storage.ObjectStore;
+import org.evenmatch.client.ApiCall;
+import java.io.OutputStream;
+import java.util.concurrent.ConcurrentHashMap;
+import org.apache.commons.io.function.Uncheck;
+import org.apache.commons.io.function.IORunnable;
+import java.util.zip.CRC32C;
+import org.evenmatch.files.FileNames;
+import org.evenmatch.client.Client;
+import java.util.Optional;
+import org.evenmatch.base.Parallel;
+import java.util.Map;
+import java.io.InputStream;
+import java.util.ArrayList;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import org.evenmatch.client.ReadHold;
+import org.jspecify.annotations.Nullable;
+import java.util.zip.CheckedInputStream;
+import java.util.HashMap;
+import org.evenmatch.base.Failure;
+import java.util.List;
+import java.util.zip.CheckedOutputStream;
+/**
+ * Makes one backup: it copies the files that the place lacks, writes the manifest, and then deletes
+ * what no kept backup needs.
+ *
+ * <p>Several writers need no lock. A writer lists the place <em>before</em> it takes its moment, and
+ * deletes only files of that listing. Such a file lived before the moment, so if the moment lacks
+ * it, all later moments do too. Only a writer with an earlier moment can thus lose a file. That
+ * writer then finds a later manifest, which has all that its own caller asked for, and withdraws.
+ */
+public final class BackupWriter {
+  /**
+   * What a backup did.
+   *
+   * @param manifest the latest backup at the place, which may be that of a later writer
+   * @param repaired the files of earlier backups that were missing or damaged, and were copied again
+   */
+  public record Outcome(BackupManifest manifest, long copiedFiles, long copiedBytes, List<String> repaired) {}
+
+  /**
+   * How to make a backup.
+   *
+   * @param keep how many backups stay, with this one
+   * @param verify whether to read files back although their tags show no change
+   */
+  public record Settings(int keep, boolean verify, int parallel) {}
+
+  private record Offered(String name, int size, List<String> nodes) {}
+
+  private record Moment(String backup, long number, String time, int format, byte[] state, List<Offered> files) {}
+
+  private final Client client;
+  private final ObjectStore store;
+  private final BackupPlace place;
+  private final Settings settings;
+  private final String cluster;
+  private final Map<String, BackupManifest.File> checked = new HashMap<>();
+  private final Set<String> repaired = ConcurrentHashMap.newKeySet();
+  private final AtomicLong copiedFiles = new AtomicLong();
+  private final AtomicLong copiedBytes = new AtomicLong();
+
+  private BackupWriter(Client client, ObjectStore store, Settings settings) {
+    this.client = client;
+    this.store = store;
+    this.settings = settings;
+    place = new BackupPlace(store);
+    cluster = client.cluster();
+  }
+
+  public static Outcome write(Client client, ObjectStore store, Settings settings) throws IOException {
+    return new BackupWriter(client, store, settings).run();
+  }
+
+  private Outcome run() throws IOException {
+    List<BackupPlace.Listed> earlier = place.manifests();
+    requireOwn(earlier);
+    for (BackupPlace.Listed listed : earlier) {
+      place.read(listed).ifPresent(old -> old.files().forEach(file -> checked.putIfAbsent(file.name(), file)));
+    }
+    Map<String, ObjectStore.Entry> present = place.files(cluster);
+    List<IORunnable> leftovers = new ArrayList<>(store.unfinishedWrites(BackupPlace.filesOf(cluster)));
+    leftovers.addAll(store.unfinishedWrites(BackupPlace.MANIFESTS));
+
+    Moment moment = client.call(ApiCall.post("backups"), answer -> BackupManifest.MAPPER.readValue(answer.body().readAllBytes(), Moment.class));
+    String key = BackupPlace.manifestKey(cluster, moment.number());
+    BackupManifest manifest;
+    try (var _ = new ReadHold(client, "backups", moment.backup())) {
+      requireLater(moment, earlier);
+      try {
+        manifest = copyAll(moment, present);
+        store.write(key, manifest::writeTo);
+      } catch (IOException | UncheckedIOException | Failure e) {
+        Optional<BackupManifest> later = laterThan(moment, place.manifests());
+        if (later.isEmpty()) {
+          throw e;
+        }
+        return outcome(later.get());
+      }
+    }
+
+    // Of two writers that each write and then look, at least one sees the other.
+    List<BackupPlace.Listed> all = place.manifests();
+    Optional<BackupManifest> later = laterThan(moment, all);
+    if (later.isPresent() || !all.stream().allMatch(this::isOwn)) {
+      store.delete(key);
+    }
+    requireOwn(all);
+    if (later.isEmpty()) {
+      prune(all, present);
+      leftovers.forEach(Uncheck::run);
+    }
+    return outcome(later.orElse(manifest));
+  }
+
+  private boolean isOwn(BackupPlace.Listed manifest) {
+    return manifest.cluster().equals(cluster);
+  }
+
+  private void requireOwn(List<BackupPlace.Listed> manifests) {
+    for (BackupPlace.Listed manifest : manifests) {
+      if (!isOwn(manifest)) {
+        throw Failure.badInput("%s has the backups of cluster %s, and this is cluster %s; give each cluster, also a restored or recovered one, a place of its own".formatted(store, manifest.cluster(), cluster));
+      }
+    }
+  }
+
+  private void requireLater(Moment moment, List<BackupPlace.Listed> earlier) {
+    if (!earlier.isEmpty() && earlier.getFirst().number() >= moment.number()) {
+      throw Failure.badInput(store + " has a backup from a later state than the cluster has now; restore that backup, or back up to another place");
+    }
+  }
+
+  private Optional<BackupManifest> laterThan(Moment moment, List<BackupPlace.Listed> manifests) throws IOException {
+    return !manifests.isEmpty() && isOwn(manifests.getFirst()) && manifests.getFirst().number() > moment.number()
+        ? place.read(manifests.getFirst())
+        : Optional.empty();
+  }
+
+  private BackupManifest copyAll(Moment moment, Map<String, ObjectStore.Entry> present) {
+    try {
+      List<BackupManifest.File> files = Parallel.compute(moment.files(), settings.parallel(), file -> Uncheck.get(() -> secure(moment, file, present.get(file.name()))));
+      return new BackupManifest(BackupManifest.VERSION, cluster, moment.number(), moment.time(), moment.format(), moment.state(), files);
+    } catch (Failure failure) {
+      // The hold has lapsed, which a new backup cures.
+      throw failure.kind() == Failure.Kind.NOT_FOUND ? Failure.notNow(failure.getMessage() + "; run the backup again") : failure;
+    }
+  }
+
+  private BackupManifest.File secure(Moment moment, Offered file, ObjectStore.@Nullable Entry there) throws IOException {
+    BackupManifest.File known = checked.get(file.name());
+    if (there != null && there.size() == file.size()) {
+      if (known != null && known.tag() != null && known.tag().equals(there.tag()) && !settings.verify()) {
+        return known;
+      }
+      // An interrupted backup's files are in no manifest.
+      long expected = known != null ? known.crc32c() : client.json(about(moment, file, "checksum")).required("crc32c").asLong();
+      if (hasChecksum(there, expected)) {
+        return new BackupManifest.File(file.name(), file.size(), expected, there.tag());
+      }
+    }
+    if (known != null) {
+      repaired.add(file.name());
+    }
+    return copy(moment, file);
+  }
+
+  private boolean hasChecksum(ObjectStore.Entry object, long expected) {
+    CRC32C checksum = new CRC32C();
+    try (InputStream in = new CheckedInputStream(store.open(object), checksum)) {
+      return in.transferTo(OutputStream.nullOutputStream()) == object.size() && checksum.getValue() == expected;
+    } catch (IOException | Failure _) {
+      // What cannot be read is written again.
+      return false;
+    }
+  }
+
+  private BackupManifest.File copy(Moment moment, Offered file) throws IOException {
+    CRC32C checksum = new CRC32C();
+    ObjectStore.Entry written = store.write(BackupPlace.filesOf(cluster) + FileNames.checked(file.name()),
+        out -> client.download(about(moment, file, "file"), file.nodes(), Client.Sink.of(new CheckedOutputStream(out, checksum))));
+    if (written.size() != file.size()) {
+      throw Failure.damaged("file %s has %d bytes at %s, and should have %d".formatted(file.name(), written.size(), store, file.size()));
+    }
+    copiedFiles.incrementAndGet();
+    copiedBytes.addAndGet(file.size());
+    return new BackupManifest.File(file.name(), file.size(), checksum.getValue(), written.tag());
+  }
+
+  private static ApiCall about(Moment moment, Offered file, String what) {
+    return ApiCall.get("backups", moment.backup(), what).with("name", file.name());
+  }
+
+  /** Manifests go before their files, so that every manifest that stays is whole. */
+  private void prune(List<BackupPlace.Listed> manifests, Map<String, ObjectStore.Entry> unneeded) throws IOException {
+    int kept = 0;
+    for (BackupPlace.Listed listed : manifests) {
+      Optional<BackupManifest> manifest = kept < settings.keep() ? place.read(listed) : Optional.empty();
+      if (manifest.isPresent()) {
+        kept++;
+        manifest.get().files().forEach(file -> unneeded.remove(file.name()));
+      } else if (kept == 0) {
+        throw Failure.notNow("the latest manifest at " + store + " cannot be read back; run the backup again");
+      } else {
+        store.delete(listed.object().key());
+      }
+    }
+    Parallel.run(unneeded.values().stream().<Runnable>map(file -> () -> Uncheck.run(() -> store.delete(file.key()))).toList(), settings.parallel());
+  }
+
+  private Outcome outcome(BackupManifest manifest) {
+    return new Outcome(manifest, copiedFiles.get(), copiedBytes.get(), repaired.stream().sorted().toList());
+  }
+}

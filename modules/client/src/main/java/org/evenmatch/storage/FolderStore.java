@@ -1,0 +1,99 @@
+package org.evenmatch.storage;
+
+import java.util.UUID;
+import java.nio.file.Files;
+import java.io.InputStream;
+import java.util.ArrayList;
+import java.io.IOException;
+import java.util.Objects;
+import java.util.Set;
+import org.apache.commons.io.function.IORunnable;
+import java.util.regex.Pattern;
+import java.nio.file.FileVisitOption;
+import java.nio.file.NoSuchFileException;
+import org.eclipse.jetty.io.Content;
+import java.nio.channels.FileChannel;
+import org.evenmatch.base.SyncedFiles;
+import org.evenmatch.base.Failure;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.List;
+import java.nio.file.Path;
+import org.apache.commons.io.output.CloseShieldOutputStream;
+import java.nio.file.SimpleFileVisitor;
+import java.nio.file.FileVisitResult;
+/** Objects as files that only their owner can read. Each is synced and then given its name. */
+public record FolderStore(Path root) implements ObjectStore {
+  private static final Pattern DRAFT = Pattern.compile("\\.evenmatch-.*\\.incomplete");
+
+  @Override
+  public List<Entry> list(String folder) throws IOException {
+    return walk(folder, false);
+  }
+
+  @Override
+  public InputStream open(Entry object) throws IOException {
+    return Files.newInputStream(root.resolve(object.key()));
+  }
+
+  @Override
+  public Entry write(String key, Content content) throws IOException {
+    Path file = root.resolve(key);
+    createFolders(Objects.requireNonNull(file.toAbsolutePath().getParent()));
+    Path draft = file.resolveSibling(".evenmatch-" + UUID.randomUUID() + ".incomplete");
+    try (FileChannel channel = SyncedFiles.openPrivate(draft)) {
+      content.writeTo(CloseShieldOutputStream.wrap(Channels.newOutputStream(channel)));
+      channel.force(true);
+      SyncedFiles.rename(draft, file);
+      return new Entry(key, channel.size(), null);
+    } finally {
+      Files.deleteIfExists(draft);
+    }
+  }
+
+  @Override
+  public void delete(String key) throws IOException {
+    Files.deleteIfExists(root.resolve(key));
+  }
+
+  @Override
+  public List<IORunnable> unfinishedWrites(String folder) throws IOException {
+    return walk(folder, true).stream().<IORunnable>map(draft -> () -> delete(draft.key())).toList();
+  }
+
+  @Override
+  public String toString() {
+    return root.toString();
+  }
+
+  /** One by one, so that each is private and synced. */
+  private static void createFolders(Path folder) throws IOException {
+    if (!Files.isDirectory(folder)) {
+      createFolders(Objects.requireNonNull(folder.getParent()));
+      SyncedFiles.createPrivateFolder(folder);
+    }
+  }
+
+  private List<Entry> walk(String folder, boolean drafts) throws IOException {
+    if (Files.exists(root) && !Files.isDirectory(root)) {
+      throw Failure.badInput(root + " is not a folder");
+    }
+    List<Entry> found = new ArrayList<>();
+    Files.walkFileTree(root.resolve(folder), Set.of(FileVisitOption.FOLLOW_LINKS), Integer.MAX_VALUE,
+        new SimpleFileVisitor<>() {
+          @Override
+          public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) {
+            if (DRAFT.matcher(String.valueOf(file.getFileName())).matches() == drafts) {
+              found.add(new Entry(root.relativize(file).toString(), attributes.size(), null));
+            }
+            return FileVisitResult.CONTINUE;
+          }
+
+          // Another writer may rename or delete a file during the walk.
+          @Override
+          public FileVisitResult visitFileFailed(Path file, IOException e) throws IOException {
+            return e instanceof NoSuchFileException ? FileVisitResult.CONTINUE : super.visitFileFailed(file, e);
+          }
+        });
+    return found;
+  }
+}

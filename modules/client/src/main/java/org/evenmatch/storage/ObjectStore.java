@@ -1,0 +1,40 @@
+package org.evenmatch.storage;
+
+import java.util.List;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+import org.apache.commons.io.function.IORunnable;
+/**
+ * A place that keeps objects under keys, such as a folder or a bucket. A key's parts are separated
+ * by slashes. An object appears whole or not at all. Several threads may share a store.
+ */
+public interface ObjectStore {
+  /**
+   * An object as it was listed.
+   *
+   * @param tag changes whenever the content does; null where the store cannot promise that
+   */
+  record Entry(String key, long size, @Nullable String tag) {}
+
+  /** Writes an object's bytes. It may close the stream. */
+  interface Content {
+    void writeTo(OutputStream out) throws IOException;
+  }
+
+  /** All objects at any depth in a folder, whose key is empty or ends in a slash. */
+  List<Entry> list(String folder) throws IOException;
+
+  /** Throws {@link java.nio.file.NoSuchFileException} if the object has gone. */
+  InputStream open(Entry object) throws IOException;
+
+  /** Adds or replaces an object durably, unless the content throws. */
+  Entry write(String key, Content content) throws IOException;
+
+  /** Does nothing if there is no such object. */
+  void delete(String key) throws IOException;
+
+  /** For each write in a folder that is under way or was cut off, a way to discard its bytes. */
+  List<IORunnable> unfinishedWrites(String folder) throws IOException;
+}

@@ -1,0 +1,35 @@
+package org.evenmatch.metadata;
+
+import org.jspecify.annotations.Nullable;
+import com.fasterxml.jackson.annotation.JsonProperty;
+/** What a cluster knows of its backups and restores. A restore leaves this table in place. */
+public final class BackupTable {
+  /** Asks whether the cluster goes on from an earlier state, by a restore or a recovery. */
+  public record WentBack() implements Query<Boolean> {
+    @Override
+    public Boolean read(ClusterState state) {
+      return state.backups().wentBack;
+    }
+
+    @Override
+    public Class<Boolean> answerType() {
+      return Boolean.class;
+    }
+  }
+
+  /** The number of the latest backup's moment. */
+  @JsonProperty long moments;
+
+  /** The restore that has begun and not finished. */
+  @JsonProperty @Nullable Restoration restoring;
+
+  /** The id of the restore that has filled this cluster. */
+  @JsonProperty @Nullable String restored;
+
+  @JsonProperty private boolean wentBack;
+
+  /** Notes that users may have seen changes that this state lacks. */
+  public void noteGoingBack() {
+    wentBack = true;
+  }
+}

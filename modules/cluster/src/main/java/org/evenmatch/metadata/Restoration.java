@@ -1,0 +1,276 @@
+package org.evenmatch.metadata;
+
+import com.dynatrace.hash4j.hashing.HashValue128;
+import java.util.Arrays;
+import java.util.TreeSet;
+import java.util.function.LongSupplier;
+import java.util.Objects;
+import org.evenmatch.files.FileNames;
+import java.io.ByteArrayOutputStream;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import org.evenmatch.dataset.StrongHash;
+import java.util.ArrayList;
+import org.jspecify.annotations.Nullable;
+import java.util.TreeMap;
+import org.evenmatch.files.FileRef;
+import org.evenmatch.base.Wire;
+import org.evenmatch.base.Failure;
+import java.util.List;
+/**
+ * A restore on its way, and its commands. The backup's state waits here, and its files live and are
+ * healed, but users see none of that until {@link Finish} replaces the tables in one log entry.
+ *
+ * <p>Restored files keep their names, as other files name them. Their owners are closed from the
+ * start, so whatever a failed restore leaves on a disk is garbage. No garbage is deleted while a
+ * restore is on its way.
+ */
+public final class Restoration {
+  private static final int PART_BYTES = 4 << 20;
+
+  @JsonProperty private String id = "";
+  @JsonProperty private int partCount;
+  @JsonProperty private final TreeMap<Integer, byte[]> parts = new TreeMap<>();
+
+  /** The files that have arrived. They also serve a later attempt, with any backup. */
+  @JsonProperty private final TreeSet<String> arrived = new TreeSet<>();
+
+  /**
+   * A backup as a cluster takes it.
+   *
+   * @param id a hash of the state that will be installed
+   * @param commands begin the restore, if they are submitted in this order
+   * @param files the names of the files that must arrive
+   * @param credentials how many credentials of sources the backup has
+   */
+  public record Plan(String id, List<Command<Boolean>> commands, List<String> files, int credentials) {
+    /** Ends the work that was under way in a backup's state, which it changes. */
+    public static Plan of(ClusterState backup, long epochSecond) {
+      settle(backup);
+      FileTable files = backup.files();
+      byte[] state = Wire.compress(backup);
+      HashValue128 hash = StrongHash.of(state, 0, state.length);
+      String id = "%016x%016x".formatted(hash.getMostSignificantBits(), hash.getLeastSignificantBits());
+      int count = Math.ceilDiv(state.length, PART_BYTES);
+      List<Command<Boolean>> commands = new ArrayList<>();
+      commands.add(new Begin(id, count, files.snapshotOwners(), Math.max(epochSecond, backup.unusedSecond())));
+      for (int part = 0; part < count; part++) {
+        int from = part * PART_BYTES;
+        commands.add(new AddPart(id, part, Arrays.copyOfRange(state, from, Math.min(state.length, from + PART_BYTES))));
+      }
+      return new Plan(id, commands, files.locations().namesWhere(_ -> true), backup.credentials().find(null, null).size());
+    }
+
+    private static void settle(ClusterState state) {
+      finishCompaction(state);
+      while (!state.runs().idle()) {
+        String run = state.runs().unfinished().getFirst();
+        RunInfo ended = new AbortRun(run, "it had not ended when the backup was made", RunFigures.NONE, 0).apply(state);
+        // Other runs are started again by whoever needs them.
+        if (!ended.kind().equals(Compactions.JOB)) {
+          new DropRun(run).apply(state);
+        }
+      }
+      while (!state.runs().readers().isEmpty()) {
+ new AgeReaders(state.runs().readers().ticks()).apply(state);
+}
+      ReleaseBatches.release(state.datasets().uploads().stream().map(DatasetTable.Upload::id).toList(), state);
+      state.runs().recoveredAt = null;
+    }
+  }
+
+  /** Throws BAD_INPUT unless the cluster can take a restore. */
+public record RequireEmpty() implements Query<Boolean> {
+@Override public Boolean read(ClusterState state) { requireEmpty(state); return true; }
+
+@Override public Class<Boolean> answerType() { return Boolean.class; }
+}
+
+/** Takes the place of any other restore. The cluster's own ids skip past those of the backup. */
+  record Begin(String id, int parts, FileOwners owners, long epochSecond) implements Command<Boolean> {
+    @Override
+    public Boolean apply(ClusterState state) {
+      BackupTable table = state.backups();
+      
+      requireEmpty(state);
+      Restoration restore = Objects.requireNonNullElseGet(table.restoring, Restoration::new);
+      if (!restore.id.equals(id)) {
+        restore.parts.clear();
+      }
+      restore.id = id;
+      restore.partCount = parts;
+      table.restoring = restore;
+      finishCompaction(state);
+ReleaseBatches.release(List.of(), state);
+      state.skipTo(epochSecond);
+      state.files().snapshotOwners().closeThoseOf(owners);
+      return true;
+    }
+
+    @Override
+    public Class<Boolean> answerType() {
+      return Boolean.class;
+    }
+  }
+
+  /** Logs a part of the state, which may be too large for one entry. */
+  record AddPart(String id, int part, byte[] bytes) implements Command<Boolean> {
+    @Override
+    public Boolean apply(ClusterState state) {
+      current(state, id).parts.put(part, bytes);
+      return true;
+    }
+
+    @Override
+    public Class<Boolean> answerType() {
+      return Boolean.class;
+    }
+  }
+
+  /** Throws unless the restore is on its way, and the file can be one of the backup's. */
+  public record TakesFile(String id, String name) implements Query<Boolean> {
+    @Override
+    public Boolean read(ClusterState state) {
+      var _ = current(state, id);
+      if (!state.files().isClosed(FileNames.owner(name))) {
+        throw Failure.badInput("the backup has no file " + name);
+      }
+      return true;
+    }
+
+    @Override
+    public Class<Boolean> answerType() {
+      return Boolean.class;
+    }
+
+    @Override
+    public boolean frequent() {
+      return true;
+    }
+  }
+
+  /** Lets a file live whose copies are written. */
+  public record AddFile(String id, FileRef file) implements Command<Boolean> {
+    @Override
+    public Boolean apply(ClusterState state) {
+      Restoration restore = current(state, id);
+      state.files().revive(file);
+      return restore.arrived.add(file.name());
+    }
+
+    @Override
+    public Class<Boolean> answerType() {
+      return Boolean.class;
+    }
+
+    @Override
+    public boolean grows() {
+      return true;
+    }
+  }
+
+  /** The files that have arrived and still have a holder. None once the restore has finished. */
+  public record ListArrived(String id) implements Query<FileRef[]> {
+    @Override
+    public FileRef[] read(ClusterState state) {
+      if (hasFinished(state, id)) {
+        return new FileRef[0];
+      }
+      return current(state, id).arrived.stream()
+          .flatMap(name -> state.files().find(name).stream())
+          .filter(file -> !file.holders().isEmpty())
+          .toArray(FileRef[]::new);
+    }
+
+    @Override
+    public Class<FileRef[]> answerType() {
+      return FileRef[].class;
+    }
+  }
+
+  /**
+   * Makes the backup's state the cluster's, if all its files have their copies.
+   *
+   * @param credentials whether the backup's credentials of sources replace the cluster's own
+   */
+  public record Finish(String id, boolean credentials, long epochSecond) implements Command<Boolean> {
+    @Override
+    public Boolean apply(ClusterState state) {
+      if (hasFinished(state, id)) {
+        return true;
+      }
+      ClusterState backup = current(state, id).decode();
+      backup.files().takeCopiesOf(state.files());
+      backup.skipTo(Math.max(epochSecond, state.unusedSecond()));
+      state.takeOver(backup, credentials);
+      state.backups().restoring = null;
+      state.backups().restored = id;
+      state.backups().noteGoingBack();
+      return true;
+    }
+
+    @Override
+    public Class<Boolean> answerType() {
+      return Boolean.class;
+    }
+  }
+
+  /** Whether a restore has begun, and users have since put other data into the cluster. */
+  public static boolean isOvertaken(ClusterState state) {
+    return state.backups().restoring != null && content(state) != null;
+  }
+
+  static void dropIfOvertaken(ClusterState state) {
+    if (isOvertaken(state)) {
+      Objects.requireNonNull(state.backups().restoring).arrived.forEach(state.files()::discard);
+      state.backups().restoring = null;
+    }
+  }
+
+  /** The open compaction is known by the latest number, which another history may raise. */
+private static void finishCompaction(ClusterState state) {
+Compactions.open(state).ifPresent(run -> new FinishCompaction(run.id()).apply(state));
+}
+
+private ClusterState decode() {
+    if (parts.size() != partCount) {
+      throw Failure.badInput("the backup's state has not arrived whole; begin the restore again");
+    }
+    ByteArrayOutputStream whole = new ByteArrayOutputStream();
+    parts.values().forEach(whole::writeBytes);
+    return Wire.decode(whole.toByteArray(), ClusterState.class);
+  }
+
+  private static boolean hasFinished(ClusterState state, String id) {
+    return state.backups().restoring == null && id.equals(state.backups().restored);
+  }
+
+  private static Restoration current(ClusterState state, String id) {
+    requireEmpty(state);
+    Restoration restore = state.backups().restoring;
+    if (restore == null || !restore.id.equals(id)) {
+      throw Failure.notFound("there is no restore " + id + "; another may have taken its place");
+    }
+    return restore;
+  }
+
+  private static void requireEmpty(ClusterState state) {
+    String content = content(state);
+    if (content != null) {
+      throw Failure.badInput("this cluster is not empty: %s%s; restore into a new cluster".formatted(state.backups().restored == null ? "" : "a restore has finished here, and ", content));
+    }
+  }
+
+  /**
+   * Why a cluster is not empty, or null. A dropped job counts, as nodes and users know results by
+   * their jobs' ids. All else that users can keep needs a data set or a job.
+   */
+  private static @Nullable String content(ClusterState state) {
+    List<String> datasets = state.datasets().names();
+    if (!datasets.isEmpty()) {
+      return "it has the data set " + datasets.getFirst();
+    }
+    return state.requests().hasHad(RequestKind.JOB) || state.runs().all().stream().anyMatch(run -> run.kind().equals(Compactions.JOB))
+        ? "it has run jobs, whose ids the backup may use too"
+        : null;
+  }
+}

@@ -1,0 +1,86 @@
+package org.evenmatch.api;
+
+import java.util.Map;
+import org.evenmatch.files.FileSink;
+import java.io.IOException;
+import org.evenmatch.service.backup.Backups;
+import org.evenmatch.service.backup.Restores;
+import org.evenmatch.files.FileRef;
+import java.util.List;
+import org.evenmatch.base.Failure;
+import org.evenmatch.base.MemoryUse;
+/** Backups and restores. The caller carries all bytes, so no request names a path or a host. */
+final class BackupRoutes {
+  private static final String BACKUP = "/v1/backups/{backup}";
+  private static final String RESTORE = "/v1/restores/{restore}";
+
+  private final Backups backups;
+  private final Restores restores;
+
+  BackupRoutes(Api.Services services) {
+    backups = new Backups(services.cluster(), services.store());
+    restores = new Restores(services.cluster(), services.store());
+  }
+
+  List<Route> routes() {
+    return List.of(
+        Route.post("/v1/backups", _ -> backups.open()),
+        Route.post(BACKUP, this::renew),
+        Route.delete(BACKUP, this::close),
+        Route.get(BACKUP + "/file", this::file).taking("name", "resume"),
+        Route.get(BACKUP + "/checksum", this::checksum).taking("name"),
+        Route.post("/v1/restores", this::begin).taking("format"),
+        Route.post(RESTORE + "/file", this::add).taking("name", "size", "crc32c"),
+        Route.post(RESTORE, this::finish).taking("credentials"));
+  }
+
+  private Object renew(ApiRequest request) {
+    backups.renew(request.variable("backup"));
+    return Map.of("backup", request.variable("backup"));
+  }
+
+  private Object close(ApiRequest request) {
+    backups.close(request.variable("backup"));
+    return Map.of("backup", request.variable("backup"));
+  }
+
+  private Download file(ApiRequest request) {
+    FileRef file = find(request);
+    return new Download("application/octet-stream", ResumedStream.from(request.optional("resume"), out -> backups.copy(file, out)));
+  }
+
+  private Object checksum(ApiRequest request) throws IOException {
+    return Map.of("crc32c", backups.checksum(find(request)));
+  }
+
+  private FileRef find(ApiRequest request) {
+    return backups.find(request.variable("backup"), request.required("name"));
+  }
+
+  private Object begin(ApiRequest request) throws IOException {
+    return restores.begin((int) whole(request, "format", Integer.MAX_VALUE), request.body());
+  }
+
+  private Object add(ApiRequest request) throws IOException {
+    String name = request.required("name");
+    int size = (int) whole(request, "size", FileSink.MAX_BYTES);
+    long checksum = whole(request, "crc32c", 0xFFFF_FFFFL);
+    try (var _ = request.budget().reserve(MemoryUse.LOAD, size, Runnable::run)) {
+      restores.add(request.variable("restore"), name, size, checksum, request.body());
+    }
+    return Map.of("name", name);
+  }
+
+  private Object finish(ApiRequest request) {
+    restores.finish(request.variable("restore"), request.flag("credentials"));
+    return Map.of("restore", request.variable("restore"));
+  }
+
+  private static long whole(ApiRequest request, String name, long most) {
+    String text = request.required(name);
+    if (!text.matches("[0-9]{1,18}") || Long.parseLong(text) > most) {
+      throw Failure.badInput(name + " must be a whole number from 0 to " + most);
+    }
+    return Long.parseLong(text);
+  }
+}

@@ -1,0 +1,91 @@
+package org.evenmatch.service.backup;
+
+import java.util.Iterator;
+import org.evenmatch.membership.Hello;
+import org.evenmatch.store.FileStore;
+import org.evenmatch.membership.Ids;
+import java.util.stream.Stream;
+import java.util.Collections;
+import java.util.ArrayList;
+import java.io.OutputStream;
+import java.io.IOException;
+import java.time.temporal.ChronoUnit;
+import java.util.zip.CRC32C;
+import org.evenmatch.files.FileNames;
+import java.time.Instant;
+import java.util.stream.Collectors;
+import org.evenmatch.membership.Cluster;
+import org.evenmatch.files.FileRef;
+import java.util.List;
+import org.evenmatch.metadata.BackupHolds;
+import java.util.zip.CheckedOutputStream;
+/** Gives out one moment of the cluster, and then the files of that moment. */
+public final class Backups {
+  private static final int READ_BYTES = 256 << 10;
+
+  /** A file, with the addresses of the nodes that serve it best. */
+  public record File(String name, int size, List<String> nodes) {}
+
+  /**
+   * A moment whose files the cluster holds.
+   *
+   * @param backup the id of the hold
+   * @param number rises from backup to backup
+   * @param format the version of {@code state}
+   */
+  public record Opened(String backup, String cluster, long number, Instant time, int format, byte[] state, Iterator<File> files) {}
+
+  private final Cluster cluster;
+  private final FileStore store;
+
+  public Backups(Cluster cluster, FileStore store) {
+    this.cluster = cluster;
+    this.store = store;
+  }
+
+  public Opened open() {
+    String id = Ids.next();
+    BackupHolds.Moment moment = cluster.metadata().submit(new BackupHolds.Begin(id));
+    return new Opened(id, cluster.id(), moment.number(), Instant.now().truncatedTo(ChronoUnit.SECONDS), Hello.FORMAT, moment.state(),
+        moment.files().stream().map(this::describe).iterator());
+  }
+
+  public void renew(String id) {
+    cluster.metadata().submit(new BackupHolds.Renew(id));
+  }
+
+  public void close(String id) {
+    cluster.metadata().submit(new BackupHolds.End(id));
+  }
+
+  public FileRef find(String id, String name) {
+    return cluster.metadata().query(new BackupHolds.FindFile(id, FileNames.checked(name)));
+  }
+
+  /** Streams a file. Each of its blocks has passed the store's checksum. */
+  public void copy(FileRef file, OutputStream out) throws IOException {
+    for (int at = 0; at < file.size(); at += READ_BYTES) {
+      out.write(store.read(file, at, Math.min(READ_BYTES, file.size() - at)));
+    }
+  }
+
+  public long checksum(FileRef file) throws IOException {
+    CRC32C checksum = new CRC32C();
+    copy(file, new CheckedOutputStream(OutputStream.nullOutputStream(), checksum));
+    return checksum.getValue();
+  }
+
+  private File describe(FileRef file) {
+    return new File(file.name(), file.size(), carriers(cluster, file.holders().stream().flatMap(id -> cluster.peer(id).stream())));
+  }
+
+  /** The addresses of the live ones among some nodes, shuffled. The leader is spared if it can be. */
+  static List<String> carriers(Cluster cluster, Stream<Cluster.Peer> nodes) {
+    List<String> addresses = nodes.filter(Cluster.Peer::up).map(peer -> peer.member().address()).collect(Collectors.toCollection(ArrayList::new));
+    if (addresses.size() > 1) {
+      cluster.leader().ifPresent(leader -> addresses.remove(leader.member().address()));
+    }
+    Collections.shuffle(addresses);
+    return addresses;
+  }
+}
