@@ -1,0 +1,165 @@
+package org.evenmatch.storage;
+
+import java.util.concurrent.Executors;
+import java.util.NavigableMap;
+import java.util.List;
+import java.util.zip.GZIPOutputStream;
+import java.util.Map;
+import java.io.OutputStream;
+import java.util.HashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Collectors;
+import java.net.InetSocketAddress;
+import java.util.function.ToIntFunction;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.net.URLEncoder;
+import java.util.Arrays;
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import java.net.URLDecoder;
+import static java.nio.charset.StandardCharsets.UTF_8;
+/** The bucket {@code bucket} on loopback, which can misbehave as real stores do. */
+public final class FakeBucket implements AutoCloseable {
+  private static final int PAGE = 1_000;
+  private static final String TOKEN = "a+b/c==";
+
+  public final NavigableMap<String, byte[]> objects = new java.util.concurrent.ConcurrentSkipListMap<>();
+
+  /** Each request as its method and its target. */
+  public final List<String> requests = new CopyOnWriteArrayList<>();
+
+  /** Sees each request first, and gives the status with which it fails, or 0. */
+  public volatile ToIntFunction<String> fault = _ -> 0;
+
+  volatile boolean ignoresRange;
+  volatile boolean ignoresIfMatch;
+  volatile boolean gzips;
+
+  /** Each download breaks off after so many bytes. */
+  volatile int breaksAfter = Integer.MAX_VALUE;
+
+  private final HttpServer server;
+
+  public FakeBucket() throws IOException {
+    server = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
+    server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
+    server.createContext("/", exchange -> { answer(exchange); exchange.close(); });
+    server.start();
+  }
+
+  public String url() {
+    return "http://127.0.0.1:" + server.getAddress().getPort();
+  }
+
+  public Map<String, String> environment() {
+    return environment(url());
+  }
+
+  /** The variables for a test server at this URL. */
+  public static Map<String, String> environment(String url) {
+    return Map.of("AWS_ENDPOINT_URL_S3", url, "AWS_ACCESS_KEY_ID", "test", "AWS_SECRET_ACCESS_KEY", "testsecret",
+        "AWS_SESSION_TOKEN", "", "AWS_PROFILE", "", "AWS_CONFIG_FILE", "/dev/null", "AWS_SHARED_CREDENTIALS_FILE", "/dev/null");
+  }
+
+  public BucketStore store(String folder) {
+    return new BucketStore(new BucketUrl("bucket", folder), environment());
+  }
+
+  public void put(String key, String content) {
+    objects.put(key, content.getBytes(UTF_8));
+  }
+
+  private void answer(HttpExchange exchange) throws IOException {
+    String method = exchange.getRequestMethod();
+    String key = exchange.getRequestURI().getPath().replaceFirst("^/bucket/?", "");
+    byte[] body = exchange.getRequestBody().readAllBytes();
+    requests.add(method + " " + exchange.getRequestURI());
+    int refusal = fault.applyAsInt(method + " " + exchange.getRequestURI());
+    byte[] object = objects.get(key);
+    if (refusal != 0) {
+      exchange.sendResponseHeaders(refusal, -1);
+    } else if (key.isEmpty()) {
+      send(exchange, 200, list(exchange.getRequestURI().getRawQuery()).getBytes(UTF_8));
+    } else if (method.equals("PUT")) {
+      objects.put(key, body);
+      exchange.getResponseHeaders().set("ETag", tag(body));
+      exchange.sendResponseHeaders(200, -1);
+    } else if (method.equals("DELETE")) {
+      objects.remove(key);
+      exchange.sendResponseHeaders(204, -1);
+    } else if (object == null) {
+      send(exchange, 404, "<Error><Code>NoSuchKey</Code></Error>".getBytes(UTF_8));
+    } else {
+      download(exchange, object);
+    }
+  }
+
+  private void download(HttpExchange exchange, byte[] object) throws IOException {
+    String pinned = exchange.getRequestHeaders().getFirst("If-Match");
+    String range = ignoresRange ? null : exchange.getRequestHeaders().getFirst("Range");
+    if (pinned != null && !ignoresIfMatch && !pinned.equals(tag(object))) {
+      exchange.sendResponseHeaders(412, -1);
+      return;
+    }
+    int from = range == null ? 0 : Integer.parseInt(range.replaceAll("\\D", ""));
+    byte[] body = Arrays.copyOfRange(object, from, object.length);
+    exchange.getResponseHeaders().set("ETag", tag(object));
+    if (range != null) {
+      exchange.getResponseHeaders().set("Content-Range", "bytes %d-%d/%d".formatted(from, object.length - 1, object.length));
+    }
+    if (gzips && pinned != null) {
+      ByteArrayOutputStream packed = new ByteArrayOutputStream();
+      try (OutputStream out = new GZIPOutputStream(packed)) {
+        out.write(body);
+      }
+      body = packed.toByteArray();
+      exchange.getResponseHeaders().set("Content-Encoding", "gzip");
+    }
+    int status = range == null ? 200 : 206;
+    if (pinned != null && body.length > breaksAfter) {
+      exchange.sendResponseHeaders(status, body.length);
+      exchange.getResponseBody().write(body, 0, breaksAfter);
+      exchange.getResponseBody().flush();
+      throw new IOException("the connection breaks");
+    }
+    send(exchange, status, body);
+  }
+
+  private String list(String query) {
+    Map<String, String> asked = new HashMap<>();
+    for (String pair : query.split("&", -1)) {
+      String[] sides = (pair + "=").split("=", -1);
+      asked.put(sides[0], URLDecoder.decode(sides[1], UTF_8));
+    }
+    if (asked.containsKey("uploads")) {
+      return "<ListMultipartUploadsResult/>";
+    }
+    int skipped = Integer.parseInt(asked.getOrDefault("continuation-token", "0").replace(TOKEN, ""));
+    var rest = objects.entrySet().stream().filter(each -> each.getKey().startsWith(asked.getOrDefault("prefix", ""))).skip(skipped).toList();
+    return "<ListBucketResult><EncodingType>url</EncodingType><IsTruncated>%s</IsTruncated><NextContinuationToken>%s</NextContinuationToken>%s</ListBucketResult>"
+        .formatted(rest.size() > PAGE, TOKEN + (skipped + PAGE),
+            rest.stream().limit(PAGE).map(each -> "<Contents><Key>%s</Key><Size>%d</Size><ETag>%s</ETag></Contents>"
+                .formatted(URLEncoder.encode(each.getKey(), UTF_8), each.getValue().length, tag(each.getValue()))).collect(Collectors.joining()));
+  }
+
+  private static void send(HttpExchange exchange, int status, byte[] body) throws IOException {
+    if (exchange.getRequestMethod().equals("HEAD")) {
+      exchange.getResponseHeaders().set("Content-Length", String.valueOf(body.length));
+      exchange.sendResponseHeaders(status, -1);
+    } else {
+      exchange.sendResponseHeaders(status, body.length);
+      exchange.getResponseBody().write(body);
+    }
+  }
+
+  /** Not an MD5. */
+  private static String tag(byte[] content) {
+    return "\"version-" + Arrays.hashCode(content) + "\"";
+  }
+
+  @Override
+  public void close() {
+    server.stop(0);
+  }
+}
