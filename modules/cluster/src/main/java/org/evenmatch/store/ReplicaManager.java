@@ -1,5 +1,6 @@
 package org.evenmatch.store;
 
+import java.util.function.Consumer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -85,7 +86,8 @@ final class ReplicaManager {
 
   /** Brings the disk and the table into line, and deletes garbage. One thread calls this. */
   void audit() {
-    List<String> onDisk = disk.names();
+    Consumer<String> collector = disk.garbageCollector();
+List<String> onDisk = disk.names();
     long digest = FileLocations.digest(onDisk);
     String boot = cluster.self().boot();
     StoreOperations.Holding holding = new StoreOperations.Holding(self, boot, digest);
@@ -100,7 +102,7 @@ final class ReplicaManager {
     cluster.requireFolder();
     if (unlisted.deletable()) {
       Set<String> held = Set.copyOf(unlisted.held());
-      unlisted.garbage().stream().filter(name -> !held.contains(name)).forEach(disk::delete);
+      unlisted.garbage().stream().filter(name -> !held.contains(name)).forEach(collector);
     }
     repair(audit.missing());
     // Only the table can tell, as a recovery may take it back to before an earlier vouch.

@@ -8,7 +8,7 @@ import org.junit.jupiter.api.BeforeEach;
 import java.util.Map;
 import org.evenmatch.base.Wire;
 import org.junit.jupiter.api.Test;
-import org.evenmatch.faults.Row;
+import org.evenmatch.dataset.TestSnapshots.Row;
 import org.evenmatch.files.FileRef;
 import java.nio.file.Path;
 import static org.assertj.core.api.Assertions.assertThat;

@@ -41,13 +41,13 @@ import java.nio.file.Path;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
+import static org.assertj.core.api.Assertions.catchThrowable;
 /** Backs up one cluster while it runs, and restores it into others. The cases share that cluster. */
 class BackupIT {
   private static final BackupWriter.Settings USUAL = new BackupWriter.Settings(2, false, 1);
   private static final String JOB =
       """
       dataset: %s
-      fields: {title: {from: title}}
       blocking: [[title]]
       threshold: 1
       compare: [{field: title, levels: [{exact: true, weight: 5}]}]
@@ -162,7 +162,7 @@ class BackupIT {
         bucket.objects.putAll(before);
         AtomicInteger left = new AtomicInteger(writes);
         bucket.fault = request -> !request.startsWith("GET") && left.getAndDecrement() <= 0 ? 403 : 0;
-        failed = org.assertj.core.api.Assertions.catchThrowable(() -> BackupWriter.write(client, store, onlyOne)) != null;
+        failed = catchThrowable(() -> BackupWriter.write(client, store, onlyOne)) != null;
         assertThat(failed).isEqualTo(left.get() < 0);
         assertWhole(store);
       }
@@ -233,7 +233,6 @@ class BackupIT {
     Map<String, String> aws = FakeBucket.environment(url);
     String root = "s3://evenmatch/" + UUID.randomUUID() + " a+b%20/";
     BucketStore store = new BucketStore(BucketUrl.parse(root), aws);
-    Path parts = own.resolve("parts");
 
     origin.run(aws, "backup", root + "backup").ok();
     assertThat(BackupWriter.write(client, new BucketStore(BucketUrl.parse(root + "backup"), aws), USUAL).repaired()).isEmpty();

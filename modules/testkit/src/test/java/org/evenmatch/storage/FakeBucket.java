@@ -18,13 +18,14 @@ import java.util.Arrays;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import java.net.URLDecoder;
+import java.util.concurrent.ConcurrentSkipListMap;
 import static java.nio.charset.StandardCharsets.UTF_8;
 /** The bucket {@code bucket} on loopback, which can misbehave as real stores do. */
 public final class FakeBucket implements AutoCloseable {
   private static final int PAGE = 1_000;
   private static final String TOKEN = "a+b/c==";
 
-  public final NavigableMap<String, byte[]> objects = new java.util.concurrent.ConcurrentSkipListMap<>();
+  public final NavigableMap<String, byte[]> objects = new ConcurrentSkipListMap<>();
 
   /** Each request as its method and its target. */
   public final List<String> requests = new CopyOnWriteArrayList<>();
