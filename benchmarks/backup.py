@@ -27,10 +27,10 @@ def copy(cluster, label, *arguments):
     return done["copied_bytes"]
 
 
-def play_night(cluster, folder, *night):
+def play_night(cluster, folder, records, *night):
     call(OWN_LAUNCHER, "generate", *night, "--out", folder)
-    cluster("load", "night", *record_files(folder / "records"), "--source-pattern", SOURCE_PATTERN)
-    shutil.rmtree(folder / "records")
+    cluster("load", "night", *record_files(folder / records), "--source-pattern", SOURCE_PATTERN)
+    shutil.rmtree(folder / records)
     job = cluster("run", folder / "job.yaml").strip()
     cluster("publish", job)
     cluster.wait_until_quiet()
@@ -70,9 +70,9 @@ def main():
         cluster = Cluster(OWN_LAUNCHER, scratch / "origin")
         try:
             cluster.start(*nodes)
-            play_night(cluster, scratch / "first", *night)
+            play_night(cluster, scratch / "first", "records", *night)
             first = copy(cluster, "first backup", "backup", target)
-            job = play_night(cluster, scratch / "second", *night, "--night", 2, "--changes", 0.001)
+            job = play_night(cluster, scratch / "second", "night1/changes", *night, "--night", 1, "--changes", 0.001)
             print(f"the second backup copies {copy(cluster, 'second backup', 'backup', target) / first:.2%} of the first")
             time_jobs(cluster, scratch, options.repeats)
             published = sorted(cluster("published", "night").splitlines())

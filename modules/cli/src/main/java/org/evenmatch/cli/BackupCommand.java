@@ -1,26 +1,38 @@
 package org.evenmatch.cli;
 
-import java.util.concurrent.Callable;
 import java.io.IOException;
-import picocli.CommandLine.Parameters;
-import picocli.CommandLine.Mixin;
-import org.evenmatch.client.Client;
-import picocli.CommandLine.Option;
-import org.evenmatch.cli.output.Display;
-import org.evenmatch.base.Failure;
+import java.util.concurrent.Callable;
 import org.evenmatch.backup.BackupWriter;
+import org.evenmatch.base.Failure;
+import org.evenmatch.cli.output.Display;
+import org.evenmatch.client.Client;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
 @Command(
-    description = {"Copy one moment of the running cluster to a folder or a bucket.", "A later backup to the same place checks the files there, and copies only new ones."},
+    description = {
+      "Copy one moment of the running cluster to a folder or a bucket.",
+      "A later backup to the same place checks the files there, and copies only new ones."
+    },
     footer = {"%nExample:", "  evenmatch backup /mnt/backups/evenmatch"})
 final class BackupCommand implements Callable<Integer> {
-  @Parameters(paramLabel = "TARGET", converter = InputPaths.Checked.class,description = "A folder on this machine, or s3://BUCKET/PREFIX.")
+  @Parameters(
+      paramLabel = "TARGET",
+      converter = InputPaths.Checked.class,
+      description = "A folder on this machine, or s3://BUCKET/PREFIX.")
   private String target;
 
-  @Option(names = "--keep", paramLabel = "N", description = "Keep the latest N backups there, and delete older ones. Default: 2.")
+  @Option(
+      names = "--keep",
+      paramLabel = "N",
+      description = "Keep the latest N backups there, and delete older ones. Default: 2.")
   private int keep = 2;
 
-  @Option(names = "--verify", description = "Read a bucket's earlier files back too. A folder's always are.")
+  @Option(
+      names = "--verify",
+      description = "Read a bucket's earlier files back too. A folder's always are.")
   private boolean verify;
 
   @Mixin private BackupOptions options;
@@ -35,7 +47,12 @@ final class BackupCommand implements Callable<Integer> {
     try (Client client = connection.client()) {
       BackupWriter.Outcome done = BackupWriter.write(client, BackupOptions.place(target), settings);
       if (!done.repaired().isEmpty()) {
-        Display.warn("%s had %s, now copied again, such as %s".formatted(target, Display.count(done.repaired().size(), "missing or damaged file"), done.repaired().getFirst()));
+        Display.warn(
+            "%s had %s, now copied again, such as %s"
+                .formatted(
+                    target,
+                    Display.count(done.repaired().size(), "missing or damaged file"),
+                    done.repaired().getFirst()));
       }
       options.report(done.manifest(), "is in " + target, done.copiedFiles(), done.copiedBytes());
     }

@@ -1,6 +1,5 @@
 package org.evenmatch.cli;
 
-import org.evenmatch.cli.output.ResultFolder;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.charset.CharacterCodingException;
@@ -24,8 +23,8 @@ import org.evenmatch.base.Failure;
 import org.evenmatch.base.Json;
 import org.evenmatch.base.Parallel;
 import org.evenmatch.base.Waits;
-import org.evenmatch.cli.output.AtomicOutput;
 import org.evenmatch.cli.output.Display;
+import org.evenmatch.cli.output.ResultFolder;
 import org.evenmatch.embedded.Engine;
 import org.evenmatch.embedded.JobResult;
 import org.evenmatch.format.Format;
@@ -57,17 +56,20 @@ import picocli.CommandLine.Parameters;
 final class DedupeCommand implements Callable<Integer> {
   @Parameters(
       arity = "1..*",
-      paramLabel = "FILE",converter = InputPaths.Checked.class,
+      paramLabel = "FILE",
+      converter = InputPaths.Checked.class,
       description = "Each is a source named after it: north.mrc gives ids such as north:42.")
   private List<String> inputNames;
 
-private List<Path> files = List.of();
+  private List<Path> files = List.of();
 
   @Option(
       names = "--out",
       required = true,
       paramLabel = "DIR",
-      converter = InputPaths.Checked.class,description = "A new or empty folder, here or as s3://BUCKET/PREFIX.") private String out;
+      converter = InputPaths.Checked.class,
+      description = "A new or empty folder, here or as s3://BUCKET/PREFIX.")
+  private String out;
 
   @Option(
       names = "--job",
@@ -96,7 +98,7 @@ private List<Path> files = List.of();
   public Integer call() throws IOException {
     Thread.ofPlatform().daemon().start(new FutureTask<>(DedupeCommand::linkCompression));
     files = InputPaths.open(inputNames);
-List<Format> formats = new ArrayList<>();
+    List<Format> formats = new ArrayList<>();
     for (Path file : files) {
       if (!Files.isReadable(file)) {
         throw Failure.badInput(file + " is not a readable file");

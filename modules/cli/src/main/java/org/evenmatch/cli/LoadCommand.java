@@ -46,9 +46,12 @@ final class LoadCommand implements Callable<Integer> {
       index = "1..*",
       arity = "1..*",
       paramLabel = "FILE",
-      converter = InputPaths.Checked.class,description = "Files, folders or s3:// URLs. Later files and rows replace earlier ones. - is standard input.") private List<String> names;
+      converter = InputPaths.Checked.class,
+      description =
+          "Files, folders or s3:// URLs. Later files and rows replace earlier ones. - is standard input.")
+  private List<String> names;
 
-private List<Path> files = List.of();
+  private List<Path> files = List.of();
 
   @Option(names = "--source", paramLabel = "NAME", description = "Makes each id NAME:id.")
   private @Nullable String source;
@@ -94,7 +97,7 @@ private List<Path> files = List.of();
       throw Failure.badInput("give only one of --source, --source-per-file and --source-pattern");
     }
     files = InputPaths.open(names);
-if (sourcePerFile || sourcePattern != null) {
+    if (sourcePerFile || sourcePattern != null) {
       return loadSources(
           sourcePattern == null
               ? SourceFiles.perFile(files)

@@ -17,9 +17,12 @@ final class LocalPaths implements ITypeConverter<String> {
   /** Keeps the text, for an option to which a final slash matters. */
   @Override
   public String convert(String text) {
-    return requireNoUrl(text, "give a path on this machine, not a URL"); }
+    return requireNoUrl(text, "give a path on this machine, not a URL");
+  }
 
-static String requireNoUrl(String text, String advice) { if (URL.matcher(text).lookingAt()) { throw new TypeConversionException(advice);
+  static String requireNoUrl(String text, String advice) {
+    if (URL.matcher(text).lookingAt()) {
+      throw new TypeConversionException(advice);
     }
     return text;
   }

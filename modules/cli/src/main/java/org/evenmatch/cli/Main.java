@@ -59,8 +59,8 @@ public final class Main {
     COMMANDS.put("credentials", CredentialsCommand.class);
 
     COMMANDS.put("backup", BackupCommand.class);
-COMMANDS.put("restore", RestoreCommand.class);
-// Data sets.
+    COMMANDS.put("restore", RestoreCommand.class);
+    // Data sets.
     COMMANDS.put("load", LoadCommand.class);
     COMMANDS.put("delete", DeleteCommand.class);
     COMMANDS.put("undo", UndoCommand.class);

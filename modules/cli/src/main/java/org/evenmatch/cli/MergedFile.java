@@ -1,6 +1,5 @@
 package org.evenmatch.cli;
 
-import org.evenmatch.cli.output.ResultFolder;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -8,8 +7,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.evenmatch.base.Failure;
-import org.evenmatch.cli.output.AtomicOutput;
 import org.evenmatch.cli.output.Display;
+import org.evenmatch.cli.output.ResultFolder;
 import org.evenmatch.embedded.JobResult;
 import org.evenmatch.format.output.OutputFormat;
 import org.evenmatch.format.output.TableFormat;

@@ -1,6 +1,5 @@
 package org.evenmatch.cli;
 
-import org.evenmatch.format.input.InputFolders;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -26,6 +25,7 @@ import org.evenmatch.client.ApiCall;
 import org.evenmatch.client.UploadBody;
 import org.evenmatch.format.Format;
 import org.evenmatch.format.InputLimits;
+import org.evenmatch.format.input.InputFolders;
 import org.evenmatch.format.input.WatchedFile;
 import tools.jackson.databind.JsonNode;
 

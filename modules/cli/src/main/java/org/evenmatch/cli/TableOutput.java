@@ -1,8 +1,5 @@
 package org.evenmatch.cli;
 
-import org.evenmatch.storage.BucketUrl;
-import org.evenmatch.storage.BucketFolder;
-import org.evenmatch.storage.BucketStore;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -22,6 +19,9 @@ import org.evenmatch.client.Export;
 import org.evenmatch.format.Format;
 import org.evenmatch.format.output.OutputFormat;
 import org.evenmatch.format.output.TableFormat;
+import org.evenmatch.storage.BucketFolder;
+import org.evenmatch.storage.BucketStore;
+import org.evenmatch.storage.BucketUrl;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -83,8 +83,11 @@ final class TableOutput {
       export.writeTo(new StandardOutput());
       return;
     }
-    if (BucketUrl.isOne(out)) { upload(export, BucketUrl.parse(out)); return; }
-Path path = Path.of(out);
+    if (BucketUrl.isOne(out)) {
+      upload(export, BucketUrl.parse(out));
+      return;
+    }
+    Path path = Path.of(out);
     if (toFolder()) {
       try (AtomicOutput output = AtomicOutput.folder(path)) {
         int parts = export.writeInto(output.path());
@@ -99,22 +102,23 @@ Path path = Path.of(out);
   }
 
   private void upload(Export export, BucketUrl url) throws IOException {
-if (url.isFolder()) {
-  try (BucketFolder folder = new BucketFolder(new BucketStore(url, System.getenv()))) {
-    int parts = export.writeInto(folder::write);
-    folder.publish();
-    noteParts(parts);
+    if (url.isFolder()) {
+      try (BucketFolder folder = new BucketFolder(new BucketStore(url, System.getenv()))) {
+        int parts = export.writeInto(folder::write);
+        folder.publish();
+        noteParts(parts);
+      }
+    } else {
+      new BucketStore(url.root(), System.getenv())
+          .write(url.key(), object -> writeFile(export::writeTo, object, Path.of(url.key())));
+    }
   }
-} else {
-  new BucketStore(url.root(), System.getenv()).write(url.key(), object -> writeFile(export::writeTo, object, Path.of(url.key())));
-}
-}
 
-private void noteParts(int parts) {
-Display.note("Wrote " + parts + (parts == 1 ? " part" : " parts") + " into " + out);
-}
+  private void noteParts(int parts) {
+    Display.note("Wrote " + parts + (parts == 1 ? " part" : " parts") + " into " + out);
+  }
 
-/** Writes a table into a file that appears whole or not at all. */
+  /** Writes a table into a file that appears whole or not at all. */
   private static void save(Export export, Path path) throws IOException {
     try (AtomicOutput output = AtomicOutput.file(path)) {
       writeFile(export::writeTo, Files.newOutputStream(output.path()), path);
@@ -142,7 +146,10 @@ Display.note("Wrote " + parts + (parts == 1 ? " part" : " parts") + " into " + o
   }
 
   private boolean toFolder() {
-    return out != null && (BucketUrl.isOne(out) ? BucketUrl.parse(out).isFolder() : out.endsWith("/") || Files.isDirectory(Path.of(out)));
+    return out != null
+        && (BucketUrl.isOne(out)
+            ? BucketUrl.parse(out).isFolder()
+            : out.endsWith("/") || Files.isDirectory(Path.of(out)));
   }
 
   /** Reports the faults that {@code System.out} swallows. */

@@ -1,18 +1,19 @@
 package org.evenmatch.backup;
 
-import tools.jackson.core.JacksonException;
 import java.io.ByteArrayInputStream;
+import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.io.IOException;
-import org.jspecify.annotations.Nullable;
-import org.evenmatch.base.Json;
 import java.util.List;
-import java.util.zip.GZIPOutputStream;
-import java.util.zip.GZIPInputStream;
-import tools.jackson.databind.json.JsonMapper;
-import org.evenmatch.base.Failure;
 import java.util.Optional;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.GZIPOutputStream;
+import org.evenmatch.base.Failure;
+import org.evenmatch.base.Json;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.json.JsonMapper;
+
 /**
  * What one backup consists of. It is stored as gzipped JSON, whose checksum covers all of it.
  *
@@ -20,7 +21,14 @@ import java.util.Optional;
  * @param number rises with the moments of one cluster
  * @param format the version of {@code state}, which only nodes read
  */
-public record BackupManifest(int version, String cluster, long number, String time, int format, byte[] state, List<File> files) {
+public record BackupManifest(
+    int version,
+    String cluster,
+    long number,
+    String time,
+    int format,
+    byte[] state,
+    List<File> files) {
   static final int VERSION = 1;
 
   static final JsonMapper MAPPER = Json.builder().build();
@@ -46,7 +54,8 @@ public record BackupManifest(int version, String cluster, long number, String ti
       byte[] json = in.readAllBytes();
       int version = MAPPER.readValue(json, Head.class).version();
       if (version != VERSION) {
-        throw Failure.badInput("the backup has version " + version + ", which needs a later release of Evenmatch");
+        throw Failure.badInput(
+            "the backup has version " + version + ", which needs a later release of Evenmatch");
       }
       return Optional.of(MAPPER.readValue(json, BackupManifest.class));
     } catch (IOException | JacksonException _) {

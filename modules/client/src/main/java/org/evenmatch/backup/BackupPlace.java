@@ -1,19 +1,20 @@
 package org.evenmatch.backup;
 
-import org.evenmatch.storage.ObjectStore;
-import java.util.Map;
+import java.io.IOException;
 import java.io.InputStream;
+import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.evenmatch.files.FileNames;
-import java.nio.file.NoSuchFileException;
-import java.util.Locale;
-import java.util.HashMap;
-import java.util.Optional;
-import java.util.List;
+import org.evenmatch.storage.ObjectStore;
+
 /**
  * The keys of the backups in a store. Every key has its cluster's id in it, so no cluster can
  * replace or delete another's objects.
@@ -21,7 +22,8 @@ import java.util.List;
 record BackupPlace(ObjectStore store) {
   static final String MANIFESTS = "manifests/";
 
-  private static final Pattern MANIFEST = Pattern.compile(MANIFESTS + "([0-9]{1,18})-([^/]+)\\.json\\.gz");
+  private static final Pattern MANIFEST =
+      Pattern.compile(MANIFESTS + "([0-9]{1,18})-([^/]+)\\.json\\.gz");
 
   /** A manifest as its key describes it. */
   record Listed(long number, String cluster, ObjectStore.Entry object) {}

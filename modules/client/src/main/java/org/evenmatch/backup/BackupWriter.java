@@ -1,47 +1,51 @@
 package org.evenmatch.backup;
 
-import org.evenmatch.storage.ObjectStore;
-import org.evenmatch.client.ApiCall;
-import java.io.OutputStream;
-import java.util.concurrent.ConcurrentHashMap;
-import org.apache.commons.io.function.Uncheck;
-import org.apache.commons.io.function.IORunnable;
-import java.util.zip.CRC32C;
-import org.evenmatch.files.FileNames;
-import org.evenmatch.client.Client;
-import java.util.Optional;
-import org.evenmatch.base.Parallel;
-import java.util.Map;
-import java.io.InputStream;
-import java.util.ArrayList;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
-import java.util.Set;
-import java.util.concurrent.atomic.AtomicLong;
-import org.evenmatch.client.ReadHold;
-import org.jspecify.annotations.Nullable;
-import java.util.zip.CheckedInputStream;
+import java.util.ArrayList;
 import java.util.HashMap;
-import org.evenmatch.base.Failure;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedInputStream;
 import java.util.zip.CheckedOutputStream;
+import org.apache.commons.io.function.IORunnable;
+import org.apache.commons.io.function.Uncheck;
+import org.evenmatch.base.Failure;
+import org.evenmatch.base.Parallel;
+import org.evenmatch.client.ApiCall;
+import org.evenmatch.client.Client;
+import org.evenmatch.client.ReadHold;
+import org.evenmatch.files.FileNames;
+import org.evenmatch.storage.ObjectStore;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Makes one backup: it copies the files that the place lacks, writes the manifest, and then deletes
  * what no kept backup needs.
  *
- * <p>Several writers need no lock. A writer lists the place <em>before</em> it takes its moment, and
- * deletes only files of that listing. Such a file lived before the moment, so if the moment lacks
- * it, all later moments do too. Only a writer with an earlier moment can thus lose a file. That
- * writer then finds a later manifest, which has all that its own caller asked for, and withdraws.
+ * <p>Several writers need no lock. A writer lists the place <em>before</em> it takes its moment,
+ * and deletes only files of that listing. Such a file lived before the moment, so if the moment
+ * lacks it, all later moments do too. Only a writer with an earlier moment can thus lose a file.
+ * That writer then finds a later manifest, which has all that its own caller asked for, and
+ * withdraws.
  */
 public final class BackupWriter {
   /**
    * What a backup did.
    *
    * @param manifest the latest backup at the place, which may be that of a later writer
-   * @param repaired the files of earlier backups that were missing or damaged, and were copied again
+   * @param repaired the files of earlier backups that were missing or damaged, and were copied
+   *     again
    */
-  public record Outcome(BackupManifest manifest, long copiedFiles, long copiedBytes, List<String> repaired) {}
+  public record Outcome(
+      BackupManifest manifest, long copiedFiles, long copiedBytes, List<String> repaired) {}
 
   /**
    * How to make a backup.
@@ -53,7 +57,8 @@ public final class BackupWriter {
 
   private record Offered(String name, int size, List<String> nodes) {}
 
-  private record Moment(String backup, long number, String time, int format, byte[] state, List<Offered> files) {}
+  private record Moment(
+      String backup, long number, String time, int format, byte[] state, List<Offered> files) {}
 
   private final Client client;
   private final ObjectStore store;
@@ -73,7 +78,8 @@ public final class BackupWriter {
     cluster = client.cluster();
   }
 
-  public static Outcome write(Client client, ObjectStore store, Settings settings) throws IOException {
+  public static Outcome write(Client client, ObjectStore store, Settings settings)
+      throws IOException {
     return new BackupWriter(client, store, settings).run();
   }
 
@@ -81,13 +87,19 @@ public final class BackupWriter {
     List<BackupPlace.Listed> earlier = place.manifests();
     requireOwn(earlier);
     for (BackupPlace.Listed listed : earlier) {
-      place.read(listed).ifPresent(old -> old.files().forEach(file -> checked.putIfAbsent(file.name(), file)));
+      place
+          .read(listed)
+          .ifPresent(old -> old.files().forEach(file -> checked.putIfAbsent(file.name(), file)));
     }
     Map<String, ObjectStore.Entry> present = place.files(cluster);
-    List<IORunnable> leftovers = new ArrayList<>(store.unfinishedWrites(BackupPlace.filesOf(cluster)));
+    List<IORunnable> leftovers =
+        new ArrayList<>(store.unfinishedWrites(BackupPlace.filesOf(cluster)));
     leftovers.addAll(store.unfinishedWrites(BackupPlace.MANIFESTS));
 
-    Moment moment = client.call(ApiCall.post("backups"), answer -> BackupManifest.MAPPER.readValue(answer.body().readAllBytes(), Moment.class));
+    Moment moment =
+        client.call(
+            ApiCall.post("backups"),
+            answer -> BackupManifest.MAPPER.readValue(answer.body().readAllBytes(), Moment.class));
     String key = BackupPlace.manifestKey(cluster, moment.number());
     BackupManifest manifest;
     try (var _ = new ReadHold(client, "backups", moment.backup())) {
@@ -125,41 +137,68 @@ public final class BackupWriter {
   private void requireOwn(List<BackupPlace.Listed> manifests) {
     for (BackupPlace.Listed manifest : manifests) {
       if (!isOwn(manifest)) {
-        throw Failure.badInput("%s has the backups of cluster %s, and this is cluster %s; give each cluster, also a restored or recovered one, a place of its own".formatted(store, manifest.cluster(), cluster));
+        throw Failure.badInput(
+            "%s has the backups of cluster %s, and this is cluster %s; give each cluster, also a restored or recovered one, a place of its own"
+                .formatted(store, manifest.cluster(), cluster));
       }
     }
   }
 
   private void requireLater(Moment moment, List<BackupPlace.Listed> earlier) {
     if (!earlier.isEmpty() && earlier.getFirst().number() >= moment.number()) {
-      throw Failure.badInput(store + " has a backup from a later state than the cluster has now; restore that backup, or back up to another place");
+      throw Failure.badInput(
+          store
+              + " has a backup from a later state than the cluster has now; restore that backup, or back up to another place");
     }
   }
 
-  private Optional<BackupManifest> laterThan(Moment moment, List<BackupPlace.Listed> manifests) throws IOException {
-    return !manifests.isEmpty() && isOwn(manifests.getFirst()) && manifests.getFirst().number() > moment.number()
+  private Optional<BackupManifest> laterThan(Moment moment, List<BackupPlace.Listed> manifests)
+      throws IOException {
+    return !manifests.isEmpty()
+            && isOwn(manifests.getFirst())
+            && manifests.getFirst().number() > moment.number()
         ? place.read(manifests.getFirst())
         : Optional.empty();
   }
 
   private BackupManifest copyAll(Moment moment, Map<String, ObjectStore.Entry> present) {
     try {
-      List<BackupManifest.File> files = Parallel.compute(moment.files(), settings.parallel(), file -> Uncheck.get(() -> secure(moment, file, present.get(file.name()))));
-      return new BackupManifest(BackupManifest.VERSION, cluster, moment.number(), moment.time(), moment.format(), moment.state(), files);
+      List<BackupManifest.File> files =
+          Parallel.compute(
+              moment.files(),
+              settings.parallel(),
+              file -> Uncheck.get(() -> secure(moment, file, present.get(file.name()))));
+      return new BackupManifest(
+          BackupManifest.VERSION,
+          cluster,
+          moment.number(),
+          moment.time(),
+          moment.format(),
+          moment.state(),
+          files);
     } catch (Failure failure) {
       // The hold has lapsed, which a new backup cures.
-      throw failure.kind() == Failure.Kind.NOT_FOUND ? Failure.notNow(failure.getMessage() + "; run the backup again") : failure;
+      throw failure.kind() == Failure.Kind.NOT_FOUND
+          ? Failure.notNow(failure.getMessage() + "; run the backup again")
+          : failure;
     }
   }
 
-  private BackupManifest.File secure(Moment moment, Offered file, ObjectStore.@Nullable Entry there) throws IOException {
+  private BackupManifest.File secure(Moment moment, Offered file, ObjectStore.@Nullable Entry there)
+      throws IOException {
     BackupManifest.File known = checked.get(file.name());
     if (there != null && there.size() == file.size()) {
-      if (known != null && known.tag() != null && known.tag().equals(there.tag()) && !settings.verify()) {
+      if (known != null
+          && known.tag() != null
+          && known.tag().equals(there.tag())
+          && !settings.verify()) {
         return known;
       }
       // An interrupted backup's files are in no manifest.
-      long expected = known != null ? known.crc32c() : client.json(about(moment, file, "checksum")).required("crc32c").asLong();
+      long expected =
+          known != null
+              ? known.crc32c()
+              : client.json(about(moment, file, "checksum")).required("crc32c").asLong();
       if (hasChecksum(there, expected)) {
         return new BackupManifest.File(file.name(), file.size(), expected, there.tag());
       }
@@ -173,7 +212,8 @@ public final class BackupWriter {
   private boolean hasChecksum(ObjectStore.Entry object, long expected) {
     CRC32C checksum = new CRC32C();
     try (InputStream in = new CheckedInputStream(store.open(object), checksum)) {
-      return in.transferTo(OutputStream.nullOutputStream()) == object.size() && checksum.getValue() == expected;
+      return in.transferTo(OutputStream.nullOutputStream()) == object.size()
+          && checksum.getValue() == expected;
     } catch (IOException | Failure _) {
       // What cannot be read is written again.
       return false;
@@ -182,10 +222,18 @@ public final class BackupWriter {
 
   private BackupManifest.File copy(Moment moment, Offered file) throws IOException {
     CRC32C checksum = new CRC32C();
-    ObjectStore.Entry written = store.write(BackupPlace.filesOf(cluster) + FileNames.checked(file.name()),
-        out -> client.download(about(moment, file, "file"), file.nodes(), Client.Sink.of(new CheckedOutputStream(out, checksum))));
+    ObjectStore.Entry written =
+        store.write(
+            BackupPlace.filesOf(cluster) + FileNames.checked(file.name()),
+            out ->
+                client.download(
+                    about(moment, file, "file"),
+                    file.nodes(),
+                    Client.Sink.of(new CheckedOutputStream(out, checksum))));
     if (written.size() != file.size()) {
-      throw Failure.damaged("file %s has %d bytes at %s, and should have %d".formatted(file.name(), written.size(), store, file.size()));
+      throw Failure.damaged(
+          "file %s has %d bytes at %s, and should have %d"
+              .formatted(file.name(), written.size(), store, file.size()));
     }
     copiedFiles.incrementAndGet();
     copiedBytes.addAndGet(file.size());
@@ -197,23 +245,31 @@ public final class BackupWriter {
   }
 
   /** Manifests go before their files, so that every manifest that stays is whole. */
-  private void prune(List<BackupPlace.Listed> manifests, Map<String, ObjectStore.Entry> unneeded) throws IOException {
+  private void prune(List<BackupPlace.Listed> manifests, Map<String, ObjectStore.Entry> unneeded)
+      throws IOException {
     int kept = 0;
     for (BackupPlace.Listed listed : manifests) {
-      Optional<BackupManifest> manifest = kept < settings.keep() ? place.read(listed) : Optional.empty();
+      Optional<BackupManifest> manifest =
+          kept < settings.keep() ? place.read(listed) : Optional.empty();
       if (manifest.isPresent()) {
         kept++;
         manifest.get().files().forEach(file -> unneeded.remove(file.name()));
       } else if (kept == 0) {
-        throw Failure.notNow("the latest manifest at " + store + " cannot be read back; run the backup again");
+        throw Failure.notNow(
+            "the latest manifest at " + store + " cannot be read back; run the backup again");
       } else {
         store.delete(listed.object().key());
       }
     }
-    Parallel.run(unneeded.values().stream().<Runnable>map(file -> () -> Uncheck.run(() -> store.delete(file.key()))).toList(), settings.parallel());
+    Parallel.run(
+        unneeded.values().stream()
+            .<Runnable>map(file -> () -> Uncheck.run(() -> store.delete(file.key())))
+            .toList(),
+        settings.parallel());
   }
 
   private Outcome outcome(BackupManifest manifest) {
-    return new Outcome(manifest, copiedFiles.get(), copiedBytes.get(), repaired.stream().sorted().toList());
+    return new Outcome(
+        manifest, copiedFiles.get(), copiedBytes.get(), repaired.stream().sorted().toList());
   }
 }

@@ -1,8 +1,7 @@
 package org.evenmatch.client;
 
-import org.apache.commons.io.function.Uncheck;
-import java.io.OutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
@@ -10,6 +9,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.zip.CRC32C;
 import javax.net.ssl.SSLContext;
+import org.apache.commons.io.function.Uncheck;
 import org.evenmatch.base.Failure;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -44,10 +44,10 @@ public final class Client implements AutoCloseable {
   public interface Sink {
     void accept(byte[] bytes, int length);
 
-/** Writes to a stream, whose faults are then not taken for the network's. */
-static Sink of(OutputStream out) {
-  return (bytes, length) -> Uncheck.run(() -> out.write(bytes, 0, length));
-}
+    /** Writes to a stream, whose faults are then not taken for the network's. */
+    static Sink of(OutputStream out) {
+      return (bytes, length) -> Uncheck.run(() -> out.write(bytes, 0, length));
+    }
   }
 
   private interface Attempts<T> extends Reader<T> {
@@ -98,17 +98,17 @@ static Sink of(OutputStream out) {
   }
 
   /** The same, at one of these addresses if one answers. */
-public JsonNode json(ApiCall call, List<String> nodes) {
-  return call(call, nodes, ApiResponse::json);
-}
+  public JsonNode json(ApiCall call, List<String> nodes) {
+    return call(call, nodes, ApiResponse::json);
+  }
 
-/** The id of the cluster, which is the only one to take this client's calls. */
-public String cluster() {
-  json(ApiCall.get("position"));
-  return dialer.cluster();
-}
+  /** The id of the cluster, which is the only one to take this client's calls. */
+  public String cluster() {
+    json(ApiCall.get("position"));
+    return dialer.cluster();
+  }
 
-/** Drops a job. Fails as NOT_FOUND if there is none. */
+  /** Drops a job. Fails as NOT_FOUND if there is none. */
   public void dropJob(String job) {
     // A repeated DELETE takes 404 for an earlier attempt's success, so the job must be seen first.
     // A preview can be dropped too, but has no status.
@@ -118,9 +118,13 @@ public String cluster() {
     json(ApiCall.delete("jobs", job));
   }
 
-  public <T> T call(ApiCall call, Reader<T> reader) { return call(call, List.of(), reader); }
+  public <T> T call(ApiCall call, Reader<T> reader) {
+    return call(call, List.of(), reader);
+  }
 
-private <T> T call(ApiCall call, List<String> nodes, Reader<T> reader) { return repeat(nodes,
+  private <T> T call(ApiCall call, List<String> nodes, Reader<T> reader) {
+    return repeat(
+        nodes,
         new Attempts<T>() {
           @Override
           public ApiCall next() {

@@ -66,9 +66,11 @@ final class Dialer implements AutoCloseable {
     }
   }
 
-  String cluster() { return cluster; }
+  String cluster() {
+    return cluster;
+  }
 
-/** Sends a request that only the meant cluster takes, and learns from the answer. */
+  /** Sends a request that only the meant cluster takes, and learns from the answer. */
   ApiResponse exchange(NodeConnection connection, ApiCall call) throws IOException {
     ApiResponse response = connection.exchange(call, cluster);
     learn(connection.told());

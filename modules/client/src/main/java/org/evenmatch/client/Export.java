@@ -1,8 +1,6 @@
 package org.evenmatch.client;
 
-import org.evenmatch.storage.ObjectStore;
 import java.io.IOException;
-import org.apache.commons.io.function.IOBiConsumer;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -13,10 +11,12 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import org.apache.commons.io.function.IOBiConsumer;
 import org.evenmatch.base.Failure;
 import org.evenmatch.format.output.OutputFormat;
 import org.evenmatch.format.output.TableFormat;
 import org.evenmatch.format.whole.MarcFormat;
+import org.evenmatch.storage.ObjectStore;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -78,11 +78,16 @@ public final class Export {
 
   /** Writes one file for each part, and returns their number. */
   public int writeInto(Path folder) {
-return writeInto((name, content) -> { try (OutputStream out = Files.newOutputStream(folder.resolve(name))) { content.writeTo(out); } });
-}
+    return writeInto(
+        (name, content) -> {
+          try (OutputStream out = Files.newOutputStream(folder.resolve(name))) {
+            content.writeTo(out);
+          }
+        });
+  }
 
-/** The same for any place that takes named files. */
-public int writeInto(IOBiConsumer<String, ObjectStore.Content> folder) {
+  /** The same for any place that takes named files. */
+  public int writeInto(IOBiConsumer<String, ObjectStore.Content> folder) {
     forEachPart(
         (call, part, nodes) -> {
           String name = String.format(Locale.ROOT, "part-%05d%s", part, format.extension());
@@ -125,5 +130,4 @@ public int writeInto(IOBiConsumer<String, ObjectStore.Content> folder) {
       threads.shutdownNow();
     }
   }
-
 }

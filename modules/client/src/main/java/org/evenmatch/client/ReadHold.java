@@ -5,7 +5,9 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import org.evenmatch.base.Failure;
 
-/** Renews a reader's hold on a job, an export or a backup until it is closed, and then releases it. */
+/**
+ * Renews a reader's hold on a job, an export or a backup until it is closed, and then releases it.
+ */
 public final class ReadHold implements AutoCloseable {
   private static final Duration RENEWAL = Duration.ofSeconds(15);
 

@@ -1,29 +1,31 @@
 package org.evenmatch.storage;
 
-import software.amazon.awssdk.core.exception.SdkException;
-import org.jspecify.annotations.Nullable;
-import java.nio.ByteBuffer;
-import org.apache.commons.io.IOUtils;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
-import java.util.Objects;
-import java.nio.file.NoSuchFileException;
-import java.io.EOFException;
-import org.evenmatch.base.Failure;
-import software.amazon.awssdk.services.s3.S3Client;
+import java.nio.ByteBuffer;
 import java.nio.channels.NonWritableChannelException;
 import java.nio.channels.SeekableByteChannel;
+import java.nio.file.NoSuchFileException;
+import java.util.Objects;
+import org.apache.commons.io.IOUtils;
+import org.evenmatch.base.Failure;
+import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
 import software.amazon.awssdk.core.ResponseInputStream;
+import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.GetObjectRequest;
 import software.amazon.awssdk.services.s3.model.GetObjectResponse;
+
 /**
  * Reads one version of an object. Every request is pinned to the listed ETag, and every answer is
  * checked, so a read that goes on after a break or a seek never joins two versions.
  */
 final class BucketDownload implements SeekableByteChannel {
-  static final AwsRequestOverrideConfiguration UNENCODED = AwsRequestOverrideConfiguration.builder().putHeader("Accept-Encoding", "identity").build();
+  static final AwsRequestOverrideConfiguration UNENCODED =
+      AwsRequestOverrideConfiguration.builder().putHeader("Accept-Encoding", "identity").build();
 
   private static final int ATTEMPTS = 4;
 
@@ -75,8 +77,14 @@ final class BucketDownload implements SeekableByteChannel {
     if (object.tag() == null) {
       throw Failure.badInput(url + " has no ETag, so a change during the read would go unnoticed");
     }
-    GetObjectRequest request = GetObjectRequest.builder().bucket(url.bucket()).key(url.key()).ifMatch("\"" + object.tag() + "\"")
-        .range(position == 0 ? null : "bytes=" + position + "-").overrideConfiguration(UNENCODED).build();
+    GetObjectRequest request =
+        GetObjectRequest.builder()
+            .bucket(url.bucket())
+            .key(url.key())
+            .ifMatch("\"" + object.tag() + "\"")
+            .range(position == 0 ? null : "bytes=" + position + "-")
+            .overrideConfiguration(UNENCODED)
+            .build();
     ResponseInputStream<GetObjectResponse> in = BucketStore.call(url, () -> s3.getObject(request));
     answer = in;
     try {
@@ -93,9 +101,13 @@ final class BucketDownload implements SeekableByteChannel {
     String range = head.contentRange();
     long start = range == null ? 0 : position;
     // An object that was stored with an encoding comes as it was stored, and so has its length.
-    if (!Objects.equals(head.contentLength(), size() - start) || (range != null && !range.equals("bytes " + start + "-" + (size() - 1) + "/" + size()))) {
-      if (head.contentEncoding() != null || Objects.equals(BucketStore.tag(head.eTag()), object.tag())) {
-        throw Failure.badInput("%s: the store does not send the object's %d bytes as they are (length %s, range %s, encoding %s)".formatted(url, size(), head.contentLength(), range, head.contentEncoding()));
+    if (!Objects.equals(head.contentLength(), size() - start)
+        || (range != null && !range.equals("bytes " + start + "-" + (size() - 1) + "/" + size()))) {
+      if (head.contentEncoding() != null
+          || Objects.equals(BucketStore.tag(head.eTag()), object.tag())) {
+        throw Failure.badInput(
+            "%s: the store does not send the object's %d bytes as they are (length %s, range %s, encoding %s)"
+                .formatted(url, size(), head.contentLength(), range, head.contentEncoding()));
       }
     }
     if (!Objects.equals(BucketStore.tag(head.eTag()), object.tag())) {

@@ -1,24 +1,8 @@
 package org.evenmatch.storage;
 
-import java.util.ArrayList;
-import java.util.Iterator;
-import org.jspecify.annotations.Nullable;
-import java.nio.file.attribute.FileAttribute;
-import java.util.TreeMap;
-import java.util.List;
-import java.util.LinkedHashSet;
-import java.net.URI;
 import java.io.IOException;
-import java.util.stream.Stream;
-import java.nio.file.NoSuchFileException;
-import java.util.Map;
-import java.nio.file.Path;
+import java.net.URI;
 import java.nio.channels.SeekableByteChannel;
-import org.evenmatch.base.Failure;
-import java.util.Optional;
-import java.util.Set;
-import java.nio.file.attribute.BasicFileAttributes;
-import java.util.NavigableMap;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.AccessMode;
 import java.nio.file.CopyOption;
@@ -26,28 +10,65 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.FileStore;
 import java.nio.file.FileSystem;
 import java.nio.file.LinkOption;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.OpenOption;
+import java.nio.file.Path;
 import java.nio.file.ReadOnlyFileSystemException;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.FileAttribute;
 import java.nio.file.attribute.FileAttributeView;
 import java.nio.file.attribute.FileTime;
 import java.nio.file.spi.FileSystemProvider;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.evenmatch.base.Failure;
+import org.jspecify.annotations.Nullable;
+
 /**
- * Shows an object, or a folder of a bucket, as read-only files. So inputs from a bucket pass through
- * the same code as those from a disk. The objects are listed whole, once, before any is read.
+ * Shows an object, or a folder of a bucket, as read-only files. So inputs from a bucket pass
+ * through the same code as those from a disk. The objects are listed whole, once, before any is
+ * read.
  */
 public final class BucketFiles extends FileSystemProvider {
-  private record Attributes(String fileKey, boolean isDirectory, long size) implements BasicFileAttributes {
-    @Override public FileTime lastModifiedTime() { return FileTime.fromMillis(0); }
+  private record Attributes(String fileKey, boolean isDirectory, long size)
+      implements BasicFileAttributes {
+    @Override
+    public FileTime lastModifiedTime() {
+      return FileTime.fromMillis(0);
+    }
 
-    @Override public FileTime lastAccessTime() { return lastModifiedTime(); }
+    @Override
+    public FileTime lastAccessTime() {
+      return lastModifiedTime();
+    }
 
-    @Override public FileTime creationTime() { return lastModifiedTime(); }
+    @Override
+    public FileTime creationTime() {
+      return lastModifiedTime();
+    }
 
-    @Override public boolean isRegularFile() { return !isDirectory; }
+    @Override
+    public boolean isRegularFile() {
+      return !isDirectory;
+    }
 
-    @Override public boolean isSymbolicLink() { return false; }
+    @Override
+    public boolean isSymbolicLink() {
+      return false;
+    }
 
-    @Override public boolean isOther() { return false; }
+    @Override
+    public boolean isOther() {
+      return false;
+    }
   }
 
   private final BucketStore store;
@@ -60,7 +81,9 @@ public final class BucketFiles extends FileSystemProvider {
     this.store = store;
   }
 
-  /** The object of this key if it has content, or else the folder. The store is the whole bucket. */
+  /**
+   * The object of this key if it has content, or else the folder. The store is the whole bucket.
+   */
   public static Path open(BucketStore store, BucketUrl url) throws IOException {
     BucketFiles files = new BucketFiles(store);
     Optional<ObjectStore.Entry> named = url.isFolder() ? Optional.empty() : store.find(url.key());
@@ -78,7 +101,8 @@ public final class BucketFiles extends FileSystemProvider {
         files.objects.remove(name);
       }
     }
-    return new BucketPath(files.system, (url.bucket() + "/" + url.key()).replaceFirst("/\\z", ""), true);
+    return new BucketPath(
+        files.system, (url.bucket() + "/" + url.key()).replaceFirst("/\\z", ""), true);
   }
 
   /** The names in a folder. The character 0 follows the slash. */
@@ -96,7 +120,9 @@ public final class BucketFiles extends FileSystemProvider {
   }
 
   @Override
-  public SeekableByteChannel newByteChannel(Path path, Set<? extends OpenOption> options, FileAttribute<?>... attributes) throws IOException {
+  public SeekableByteChannel newByteChannel(
+      Path path, Set<? extends OpenOption> options, FileAttribute<?>... attributes)
+      throws IOException {
     ObjectStore.Entry object = objects.get(((BucketPath) path).text());
     if (object == null) {
       throw new NoSuchFileException(path.toString());
@@ -105,7 +131,8 @@ public final class BucketFiles extends FileSystemProvider {
   }
 
   @Override
-  public DirectoryStream<Path> newDirectoryStream(Path folder, DirectoryStream.Filter<? super Path> filter) throws IOException {
+  public DirectoryStream<Path> newDirectoryStream(
+      Path folder, DirectoryStream.Filter<? super Path> filter) throws IOException {
     String own = ((BucketPath) folder).text();
     Set<Path> children = new LinkedHashSet<>();
     for (String name : inside(own)) {
@@ -116,9 +143,13 @@ public final class BucketFiles extends FileSystemProvider {
       }
     }
     return new DirectoryStream<>() {
-      @Override public Iterator<Path> iterator() { return children.iterator(); }
+      @Override
+      public Iterator<Path> iterator() {
+        return children.iterator();
+      }
 
-      @Override public void close() {}
+      @Override
+      public void close() {}
     };
   }
 
@@ -131,35 +162,79 @@ public final class BucketFiles extends FileSystemProvider {
   }
 
   @Override
-  public <A extends BasicFileAttributes> A readAttributes(Path path, Class<A> type, LinkOption... options) throws IOException {
+  public <A extends BasicFileAttributes> A readAttributes(
+      Path path, Class<A> type, LinkOption... options) throws IOException {
     return type.cast(attributes(path));
   }
 
-  @Override public Map<String, Object> readAttributes(Path path, String names, LinkOption... options) { throw new UnsupportedOperationException(); }
+  @Override
+  public Map<String, Object> readAttributes(Path path, String names, LinkOption... options) {
+    throw new UnsupportedOperationException();
+  }
 
-  @Override public <V extends FileAttributeView> @Nullable V getFileAttributeView(Path path, Class<V> type, LinkOption... options) { return null; }
+  @Override
+  public <V extends FileAttributeView> @Nullable V getFileAttributeView(
+      Path path, Class<V> type, LinkOption... options) {
+    return null;
+  }
 
-  @Override public String getScheme() { return "s3"; }
+  @Override
+  public String getScheme() {
+    return "s3";
+  }
 
-  @Override public boolean isSameFile(Path one, Path other) { return one.equals(other); }
+  @Override
+  public boolean isSameFile(Path one, Path other) {
+    return one.equals(other);
+  }
 
-  @Override public boolean isHidden(Path path) { return false; }
+  @Override
+  public boolean isHidden(Path path) {
+    return false;
+  }
 
-  @Override public FileSystem newFileSystem(URI uri, Map<String, ?> settings) { throw new UnsupportedOperationException(); }
+  @Override
+  public FileSystem newFileSystem(URI uri, Map<String, ?> settings) {
+    throw new UnsupportedOperationException();
+  }
 
-  @Override public FileSystem getFileSystem(URI uri) { return system; }
+  @Override
+  public FileSystem getFileSystem(URI uri) {
+    return system;
+  }
 
-  @Override public Path getPath(URI uri) { throw new UnsupportedOperationException(); }
+  @Override
+  public Path getPath(URI uri) {
+    throw new UnsupportedOperationException();
+  }
 
-  @Override public FileStore getFileStore(Path path) { throw new UnsupportedOperationException(); }
+  @Override
+  public FileStore getFileStore(Path path) {
+    throw new UnsupportedOperationException();
+  }
 
-  @Override public void createDirectory(Path folder, FileAttribute<?>... attributes) { throw new ReadOnlyFileSystemException(); }
+  @Override
+  public void createDirectory(Path folder, FileAttribute<?>... attributes) {
+    throw new ReadOnlyFileSystemException();
+  }
 
-  @Override public void delete(Path path) { throw new ReadOnlyFileSystemException(); }
+  @Override
+  public void delete(Path path) {
+    throw new ReadOnlyFileSystemException();
+  }
 
-  @Override public void copy(Path from, Path to, CopyOption... options) { throw new ReadOnlyFileSystemException(); }
+  @Override
+  public void copy(Path from, Path to, CopyOption... options) {
+    throw new ReadOnlyFileSystemException();
+  }
 
-  @Override public void move(Path from, Path to, CopyOption... options) { throw new ReadOnlyFileSystemException(); }
+  @Override
+  public void move(Path from, Path to, CopyOption... options) {
+    throw new ReadOnlyFileSystemException();
+  }
 
-  @Override public void setAttribute(Path path, String name, Object value, LinkOption... options) { throw new ReadOnlyFileSystemException(); }
+  @Override
+  public void setAttribute(Path path, String name, Object value, LinkOption... options) {
+    throw new ReadOnlyFileSystemException();
+  }
 }

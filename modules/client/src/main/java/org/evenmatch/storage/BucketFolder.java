@@ -1,11 +1,12 @@
 package org.evenmatch.storage;
 
-import org.evenmatch.base.Failure;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.Queue;
 import java.io.IOException;
-import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import org.evenmatch.base.Failure;
+
 /**
  * A new folder of results in a bucket. A bucket cannot rename a folder, so this one holds the mark
  * {@code _temporary} until it is complete. A failure deletes what was written.

@@ -1,22 +1,23 @@
 package org.evenmatch.storage;
 
-import org.eclipse.jetty.io.Content;
-import java.util.ArrayList;
-import org.jspecify.annotations.Nullable;
-import java.util.function.Supplier;
-import java.util.List;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
-import java.util.Objects;
-import org.apache.commons.io.function.IORunnable;
+import java.nio.channels.SeekableByteChannel;
 import java.nio.file.NoSuchFileException;
-import java.util.Map;
-import org.evenmatch.base.Failure;
-import java.util.Set;
-import java.util.Optional;
-import org.apache.commons.io.output.CloseShieldOutputStream;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.apache.commons.io.function.IORunnable;
+import org.apache.commons.io.output.CloseShieldOutputStream;
+import org.eclipse.jetty.io.Content;
+import org.evenmatch.base.Failure;
+import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.EncodingType;
@@ -24,10 +25,9 @@ import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
-import software.amazon.awssdk.services.s3.model.NoSuchUploadException;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.services.s3.model.S3Object;
-import java.nio.channels.SeekableByteChannel;
+
 /** The objects in a folder of an S3 bucket. What a retry may cure fails as NOT_NOW. */
 public final class BucketStore implements ObjectStore {
   private final S3Client s3;
@@ -41,7 +41,8 @@ public final class BucketStore implements ObjectStore {
     try {
       s3 = new BucketSettings(environment).client();
     } catch (SdkException | IllegalArgumentException | IllegalStateException e) {
-      throw new Failure(Failure.Kind.BAD_INPUT, "the AWS settings are faulty: " + e.getMessage(), e);
+      throw new Failure(
+          Failure.Kind.BAD_INPUT, "the AWS settings are faulty: " + e.getMessage(), e);
     }
     bucket = folder.bucket();
     prefix = folder.asFolder();
@@ -50,14 +51,20 @@ public final class BucketStore implements ObjectStore {
   @Override
   public List<Entry> list(String folder) throws IOException {
     List<Entry> found = new ArrayList<>();
-    ListObjectsV2Request.Builder request = ListObjectsV2Request.builder().bucket(bucket).prefix(prefix + folder).encodingType(EncodingType.URL);
+    ListObjectsV2Request.Builder request =
+        ListObjectsV2Request.builder()
+            .bucket(bucket)
+            .prefix(prefix + folder)
+            .encodingType(EncodingType.URL);
     Set<String> tokens = new HashSet<>(Set.of(""));
     while (true) {
       ListObjectsV2Response page = call(folder, () -> s3.listObjectsV2(request.build()));
       for (S3Object object : page.contents()) {
         boolean marksFolder = object.key().endsWith("/") && object.size() == 0;
         if (!marksFolder && object.key().startsWith(prefix + folder)) {
-          found.add(new Entry(object.key().substring(prefix.length()), object.size(), tag(object.eTag())));
+          found.add(
+              new Entry(
+                  object.key().substring(prefix.length()), object.size(), tag(object.eTag())));
         }
       }
       if (Boolean.FALSE.equals(page.isTruncated())) {
@@ -73,7 +80,15 @@ public final class BucketStore implements ObjectStore {
   /** The object of just this key. It needs no right to list. */
   Optional<Entry> find(String key) throws IOException {
     try {
-      HeadObjectResponse head = call(key, () -> s3.headObject(r -> r.bucket(bucket).key(prefix + key).overrideConfiguration(BucketDownload.UNENCODED)));
+      HeadObjectResponse head =
+          call(
+              key,
+              () ->
+                  s3.headObject(
+                      r ->
+                          r.bucket(bucket)
+                              .key(prefix + key)
+                              .overrideConfiguration(BucketDownload.UNENCODED)));
       if (head.contentLength() == null) {
         throw Failure.badInput(url(key) + ": the store does not tell the object's size");
       }
@@ -108,9 +123,20 @@ public final class BucketStore implements ObjectStore {
 
   @Override
   public List<IORunnable> unfinishedWrites(String folder) throws IOException {
-    return call(folder, () -> s3.listMultipartUploadsPaginator(r -> r.bucket(bucket).prefix(prefix + folder)).uploads().stream()
-        .filter(upload -> upload.key().startsWith(prefix + folder))
-        .<IORunnable>map(upload -> () -> BucketUpload.abort(s3, new BucketUrl(bucket, upload.key()), upload.uploadId())).toList());
+    return call(
+        folder,
+        () ->
+            s3
+                .listMultipartUploadsPaginator(r -> r.bucket(bucket).prefix(prefix + folder))
+                .uploads()
+                .stream()
+                .filter(upload -> upload.key().startsWith(prefix + folder))
+                .<IORunnable>map(
+                    upload ->
+                        () ->
+                            BucketUpload.abort(
+                                s3, new BucketUrl(bucket, upload.key()), upload.uploadId()))
+                .toList());
   }
 
   @Override
@@ -135,10 +161,22 @@ public final class BucketStore implements ObjectStore {
         throw BucketDownload.changed(url);
       }
       String code = Objects.requireNonNullElse(e.awsErrorDetails().errorCode(), "");
-      boolean passing = status >= 500 || status == 408 || status == 429 || Set.of("RequestTimeout", "BadDigest", "NoSuchUpload").contains(code);
-      throw new Failure(passing ? Failure.Kind.NOT_NOW : Failure.Kind.BAD_INPUT,
-          "%s: the store answers %d %s %s".formatted(url, status, code, Objects.requireNonNullElse(e.awsErrorDetails().errorMessage(), "")).strip()
-          + (status == 403 ? " (check the keys and their rights)" : ""), e);
+      boolean passing =
+          status >= 500
+              || status == 408
+              || status == 429
+              || Set.of("RequestTimeout", "BadDigest", "NoSuchUpload").contains(code);
+      throw new Failure(
+          passing ? Failure.Kind.NOT_NOW : Failure.Kind.BAD_INPUT,
+          "%s: the store answers %d %s %s"
+                  .formatted(
+                      url,
+                      status,
+                      code,
+                      Objects.requireNonNullElse(e.awsErrorDetails().errorMessage(), ""))
+                  .strip()
+              + (status == 403 ? " (check the keys and their rights)" : ""),
+          e);
     } catch (SdkException | UncheckedIOException e) {
       throw new Failure(Failure.Kind.NOT_NOW, url + ": " + e.getMessage(), e);
     }

@@ -1,20 +1,23 @@
 package org.evenmatch.storage;
 
-import java.io.UncheckedIOException;
-import java.util.ArrayList;
-import software.amazon.awssdk.core.exception.SdkException;
-import org.jspecify.annotations.Nullable;
-import java.io.OutputStream;
 import java.io.ByteArrayInputStream;
-import java.util.List;
-import software.amazon.awssdk.services.s3.S3Client;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
 import software.amazon.awssdk.utils.Md5Utils;
-/** Streams an object of any size through one part's memory. Only {@link #finish} makes it appear. */
+
+/**
+ * Streams an object of any size through one part's memory. Only {@link #finish} makes it appear.
+ */
 final class BucketUpload extends OutputStream {
   private static final int FIRST_PART_BYTES = 8 << 20;
 
@@ -73,21 +76,50 @@ final class BucketUpload extends OutputStream {
   @Nullable String finish() throws IOException {
     if (multipart == null) {
       String md5 = Md5Utils.md5AsBase64(content());
-      return BucketStore.call(url, () -> s3.putObject(r -> r.bucket(url.bucket()).key(url.key()).contentMD5(md5), body())).eTag();
+      return BucketStore.call(
+              url,
+              () ->
+                  s3.putObject(r -> r.bucket(url.bucket()).key(url.key()).contentMD5(md5), body()))
+          .eTag();
     }
     sendPart();
-    String tag = BucketStore.call(url, () -> s3.completeMultipartUpload(r -> r.bucket(url.bucket()).key(url.key()).uploadId(multipart).multipartUpload(all -> all.parts(parts)))).eTag();
+    String tag =
+        BucketStore.call(
+                url,
+                () ->
+                    s3.completeMultipartUpload(
+                        r ->
+                            r.bucket(url.bucket())
+                                .key(url.key())
+                                .uploadId(multipart)
+                                .multipartUpload(all -> all.parts(parts))))
+            .eTag();
     multipart = null;
     return tag;
   }
 
   private void sendPart() throws IOException {
     if (multipart == null) {
-      multipart = BucketStore.call(url, () -> s3.createMultipartUpload(r -> r.bucket(url.bucket()).key(url.key()))).uploadId();
+      multipart =
+          BucketStore.call(
+                  url, () -> s3.createMultipartUpload(r -> r.bucket(url.bucket()).key(url.key())))
+              .uploadId();
     }
     int number = parts.size() + 1;
     String md5 = Md5Utils.md5AsBase64(content());
-    String tag = BucketStore.call(url, () -> s3.uploadPart(r -> r.bucket(url.bucket()).key(url.key()).uploadId(multipart).partNumber(number).contentMD5(md5), body())).eTag();
+    String tag =
+        BucketStore.call(
+                url,
+                () ->
+                    s3.uploadPart(
+                        r ->
+                            r.bucket(url.bucket())
+                                .key(url.key())
+                                .uploadId(multipart)
+                                .partNumber(number)
+                                .contentMD5(md5),
+                        body()))
+            .eTag();
     parts.add(CompletedPart.builder().partNumber(number).eTag(tag).build());
     filled = 0;
   }

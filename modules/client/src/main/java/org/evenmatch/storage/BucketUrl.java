@@ -1,10 +1,11 @@
 package org.evenmatch.storage;
 
-import org.evenmatch.base.Failure;
-import java.util.Objects;
-import java.util.regex.Pattern;
 import java.net.URL;
+import java.util.Objects;
 import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.evenmatch.base.Failure;
+
 /** {@code s3://BUCKET/KEY}. The key is taken as it is written, with no percent-decoding. */
 public record BucketUrl(String bucket, String key) {
   static final String SCHEME = "s3://";

@@ -1,26 +1,27 @@
 package org.evenmatch.storage;
 
-import java.util.UUID;
-import java.nio.file.Files;
-import java.io.InputStream;
-import java.util.ArrayList;
 import java.io.IOException;
+import java.io.InputStream;
+import java.nio.channels.FileChannel;
+import java.nio.file.FileVisitOption;
+import java.nio.file.FileVisitResult;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.SimpleFileVisitor;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import org.apache.commons.io.function.IORunnable;
+import java.util.UUID;
 import java.util.regex.Pattern;
-import java.nio.file.FileVisitOption;
-import java.nio.file.NoSuchFileException;
-import org.eclipse.jetty.io.Content;
-import java.nio.channels.FileChannel;
-import org.evenmatch.base.SyncedFiles;
-import org.evenmatch.base.Failure;
-import java.nio.file.attribute.BasicFileAttributes;
-import java.util.List;
-import java.nio.file.Path;
+import org.apache.commons.io.function.IORunnable;
 import org.apache.commons.io.output.CloseShieldOutputStream;
-import java.nio.file.SimpleFileVisitor;
-import java.nio.file.FileVisitResult;
+import org.eclipse.jetty.io.Content;
+import org.evenmatch.base.Failure;
+import org.evenmatch.base.SyncedFiles;
+
 /** Objects as files that only their owner can read. Each is synced and then given its name. */
 public record FolderStore(Path root) implements ObjectStore {
   private static final Pattern DRAFT = Pattern.compile("\\.evenmatch-.*\\.incomplete");
@@ -78,7 +79,10 @@ public record FolderStore(Path root) implements ObjectStore {
       throw Failure.badInput(root + " is not a folder");
     }
     List<Entry> found = new ArrayList<>();
-    Files.walkFileTree(root.resolve(folder), Set.of(FileVisitOption.FOLLOW_LINKS), Integer.MAX_VALUE,
+    Files.walkFileTree(
+        root.resolve(folder),
+        Set.of(FileVisitOption.FOLLOW_LINKS),
+        Integer.MAX_VALUE,
         new SimpleFileVisitor<>() {
           @Override
           public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) {
@@ -91,7 +95,9 @@ public record FolderStore(Path root) implements ObjectStore {
           // Another writer may rename or delete a file during the walk.
           @Override
           public FileVisitResult visitFileFailed(Path file, IOException e) throws IOException {
-            return e instanceof NoSuchFileException ? FileVisitResult.CONTINUE : super.visitFileFailed(file, e);
+            return e instanceof NoSuchFileException
+                ? FileVisitResult.CONTINUE
+                : super.visitFileFailed(file, e);
           }
         });
     return found;

@@ -1,11 +1,12 @@
 package org.evenmatch.storage;
 
-import java.util.List;
+import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.io.IOException;
-import org.jspecify.annotations.Nullable;
+import java.util.List;
 import org.apache.commons.io.function.IORunnable;
+import org.jspecify.annotations.Nullable;
+
 /**
  * A place that keeps objects under keys, such as a folder or a bucket. A key's parts are separated
  * by slashes. An object appears whole or not at all. Several threads may share a store.

@@ -191,7 +191,11 @@ final class GroupBootstrap {
     }
 
     Ancestry ancestry = members.ancestry().child(quorum.best().end(), starter.generation(), forced);
-    starter.start(folder.hello(), quorum.successors(), quorum.reports(), begin(latest, ancestry, quorum.restored()));
+    starter.start(
+        folder.hello(),
+        quorum.successors(),
+        quorum.reports(),
+        begin(latest, ancestry, quorum.restored()));
     witnesses.clear();
     roll = Optional.empty();
     return Arrays.equals(latest, logged) ? Outcome.FROM_LOG : Outcome.FROM_CHECKPOINT;
@@ -242,7 +246,9 @@ final class GroupBootstrap {
   private static byte[] begin(byte[] encoded, Ancestry ancestry, boolean restored) {
     ClusterState state = Wire.decode(encoded, ClusterState.class);
     state.resume(ancestry, Instant.now().getEpochSecond());
-    if (restored) { state.backups().noteGoingBack(); }
-return Wire.compress(state);
+    if (restored) {
+      state.backups().noteGoingBack();
+    }
+    return Wire.compress(state);
   }
 }

@@ -1,9 +1,9 @@
 package org.evenmatch.consensus;
 
-import java.util.Collection;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.Locale;
 import org.apache.commons.io.output.CountingOutputStream;
 import org.evenmatch.base.Wire;
@@ -104,8 +104,7 @@ public final class StateLimit {
   }
 
   /** The most that the state of a cluster with these members may take. */
-public static long bytesFor(Collection<Member> members) {
-    return Math.max(
-        LEAST_BYTES, MemoryPlan.outsideBudget(Member.smallestHeap(members)));
+  public static long bytesFor(Collection<Member> members) {
+    return Math.max(LEAST_BYTES, MemoryPlan.outsideBudget(Member.smallestHeap(members)));
   }
 }

@@ -1,9 +1,10 @@
 package org.evenmatch.metadata;
 
-import org.evenmatch.files.FileRef;
-import org.evenmatch.base.Wire;
-import org.evenmatch.base.Failure;
 import java.util.List;
+import org.evenmatch.base.Failure;
+import org.evenmatch.base.Wire;
+import org.evenmatch.files.FileRef;
+
 /**
  * The commands by which a backup keeps the files of its moment while they are copied. A backup
  * refers to the files as a {@link Reference} does, and lapses as a {@linkplain ReaderTable reader}

@@ -1,7 +1,8 @@
 package org.evenmatch.metadata;
 
-import org.jspecify.annotations.Nullable;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import org.jspecify.annotations.Nullable;
+
 /** What a cluster knows of its backups and restores. A restore leaves this table in place. */
 public final class BackupTable {
   /** Asks whether the cluster goes on from an earlier state, by a restore or a recovery. */

@@ -1,20 +1,28 @@
 package org.evenmatch.metadata;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonValue;
 import java.util.Objects;
 import java.util.stream.Stream;
 
-import com.fasterxml.jackson.annotation.JsonValue;
 /** Everything that the voters agree on. A snapshot is its tables, encoded by {@code Wire}. */
 public final class ClusterState {
-  record Tables(MemberTable members, FileTable files, DatasetTable datasets, RunTable runs, RequestTable requests, CredentialTable credentials, BackupTable backups) {
+  record Tables(
+      MemberTable members,
+      FileTable files,
+      DatasetTable datasets,
+      RunTable runs,
+      RequestTable requests,
+      CredentialTable credentials,
+      BackupTable backups) {
     Tables {
-    if (Stream.of(members, files, datasets, runs).anyMatch(Objects::isNull)) {
-      throw new IllegalArgumentException("a table is missing");
-    }
-    requests = Objects.requireNonNullElseGet(requests, () -> OldKeyHistories.migrate(datasets, runs));
-    credentials = Objects.requireNonNullElseGet(credentials, CredentialTable::new);
-    backups = Objects.requireNonNullElseGet(backups, BackupTable::new);
+      if (Stream.of(members, files, datasets, runs).anyMatch(Objects::isNull)) {
+        throw new IllegalArgumentException("a table is missing");
+      }
+      requests =
+          Objects.requireNonNullElseGet(requests, () -> OldKeyHistories.migrate(datasets, runs));
+      credentials = Objects.requireNonNullElseGet(credentials, CredentialTable::new);
+      backups = Objects.requireNonNullElseGet(backups, BackupTable::new);
     }
   }
 
@@ -26,32 +34,32 @@ public final class ClusterState {
   }
 
   public MemberTable members() {
- return tables.members;
-}
+    return tables.members;
+  }
 
   public FileTable files() {
- return tables.files;
-}
+    return tables.files;
+  }
 
   public DatasetTable datasets() {
- return tables.datasets;
-}
+    return tables.datasets;
+  }
 
   public RunTable runs() {
- return tables.runs;
-}
+    return tables.runs;
+  }
 
   public RequestTable requests() {
- return tables.requests;
-}
+    return tables.requests;
+  }
 
   public CredentialTable credentials() {
- return tables.credentials;
-}
+    return tables.credentials;
+  }
 
   public BackupTable backups() {
- return tables.backups;
-}
+    return tables.backups;
+  }
 
   /** The state of a new cluster that is to survive the loss of so many machines. */
   public static ClusterState tolerating(int machines) {
@@ -74,7 +82,7 @@ public final class ClusterState {
     boolean forced = ancestry.forced() != members().ancestry().forced();
     boolean undoable = forced || recoveryMayBeUndone();
     if (forced) {
-backups().noteGoingBack();
+      backups().noteGoingBack();
       runs().skipTo(ancestry.forced() / Ancestry.FORCED_STEP);
     }
     runs().skipNumbersTo(epochSecond);
@@ -84,22 +92,33 @@ backups().noteGoingBack();
   }
 
   /** Goes on with a backup's tables, but for those that describe this cluster itself. */
-void takeOver(ClusterState backup, boolean withCredentials) {
-  tables = new Tables(members(), backup.files(), backup.datasets(), backup.runs(), backup.requests(), withCredentials ? backup.credentials() : credentials(), backups());
-}
+  void takeOver(ClusterState backup, boolean withCredentials) {
+    tables =
+        new Tables(
+            members(),
+            backup.files(),
+            backup.datasets(),
+            backup.runs(),
+            backup.requests(),
+            withCredentials ? backup.credentials() : credentials(),
+            backups());
+  }
 
-/** Gives up the ids and positions that any history may have used before a second. */
-void skipTo(long epochSecond) {
-  runs().skipNumbersTo(epochSecond);
-  datasets().skipPositionsTo(epochSecond);
-}
+  /** Gives up the ids and positions that any history may have used before a second. */
+  void skipTo(long epochSecond) {
+    runs().skipNumbersTo(epochSecond);
+    datasets().skipPositionsTo(epochSecond);
+  }
 
-/** A second whose ids and positions are above all of this state's, whatever the clocks said. */
-long unusedSecond() {
-  return 1 + Math.max(runs().nextNumber() / RunTable.RUNS_PER_SECOND, datasets().sequence() / DatasetTable.CHANGES_PER_SECOND);
-}
+  /** A second whose ids and positions are above all of this state's, whatever the clocks said. */
+  long unusedSecond() {
+    return 1
+        + Math.max(
+            runs().nextNumber() / RunTable.RUNS_PER_SECOND,
+            datasets().sequence() / DatasetTable.CHANGES_PER_SECOND);
+  }
 
-/**
+  /**
    * Whether users have changed nothing since a forced start. The operator may then still go back to
    * a log that it superseded, so nothing is compacted, checkpointed or deleted.
    */
@@ -113,11 +132,14 @@ long unusedSecond() {
   }
 
   public static ClusterState empty() {
-    return new ClusterState(new Tables(new MemberTable(),
-        new FileTable(),
-        new DatasetTable(),
-        new RunTable(),
-        new RequestTable(),
-        new CredentialTable(), new BackupTable()));
+    return new ClusterState(
+        new Tables(
+            new MemberTable(),
+            new FileTable(),
+            new DatasetTable(),
+            new RunTable(),
+            new RequestTable(),
+            new CredentialTable(),
+            new BackupTable()));
   }
 }

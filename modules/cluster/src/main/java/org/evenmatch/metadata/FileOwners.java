@@ -1,13 +1,13 @@
 package org.evenmatch.metadata;
 
-import java.util.stream.Stream;
-import java.util.List;
-import java.util.Collections;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import java.util.Collections;
+import java.util.List;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.evenmatch.files.FileNames;
 
 /**
@@ -78,13 +78,15 @@ final class FileOwners {
   }
 
   /** Closes the owners of another history, but for those that are open here. */
-void closeThoseOf(FileOwners other) {
-  horizon = Collections.max(List.of(horizon, other.horizon));
-  other.latestRuns.forEach((kind, number) -> latestRuns.merge(kind, number, Math::max));
-  Stream.concat(other.closed.stream(), other.open.stream()).filter(owner -> !isOpen(owner)).forEach(this::close);
-}
+  void closeThoseOf(FileOwners other) {
+    horizon = Collections.max(List.of(horizon, other.horizon));
+    other.latestRuns.forEach((kind, number) -> latestRuns.merge(kind, number, Math::max));
+    Stream.concat(other.closed.stream(), other.open.stream())
+        .filter(owner -> !isOpen(owner))
+        .forEach(this::close);
+  }
 
-boolean anyOpen() {
+  boolean anyOpen() {
     return !open.isEmpty();
   }
 }

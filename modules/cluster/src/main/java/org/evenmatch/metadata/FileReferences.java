@@ -52,19 +52,28 @@ final class FileReferences {
   }
 
   /** The keepers whose ids start with a prefix. */
-List<String> keepers(String prefix) {
-  return byKeeper.tailMap(prefix).keySet().stream().takeWhile(keeper -> keeper.startsWith(prefix)).toList();
-}
+  List<String> keepers(String prefix) {
+    return byKeeper.tailMap(prefix).keySet().stream()
+        .takeWhile(keeper -> keeper.startsWith(prefix))
+        .toList();
+  }
 
-/** The files that would go if these keepers did. */
-Set<String> keptOnlyBy(List<String> keepers) {
-  Map<String, Integer> counts = new HashMap<>();
-  keepers.stream().flatMap(keeper -> of(keeper).stream()).filter(orphans::contains).forEach(name -> counts.merge(name, 1, Integer::sum));
-  counts.entrySet().removeIf(file -> file.getValue() < Objects.requireNonNull(referenced.get(file.getKey())).keepers);
-  return counts.keySet();
-}
+  /** The files that would go if these keepers did. */
+  Set<String> keptOnlyBy(List<String> keepers) {
+    Map<String, Integer> counts = new HashMap<>();
+    keepers.stream()
+        .flatMap(keeper -> of(keeper).stream())
+        .filter(orphans::contains)
+        .forEach(name -> counts.merge(name, 1, Integer::sum));
+    counts
+        .entrySet()
+        .removeIf(
+            file ->
+                file.getValue() < Objects.requireNonNull(referenced.get(file.getKey())).keepers);
+    return counts.keySet();
+  }
 
-/** Takes files that their writer gives up, and returns those that must stay. */
+  /** Takes files that their writer gives up, and returns those that must stay. */
   Set<String> releaseWriter(List<String> names) {
     Set<String> staying =
         names.stream().filter(referenced::containsKey).collect(Collectors.toSet());

@@ -1,6 +1,5 @@
 package org.evenmatch.metadata;
 
-import java.util.function.Predicate;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
@@ -14,6 +13,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.files.FileNames;
@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 public final class FileTable {
   private final FileOwners owners;
   private FileLocations locations;
-private FileRetention retention;
+  private FileRetention retention;
 
   @JsonProperty private final FileReferences references;
   @JsonProperty private final NamedReferences named;
@@ -201,47 +201,65 @@ private FileRetention retention;
   }
 
   /**
- * Has the keeper {@code prefix + id} refer to all files of closed owners too, and returns those. It
- * leaves out what only keepers with this prefix keep, or overlapping holds would never free it.
- */
-List<FileRef> holdAll(String prefix, String id) {
-  Set<String> unneeded = references.keptOnlyBy(references.keepers(prefix));
-  List<String> names = live.keySet().stream().filter(this::isClosed).flatMap(owner -> namesOf(owner).stream()).filter(name -> !unneeded.contains(name)).sorted().toList();
-  String keeper = prefix + id;
-  var _ = references.replace(Map.of(keeper, Stream.concat(references.of(keeper).stream(), names.stream()).toList()));
-  return names.stream().map(name -> find(name).orElseThrow()).toList();
-}
-
-/** Ends some of the {@linkplain #holdAll holds}. */
-void releaseHolds(String prefix, Predicate<String> ended) {
-  references.keepers(prefix).stream().filter(ended).forEach(keeper -> references.replace(Map.of(keeper, List.of())).forEach(this::remove));
-}
-
-/** Lets a file of a backup live, although its owner is closed. */
-void revive(FileRef file) {
-  if (holders(file.name()).isEmpty()) {
-    add(locations.admit(file));
+   * Has the keeper {@code prefix + id} refer to all files of closed owners too, and returns those.
+   * It leaves out what only keepers with this prefix keep, or overlapping holds would never free
+   * it.
+   */
+  List<FileRef> holdAll(String prefix, String id) {
+    Set<String> unneeded = references.keptOnlyBy(references.keepers(prefix));
+    List<String> names =
+        live.keySet().stream()
+            .filter(this::isClosed)
+            .flatMap(owner -> namesOf(owner).stream())
+            .filter(name -> !unneeded.contains(name))
+            .sorted()
+            .toList();
+    String keeper = prefix + id;
+    var _ =
+        references.replace(
+            Map.of(keeper, Stream.concat(references.of(keeper).stream(), names.stream()).toList()));
+    return names.stream().map(name -> find(name).orElseThrow()).toList();
   }
-}
 
-/**
- * Makes a backup's table that of the cluster whose table has its files' copies. All other files of
- * that cluster become garbage. A refusal changes nothing.
- */
-void takeCopiesOf(FileTable cluster) {
-  for (FileRef file : locations.all()) {
-    var _ = cluster.locations.admit(cluster.find(file.name()).filter(copy -> copy.size() == file.size())
-      .orElseThrow(() -> Failure.badInput("file " + file.name() + " of the backup has not arrived")));
+  /** Ends some of the {@linkplain #holdAll holds}. */
+  void releaseHolds(String prefix, Predicate<String> ended) {
+    references.keepers(prefix).stream()
+        .filter(ended)
+        .forEach(keeper -> references.replace(Map.of(keeper, List.of())).forEach(this::remove));
   }
-  cluster.locations.namesWhere(file -> !lives(file.name())).forEach(cluster::remove);
-  owners.closeThoseOf(cluster.owners);
-  locations = cluster.locations;
-  retention = cluster.retention;
-  // A checkpoint is due at once, as no older log has any of this.
-  retention.countCompaction(Set.of());
-}
 
-/** The file with its current holders, if it lives. */
+  /** Lets a file of a backup live, although its owner is closed. */
+  void revive(FileRef file) {
+    if (holders(file.name()).isEmpty()) {
+      add(locations.admit(file));
+    }
+  }
+
+  /**
+   * Makes a backup's table that of the cluster whose table has its files' copies. All other files
+   * of that cluster become garbage. A refusal changes nothing.
+   */
+  void takeCopiesOf(FileTable cluster) {
+    for (FileRef file : locations.all()) {
+      var _ =
+          cluster.locations.admit(
+              cluster
+                  .find(file.name())
+                  .filter(copy -> copy.size() == file.size())
+                  .orElseThrow(
+                      () ->
+                          Failure.badInput(
+                              "file " + file.name() + " of the backup has not arrived")));
+    }
+    cluster.locations.namesWhere(file -> !lives(file.name())).forEach(cluster::remove);
+    owners.closeThoseOf(cluster.owners);
+    locations = cluster.locations;
+    retention = cluster.retention;
+    // A checkpoint is due at once, as no older log has any of this.
+    retention.countCompaction(Set.of());
+  }
+
+  /** The file with its current holders, if it lives. */
   public Optional<FileRef> find(String name) {
     return locations.find(name);
   }

@@ -22,7 +22,9 @@ public record FindFiles(List<String> names) implements Query<FindFiles.Found> {
     return new Found(
         names.stream().flatMap(name -> files.find(name).stream()).toList(),
         names.stream().filter(files::isGarbage).toList(),
-        files.retention().namesWhatWaits() && !state.recoveryMayBeUndone() && state.backups().restoring == null,
+        files.retention().namesWhatWaits()
+            && !state.recoveryMayBeUndone()
+            && state.backups().restoring == null,
         names.stream().filter(held::contains).toList());
   }
 

@@ -90,11 +90,11 @@ public final class RequestTable {
   }
 
   /** Whether any request of a kind has ever had an answer. */
-boolean hasHad(RequestKind<?> kind) {
- return kinds.containsKey(kind.name());
-}
+  boolean hasHad(RequestKind<?> kind) {
+    return kinds.containsKey(kind.name());
+  }
 
-/** Only a request's first answer counts. */
+  /** Only a request's first answer counts. */
   <T> void remember(RequestKind<T> kind, String request, T answer) {
     History history = kinds.computeIfAbsent(kind.name(), _ -> new History());
     history.add(Key.of(kind, request), Wire.encode(answer));

@@ -1,21 +1,21 @@
 package org.evenmatch.metadata;
 
 import com.dynatrace.hash4j.hashing.HashValue128;
-import java.util.Arrays;
-import java.util.TreeSet;
-import java.util.function.LongSupplier;
-import java.util.Objects;
-import org.evenmatch.files.FileNames;
-import java.io.ByteArrayOutputStream;
 import com.fasterxml.jackson.annotation.JsonProperty;
-import org.evenmatch.dataset.StrongHash;
+import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
-import org.jspecify.annotations.Nullable;
-import java.util.TreeMap;
-import org.evenmatch.files.FileRef;
-import org.evenmatch.base.Wire;
-import org.evenmatch.base.Failure;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.evenmatch.base.Failure;
+import org.evenmatch.base.Wire;
+import org.evenmatch.dataset.StrongHash;
+import org.evenmatch.files.FileNames;
+import org.evenmatch.files.FileRef;
+import org.jspecify.annotations.Nullable;
+
 /**
  * A restore on its way, and its commands. The backup's state waits here, and its files live and are
  * healed, but users see none of that until {@link Finish} replaces the tables in one log entry.
@@ -42,55 +42,78 @@ public final class Restoration {
    * @param files the names of the files that must arrive
    * @param credentials how many credentials of sources the backup has
    */
-  public record Plan(String id, List<Command<Boolean>> commands, List<String> files, int credentials) {
+  public record Plan(
+      String id, List<Command<Boolean>> commands, List<String> files, int credentials) {
     /** Ends the work that was under way in a backup's state, which it changes. */
     public static Plan of(ClusterState backup, long epochSecond) {
       settle(backup);
       FileTable files = backup.files();
       byte[] state = Wire.compress(backup);
       HashValue128 hash = StrongHash.of(state, 0, state.length);
-      String id = "%016x%016x".formatted(hash.getMostSignificantBits(), hash.getLeastSignificantBits());
+      String id =
+          "%016x%016x".formatted(hash.getMostSignificantBits(), hash.getLeastSignificantBits());
       int count = Math.ceilDiv(state.length, PART_BYTES);
       List<Command<Boolean>> commands = new ArrayList<>();
-      commands.add(new Begin(id, count, files.snapshotOwners(), Math.max(epochSecond, backup.unusedSecond())));
+      commands.add(
+          new Begin(
+              id, count, files.snapshotOwners(), Math.max(epochSecond, backup.unusedSecond())));
       for (int part = 0; part < count; part++) {
         int from = part * PART_BYTES;
-        commands.add(new AddPart(id, part, Arrays.copyOfRange(state, from, Math.min(state.length, from + PART_BYTES))));
+        commands.add(
+            new AddPart(
+                id,
+                part,
+                Arrays.copyOfRange(state, from, Math.min(state.length, from + PART_BYTES))));
       }
-      return new Plan(id, commands, files.locations().namesWhere(_ -> true), backup.credentials().find(null, null).size());
+      return new Plan(
+          id,
+          commands,
+          files.locations().namesWhere(_ -> true),
+          backup.credentials().find(null, null).size());
     }
 
     private static void settle(ClusterState state) {
       finishCompaction(state);
       while (!state.runs().idle()) {
         String run = state.runs().unfinished().getFirst();
-        RunInfo ended = new AbortRun(run, "it had not ended when the backup was made", RunFigures.NONE, 0).apply(state);
+        RunInfo ended =
+            new AbortRun(run, "it had not ended when the backup was made", RunFigures.NONE, 0)
+                .apply(state);
         // Other runs are started again by whoever needs them.
         if (!ended.kind().equals(Compactions.JOB)) {
           new DropRun(run).apply(state);
         }
       }
       while (!state.runs().readers().isEmpty()) {
- new AgeReaders(state.runs().readers().ticks()).apply(state);
-}
-      ReleaseBatches.release(state.datasets().uploads().stream().map(DatasetTable.Upload::id).toList(), state);
+        new AgeReaders(state.runs().readers().ticks()).apply(state);
+      }
+      ReleaseBatches.release(
+          state.datasets().uploads().stream().map(DatasetTable.Upload::id).toList(), state);
       state.runs().recoveredAt = null;
     }
   }
 
   /** Throws BAD_INPUT unless the cluster can take a restore. */
-public record RequireEmpty() implements Query<Boolean> {
-@Override public Boolean read(ClusterState state) { requireEmpty(state); return true; }
+  public record RequireEmpty() implements Query<Boolean> {
+    @Override
+    public Boolean read(ClusterState state) {
+      requireEmpty(state);
+      return true;
+    }
 
-@Override public Class<Boolean> answerType() { return Boolean.class; }
-}
+    @Override
+    public Class<Boolean> answerType() {
+      return Boolean.class;
+    }
+  }
 
-/** Takes the place of any other restore. The cluster's own ids skip past those of the backup. */
-  record Begin(String id, int parts, FileOwners owners, long epochSecond) implements Command<Boolean> {
+  /** Takes the place of any other restore. The cluster's own ids skip past those of the backup. */
+  record Begin(String id, int parts, FileOwners owners, long epochSecond)
+      implements Command<Boolean> {
     @Override
     public Boolean apply(ClusterState state) {
       BackupTable table = state.backups();
-      
+
       requireEmpty(state);
       Restoration restore = Objects.requireNonNullElseGet(table.restoring, Restoration::new);
       if (!restore.id.equals(id)) {
@@ -100,7 +123,7 @@ public record RequireEmpty() implements Query<Boolean> {
       restore.partCount = parts;
       table.restoring = restore;
       finishCompaction(state);
-ReleaseBatches.release(List.of(), state);
+      ReleaseBatches.release(List.of(), state);
       state.skipTo(epochSecond);
       state.files().snapshotOwners().closeThoseOf(owners);
       return true;
@@ -192,7 +215,8 @@ ReleaseBatches.release(List.of(), state);
    *
    * @param credentials whether the backup's credentials of sources replace the cluster's own
    */
-  public record Finish(String id, boolean credentials, long epochSecond) implements Command<Boolean> {
+  public record Finish(String id, boolean credentials, long epochSecond)
+      implements Command<Boolean> {
     @Override
     public Boolean apply(ClusterState state) {
       if (hasFinished(state, id)) {
@@ -227,11 +251,11 @@ ReleaseBatches.release(List.of(), state);
   }
 
   /** The open compaction is known by the latest number, which another history may raise. */
-private static void finishCompaction(ClusterState state) {
-Compactions.open(state).ifPresent(run -> new FinishCompaction(run.id()).apply(state));
-}
+  private static void finishCompaction(ClusterState state) {
+    Compactions.open(state).ifPresent(run -> new FinishCompaction(run.id()).apply(state));
+  }
 
-private ClusterState decode() {
+  private ClusterState decode() {
     if (parts.size() != partCount) {
       throw Failure.badInput("the backup's state has not arrived whole; begin the restore again");
     }
@@ -256,7 +280,11 @@ private ClusterState decode() {
   private static void requireEmpty(ClusterState state) {
     String content = content(state);
     if (content != null) {
-      throw Failure.badInput("this cluster is not empty: %s%s; restore into a new cluster".formatted(state.backups().restored == null ? "" : "a restore has finished here, and ", content));
+      throw Failure.badInput(
+          "this cluster is not empty: %s%s; restore into a new cluster"
+              .formatted(
+                  state.backups().restored == null ? "" : "a restore has finished here, and ",
+                  content));
     }
   }
 
@@ -269,7 +297,8 @@ private ClusterState decode() {
     if (!datasets.isEmpty()) {
       return "it has the data set " + datasets.getFirst();
     }
-    return state.requests().hasHad(RequestKind.JOB) || state.runs().all().stream().anyMatch(run -> run.kind().equals(Compactions.JOB))
+    return state.requests().hasHad(RequestKind.JOB)
+            || state.runs().all().stream().anyMatch(run -> run.kind().equals(Compactions.JOB))
         ? "it has run jobs, whose ids the backup may use too"
         : null;
   }

@@ -1,8 +1,5 @@
 package org.evenmatch.store;
 
-import java.util.function.Consumer;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Map;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -15,8 +12,11 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.evenmatch.base.DiskSpace;
 import org.evenmatch.base.Failure;
@@ -50,8 +50,8 @@ final class ReplicaDisk {
   private final StoredBytes.Opener uncached = StoredBytes.uncached();
   private final AtomicLong writes = new AtomicLong();
 
-/** The names placed since the last {@link #garbageCollector}, each with its lock. */
-private final Map<String, Boolean> placed = new ConcurrentHashMap<>();
+  /** The names placed since the last {@link #garbageCollector}, each with its lock. */
+  private final Map<String, Boolean> placed = new ConcurrentHashMap<>();
 
   ReplicaDisk(Path folder) {
     this(folder, (channel, _) -> channel.force(true));
@@ -105,7 +105,7 @@ private final Map<String, Boolean> placed = new ConcurrentHashMap<>();
         sync.force(file, draft);
       }
       placed.put(name, true);
-Files.move(draft, target, StandardCopyOption.ATOMIC_MOVE);
+      Files.move(draft, target, StandardCopyOption.ATOMIC_MOVE);
     } catch (IOException e) {
       Failure.Kind kind = DiskSpace.ranOut(e) ? Failure.Kind.DISK_FULL : Failure.Kind.NOT_NOW;
       throw new Failure(kind, "cannot store file " + name + ": " + e, e);
@@ -214,15 +214,21 @@ Files.move(draft, target, StandardCopyOption.ATOMIC_MOVE);
   }
 
   /**
- * Deletes copies unless they are placed after this call. A restore may bring a name back between
- * the news that it is garbage and its deletion. One thread calls this.
- */
-Consumer<String> garbageCollector() {
-  placed.clear();
-  return name -> placed.computeIfAbsent(name, _ -> { delete(name); return null; });
-}
+   * Deletes copies unless they are placed after this call. A restore may bring a name back between
+   * the news that it is garbage and its deletion. One thread calls this.
+   */
+  Consumer<String> garbageCollector() {
+    placed.clear();
+    return name ->
+        placed.computeIfAbsent(
+            name,
+            _ -> {
+              delete(name);
+              return null;
+            });
+  }
 
-/** Makes sure of copies that were placed, by this process or by one that died. */
+  /** Makes sure of copies that were placed, by this process or by one that died. */
   void syncNames() {
     try {
       syncFolder(copies);

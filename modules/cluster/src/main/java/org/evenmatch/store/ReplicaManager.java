@@ -1,11 +1,11 @@
 package org.evenmatch.store;
 
-import java.util.function.Consumer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.evenmatch.base.Failure;
 import org.evenmatch.files.FileRef;
@@ -87,7 +87,7 @@ final class ReplicaManager {
   /** Brings the disk and the table into line, and deletes garbage. One thread calls this. */
   void audit() {
     Consumer<String> collector = disk.garbageCollector();
-List<String> onDisk = disk.names();
+    List<String> onDisk = disk.names();
     long digest = FileLocations.digest(onDisk);
     String boot = cluster.self().boot();
     StoreOperations.Holding holding = new StoreOperations.Holding(self, boot, digest);

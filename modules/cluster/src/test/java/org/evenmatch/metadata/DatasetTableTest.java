@@ -71,13 +71,15 @@ class DatasetTableTest {
   private void commit(Upload upload) {
     Batch batch = FakeBatches.of("s", 1, () -> new FileRef(upload.id() + ".1", 1, List.of("a")));
     ClusterState state =
-        new ClusterState(new ClusterState.Tables(
-            new MemberTable(),
-            files,
-            datasets,
-            new RunTable(),
-            new RequestTable(),
-            new CredentialTable(), new BackupTable()));
+        new ClusterState(
+            new ClusterState.Tables(
+                new MemberTable(),
+                files,
+                datasets,
+                new RunTable(),
+                new RequestTable(),
+                new CredentialTable(),
+                new BackupTable()));
     new CommitBatch(upload, batch, 0, 0, null).apply(state);
   }
 }

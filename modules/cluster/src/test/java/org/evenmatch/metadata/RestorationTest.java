@@ -1,18 +1,20 @@
 package org.evenmatch.metadata;
 
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.List;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.api.BeforeEach;
-import java.util.Map;
-import org.evenmatch.base.Wire;
-import org.junit.jupiter.api.Test;
-import org.evenmatch.dataset.TestSnapshots.Row;
-import org.evenmatch.files.FileRef;
-import java.nio.file.Path;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.evenmatch.base.Wire;
+import org.evenmatch.dataset.TestSnapshots.Row;
+import org.evenmatch.files.FileRef;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
 /** Backups' holds and restores, on the replicated state alone. */
 final class RestorationTest {
   private static final List<String> HOLDERS = List.of("x", "y", "z");
@@ -46,7 +48,8 @@ final class RestorationTest {
       tick();
     }
     assertThat(files).allMatch(origin.state.files()::isGarbage);
-    assertThatThrownBy(() -> apply(origin, new BackupHolds.Renew("b"))).hasMessageContaining("no longer holds");
+    assertThatThrownBy(() -> apply(origin, new BackupHolds.Renew("b")))
+        .hasMessageContaining("no longer holds");
   }
 
   @Test
@@ -55,9 +58,11 @@ final class RestorationTest {
     apply(origin, new BackupHolds.Begin("first"));
     apply(origin, new DropRun(job));
     apply(origin, new BackupHolds.Begin("first"));
-    assertThat(new BackupHolds.FindFile("first", job + ".result").read(origin.state).holders()).isEqualTo(HOLDERS);
+    assertThat(new BackupHolds.FindFile("first", job + ".result").read(origin.state).holders())
+        .isEqualTo(HOLDERS);
 
-    assertThat(names(apply(origin, new BackupHolds.Begin("second")))).doesNotContain(job + ".result");
+    assertThat(names(apply(origin, new BackupHolds.Begin("second"))))
+        .doesNotContain(job + ".result");
     apply(origin, new BackupHolds.End("first"));
     assertThat(origin.state.files().isGarbage(job + ".result")).isTrue();
   }
@@ -78,7 +83,8 @@ final class RestorationTest {
     assertThat(target.state.runs().all()).isEmpty();
     assertThat(new FindFiles(List.of()).read(target.state).deletable()).isFalse();
 
-    assertThat(new Restoration.ListArrived(begin(moment).id()).read(target.state)).hasSize(moment.files().size() - 1);
+    assertThat(new Restoration.ListArrived(begin(moment).id()).read(target.state))
+        .hasSize(moment.files().size() - 1);
     send(plan, moment.files().subList(0, 1));
     finish(plan, false);
     finish(plan, false);
@@ -125,7 +131,8 @@ final class RestorationTest {
   }
 
   private Restoration.Plan begin(BackupHolds.Moment moment) {
-    Restoration.Plan plan = Restoration.Plan.of(Wire.decode(moment.state(), ClusterState.class), NOW);
+    Restoration.Plan plan =
+        Restoration.Plan.of(Wire.decode(moment.state(), ClusterState.class), NOW);
     plan.commands().forEach(command -> apply(target, command));
     return plan;
   }
@@ -145,7 +152,10 @@ final class RestorationTest {
   private static String commitJob(CompactionFixture cluster) {
     String id = cluster.startJob();
     FileRef file = new FileRef(id + ".result", 1, HOLDERS);
-    apply(cluster, new CommitRun(id, 0, Map.of(), List.of(file), List.of(file.name()), new byte[0], RunFigures.NONE, 0));
+    apply(
+        cluster,
+        new CommitRun(
+            id, 0, Map.of(), List.of(file), List.of(file.name()), new byte[0], RunFigures.NONE, 0));
     return id;
   }
 

@@ -1,6 +1,5 @@
 package org.evenmatch.store;
 
-import java.util.function.Consumer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.evenmatch.store.FileFormat.BLOCK_BYTES;
@@ -14,6 +13,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Consumer;
 import org.evenmatch.base.Failure;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -80,17 +80,17 @@ class ReplicaDiskTest {
   }
 
   @Test
-void aCopyThatIsWrittenAgainOutlivesTheNewsThatItWasGarbage() {
-  Path restored = write("job-1.a", new byte[1]);
-  Path garbage = write("job-1.b", new byte[1]);
-  Consumer<String> collector = disk.garbageCollector();
-  write("job-1.a", new byte[1]);
-  List.of("job-1.a", "job-1.b").forEach(collector);
-  assertThat(restored).exists();
-  assertThat(garbage).doesNotExist();
-}
+  void aCopyThatIsWrittenAgainOutlivesTheNewsThatItWasGarbage() {
+    Path restored = write("job-1.a", new byte[1]);
+    Path garbage = write("job-1.b", new byte[1]);
+    Consumer<String> collector = disk.garbageCollector();
+    write("job-1.a", new byte[1]);
+    List.of("job-1.a", "job-1.b").forEach(collector);
+    assertThat(restored).exists();
+    assertThat(garbage).doesNotExist();
+  }
 
-@Test
+  @Test
   void namesCannotLeaveTheFolder() {
     for (String name : List.of("../o.a", "o/../../x.a", "/o.a", "..", "", "o.a\0", "o\\..\\x.a")) {
       assertThatThrownBy(() -> write(name, bytes(1))).hasMessageContaining("not a file name");

@@ -80,7 +80,7 @@ public final class Api implements AutoCloseable {
             new CatalogueRoutes(services, datasets).routes(),
             new SearchRoutes(services).routes(),
             new BackupRoutes(services).routes(),
-Assets.routes())
+            Assets.routes())
         .flatMap(List::stream)
         .map(route -> route.changes() ? needingDisk(route, services) : route)
         .toList();

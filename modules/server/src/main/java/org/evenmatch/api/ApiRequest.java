@@ -163,9 +163,11 @@ final class ApiRequest {
     return Long.parseLong(position);
   }
 
-  InputStream body() { return body; }
+  InputStream body() {
+    return body;
+  }
 
-/** The whole body, as UTF-8. */
+  /** The whole body, as UTF-8. */
   String text() throws IOException {
     String text = textWithinShare();
     giveShareBack();

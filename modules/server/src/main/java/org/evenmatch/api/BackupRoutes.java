@@ -1,14 +1,15 @@
 package org.evenmatch.api;
 
-import java.util.Map;
-import org.evenmatch.files.FileSink;
 import java.io.IOException;
-import org.evenmatch.service.backup.Backups;
-import org.evenmatch.service.backup.Restores;
-import org.evenmatch.files.FileRef;
 import java.util.List;
+import java.util.Map;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.MemoryUse;
+import org.evenmatch.files.FileRef;
+import org.evenmatch.files.FileSink;
+import org.evenmatch.service.backup.Backups;
+import org.evenmatch.service.backup.Restores;
+
 /** Backups and restores. The caller carries all bytes, so no request names a path or a host. */
 final class BackupRoutes {
   private static final String BACKUP = "/v1/backups/{backup}";
@@ -46,7 +47,9 @@ final class BackupRoutes {
 
   private Download file(ApiRequest request) {
     FileRef file = find(request);
-    return new Download("application/octet-stream", ResumedStream.from(request.optional("resume"), out -> backups.copy(file, out)));
+    return new Download(
+        "application/octet-stream",
+        ResumedStream.from(request.optional("resume"), out -> backups.copy(file, out)));
   }
 
   private Object checksum(ApiRequest request) throws IOException {

@@ -1,7 +1,5 @@
 package org.evenmatch.api;
 
-import tools.jackson.databind.json.JsonMapper;
-import java.util.function.Function;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -20,6 +18,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.evenmatch.base.Parallel;
@@ -34,6 +33,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.openqa.selenium.Keys;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 
 /** The commands, the API and the page, on a real cluster. */
 class ApiIT {
@@ -205,7 +205,7 @@ class ApiIT {
     Description description = new Description();
     List<Description.Operation> operations = new ArrayList<>(description.operations());
     operations.removeIf(operation -> operation.path().matches("/v1/(backups|restores).*"));
-operations.sort(Comparator.comparing(operation -> operation.method().equals("DELETE")));
+    operations.sort(Comparator.comparing(operation -> operation.method().equals("DELETE")));
     try (Client client = cluster.connect("cluster.yaml");
         Client reader = cluster.connect("read-only.yaml");
         UploadBody books = new UploadBody(List.of(folder.resolve("books.csv")))) {
@@ -240,50 +240,76 @@ operations.sort(Comparator.comparing(operation -> operation.method().equals("DEL
   }
 
   /** These operations depend on each other, and a restore needs an empty cluster. */
-@Test
-void backupsAndRestoresAnswerAsDescribed(@TempDir Path own) {
-  Description description = new Description();
-  List<Description.Operation> untried = new ArrayList<>(description.operations());
-  try (TestCluster empty = TestCluster.start(own, 1);
-      Client origin = cluster.connect("cluster.yaml");
-      Client reader = cluster.connect("read-only.yaml");
-      Client target = empty.connect("cluster.yaml")) {
-    Function<ApiCall, byte[]> send = call -> {
-      Description.Operation operation = description.operations().stream()
-          .filter(each -> each.method().equals(call.method()) && call.path().matches(each.path().replaceAll("\\{\\w+}", "[^/]+"))).findAny().orElseThrow();
-      untried.remove(operation);
-      if (operation.body().has("x-changes")) {
-        assertThatThrownBy(() -> reader.json(call)).hasMessageContaining("read-only");
+  @Test
+  void backupsAndRestoresAnswerAsDescribed(@TempDir Path own) {
+    Description description = new Description();
+    List<Description.Operation> untried = new ArrayList<>(description.operations());
+    try (TestCluster empty = TestCluster.start(own, 1);
+        Client origin = cluster.connect("cluster.yaml");
+        Client reader = cluster.connect("read-only.yaml");
+        Client target = empty.connect("cluster.yaml")) {
+      Function<ApiCall, byte[]> send =
+          call -> {
+            Description.Operation operation =
+                description.operations().stream()
+                    .filter(
+                        each ->
+                            each.method().equals(call.method())
+                                && call.path().matches(each.path().replaceAll("\\{\\w+}", "[^/]+")))
+                    .findAny()
+                    .orElseThrow();
+            untried.remove(operation);
+            if (operation.body().has("x-changes")) {
+              assertThatThrownBy(() -> reader.json(call)).hasMessageContaining("read-only");
+            }
+            return (call.path().contains("restores") ? target : origin)
+                .call(
+                    call,
+                    response -> {
+                      byte[] body = response.body().readAllBytes();
+                      description.check(operation, response.contentType(), body);
+                      return body;
+                    });
+          };
+      Function<ApiCall, JsonNode> json = call -> JsonMapper.shared().readTree(send.apply(call));
+
+      JsonNode moment = json.apply(ApiCall.post("backups"));
+      String backup = moment.get("backup").asString();
+      JsonNode begun =
+          json.apply(
+              ApiCall.post("restores")
+                  .with("format", moment.get("format"))
+                  .sending("application/octet-stream", moment.get("state").binaryValue()));
+      String restore = begun.get("restore").asString();
+      for (JsonNode missing : begun.get("missing")) {
+        String name = missing.asString();
+        byte[] file = send.apply(ApiCall.get("backups", backup, "file").with("name", name));
+        JsonNode checksum =
+            json.apply(ApiCall.get("backups", backup, "checksum").with("name", name)).get("crc32c");
+        ApiCall add =
+            ApiCall.post("restores", restore, "file")
+                .with("name", name)
+                .with("size", file.length)
+                .sending("application/octet-stream", file);
+        assertThatThrownBy(() -> target.json(add.with("crc32c", checksum.asLong() ^ 1)))
+            .hasMessageContaining("checksum");
+        assertThat(json.apply(add.with("crc32c", checksum)).get("name")).isEqualTo(missing);
       }
-      return (call.path().contains("restores") ? target : origin).call(call, response -> {
-        byte[] body = response.body().readAllBytes();
-        description.check(operation, response.contentType(), body);
-        return body;
-      });
-    };
-    Function<ApiCall, JsonNode> json = call -> JsonMapper.shared().readTree(send.apply(call));
-
-    JsonNode moment = json.apply(ApiCall.post("backups"));
-    String backup = moment.get("backup").asString();
-    JsonNode begun = json.apply(ApiCall.post("restores").with("format", moment.get("format")).sending("application/octet-stream", moment.get("state").binaryValue()));
-    String restore = begun.get("restore").asString();
-    for (JsonNode missing : begun.get("missing")) {
-      String name = missing.asString();
-      byte[] file = send.apply(ApiCall.get("backups", backup, "file").with("name", name));
-      JsonNode checksum = json.apply(ApiCall.get("backups", backup, "checksum").with("name", name)).get("crc32c");
-      ApiCall add = ApiCall.post("restores", restore, "file").with("name", name).with("size", file.length).sending("application/octet-stream", file);
-      assertThatThrownBy(() -> target.json(add.with("crc32c", checksum.asLong() ^ 1))).hasMessageContaining("checksum");
-      assertThat(json.apply(add.with("crc32c", checksum)).get("name")).isEqualTo(missing);
+      for (ApiCall call :
+          List.of(
+              ApiCall.post("backups", backup),
+              ApiCall.delete("backups", backup),
+              ApiCall.post("restores", restore))) {
+        assertThat(json.apply(call)).hasSize(1);
+      }
+      assertThat(target.json(ApiCall.get("jobs", job, "verification")).get("ok").asBoolean())
+          .isTrue();
     }
-    for (ApiCall call : List.of(ApiCall.post("backups", backup), ApiCall.delete("backups", backup), ApiCall.post("restores", restore))) {
-      assertThat(json.apply(call)).hasSize(1);
-    }
-    assertThat(target.json(ApiCall.get("jobs", job, "verification")).get("ok").asBoolean()).isTrue();
+    assertThat(untried)
+        .noneMatch(operation -> operation.path().matches("/v1/(backups|restores).*"));
   }
-  assertThat(untried).noneMatch(operation -> operation.path().matches("/v1/(backups|restores).*"));
-}
 
-@Test
+  @Test
   void oneKeyServesEachKindOfRequestOnce() {
     try (Client client = cluster.connect("cluster.yaml")) {
       client.json(keyed("/v1/datasets/keyed/batches", BOOKS).with("format", "csv"));

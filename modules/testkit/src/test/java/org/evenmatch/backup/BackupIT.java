@@ -1,48 +1,52 @@
 package org.evenmatch.backup;
 
-import java.util.zip.CRC32C;
-import org.junit.jupiter.api.io.TempDir;
-import java.nio.file.attribute.FileTime;
-import java.nio.charset.StandardCharsets;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.List;
-import org.junit.jupiter.params.provider.ValueSource;
-import java.util.Arrays;
-import org.evenmatch.membership.Retry;
-import tools.jackson.databind.JsonNode;
-import java.util.HashMap;
-import java.util.concurrent.atomic.AtomicInteger;
-import org.evenmatch.storage.BucketStore;
-import org.junit.jupiter.api.BeforeAll;
-import java.util.stream.Stream;
-import java.time.Duration;
-import java.io.IOException;
-import java.util.concurrent.atomic.AtomicBoolean;
-import org.evenmatch.local.TestCluster;
-import java.util.stream.IntStream;
-import org.evenmatch.storage.FolderStore;
-import org.apache.commons.io.function.Uncheck;
-import java.util.concurrent.atomic.AtomicLong;
-import java.io.InputStream;
-import org.evenmatch.client.Client;
-import java.util.Map;
-import java.nio.file.Files;
-import java.util.UUID;
-import java.util.Random;
-import java.util.stream.Collectors;
-import org.evenmatch.client.ApiCall;
-import org.evenmatch.storage.BucketUrl;
-import org.evenmatch.storage.ObjectStore;
-import org.junit.jupiter.api.Test;
-import org.evenmatch.base.Failure;
-import org.evenmatch.storage.FakeBucket;
-import org.junit.jupiter.api.AfterAll;
-import java.nio.file.Path;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static org.assertj.core.api.Assertions.catchThrowable;
-/** Backs up one cluster while it runs, and restores it into others. The cases share that cluster. */
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import java.util.zip.CRC32C;
+import org.apache.commons.io.function.Uncheck;
+import org.evenmatch.base.Failure;
+import org.evenmatch.client.ApiCall;
+import org.evenmatch.client.Client;
+import org.evenmatch.local.TestCluster;
+import org.evenmatch.membership.Retry;
+import org.evenmatch.storage.BucketStore;
+import org.evenmatch.storage.BucketUrl;
+import org.evenmatch.storage.FakeBucket;
+import org.evenmatch.storage.FolderStore;
+import org.evenmatch.storage.ObjectStore;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Backs up one cluster while it runs, and restores it into others. The cases share that cluster.
+ */
 class BackupIT {
   private static final BackupWriter.Settings USUAL = new BackupWriter.Settings(2, false, 1);
   private static final String JOB =
@@ -63,7 +67,12 @@ class BackupIT {
   static void fill() throws IOException {
     origin = TestCluster.start(scratch, 1);
     client = origin.connect("cluster.yaml");
-    load(origin, "d", IntStream.range(0, 400).mapToObj(n -> n + ",title " + n / 2 + "\n").collect(Collectors.joining()));
+    load(
+        origin,
+        "d",
+        IntStream.range(0, 400)
+            .mapToObj(n -> n + ",title " + n / 2 + "\n")
+            .collect(Collectors.joining()));
     String first = run(origin, "d");
     origin.run("publish", first).ok();
     load(origin, "d", "400,title 7\n");
@@ -80,23 +89,37 @@ class BackupIT {
   }
 
   @Test
-  void aLargerClusterGoesOnFromABackupAfterAFailedRestoreAndALostLeader(@TempDir Path own) throws IOException {
+  void aLargerClusterGoesOnFromABackupAfterAFailedRestoreAndALostLeader(@TempDir Path own)
+      throws IOException {
     Path place = own.resolve("backups");
     origin.run("backup", place.toString()).ok();
-    assertThat(origin.run("restore", place.toString())).matches(r -> r.exit() == 2 && r.err().contains("not empty"));
+    assertThat(origin.run("restore", place.toString()))
+        .matches(r -> r.exit() == 2 && r.err().contains("not empty"));
 
-    try (TestCluster next = TestCluster.start(own, 3); Client reader = next.connect("cluster.yaml")) {
+    try (TestCluster next = TestCluster.start(own, 3);
+        Client reader = next.connect("cluster.yaml")) {
       Path last = files(place).getLast();
       flip(last);
-      assertThat(next.run("restore", place.toString(), "--parallel=1")).matches(r -> r.exit() == 1 && r.err().contains(last.getFileName() + " in"));
+      assertThat(next.run("restore", place.toString(), "--parallel=1"))
+          .matches(r -> r.exit() == 1 && r.err().contains(last.getFileName() + " in"));
       assertThat(reader.json(ApiCall.get("datasets")).get("datasets")).isEmpty();
       assertThat(reader.json(ApiCall.get("jobs")).get("jobs")).isEmpty();
-      assertThatThrownBy(() -> lines(reader, "datasets/d/published")).hasMessageContaining("no publication");
+      assertThatThrownBy(() -> lines(reader, "datasets/d/published"))
+          .hasMessageContaining("no publication");
 
       flip(last);
       next.kill(next.awaitLeader());
-      assertThat(next.run("restore", place.toString(), "--json").json().get("copied_files").asInt()).isOne();
-      for (String read : List.of("jobs/" + job + "/pairs", "jobs/" + job + "/entities", "datasets/d/records", "datasets/d/overrides", "datasets/d/publications", "datasets/d/published", "datasets/d/merged")) {
+      assertThat(next.run("restore", place.toString(), "--json").json().get("copied_files").asInt())
+          .isOne();
+      for (String read :
+          List.of(
+              "jobs/" + job + "/pairs",
+              "jobs/" + job + "/entities",
+              "datasets/d/records",
+              "datasets/d/overrides",
+              "datasets/d/publications",
+              "datasets/d/published",
+              "datasets/d/merged")) {
         assertThat(lines(reader, read)).as(read).isEqualTo(lines(client, read));
       }
 
@@ -107,39 +130,57 @@ class BackupIT {
       assertThat(report.get("parent").asString()).isEqualTo(job);
       assertThat(report.get("pairs").asInt()).isEqualTo(200);
       assertThat(next.run("publish", later).ok().strip()).hasSizeGreaterThan(10);
-      assertThat(lines(reader, "datasets/d/published")).anyMatch(row -> row.matches("s:401,e[0-9]{11,}-.*"));
+      assertThat(lines(reader, "datasets/d/published"))
+          .anyMatch(row -> row.matches("s:401,e[0-9]{11,}-.*"));
       load(next, "fresh", "1,title\n");
-      assertThat(next.run("publish", run(next, "fresh")).ok().strip()).as("a first publication").hasSizeGreaterThan(10);
+      assertThat(next.run("publish", run(next, "fresh")).ok().strip())
+          .as("a first publication")
+          .hasSizeGreaterThan(10);
 
       List<Path> before = all(place);
-      assertThat(next.run("backup", place.toString())).matches(r -> r.exit() == 2 && r.err().contains("a place of its own"));
+      assertThat(next.run("backup", place.toString()))
+          .matches(r -> r.exit() == 2 && r.err().contains("a place of its own"));
       assertThat(all(place)).isEqualTo(before);
     }
   }
 
   @Test
-  void aLaterBackupMendsTheEarlierFilesAndDeletesWhatNoneNeeds(@TempDir Path place) throws IOException {
+  void aLaterBackupMendsTheEarlierFilesAndDeletesWhatNoneNeeds(@TempDir Path place)
+      throws IOException {
     FolderStore store = new FolderStore(place);
     load(origin, "passing", "1,title\n");
     List<String> passing = names(BackupWriter.write(client, store, USUAL).manifest());
-    List<Path> results = files(place).stream().filter(file -> file.getFileName().toString().startsWith(job)).toList();
+    List<Path> results =
+        files(place).stream()
+            .filter(file -> file.getFileName().toString().startsWith(job))
+            .toList();
     flip(results.get(0));
     Files.delete(results.get(1));
     Path draft = Files.createFile(results.getFirst().resolveSibling(".evenmatch-1.incomplete"));
     Path foreign = Files.createFile(place.resolve("files/notes.txt"));
     origin.run("drop", "dataset", "passing").ok();
 
-    assertThat(BackupWriter.write(client, store, USUAL).repaired()).containsExactly(results.get(0).getFileName().toString(), results.get(1).getFileName().toString());
+    assertThat(BackupWriter.write(client, store, USUAL).repaired())
+        .containsExactly(
+            results.get(0).getFileName().toString(), results.get(1).getFileName().toString());
     assertThat(draft).doesNotExist();
     Files.delete(foreign);
-    Retry.call(Duration.ofSeconds(30), () -> {
-      BackupManifest latest = Uncheck.get(() -> BackupWriter.write(client, store, new BackupWriter.Settings(1, false, 1))).manifest();
-      if (names(latest).containsAll(passing)) {
-        throw Failure.notNow("the dropped files are still kept");
-      }
-      return latest;
-    });
-    assertThat(files(place)).map(file -> file.getFileName().toString()).isEqualTo(names(assertWhole(store)));
+    Retry.call(
+        Duration.ofSeconds(30),
+        () -> {
+          BackupManifest latest =
+              Uncheck.get(
+                      () ->
+                          BackupWriter.write(client, store, new BackupWriter.Settings(1, false, 1)))
+                  .manifest();
+          if (names(latest).containsAll(passing)) {
+            throw Failure.notNow("the dropped files are still kept");
+          }
+          return latest;
+        });
+    assertThat(files(place))
+        .map(file -> file.getFileName().toString())
+        .isEqualTo(names(assertWhole(store)));
     assertThat(store.list("manifests/")).hasSize(1);
 
     flip(all(place.resolve("manifests")).getFirst());
@@ -161,7 +202,8 @@ class BackupIT {
         bucket.objects.clear();
         bucket.objects.putAll(before);
         AtomicInteger left = new AtomicInteger(writes);
-        bucket.fault = request -> !request.startsWith("GET") && left.getAndDecrement() <= 0 ? 403 : 0;
+        bucket.fault =
+            request -> !request.startsWith("GET") && left.getAndDecrement() <= 0 ? 403 : 0;
         failed = catchThrowable(() -> BackupWriter.write(client, store, onlyOne)) != null;
         assertThat(failed).isEqualTo(left.get() < 0);
         assertWhole(store);
@@ -176,13 +218,16 @@ class BackupIT {
       ObjectStore store = bucket.store("b");
       AtomicBoolean first = new AtomicBoolean(true);
       AtomicLong later = new AtomicLong();
-      bucket.fault = request -> {
-        if (request.startsWith("PUT") && first.getAndSet(false)) {
-          later.set(Uncheck.get(() -> BackupWriter.write(client, store, USUAL)).manifest().number());
-        }
-        return 0;
-      };
-      assertThat(BackupWriter.write(client, store, USUAL).manifest().number()).isEqualTo(later.get());
+      bucket.fault =
+          request -> {
+            if (request.startsWith("PUT") && first.getAndSet(false)) {
+              later.set(
+                  Uncheck.get(() -> BackupWriter.write(client, store, USUAL)).manifest().number());
+            }
+            return 0;
+          };
+      assertThat(BackupWriter.write(client, store, USUAL).manifest().number())
+          .isEqualTo(later.get());
       assertThat(assertWhole(store).number()).isEqualTo(later.get());
       assertThat(store.list("manifests/")).hasSize(1);
     }
@@ -191,9 +236,26 @@ class BackupIT {
   @Test
   void noNameInARequestLeavesTheStore() {
     String backup = client.json(ApiCall.post("backups")).get("backup").asString();
-    assertThatThrownBy(() -> client.json(ApiCall.get("backups", backup, "file").with("name", "../../identity"))).hasMessageContaining("not a file name");
-    assertThatThrownBy(() -> client.json(ApiCall.post("restores", "r", "file").with("name", "../a.b").with("size", 0).with("crc32c", 0))).hasMessageContaining("not a file name");
-    assertThatThrownBy(() -> client.json(ApiCall.post("restores", "r", "file").with("name", job + ".a").with("size", 0).with("crc32c", 0))).hasMessageContaining("not empty");
+    assertThatThrownBy(
+            () ->
+                client.json(ApiCall.get("backups", backup, "file").with("name", "../../identity")))
+        .hasMessageContaining("not a file name");
+    assertThatThrownBy(
+            () ->
+                client.json(
+                    ApiCall.post("restores", "r", "file")
+                        .with("name", "../a.b")
+                        .with("size", 0)
+                        .with("crc32c", 0)))
+        .hasMessageContaining("not a file name");
+    assertThatThrownBy(
+            () ->
+                client.json(
+                    ApiCall.post("restores", "r", "file")
+                        .with("name", job + ".a")
+                        .with("size", 0)
+                        .with("crc32c", 0)))
+        .hasMessageContaining("not empty");
     client.json(ApiCall.delete("backups", backup));
   }
 
@@ -204,7 +266,15 @@ class BackupIT {
       bucket.put("dump/2.csv", "id,title\n2,two\n");
       bucket.fault = request -> request.contains("2.csv") ? 403 : 0;
       List<String> before = lines(client, "datasets/d/records");
-      assertThat(origin.run(bucket.environment(), "load", "d", "s3://bucket/dump", "--source=s", "--replace", "--max-shrink=100"))
+      assertThat(
+              origin.run(
+                  bucket.environment(),
+                  "load",
+                  "d",
+                  "s3://bucket/dump",
+                  "--source=s",
+                  "--replace",
+                  "--max-shrink=100"))
           .matches(r -> r.exit() == 2 && r.err().contains("s3://bucket/dump/2.csv"));
       assertThat(lines(client, "datasets/d/records")).isEqualTo(before);
     }
@@ -213,11 +283,25 @@ class BackupIT {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void theMetadataServiceIsAskedOnlyIfTheUserSaysSo(boolean inContainer) throws IOException {
-    try (FakeBucket bucket = new FakeBucket(); FakeBucket service = new FakeBucket()) {
+    try (FakeBucket bucket = new FakeBucket();
+        FakeBucket service = new FakeBucket()) {
       Map<String, String> variables = new HashMap<>(bucket.environment());
-      variables.putAll(Map.of("AWS_ACCESS_KEY_ID", "", "AWS_DEFAULTS_MODE", "auto", "AWS_EC2_METADATA_DISABLED", "",
-          "AWS_EC2_METADATA_SERVICE_ENDPOINT", service.url(), "AWS_CONTAINER_CREDENTIALS_RELATIVE_URI", "", "AWS_CONTAINER_CREDENTIALS_FULL_URI", inContainer ? service.url() + "/container" : ""));
-      assertThat(origin.run(variables, "backup", "s3://bucket/b")).matches(r -> r.exit() == 2 && r.err().contains("no keys"));
+      variables.putAll(
+          Map.of(
+              "AWS_ACCESS_KEY_ID",
+              "",
+              "AWS_DEFAULTS_MODE",
+              "auto",
+              "AWS_EC2_METADATA_DISABLED",
+              "",
+              "AWS_EC2_METADATA_SERVICE_ENDPOINT",
+              service.url(),
+              "AWS_CONTAINER_CREDENTIALS_RELATIVE_URI",
+              "",
+              "AWS_CONTAINER_CREDENTIALS_FULL_URI",
+              inContainer ? service.url() + "/container" : ""));
+      assertThat(origin.run(variables, "backup", "s3://bucket/b"))
+          .matches(r -> r.exit() == 2 && r.err().contains("no keys"));
       assertThat(service.requests).isEmpty();
 
       variables.put("AWS_EC2_METADATA_DISABLED", "false");
@@ -235,19 +319,37 @@ class BackupIT {
     BucketStore store = new BucketStore(BucketUrl.parse(root), aws);
 
     origin.run(aws, "backup", root + "backup").ok();
-    assertThat(BackupWriter.write(client, new BucketStore(BucketUrl.parse(root + "backup"), aws), USUAL).repaired()).isEmpty();
+    assertThat(
+            BackupWriter.write(
+                    client, new BucketStore(BucketUrl.parse(root + "backup"), aws), USUAL)
+                .repaired())
+        .isEmpty();
     origin.run(aws, "records", "d", "--out", root + "records/").ok();
     origin.run(aws, "records", "d", "--out", root + "records.csv.gz").ok();
-    try (TestCluster next = TestCluster.start(own, 1); Client reader = next.connect("cluster.yaml")) {
+    try (TestCluster next = TestCluster.start(own, 1);
+        Client reader = next.connect("cluster.yaml")) {
       next.run(aws, "restore", root + "backup").ok();
       next.run(aws, "load", "parts", root + "records").ok();
       next.run(aws, "load", "file", root + "records.csv.gz").ok();
       for (String dataset : List.of("d", "parts", "file")) {
-        assertThat(lines(reader, "datasets/" + dataset + "/records")).isEqualTo(lines(client, "datasets/d/records"));
+        assertThat(lines(reader, "datasets/" + dataset + "/records"))
+            .isEqualTo(lines(client, "datasets/d/records"));
       }
     }
-    origin.run(aws, "dedupe", root + "records/", "--job", scratch.resolve("d.yaml").toString(), "--out", root + "result").ok();
-    assertThat(store.list("result/")).map(ObjectStore.Entry::key).containsExactlyInAnyOrder("result/matches.csv", "result/entities.csv", "result/report.json", "result/job.yaml");
+    origin
+        .run(
+            aws,
+            "dedupe",
+            root + "records/",
+            "--job",
+            scratch.resolve("d.yaml").toString(),
+            "--out",
+            root + "result")
+        .ok();
+    assertThat(store.list("result/"))
+        .map(ObjectStore.Entry::key)
+        .containsExactlyInAnyOrder(
+            "result/matches.csv", "result/entities.csv", "result/report.json", "result/job.yaml");
     assertMultipartUploadsAreWholeOrAbsent(store);
   }
 
@@ -255,11 +357,16 @@ class BackupIT {
     byte[] large = new byte[9 << 20];
     new Random(1).nextBytes(large);
     ObjectStore.Entry written = store.write("large/a", out -> out.write(large));
-    assertThatThrownBy(() -> store.write("large/a", out -> {
-      out.write(new byte[large.length]);
-      assertThat(store.unfinishedWrites("large/")).hasSize(1);
-      throw new IOException("cut off");
-    })).hasMessage("cut off");
+    assertThatThrownBy(
+            () ->
+                store.write(
+                    "large/a",
+                    out -> {
+                      out.write(new byte[large.length]);
+                      assertThat(store.unfinishedWrites("large/")).hasSize(1);
+                      throw new IOException("cut off");
+                    }))
+        .hasMessage("cut off");
     assertThat(store.unfinishedWrites("large/")).isEmpty();
     assertThat(store.list("large/")).containsExactly(written);
     try (InputStream in = store.open(written)) {
@@ -290,7 +397,13 @@ class BackupIT {
   }
 
   private static List<String> lines(Client from, String path) {
-    return from.call(ApiCall.get(path.split("/", -1)), answer -> new String(answer.body().readAllBytes(), StandardCharsets.UTF_8).lines().sorted().toList());
+    return from.call(
+        ApiCall.get(path.split("/", -1)),
+        answer ->
+            new String(answer.body().readAllBytes(), StandardCharsets.UTF_8)
+                .lines()
+                .sorted()
+                .toList());
   }
 
   private static List<Path> files(Path place) throws IOException {

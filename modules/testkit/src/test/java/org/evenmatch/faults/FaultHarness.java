@@ -75,6 +75,9 @@ public final class FaultHarness implements Callable<Integer> {
   @Option(names = "--collect", description = "At the end, drop everything and expect empty disks.")
   private boolean collect;
 
+  @Option(names = "--backups", description = "Also make backups, and restore one at the end.")
+  private boolean backups;
+
   @Option(
       names = "--cluster",
       description = "Run only the clients, against this connection file's cluster.")
@@ -109,6 +112,9 @@ public final class FaultHarness implements Callable<Integer> {
   public Integer call() throws Exception {
     if (recoveries && nodes != 5) {
       throw new IllegalArgumentException("--recoveries needs five nodes");
+    }
+    if (backups && (recoveries || cluster != null)) {
+      throw new IllegalArgumentException("--backups excludes --recoveries and --cluster");
     }
     folder = Files.createDirectories(folder).toAbsolutePath();
     Path file = folder.resolve("history.jsonl");
@@ -167,6 +173,7 @@ public final class FaultHarness implements Callable<Integer> {
     workload.start(runners);
     var refused = new RefusedJobs(http, history, prefix);
     var publishing = new PublicationClients(http, writes, history, prefix);
+    BackupClient backingUp = backups ? new BackupClient(commands, history, scratch) : null;
     History.say("the clients are running");
     if (testbed.isEmpty()) {
       Thread.sleep(Duration.ofSeconds(seconds));
@@ -186,9 +193,15 @@ public final class FaultHarness implements Callable<Integer> {
           .run(History.now() + 1000L * seconds, episodes, recoveries);
     }
     History.say("the faults must stop now; reading everything again");
+    if (backingUp != null) {
+      backingUp.stop();
+    }
     refused.finish();
     publishing.finish();
     workload.finish();
+    if (backingUp != null) {
+      backingUp.checkRestore(http);
+    }
     History.say("checking the history");
   }
 

@@ -44,7 +44,9 @@ final class Op {
     PUBLICATIONS,
     PUBLISHED,
     CHANGES,
-    ENTITY
+    ENTITY,
+    /** Its outcome is in {@code answer}. */
+    BACKUP
   }
 
   /** The exit of a command that the harness ended on purpose. */

@@ -48,13 +48,18 @@ final class Reads {
   Op rows(Op op, SplittableRandom random) throws IOException, InterruptedException {
     String address = Catalog.pick(http.addresses, random);
     switch (random.nextInt(5)) {
-      case 0 -> commands.run(op, arguments(op), process -> parse(op, process.getInputStream()));
+      case 0 -> print(op);
       case 1 -> export(op, arguments(op));
       case 2 -> http.get(op, address, path(op), SILENCE, in -> parse(op, in));
       case 3 -> http.getAndClose(op, address, path(op), SILENCE, in -> parse(op, in));
       default -> resume(op, () -> {}, random);
     }
     return history.add(op);
+  }
+
+  /** Reads through standard output, and leaves the recording to the caller. */
+  Op print(Op op) throws IOException, InterruptedException {
+    return commands.run(op, arguments(op), process -> parse(op, process.getInputStream()));
   }
 
   /** Begins a read, holds it up for the interlude, and finishes it. */

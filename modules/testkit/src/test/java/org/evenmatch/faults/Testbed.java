@@ -286,7 +286,7 @@ final class Testbed {
   }
 
   /** Finds free ports below those that the system hands to outgoing connections. */
-  private static int freePorts(int count) {
+  static int freePorts(int count) {
     return new Random()
         .ints(100, 20_000, 32_000)
         .filter(first -> IntStream.range(first, first + count).allMatch(Testbed::isFree))

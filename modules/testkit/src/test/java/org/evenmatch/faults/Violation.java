@@ -12,6 +12,7 @@ record Violation(Rule rule, String evidence) {
     WRONG_REPORT,
     WRONG_PUBLICATION,
     WRONG_CATALOGUE_READ,
+    WRONG_RESTORE,
     PARTIAL_READ,
     STATE_WENT_BACK,
     LOST_JOB,

@@ -89,14 +89,18 @@ public final class TestCluster implements AutoCloseable {
   }
 
   /** Runs {@code evenmatch} in a process of its own, with this cluster in its environment. */
-  public Result run(String... arguments) { return run(Map.of(), arguments); }
+  public Result run(String... arguments) {
+    return run(Map.of(), arguments);
+  }
 
-/** The same, with further variables. */
-public Result run(Map<String, String> variables, String... arguments) {
+  /** The same, with further variables. */
+  public Result run(Map<String, String> variables, String... arguments) {
     try {
       Path out = Files.createTempFile(scratch, "out", ".txt");
       Path err = Files.createTempFile(scratch, "err", ".txt");
-      ProcessBuilder command = command(arguments); command.environment().putAll(variables); Process process = command.redirectOutput(out.toFile()).redirectError(err.toFile()).start();
+      ProcessBuilder command = command(arguments);
+      command.environment().putAll(variables);
+      Process process = command.redirectOutput(out.toFile()).redirectError(err.toFile()).start();
       if (!process.waitFor(TIMEOUT.toSeconds(), TimeUnit.SECONDS)) {
         process.destroyForcibly();
         throw new AssertionError(List.of(arguments) + " hangs: " + Files.readString(err));

@@ -1,27 +1,30 @@
 package org.evenmatch.storage;
 
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.List;
-import org.junit.jupiter.params.provider.ValueSource;
-import java.net.URI;
-import org.evenmatch.format.input.InputFolders;
-import java.io.InputStream;
-import org.junit.jupiter.api.BeforeEach;
-import java.util.Map;
-import java.nio.file.Files;
-import java.util.stream.Collectors;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.AfterEach;
-import java.io.IOException;
-import java.util.stream.IntStream;
-import org.evenmatch.base.Failure;
-import java.nio.file.Path;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.evenmatch.base.Failure;
+import org.evenmatch.format.input.InputFolders;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
 /** Reads and writes through a store that misbehaves. */
 final class BucketFilesTest {
-  private static final String TEXT = IntStream.range(0, 3_000).mapToObj(String::valueOf).collect(Collectors.joining(" "));
+  private static final String TEXT =
+      IntStream.range(0, 3_000).mapToObj(String::valueOf).collect(Collectors.joining(" "));
 
   private FakeBucket bucket;
 
@@ -40,26 +43,35 @@ final class BucketFilesTest {
   void followsEveryPageOfAListingOrGivesNothing() throws IOException {
     List<String> keys = IntStream.range(0, 2_500).mapToObj(n -> "dump/" + n + ".csv").toList();
     keys.forEach(key -> bucket.put(key, "x"));
-    assertThat(InputFolders.files(open("dump"))).map(Path::toString).isEqualTo(keys.stream().map(key -> "s3://bucket/" + key).toList());
+    assertThat(InputFolders.files(open("dump")))
+        .map(Path::toString)
+        .isEqualTo(keys.stream().map(key -> "s3://bucket/" + key).toList());
 
     bucket.fault = request -> request.contains("continuation-token") ? 500 : 0;
-    assertThatThrownBy(() -> open("dump")).hasFieldOrPropertyWithValue("kind", Failure.Kind.NOT_NOW);
+    assertThatThrownBy(() -> open("dump"))
+        .hasFieldOrPropertyWithValue("kind", Failure.Kind.NOT_NOW);
   }
 
   @Test
   void takesOddKeysAsTheyAreAndLeavesOutNeighboursAndMarkers() throws IOException {
-    List<String> odd = List.of("dump/a+b.csv", "dump/a b.csv", "dump/100%25 ü?#.csv", "dump/sub/c.csv", "dump//d.csv");
+    List<String> odd =
+        List.of(
+            "dump/a+b.csv", "dump/a b.csv", "dump/100%25 ü?#.csv", "dump/sub/c.csv", "dump//d.csv");
     odd.forEach(key -> bucket.put(key, key));
     bucket.put("dump-old/a.csv", "old");
-    List.of("dump", "dump/", "dump/sub", "dump/sub/", "dump/empty/", "dump/_SUCCESS").forEach(key -> bucket.put(key, ""));
+    List.of("dump", "dump/", "dump/sub", "dump/sub/", "dump/empty/", "dump/_SUCCESS")
+        .forEach(key -> bucket.put(key, ""));
 
     for (String folder : List.of("dump", "dump/")) {
-      assertThat(InputFolders.files(open(folder))).map(file -> Files.readString(file)).containsExactlyInAnyOrderElementsOf(odd);
+      assertThat(InputFolders.files(open(folder)))
+          .map(file -> Files.readString(file))
+          .containsExactlyInAnyOrderElementsOf(odd);
     }
     for (String key : odd) {
       assertThat(Files.readString(open(key))).isEqualTo(key);
     }
-    assertThatThrownBy(() -> InputFolders.requireReadable(open("dum"))).hasMessage("s3://bucket/dum: no such file");
+    assertThatThrownBy(() -> InputFolders.requireReadable(open("dum")))
+        .hasMessage("s3://bucket/dum: no such file");
   }
 
   @Test
@@ -69,7 +81,8 @@ final class BucketFilesTest {
     assertThat(bucket.requests).hasSizeGreaterThan(6);
 
     bucket.breaksAfter = 0;
-    assertThatThrownBy(() -> Files.readString(open("a.csv"))).hasFieldOrPropertyWithValue("kind", Failure.Kind.NOT_NOW);
+    assertThatThrownBy(() -> Files.readString(open("a.csv")))
+        .hasFieldOrPropertyWithValue("kind", Failure.Kind.NOT_NOW);
   }
 
   @ParameterizedTest
@@ -88,7 +101,8 @@ final class BucketFilesTest {
   @ValueSource(booleans = {true, false})
   void readsFromTheRightPlace(boolean ignoresRange) throws IOException {
     bucket.ignoresRange = ignoresRange;
-    try (InputStream in = Channels.newInputStream(Files.newByteChannel(open("a.csv")).position(5_000))) {
+    try (InputStream in =
+        Channels.newInputStream(Files.newByteChannel(open("a.csv")).position(5_000))) {
       assertThat(in).hasContent(TEXT.substring(5_000));
     }
   }
@@ -103,7 +117,8 @@ final class BucketFilesTest {
   void aFolderOfResultsIsMarkedUntilItIsWholeAndGoesIfItFails() throws IOException {
     try (BucketFolder folder = new BucketFolder(bucket.store("out"))) {
       folder.write("part.csv", out -> out.write('x'));
-      assertThatThrownBy(() -> InputFolders.files(open("out"))).hasMessageContaining("has not finished");
+      assertThatThrownBy(() -> InputFolders.files(open("out")))
+          .hasMessageContaining("has not finished");
     }
     assertThat(bucket.objects).containsOnlyKeys("a.csv");
 
@@ -112,17 +127,26 @@ final class BucketFilesTest {
       folder.publish();
     }
     assertThat(bucket.objects).containsOnlyKeys("a.csv", "out/part.csv");
-    assertThatThrownBy(() -> new BucketFolder(bucket.store("out"))).hasMessageContaining("not an empty folder");
+    assertThatThrownBy(() -> new BucketFolder(bucket.store("out")))
+        .hasMessageContaining("not an empty folder");
   }
 
   @Test
   void takesTheEndpointAndKeysOfAProfile(@TempDir Path home) throws IOException {
     Path aws = Files.createDirectory(home.resolve(".aws"));
-    Files.writeString(aws.resolve("config"), "[profile p]\nendpoint_url = %s/wrong\nservices = s\n[services s]\ns3 =\n  endpoint_url = %s\n".formatted(bucket.url(), bucket.url()));
-    Files.writeString(aws.resolve("credentials"), "[p]\naws_access_key_id = k\naws_secret_access_key = s\n");
-    var settings = new BucketSettings(Map.of("HOME", home.toString(), "AWS_PROFILE", "p")).client().serviceClientConfiguration();
+    Files.writeString(
+        aws.resolve("config"),
+        "[profile p]\nendpoint_url = %s/wrong\nservices = s\n[services s]\ns3 =\n  endpoint_url = %s\n"
+            .formatted(bucket.url(), bucket.url()));
+    Files.writeString(
+        aws.resolve("credentials"), "[p]\naws_access_key_id = k\naws_secret_access_key = s\n");
+    var settings =
+        new BucketSettings(Map.of("HOME", home.toString(), "AWS_PROFILE", "p"))
+            .client()
+            .serviceClientConfiguration();
     assertThat(settings.endpointOverride()).contains(URI.create(bucket.url()));
-    assertThat(settings.credentialsProvider().resolveIdentity().join().accessKeyId()).isEqualTo("k");
+    assertThat(settings.credentialsProvider().resolveIdentity().join().accessKeyId())
+        .isEqualTo("k");
   }
 
   private Path open(String key) throws IOException {

@@ -1,25 +1,27 @@
 package org.evenmatch.storage;
 
-import java.util.concurrent.Executors;
-import java.util.NavigableMap;
-import java.util.List;
-import java.util.zip.GZIPOutputStream;
-import java.util.Map;
-import java.io.OutputStream;
-import java.util.HashMap;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.stream.Collectors;
-import java.net.InetSocketAddress;
-import java.util.function.ToIntFunction;
-import java.io.ByteArrayOutputStream;
-import java.io.IOException;
-import java.net.URLEncoder;
-import java.util.Arrays;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.net.InetSocketAddress;
 import java.net.URLDecoder;
+import java.net.URLEncoder;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
-import static java.nio.charset.StandardCharsets.UTF_8;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executors;
+import java.util.function.ToIntFunction;
+import java.util.stream.Collectors;
+import java.util.zip.GZIPOutputStream;
+
 /** The bucket {@code bucket} on loopback, which can misbehave as real stores do. */
 public final class FakeBucket implements AutoCloseable {
   private static final int PAGE = 1_000;
@@ -45,7 +47,12 @@ public final class FakeBucket implements AutoCloseable {
   public FakeBucket() throws IOException {
     server = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
     server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
-    server.createContext("/", exchange -> { answer(exchange); exchange.close(); });
+    server.createContext(
+        "/",
+        exchange -> {
+          answer(exchange);
+          exchange.close();
+        });
     server.start();
   }
 
@@ -59,8 +66,21 @@ public final class FakeBucket implements AutoCloseable {
 
   /** The variables for a test server at this URL. */
   public static Map<String, String> environment(String url) {
-    return Map.of("AWS_ENDPOINT_URL_S3", url, "AWS_ACCESS_KEY_ID", "test", "AWS_SECRET_ACCESS_KEY", "testsecret",
-        "AWS_SESSION_TOKEN", "", "AWS_PROFILE", "", "AWS_CONFIG_FILE", "/dev/null", "AWS_SHARED_CREDENTIALS_FILE", "/dev/null");
+    return Map.of(
+        "AWS_ENDPOINT_URL_S3",
+        url,
+        "AWS_ACCESS_KEY_ID",
+        "test",
+        "AWS_SECRET_ACCESS_KEY",
+        "testsecret",
+        "AWS_SESSION_TOKEN",
+        "",
+        "AWS_PROFILE",
+        "",
+        "AWS_CONFIG_FILE",
+        "/dev/null",
+        "AWS_SHARED_CREDENTIALS_FILE",
+        "/dev/null");
   }
 
   public BucketStore store(String folder) {
@@ -107,7 +127,9 @@ public final class FakeBucket implements AutoCloseable {
     byte[] body = Arrays.copyOfRange(object, from, object.length);
     exchange.getResponseHeaders().set("ETag", tag(object));
     if (range != null) {
-      exchange.getResponseHeaders().set("Content-Range", "bytes %d-%d/%d".formatted(from, object.length - 1, object.length));
+      exchange
+          .getResponseHeaders()
+          .set("Content-Range", "bytes %d-%d/%d".formatted(from, object.length - 1, object.length));
     }
     if (gzips && pinned != null) {
       ByteArrayOutputStream packed = new ByteArrayOutputStream();
@@ -136,12 +158,27 @@ public final class FakeBucket implements AutoCloseable {
     if (asked.containsKey("uploads")) {
       return "<ListMultipartUploadsResult/>";
     }
-    int skipped = Integer.parseInt(asked.getOrDefault("continuation-token", "0").replace(TOKEN, ""));
-    var rest = objects.entrySet().stream().filter(each -> each.getKey().startsWith(asked.getOrDefault("prefix", ""))).skip(skipped).toList();
+    int skipped =
+        Integer.parseInt(asked.getOrDefault("continuation-token", "0").replace(TOKEN, ""));
+    var rest =
+        objects.entrySet().stream()
+            .filter(each -> each.getKey().startsWith(asked.getOrDefault("prefix", "")))
+            .skip(skipped)
+            .toList();
     return "<ListBucketResult><EncodingType>url</EncodingType><IsTruncated>%s</IsTruncated><NextContinuationToken>%s</NextContinuationToken>%s</ListBucketResult>"
-        .formatted(rest.size() > PAGE, TOKEN + (skipped + PAGE),
-            rest.stream().limit(PAGE).map(each -> "<Contents><Key>%s</Key><Size>%d</Size><ETag>%s</ETag></Contents>"
-                .formatted(URLEncoder.encode(each.getKey(), UTF_8), each.getValue().length, tag(each.getValue()))).collect(Collectors.joining()));
+        .formatted(
+            rest.size() > PAGE,
+            TOKEN + (skipped + PAGE),
+            rest.stream()
+                .limit(PAGE)
+                .map(
+                    each ->
+                        "<Contents><Key>%s</Key><Size>%d</Size><ETag>%s</ETag></Contents>"
+                            .formatted(
+                                URLEncoder.encode(each.getKey(), UTF_8),
+                                each.getValue().length,
+                                tag(each.getValue())))
+                .collect(Collectors.joining()));
   }
 
   private static void send(HttpExchange exchange, int status, byte[] body) throws IOException {

@@ -1,15 +1,18 @@
 package org.evenmatch.cli.output;
 
-import org.evenmatch.storage.BucketStore;
-import org.jspecify.annotations.Nullable;
-import java.util.UUID;
-import java.nio.file.Path;
 import java.io.IOException;
 import java.nio.file.Files;
-import org.evenmatch.storage.BucketUrl;
-import org.evenmatch.storage.BucketFolder;
+import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
-/** A folder of results that is filled on this machine, and then gets its name or goes to a bucket. */
+import java.util.UUID;
+import org.evenmatch.storage.BucketFolder;
+import org.evenmatch.storage.BucketStore;
+import org.evenmatch.storage.BucketUrl;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A folder of results that is filled on this machine, and then gets its name or goes to a bucket.
+ */
 public final class ResultFolder implements AutoCloseable {
   private final AtomicOutput local;
   private final @Nullable BucketFolder remote;
@@ -17,13 +20,19 @@ public final class ResultFolder implements AutoCloseable {
   /** Refuses a target that is not new or empty, before the work is done. */
   public ResultFolder(String target) throws IOException {
     boolean inBucket = BucketUrl.isOne(target);
-    Path path = inBucket ? Path.of(System.getProperty("java.io.tmpdir"), "evenmatch-" + UUID.randomUUID()) : Path.of(target);
+    Path path =
+        inBucket
+            ? Path.of(System.getProperty("java.io.tmpdir"), "evenmatch-" + UUID.randomUUID())
+            : Path.of(target);
     Files.createDirectories(path.toAbsolutePath().resolve("..").normalize());
     local = AtomicOutput.folder(path);
     if (inBucket) {
       Files.setPosixFilePermissions(local.path(), PosixFilePermissions.fromString("rwx------"));
     }
-    remote = inBucket ? new BucketFolder(new BucketStore(BucketUrl.parse(target), System.getenv())) : null;
+    remote =
+        inBucket
+            ? new BucketFolder(new BucketStore(BucketUrl.parse(target), System.getenv()))
+            : null;
   }
 
   public Path path() {

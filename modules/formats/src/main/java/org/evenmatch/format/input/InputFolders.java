@@ -136,9 +136,15 @@ public final class InputFolders {
   }
 
   /** A file's size, or 0 if it has none. Whoever reads the file reports why. */
-public static long size(Path file) { try { return Files.size(file); } catch (IOException _) { return 0; } }
+  public static long size(Path file) {
+    try {
+      return Files.size(file);
+    } catch (IOException _) {
+      return 0;
+    }
+  }
 
-public static void requireReadable(Path file) {
+  public static void requireReadable(Path file) {
     if (!Files.isReadable(file)) {
       throw Failure.badInput(
           file + (Files.exists(file) ? ": permission denied" : ": no such file"));

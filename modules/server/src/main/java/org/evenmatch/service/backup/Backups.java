@@ -1,24 +1,25 @@
 package org.evenmatch.service.backup;
 
-import java.util.Iterator;
-import org.evenmatch.membership.Hello;
-import org.evenmatch.store.FileStore;
-import org.evenmatch.membership.Ids;
-import java.util.stream.Stream;
-import java.util.Collections;
-import java.util.ArrayList;
-import java.io.OutputStream;
 import java.io.IOException;
-import java.time.temporal.ChronoUnit;
-import java.util.zip.CRC32C;
-import org.evenmatch.files.FileNames;
+import java.io.OutputStream;
 import java.time.Instant;
-import java.util.stream.Collectors;
-import org.evenmatch.membership.Cluster;
-import org.evenmatch.files.FileRef;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
-import org.evenmatch.metadata.BackupHolds;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import java.util.zip.CRC32C;
 import java.util.zip.CheckedOutputStream;
+import org.evenmatch.files.FileNames;
+import org.evenmatch.files.FileRef;
+import org.evenmatch.membership.Cluster;
+import org.evenmatch.membership.Hello;
+import org.evenmatch.membership.Ids;
+import org.evenmatch.metadata.BackupHolds;
+import org.evenmatch.store.FileStore;
+
 /** Gives out one moment of the cluster, and then the files of that moment. */
 public final class Backups {
   private static final int READ_BYTES = 256 << 10;
@@ -33,7 +34,14 @@ public final class Backups {
    * @param number rises from backup to backup
    * @param format the version of {@code state}
    */
-  public record Opened(String backup, String cluster, long number, Instant time, int format, byte[] state, Iterator<File> files) {}
+  public record Opened(
+      String backup,
+      String cluster,
+      long number,
+      Instant time,
+      int format,
+      byte[] state,
+      Iterator<File> files) {}
 
   private final Cluster cluster;
   private final FileStore store;
@@ -46,7 +54,13 @@ public final class Backups {
   public Opened open() {
     String id = Ids.next();
     BackupHolds.Moment moment = cluster.metadata().submit(new BackupHolds.Begin(id));
-    return new Opened(id, cluster.id(), moment.number(), Instant.now().truncatedTo(ChronoUnit.SECONDS), Hello.FORMAT, moment.state(),
+    return new Opened(
+        id,
+        cluster.id(),
+        moment.number(),
+        Instant.now().truncatedTo(ChronoUnit.SECONDS),
+        Hello.FORMAT,
+        moment.state(),
         moment.files().stream().map(this::describe).iterator());
   }
 
@@ -76,12 +90,21 @@ public final class Backups {
   }
 
   private File describe(FileRef file) {
-    return new File(file.name(), file.size(), carriers(cluster, file.holders().stream().flatMap(id -> cluster.peer(id).stream())));
+    return new File(
+        file.name(),
+        file.size(),
+        carriers(cluster, file.holders().stream().flatMap(id -> cluster.peer(id).stream())));
   }
 
-  /** The addresses of the live ones among some nodes, shuffled. The leader is spared if it can be. */
+  /**
+   * The addresses of the live ones among some nodes, shuffled. The leader is spared if it can be.
+   */
   static List<String> carriers(Cluster cluster, Stream<Cluster.Peer> nodes) {
-    List<String> addresses = nodes.filter(Cluster.Peer::up).map(peer -> peer.member().address()).collect(Collectors.toCollection(ArrayList::new));
+    List<String> addresses =
+        nodes
+            .filter(Cluster.Peer::up)
+            .map(peer -> peer.member().address())
+            .collect(Collectors.toCollection(ArrayList::new));
     if (addresses.size() > 1) {
       cluster.leader().ifPresent(leader -> addresses.remove(leader.member().address()));
     }

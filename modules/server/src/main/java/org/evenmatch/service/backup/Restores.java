@@ -1,24 +1,25 @@
 package org.evenmatch.service.backup;
 
-import org.evenmatch.membership.Hello;
-import org.evenmatch.store.FileStore;
-import org.evenmatch.consensus.StateLimit;
-import java.io.InputStream;
-import org.evenmatch.metadata.ClusterState;
-import org.evenmatch.metadata.Restoration;
 import java.io.IOException;
-import java.util.Set;
-import java.util.zip.CRC32C;
-import org.evenmatch.files.FileNames;
+import java.io.InputStream;
 import java.time.Instant;
+import java.util.List;
+import java.util.Set;
 import java.util.stream.Collectors;
-import org.evenmatch.membership.Cluster;
-import org.evenmatch.files.FileRef;
-import org.evenmatch.base.Wire;
+import java.util.zip.CRC32C;
+import org.apache.commons.io.IOUtils;
 import org.evenmatch.base.Compression;
 import org.evenmatch.base.Failure;
-import java.util.List;
-import org.apache.commons.io.IOUtils;
+import org.evenmatch.base.Wire;
+import org.evenmatch.consensus.StateLimit;
+import org.evenmatch.files.FileNames;
+import org.evenmatch.files.FileRef;
+import org.evenmatch.membership.Cluster;
+import org.evenmatch.membership.Hello;
+import org.evenmatch.metadata.ClusterState;
+import org.evenmatch.metadata.Restoration;
+import org.evenmatch.store.FileStore;
+
 /** Takes a backup's state and then its files from a caller, and installs them together. */
 public final class Restores {
   /**
@@ -40,19 +41,26 @@ public final class Restores {
   /** Begins a restore, or takes up one that was interrupted. */
   public Begun begin(int format, InputStream state) throws IOException {
     if (!Hello.reads(format)) {
-      throw Failure.badInput("the backup has format version %d, and this cluster reads up to %d; restore it with a later release".formatted(format, Hello.FORMAT));
+      throw Failure.badInput(
+          "the backup has format version %d, and this cluster reads up to %d; restore it with a later release"
+              .formatted(format, Hello.FORMAT));
     }
     // A second state may not fit the heap of a voter that has one.
     cluster.metadata().query(new Restoration.RequireEmpty());
     Restoration.Plan plan = Restoration.Plan.of(decode(state), Instant.now().getEpochSecond());
     plan.commands().forEach(cluster.metadata()::submit);
-    Set<String> arrived = arrived(plan.id()).stream().map(FileRef::name).collect(Collectors.toSet());
-    return new Begun(plan.id(), plan.files().stream().filter(name -> !arrived.contains(name)).toList(),
-        Backups.carriers(cluster, cluster.peers().stream()), plan.credentials());
+    Set<String> arrived =
+        arrived(plan.id()).stream().map(FileRef::name).collect(Collectors.toSet());
+    return new Begun(
+        plan.id(),
+        plan.files().stream().filter(name -> !arrived.contains(name)).toList(),
+        Backups.carriers(cluster, cluster.peers().stream()),
+        plan.credentials());
   }
 
   /** Stores one file, if it has this size and checksum. */
-  public void add(String id, String name, int size, long crc32c, InputStream body) throws IOException {
+  public void add(String id, String name, int size, long crc32c, InputStream body)
+      throws IOException {
     cluster.metadata().query(new Restoration.TakesFile(id, FileNames.checked(name)));
     byte[] content = new byte[size];
     boolean whole = body.readNBytes(content, 0, size) == size && body.read() < 0;
@@ -67,7 +75,9 @@ public final class Restores {
   /** Installs the backup, once every holder has confirmed its copies. */
   public void finish(String id, boolean credentials) {
     var _ = store.restore(arrived(id));
-    cluster.metadata().submit(new Restoration.Finish(id, credentials, Instant.now().getEpochSecond()));
+    cluster
+        .metadata()
+        .submit(new Restoration.Finish(id, credentials, Instant.now().getEpochSecond()));
   }
 
   private List<FileRef> arrived(String id) {
@@ -85,6 +95,8 @@ public final class Restores {
     } catch (IOException | RuntimeException e) {
       throw new Failure(Failure.Kind.BAD_INPUT, "this is not the state of a backup", e);
     }
-    throw Failure.badInput("the backup's metadata is over this cluster's limit of %d MiB; give the nodes more --memory".formatted(limit >> 20));
+    throw Failure.badInput(
+        "the backup's metadata is over this cluster's limit of %d MiB; give the nodes more --memory"
+            .formatted(limit >> 20));
   }
 }

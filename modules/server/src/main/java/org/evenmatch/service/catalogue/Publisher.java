@@ -107,12 +107,14 @@ public final class Publisher {
                 return new StoredCatalogue.Next(catalogue);
               }
               // Retries and rivals share a run, and so does a second try with a higher limit.
-// A restored run is not shared, as a lost publication may have issued its ids.
+              // A restored run is not shared, as a lost publication may have issued its ids.
               String key =
                   KIND
                       + " "
                       + jobId
-                      + " in " + cluster.id() + " after "
+                      + " in "
+                      + cluster.id()
+                      + " after "
                       + (catalogue.hasPublications()
                           ? catalogue.latest().number()
                           : "none " + catalogue.lastNumber());
@@ -194,10 +196,7 @@ public final class Publisher {
             receipt != null
                 ? receipt
                 : apply(
-                    stored,
-                    step.apply(stored.toChange(cluster, clock.millis())),
-                    caller,
-                    request);
+                    stored, step.apply(stored.toChange(cluster, clock.millis())), caller, request);
       } catch (Failure failure) {
         // A rival's change may have taken away what this one was reading.
         if (read(dataset).catalogue().equals(stored.catalogue())) {

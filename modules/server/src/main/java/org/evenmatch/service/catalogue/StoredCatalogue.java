@@ -1,7 +1,5 @@
 package org.evenmatch.service.catalogue;
 
-import org.evenmatch.metadata.BackupTable;
-import org.evenmatch.membership.Cluster;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +10,8 @@ import org.evenmatch.base.Wire;
 import org.evenmatch.catalogue.Catalogue;
 import org.evenmatch.dataset.NameRules;
 import org.evenmatch.files.FileRef;
+import org.evenmatch.membership.Cluster;
+import org.evenmatch.metadata.BackupTable;
 import org.evenmatch.metadata.ListReferences;
 import org.evenmatch.metadata.Reference;
 import org.evenmatch.metadata.SwapReferences;
@@ -55,8 +55,11 @@ record StoredCatalogue(Catalogue catalogue, @Nullable String cluster, long seen)
    * lost publications whose numbers users hold, so numbers then go on from the clock.
    */
   Catalogue toChange(Cluster now, long millis) {
- boolean wentBack = cluster == null ? now.metadata().query(new BackupTable.WentBack()) : !cluster.equals(now.id());
- return wentBack ? catalogue.skipping(millis / 10) : catalogue;
+    boolean wentBack =
+        cluster == null
+            ? now.metadata().query(new BackupTable.WentBack())
+            : !cluster.equals(now.id());
+    return wentBack ? catalogue.skipping(millis / 10) : catalogue;
   }
 
   /** The name under which changes to the catalogue are ordered. */

@@ -1,6 +1,5 @@
 package org.evenmatch.service.load;
 
-import org.evenmatch.metadata.Restoration;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -15,6 +14,7 @@ import org.evenmatch.membership.Cluster;
 import org.evenmatch.membership.Leadership;
 import org.evenmatch.metadata.DatasetTable;
 import org.evenmatch.metadata.ReleaseBatches;
+import org.evenmatch.metadata.Restoration;
 import org.evenmatch.rpc.Operation;
 import org.evenmatch.rpc.Rpc;
 import org.slf4j.Logger;
@@ -74,7 +74,9 @@ final class UploadCleaner {
     if (abandoned.isEmpty() && round % ROUNDS_BETWEEN_CHECKS == 0) {
       abandoned = findAbandoned();
     }
-    if (!abandoned.isEmpty() || leadership.read(state -> state.datasets().mayRelease() || Restoration.isOvertaken(state))) {
+    if (!abandoned.isEmpty()
+        || leadership.read(
+            state -> state.datasets().mayRelease() || Restoration.isOvertaken(state))) {
       tidy(abandoned);
     }
   }
