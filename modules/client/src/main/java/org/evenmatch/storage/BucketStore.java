@@ -15,7 +15,7 @@ import java.util.Set;
 import java.util.function.Supplier;
 import org.apache.commons.io.function.IORunnable;
 import org.apache.commons.io.output.CloseShieldOutputStream;
-import org.eclipse.jetty.io.Content;
+import java.nio.channels.Channels;
 import org.evenmatch.base.Failure;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.exception.SdkException;

@@ -18,7 +18,7 @@ import java.util.UUID;
 import java.util.regex.Pattern;
 import org.apache.commons.io.function.IORunnable;
 import org.apache.commons.io.output.CloseShieldOutputStream;
-import org.eclipse.jetty.io.Content;
+import java.nio.channels.Channels;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.SyncedFiles;
 

@@ -11,7 +11,7 @@ import tools.jackson.databind.JsonNode;
 class FaultHarnessIT {
   @Test
   void keepsThePromisesUnderFaults() throws IOException, InterruptedException {
-    JsonNode summary = run("--seconds=60", "--episodes=2", "--records=9000");
+    JsonNode summary = run("--seconds=60", "--episodes=2", "--records=9000", "--backups");
     assertThat(summary.get("jobs_under_faults").asInt()).isPositive();
     assertThat(summary.get("published_jobs").asInt()).isPositive();
     assertThat(summary.get("undos").asInt()).isPositive();
