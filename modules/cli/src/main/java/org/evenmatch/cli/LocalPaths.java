@@ -1,6 +1,5 @@
 package org.evenmatch.cli;
 
-import java.net.URL;
 import java.nio.file.Path;
 import java.util.regex.Pattern;
 import picocli.CommandLine.ITypeConverter;

@@ -1,6 +1,5 @@
 package org.evenmatch.storage;
 
-import java.net.URL;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
