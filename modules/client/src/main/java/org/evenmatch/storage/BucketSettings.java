@@ -32,6 +32,7 @@ import software.amazon.awssdk.services.s3.S3ClientBuilder;
  */
 final class BucketSettings {
   private static final String NO_METADATA = "AWS_EC2_METADATA_DISABLED";
+  private static final String RELATIVE_URI = "AWS_CONTAINER_CREDENTIALS_RELATIVE_URI";
 
   private final Map<String, String> environment;
   private final ProfileFile files;
@@ -122,8 +123,11 @@ final class BucketSettings {
               + NO_METADATA
               + "=false");
     }
-    return variable("AWS_CONTAINER_CREDENTIALS_RELATIVE_URI", "AWS_CONTAINER_CREDENTIALS_FULL_URI")
-            .isPresent()
+    // The SDK would take the empty path, and call its own address in place of the full URI.
+    if ("".equals(environment.get(RELATIVE_URI))) {
+      throw Failure.badInput(RELATIVE_URI + " is empty; give it a path, or unset it");
+    }
+    return variable(RELATIVE_URI, "AWS_CONTAINER_CREDENTIALS_FULL_URI").isPresent()
         ? ContainerCredentialsProvider.builder().build()
         : InstanceProfileCredentialsProvider.create();
   }

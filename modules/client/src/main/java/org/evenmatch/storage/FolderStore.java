@@ -2,6 +2,7 @@ package org.evenmatch.storage;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileVisitOption;
 import java.nio.file.FileVisitResult;
@@ -18,7 +19,6 @@ import java.util.UUID;
 import java.util.regex.Pattern;
 import org.apache.commons.io.function.IORunnable;
 import org.apache.commons.io.output.CloseShieldOutputStream;
-import java.nio.channels.Channels;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.SyncedFiles;
 

@@ -96,7 +96,7 @@ public final class ClusterState {
     tables =
         new Tables(
             members(),
-            backup.files(),
+            backup.files().withCopiesOf(files()),
             backup.datasets(),
             backup.runs(),
             backup.requests(),

@@ -30,8 +30,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class FileTable {
   private final FileOwners owners;
-  private FileLocations locations;
-  private FileRetention retention;
+  private final FileLocations locations;
+  private final FileRetention retention;
 
   @JsonProperty private final FileReferences references;
   @JsonProperty private final NamedReferences named;
@@ -236,10 +236,10 @@ public final class FileTable {
   }
 
   /**
-   * Makes a backup's table that of the cluster whose table has its files' copies. All other files
-   * of that cluster become garbage. A refusal changes nothing.
+   * Makes of a backup's table the next table of the cluster that has its files' copies. All other
+   * files of that cluster become garbage. A refusal changes nothing.
    */
-  void takeCopiesOf(FileTable cluster) {
+  FileTable withCopiesOf(FileTable cluster) {
     for (FileRef file : locations.all()) {
       var _ =
           cluster.locations.admit(
@@ -253,10 +253,16 @@ public final class FileTable {
     }
     cluster.locations.namesWhere(file -> !lives(file.name())).forEach(cluster::remove);
     owners.closeThoseOf(cluster.owners);
-    locations = cluster.locations;
-    retention = cluster.retention;
+
     // A checkpoint is due at once, as no older log has any of this.
-    retention.countCompaction(Set.of());
+    cluster.retention.countCompaction(Set.of());
+    return new FileTable(
+        owners,
+        cluster.locations,
+        cluster.retention,
+        references,
+        named,
+        List.copyOf(cluster.locations.all()));
   }
 
   /** The file with its current holders, if it lives. */

@@ -223,7 +223,7 @@ public final class Restoration {
         return true;
       }
       ClusterState backup = current(state, id).decode();
-      backup.files().takeCopiesOf(state.files());
+
       backup.skipTo(Math.max(epochSecond, state.unusedSecond()));
       state.takeOver(backup, credentials);
       state.backups().restoring = null;

@@ -100,6 +100,11 @@ public final class FileStore implements RunFiles, AutoCloseable {
     return (content, length) -> writer.save(owner, content, length, true);
   }
 
+  /** Saves a file of a backup under the name that it had. */
+  public FileRef saveAs(String name, byte[] content) {
+    return writer.saveAs(name, content);
+  }
+
   /** The live nodes on which {@link #sink} puts the other copies. */
   public List<Peer> partners() {
     return nodes.partners();

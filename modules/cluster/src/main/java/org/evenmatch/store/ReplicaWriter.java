@@ -68,6 +68,15 @@ final class ReplicaWriter {
     return new FileRef(name, length, save.run());
   }
 
+  FileRef saveAs(String name, byte[] content) {
+    Spreader.Choice set =
+        spreader.next(nodes.copysets(), nodes.takers(), nodes.copies(), content.length);
+    return new FileRef(
+        name,
+        content.length,
+        new Save(name, content, content.length, set.start(), set.ring(), true).run());
+  }
+
   /** One file's way to its nodes. */
   private final class Save {
     private final String name;

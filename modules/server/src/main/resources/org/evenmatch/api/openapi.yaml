@@ -117,6 +117,129 @@ paths:
           description: OK
           content: {application/json: {schema: {type: object, properties: {revoked: {type: integer, description: The number of certificates.}}}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/backups:
+    post:
+      operationId: openBackup
+      summary: Take one moment of the cluster, and hold its files for a minute
+      x-changes: true
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  backup: {type: string, description: The id of the hold.}
+                  cluster: {type: string}
+                  number: {type: integer, description: Rises from moment to moment.}
+                  time: {type: string}
+                  format: {type: integer, description: The version of the state.}
+                  state: {type: string, description: In Base64.}
+                  files:
+                    type: array
+                    items:
+                      type: object
+                      properties: {name: {type: string}, size: {type: integer}, nodes: {type: array, items: {type: string}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/backups/{backup}:
+    post:
+      operationId: renewBackup
+      summary: Hold a backup's files for another minute
+      x-changes: true
+      parameters:
+        - {name: backup, in: path, required: true, schema: {type: string}}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {type: object, properties: {backup: {type: string}}}}}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: closeBackup
+      summary: Let a backup's files go
+      x-changes: true
+      parameters:
+        - {name: backup, in: path, required: true, schema: {type: string}}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {type: object, properties: {backup: {type: string}}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/backups/{backup}/file:
+    get:
+      operationId: backupFile
+      summary: One of a backup's files
+      parameters:
+        - {name: backup, in: path, required: true, schema: {type: string}}
+        - {name: name, in: query, required: true, schema: {type: string}}
+        - $ref: "#/components/parameters/resume"
+      responses:
+        "200":
+          description: OK
+          content: {application/octet-stream: {}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/backups/{backup}/checksum:
+    get:
+      operationId: backupChecksum
+      summary: The checksum of one of a backup's files
+      parameters:
+        - {name: backup, in: path, required: true, schema: {type: string}}
+        - {name: name, in: query, required: true, schema: {type: string}}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {type: object, properties: {crc32c: {type: integer}}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/restores:
+    post:
+      operationId: beginRestore
+      summary: Begin to fill an empty cluster, or go on after an interruption
+      x-changes: true
+      parameters:
+        - {name: format, in: query, required: true, schema: {type: integer}}
+      requestBody: {required: true, description: The bytes of a backup's state., content: {application/octet-stream: {}}}
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  restore: {type: string}
+                  missing: {type: array, items: {type: string}, description: The names of the files to send.}
+                  nodes: {type: array, items: {type: string}, description: The addresses to share the files among.}
+                  credentials: {type: integer, description: How many credentials of sources the backup has.}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/restores/{restore}/file:
+    post:
+      operationId: restoreFile
+      summary: Store one of the missing files
+      x-changes: true
+      parameters:
+        - {name: restore, in: path, required: true, schema: {type: string}}
+        - {name: name, in: query, required: true, schema: {type: string}}
+        - {name: size, in: query, required: true, schema: {type: integer}}
+        - {name: crc32c, in: query, required: true, schema: {type: integer}}
+      requestBody: {required: true, description: The file., content: {application/octet-stream: {}}}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {type: object, properties: {name: {type: string}}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/restores/{restore}:
+    post:
+      operationId: finishRestore
+      summary: Make the backup the cluster's state, all or nothing
+      x-changes: true
+      parameters:
+        - {name: restore, in: path, required: true, schema: {type: string}}
+        - {name: credentials, in: query, description: Whether the backup's credentials of sources replace the cluster's., schema: {type: boolean}}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {type: object, properties: {restore: {type: string}}}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/position:
     get:
       operationId: position

@@ -292,12 +292,10 @@ class BackupIT {
               "",
               "AWS_DEFAULTS_MODE",
               "auto",
-              "AWS_EC2_METADATA_DISABLED",
-              "",
               "AWS_EC2_METADATA_SERVICE_ENDPOINT",
               service.url(),
-              "AWS_CONTAINER_CREDENTIALS_RELATIVE_URI",
-              "",
+              "AWS_CONTAINER_SERVICE_ENDPOINT",
+              service.url(),
               "AWS_CONTAINER_CREDENTIALS_FULL_URI",
               inContainer ? service.url() + "/container" : ""));
       assertThat(origin.run(variables, "backup", "s3://bucket/b"))
@@ -307,6 +305,11 @@ class BackupIT {
       variables.put("AWS_EC2_METADATA_DISABLED", "false");
       assertThat(origin.run(variables, "backup", "s3://bucket/b").exit()).isEqualTo(3);
       assertThat(service.requests.getFirst()).contains(inContainer ? "/container" : "/latest/");
+
+      service.requests.clear();
+      variables.put("AWS_CONTAINER_CREDENTIALS_RELATIVE_URI", "");
+      assertThat(origin.run(variables, "backup", "s3://bucket/b").exit()).isEqualTo(2);
+      assertThat(service.requests).isEmpty();
     }
   }
 

@@ -93,12 +93,13 @@ public final class TestCluster implements AutoCloseable {
     return run(Map.of(), arguments);
   }
 
-  /** The same, with further variables. */
+  /** The same, with further variables. None of the user's own settings for S3 applies. */
   public Result run(Map<String, String> variables, String... arguments) {
     try {
       Path out = Files.createTempFile(scratch, "out", ".txt");
       Path err = Files.createTempFile(scratch, "err", ".txt");
       ProcessBuilder command = command(arguments);
+      command.environment().keySet().removeIf(name -> name.startsWith("AWS_"));
       command.environment().putAll(variables);
       Process process = command.redirectOutput(out.toFile()).redirectError(err.toFile()).start();
       if (!process.waitFor(TIMEOUT.toSeconds(), TimeUnit.SECONDS)) {
