@@ -92,7 +92,8 @@ final class BucketSettings {
     return url;
   }
 
-  private AwsCredentialsProvider keys() {
+  /** Chooses where the keys come from, and asks nobody yet. */
+AwsCredentialsProvider keys() {
     Optional<String> id = variable("AWS_ACCESS_KEY_ID");
     if (id.isPresent()) {
       String secret =

@@ -51,7 +51,6 @@ class BackupIT {
   private static final BackupWriter.Settings USUAL = new BackupWriter.Settings(2, false, 1);
   private static final String JOB =
       """
-      dataset: %s
       blocking: [[title]]
       threshold: 1
       compare: [{field: title, levels: [{exact: true, weight: 5}]}]
@@ -280,36 +279,19 @@ class BackupIT {
     }
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void theMetadataServiceIsAskedOnlyIfTheUserSaysSo(boolean inContainer) throws IOException {
-    try (FakeBucket bucket = new FakeBucket();
-        FakeBucket service = new FakeBucket()) {
+  @Test void noMetadataServiceIsAskedForKeysOrForARegion() throws IOException {
+    try (FakeBucket bucket = new FakeBucket()) {
       Map<String, String> variables = new HashMap<>(bucket.environment());
-      variables.putAll(
-          Map.of(
-              "AWS_ACCESS_KEY_ID",
-              "",
-              "AWS_DEFAULTS_MODE",
-              "auto",
-              "AWS_EC2_METADATA_SERVICE_ENDPOINT",
-              service.url(),
-              "AWS_CONTAINER_SERVICE_ENDPOINT",
-              service.url(),
-              "AWS_CONTAINER_CREDENTIALS_FULL_URI",
-              inContainer ? service.url() + "/container" : ""));
+variables.remove("AWS_ACCESS_KEY_ID");
+variables.put("AWS_DEFAULTS_MODE", "auto");
       assertThat(origin.run(variables, "backup", "s3://bucket/b"))
           .matches(r -> r.exit() == 2 && r.err().contains("no keys"));
-      assertThat(service.requests).isEmpty();
+      assertThat(bucket.requests).isEmpty();
 
-      variables.put("AWS_EC2_METADATA_DISABLED", "false");
-      assertThat(origin.run(variables, "backup", "s3://bucket/b").exit()).isEqualTo(3);
-      assertThat(service.requests.getFirst()).contains(inContainer ? "/container" : "/latest/");
+variables.putAll(bucket.environment());
+assertThat(origin.run(variables, "restore", "s3://bucket/b").err()).contains("no complete backup");
+assertThat(bucket.requests).singleElement().asString().startsWith("GET /bucket?");
 
-      service.requests.clear();
-      variables.put("AWS_CONTAINER_CREDENTIALS_RELATIVE_URI", "");
-      assertThat(origin.run(variables, "backup", "s3://bucket/b").exit()).isEqualTo(2);
-      assertThat(service.requests).isEmpty();
     }
   }
 
@@ -433,7 +415,7 @@ class BackupIT {
   }
 
   private static String run(TestCluster cluster, String dataset) throws IOException {
-    Path file = Files.writeString(scratch.resolve(dataset + ".yaml"), JOB.formatted(dataset));
+    Path file = Files.writeString(scratch.resolve(dataset + ".yaml"), JOB + "dataset: " + dataset);
     return cluster.run("run", file.toString()).ok().strip();
   }
 }

@@ -1,5 +1,7 @@
 package org.evenmatch.storage;
 
+import java.util.HashMap;
+import java.util.function.Supplier;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -32,6 +34,7 @@ final class BucketFilesTest {
   @BeforeEach
   void start() throws IOException {
     bucket = new FakeBucket();
+var _ = bucket.environment();
     bucket.put("a.csv", TEXT);
   }
 
@@ -150,7 +153,22 @@ final class BucketFilesTest {
         .isEqualTo("k");
   }
 
-  private Path open(String key) throws IOException {
+  /** No provider is called here. */
+@Test
+void aMetadataServiceIsChosenOnlyIfTheUserSaysSo() {
+Map<String, String> variables = new HashMap<>(bucket.environment());
+variables.remove("AWS_ACCESS_KEY_ID");
+Supplier<String> chosen = () -> new BucketSettings(variables).keys().getClass().getSimpleName();
+assertThatThrownBy(chosen::get).hasMessageContaining("no keys");
+variables.put("AWS_EC2_METADATA_DISABLED", "false");
+assertThat(chosen.get()).isEqualTo("ContainerCredentialsProvider");
+variables.remove("AWS_CONTAINER_CREDENTIALS_FULL_URI");
+assertThat(chosen.get()).isEqualTo("InstanceProfileCredentialsProvider");
+variables.put("AWS_CONTAINER_CREDENTIALS_RELATIVE_URI", "");
+assertThatThrownBy(chosen::get).hasMessageContaining("is empty");
+}
+
+private Path open(String key) throws IOException {
     return BucketFiles.open(bucket.store(""), new BucketUrl("bucket", key));
   }
 }

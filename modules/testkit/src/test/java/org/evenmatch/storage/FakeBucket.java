@@ -64,10 +64,15 @@ public final class FakeBucket implements AutoCloseable {
     return environment(url());
   }
 
-  /** The variables for a test server at this URL. */
+  /**
+ * The variables for a test server at this URL. The server also stands in for all metadata services,
+ * in this process too, so that not even a broken guard lets a request leave the machine.
+ */
   public static Map<String, String> environment(String url) {
-    return Map.of(
-        "AWS_ENDPOINT_URL_S3",
+    System.setProperty("aws.ec2MetadataServiceEndpoint", url);
+System.setProperty("aws.containerServiceEndpoint", url);
+System.setProperty("aws.containerCredentialsFullUri", url);
+return Map.of("AWS_EC2_METADATA_SERVICE_ENDPOINT", url, "AWS_CONTAINER_SERVICE_ENDPOINT", url, "AWS_CONTAINER_CREDENTIALS_FULL_URI", url, "AWS_ENDPOINT_URL_S3",
         url,
         "AWS_ACCESS_KEY_ID",
         "test",
