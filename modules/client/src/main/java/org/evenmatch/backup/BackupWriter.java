@@ -255,6 +255,9 @@ public final class BackupWriter {
         kept++;
         manifest.get().files().forEach(file -> unneeded.remove(file.name()));
       } else if (kept == 0) {
+        if (place.manifests().stream().anyMatch(other -> other.number() > listed.number())) {
+          return;
+        }
         throw Failure.notNow(
             "the latest manifest at " + store + " cannot be read back; run the backup again");
       } else {

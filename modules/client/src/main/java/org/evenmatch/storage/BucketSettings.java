@@ -93,7 +93,7 @@ final class BucketSettings {
   }
 
   /** Chooses where the keys come from, and asks nobody yet. */
-AwsCredentialsProvider keys() {
+  AwsCredentialsProvider keys() {
     Optional<String> id = variable("AWS_ACCESS_KEY_ID");
     if (id.isPresent()) {
       String secret =

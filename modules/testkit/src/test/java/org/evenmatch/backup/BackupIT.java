@@ -40,8 +40,6 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -279,19 +277,20 @@ class BackupIT {
     }
   }
 
-  @Test void noMetadataServiceIsAskedForKeysOrForARegion() throws IOException {
+  @Test
+  void noMetadataServiceIsAskedForKeysOrForARegion() throws IOException {
     try (FakeBucket bucket = new FakeBucket()) {
       Map<String, String> variables = new HashMap<>(bucket.environment());
-variables.remove("AWS_ACCESS_KEY_ID");
-variables.put("AWS_DEFAULTS_MODE", "auto");
+      variables.remove("AWS_ACCESS_KEY_ID");
+      variables.put("AWS_DEFAULTS_MODE", "auto");
       assertThat(origin.run(variables, "backup", "s3://bucket/b"))
           .matches(r -> r.exit() == 2 && r.err().contains("no keys"));
       assertThat(bucket.requests).isEmpty();
 
-variables.putAll(bucket.environment());
-assertThat(origin.run(variables, "restore", "s3://bucket/b").err()).contains("no complete backup");
-assertThat(bucket.requests).singleElement().asString().startsWith("GET /bucket?");
-
+      variables.putAll(bucket.environment());
+      assertThat(origin.run(variables, "restore", "s3://bucket/b").err())
+          .contains("no complete backup");
+      assertThat(bucket.requests).singleElement().asString().startsWith("GET /bucket?");
     }
   }
 

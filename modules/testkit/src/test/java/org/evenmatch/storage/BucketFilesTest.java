@@ -1,7 +1,5 @@
 package org.evenmatch.storage;
 
-import java.util.HashMap;
-import java.util.function.Supplier;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,8 +9,10 @@ import java.net.URI;
 import java.nio.channels.Channels;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.evenmatch.base.Failure;
@@ -34,7 +34,7 @@ final class BucketFilesTest {
   @BeforeEach
   void start() throws IOException {
     bucket = new FakeBucket();
-var _ = bucket.environment();
+    var _ = bucket.environment();
     bucket.put("a.csv", TEXT);
   }
 
@@ -154,21 +154,21 @@ var _ = bucket.environment();
   }
 
   /** No provider is called here. */
-@Test
-void aMetadataServiceIsChosenOnlyIfTheUserSaysSo() {
-Map<String, String> variables = new HashMap<>(bucket.environment());
-variables.remove("AWS_ACCESS_KEY_ID");
-Supplier<String> chosen = () -> new BucketSettings(variables).keys().getClass().getSimpleName();
-assertThatThrownBy(chosen::get).hasMessageContaining("no keys");
-variables.put("AWS_EC2_METADATA_DISABLED", "false");
-assertThat(chosen.get()).isEqualTo("ContainerCredentialsProvider");
-variables.remove("AWS_CONTAINER_CREDENTIALS_FULL_URI");
-assertThat(chosen.get()).isEqualTo("InstanceProfileCredentialsProvider");
-variables.put("AWS_CONTAINER_CREDENTIALS_RELATIVE_URI", "");
-assertThatThrownBy(chosen::get).hasMessageContaining("is empty");
-}
+  @Test
+  void aMetadataServiceIsChosenOnlyIfTheUserSaysSo() {
+    Map<String, String> variables = new HashMap<>(bucket.environment());
+    variables.remove("AWS_ACCESS_KEY_ID");
+    Supplier<String> chosen = () -> new BucketSettings(variables).keys().getClass().getSimpleName();
+    assertThatThrownBy(chosen::get).hasMessageContaining("no keys");
+    variables.put("AWS_EC2_METADATA_DISABLED", "false");
+    assertThat(chosen.get()).isEqualTo("ContainerCredentialsProvider");
+    variables.remove("AWS_CONTAINER_CREDENTIALS_FULL_URI");
+    assertThat(chosen.get()).isEqualTo("InstanceProfileCredentialsProvider");
+    variables.put("AWS_CONTAINER_CREDENTIALS_RELATIVE_URI", "");
+    assertThatThrownBy(chosen::get).hasMessageContaining("is empty");
+  }
 
-private Path open(String key) throws IOException {
+  private Path open(String key) throws IOException {
     return BucketFiles.open(bucket.store(""), new BucketUrl("bucket", key));
   }
 }

@@ -54,7 +54,7 @@ public final class Restores {
     return new Begun(
         plan.id(),
         plan.files().stream().filter(name -> !arrived.contains(name)).toList(),
-        Backups.carriers(cluster, cluster.peers().stream()),
+        Backups.carriers(cluster, cluster.storage().stream()),
         plan.credentials());
   }
 
