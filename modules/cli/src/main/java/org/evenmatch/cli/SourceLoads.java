@@ -25,6 +25,7 @@ import org.evenmatch.client.ApiCall;
 import org.evenmatch.client.UploadBody;
 import org.evenmatch.format.Format;
 import org.evenmatch.format.InputLimits;
+import org.evenmatch.format.input.InputFolders;
 import org.evenmatch.format.input.WatchedFile;
 import tools.jackson.databind.JsonNode;
 
@@ -220,7 +221,7 @@ final class SourceLoads {
   /** A pipe or a folder may be of any size. */
   private long bytesOf(String name) {
     return filesOf(name).stream()
-        .mapToLong(file -> Files.isRegularFile(file) ? file.toFile().length() : BYTES_AT_ONCE)
+        .mapToLong(file -> Files.isRegularFile(file) ? InputFolders.size(file) : BYTES_AT_ONCE)
         .sum();
   }
 
@@ -233,7 +234,7 @@ final class SourceLoads {
     return filesOf(name).size() == 1
         && Files.isRegularFile(file)
         && Files.isReadable(file)
-        && file.toFile().length()
+        && InputFolders.size(file)
             <= (onlyTiny || compressed ? TINY_BYTES : InputLimits.BUNDLED_FILE_BYTES);
   }
 

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.evenmatch.base.Failure;
 import org.evenmatch.files.FileRef;
@@ -85,6 +86,7 @@ final class ReplicaManager {
 
   /** Brings the disk and the table into line, and deletes garbage. One thread calls this. */
   void audit() {
+    Consumer<String> collector = disk.garbageCollector();
     List<String> onDisk = disk.names();
     long digest = FileLocations.digest(onDisk);
     String boot = cluster.self().boot();
@@ -100,7 +102,7 @@ final class ReplicaManager {
     cluster.requireFolder();
     if (unlisted.deletable()) {
       Set<String> held = Set.copyOf(unlisted.held());
-      unlisted.garbage().stream().filter(name -> !held.contains(name)).forEach(disk::delete);
+      unlisted.garbage().stream().filter(name -> !held.contains(name)).forEach(collector);
     }
     repair(audit.missing());
     // Only the table can tell, as a recovery may take it back to before an earlier vouch.
