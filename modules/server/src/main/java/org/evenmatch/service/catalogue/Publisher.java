@@ -109,10 +109,13 @@ public final class Publisher {
                 return new StoredCatalogue.Next(catalogue);
               }
               // Retries and rivals share a run, and so does a second try with a higher limit.
+              // A restored run is not shared, as a lost publication may have issued its ids.
               String key =
                   KIND
                       + " "
                       + jobId
+                      + " in "
+                      + cluster.id()
                       + " after "
                       + (catalogue.hasPublications()
                           ? catalogue.latest().number()
@@ -195,10 +198,7 @@ public final class Publisher {
             receipt != null
                 ? receipt
                 : apply(
-                    stored,
-                    step.apply(stored.toChange(cluster.id(), clock.millis())),
-                    caller,
-                    request);
+                    stored, step.apply(stored.toChange(cluster, clock.millis())), caller, request);
       } catch (Failure failure) {
         // A rival's change may have taken away what this one was reading.
         if (read(dataset).catalogue().equals(stored.catalogue())) {
