@@ -23,8 +23,8 @@ from cost import OWN_LAUNCHER, SOURCE_PATTERN, Cluster, call, record_files
 
 CHANGES = 0.001
 SAMPLED = 0.0005
-# Of ten seconds each.
-QUIET_WINDOWS = 4
+# Of ten seconds each. The nodes take about a minute to compile the path of a look-up.
+QUIET_WINDOWS = 7
 BUSY_WINDOWS = 2
 
 

@@ -35,7 +35,7 @@ final class TermCheck {
       new Operation<>("seat.term", LogName.class, Long.class);
 
   /** Rounds begin at least so far apart, so that busy readers share them. */
-  private static final Duration GAP = Duration.ofMillis(2);
+  private static final Duration GAP = Duration.ofMillis(5);
 
   /** For a round, and for each of its calls. */
   static final Duration TIMEOUT = Duration.ofSeconds(1);
