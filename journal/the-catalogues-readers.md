@@ -30,6 +30,6 @@ The earlier figures are of six requests on a colder node, so part of that gain i
 `LookUpLoad` now speaks HTTP over bare connections, as its old client cost more than the nodes did.
 Commit 2fae6f18 checked the leader's term every 2 ms instead of 5, to leave more of the 20 ms. The figures here and those of the [index](search-index.md) are from that build.
 
-Five nodes and the client shared four cores, at a machine load of up to 90. The first three sets of 50,000 look-ups cost the nodes 1.7, 1.1 and 1.0 ms each.
-So they answered about 3,500 a second by the third set, and the queue grew to 22 s. An earlier run at 5 ms had reached 0.83 ms after a similar time.
-The shorter gap showed no gain, and was taken back. At 1 ms each, 5,000 look-ups a second need five cores, so only a run on the target's ten cores can settle the slowest 1%.
+Five nodes and the client shared four cores, at a machine load of up to 90. The first four sets of 50,000 look-ups cost the nodes 1.7, 1.1, 1.0 and 0.66 ms each.
+The queue grew to 22 s, and stopped growing in the fourth set. The run was ended before the part with a job. An earlier run at 5 ms had reached 0.62 ms.
+The shorter gap showed no gain, and was taken back. Even warm, 5,000 look-ups a second take over three cores, so only a run on the target's ten cores can settle the slowest 1%.
