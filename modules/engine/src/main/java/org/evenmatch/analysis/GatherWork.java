@@ -45,8 +45,9 @@ public record GatherWork(List<Piece> pieces, int memberBytes, boolean withSample
    *
    * @param cost estimated nanoseconds a pair
    * @param ranksOffset where their id hashes start in the task's last file
+   * @param sliceBytes the heap that its largest slice takes once it is read
    */
-  public record Run(float cost, int ranksOffset, List<Slice> slices) {}
+  public record Run(float cost, int ranksOffset, List<Slice> slices, long sliceBytes) {}
 
   /**
    * Consecutive members of a run: their packed ids and earlier keys, and then their packed fields.
@@ -141,7 +142,7 @@ public record GatherWork(List<Piece> pieces, int memberBytes, boolean withSample
     }
 
     private void endRun() {
-      Members run = builder.build();
+      Members run = builder.build().withPackedLists(scorer);
       if (sortFields == null) {
         sortFields = scorer.sortFields(run.fields(), piece.blockSize());
       }

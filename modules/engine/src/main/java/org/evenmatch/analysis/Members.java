@@ -10,6 +10,7 @@ import org.evenmatch.base.ByteWriter;
 import org.evenmatch.base.Compression;
 import org.evenmatch.record.Column;
 import org.evenmatch.score.Scorer;
+import org.evenmatch.score.measure.PackedLists;
 
 /** Records of a block, ready to score: their ids, compared fields and shared earlier keys. */
 public record Members(Column ids, Column[] fields, EarlierKeys earlierKeys) {
@@ -17,9 +18,32 @@ public record Members(Column ids, Column[] fields, EarlierKeys earlierKeys) {
     return ids.rows();
   }
 
-  /** The bytes of a member's id and values. */
-  int bytes(int row) {
-    return ids.length(row) + Column.bytes(fields, row);
+  /** The bytes of each member's id and values. */
+  int[] bytes() {
+    int[] bytes = new int[size()];
+    Arrays.setAll(bytes, ids::length);
+    for (Column field : fields) {
+      for (int row = 0; row < bytes.length && field.values() > 0; row++) {
+        bytes[row] += field.start(field.rowStarts()[row + 1]) - field.start(field.rowStarts()[row]);
+      }
+    }
+    return bytes;
+  }
+
+  /** See {@link Scorer#pack}. */
+  Members withPackedLists(Scorer scorer) {
+    return new Members(ids, scorer.pack(fields), earlierKeys);
+  }
+
+  public Members withPlainLists() {
+    return new Members(ids, PackedLists.unpack(fields), earlierKeys);
+  }
+
+  /** How many bytes {@link #withPlainLists} adds. */
+  public long packedAway() {
+    return Arrays.stream(fields)
+        .mapToLong(field -> PackedLists.textBytes(field) - field.byteSize())
+        .sum();
   }
 
   public long heapBytes() {
@@ -60,7 +84,8 @@ public record Members(Column ids, Column[] fields, EarlierKeys earlierKeys) {
   }
 
   public Members ranked(Scorer scorer) {
-    return select(rankOrder(scorer), 0, size());
+    Members packed = withPackedLists(scorer);
+    return packed.select(packed.rankOrder(scorer), 0, size());
   }
 
   /** The ids and earlier keys. They are packed apart, for tasks that need no fields. */

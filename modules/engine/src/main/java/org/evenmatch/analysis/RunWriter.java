@@ -35,15 +35,16 @@ final class RunWriter {
   /** Writes a run as so many slices of equal weight, some of which may be empty. */
   GatherWork.Run write(Members members, int[] sortFields, int count, boolean withSets) {
     int[] order = members.earlierKeys().group(scorer.sort(members.fields(), sortFields));
+    int[] bytes = members.bytes();
     long[] weightBefore = new long[order.length + 1];
     for (int rank = 0; rank < order.length; rank++) {
-      weightBefore[rank + 1] =
-          weightBefore[rank] + Math.max(memberBytes, members.bytes(order[rank]));
+      weightBefore[rank + 1] = weightBefore[rank] + Math.max(memberBytes, bytes[order[rank]]);
     }
     int ranksOffset = ranks.size();
     List<GatherWork.Slice> slices = new ArrayList<>();
     double cost = 0;
     int costed = 0;
+    long sliceBytes = 0;
     for (int from = 0, to; slices.size() < count; from = to) {
       int found =
           Arrays.binarySearch(
@@ -54,10 +55,11 @@ final class RunWriter {
         cost += scorer.cost(slice.fields());
         costed++;
       }
+      sliceBytes = Math.max(sliceBytes, slice.heapBytes());
       slices.add(store(slice, withSets));
       context.progress(0);
     }
-    return new GatherWork.Run((float) cost / Math.max(1, costed), ranksOffset, slices);
+    return new GatherWork.Run((float) cost / Math.max(1, costed), ranksOffset, slices, sliceBytes);
   }
 
   /** Saves what is left, with the id hashes as the last file. */

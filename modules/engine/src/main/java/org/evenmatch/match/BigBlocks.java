@@ -66,7 +66,8 @@ final class BigBlocks implements BlockSplitter {
       SplitBlock block =
           isGathered(row)
               ? SplitBlock.whole(
-                  StoredBlock.assemble(row, Objects.requireNonNull(pieces.get(row.number()))))
+                  StoredBlock.assemble(
+                      row, Objects.requireNonNull(pieces.get(row.number())), granularity))
               : SplitBlock.whole(StoredBlock.imagine(row, granularity.subBlockSize()));
       CoverageCheck.checkSplit(row, block);
       blocks.add(block);

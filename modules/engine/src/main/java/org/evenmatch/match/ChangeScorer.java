@@ -29,7 +29,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class ChangeScorer {
   /** Members of one kind. */
-  record Group(ChangeKind kind, Members members) {}
+  record Group(ChangeKind kind, Members members) {
+    Group withPlainLists() {
+      return new Group(kind, members.withPlainLists());
+    }
+  }
 
   /** A rectangle that is scored pair by pair has pages of about so many places. */
   private static final int PAGE_PLACES = 1 << 16;
@@ -69,7 +73,8 @@ final class ChangeScorer {
       return 0;
     }
     if (2 * pairs < (long) changed.members.size() * costs.tileSize()) {
-      return new Listing(List.of(changed), changed.members, true).score();
+      Group plain = changed.withPlainLists();
+      return new Listing(List.of(plain), plain.members, true).score();
     }
     TileScorer.Side side = side(changed.members);
     return tile(changed.kind, side, side);
@@ -92,11 +97,20 @@ final class ChangeScorer {
       return 0;
     }
     if (!costs.repayTile(pairs, members)) {
-      return new Listing(paired, others.members, false).score();
+      return list(paired.stream().map(Group::withPlainLists).toList(), others.members);
     }
     // Ranking the many columns would cost more than it saves the few rows.
     TileScorer.Side columns = TileScorer.Side.of(others.members, scorer);
     return paired.stream().mapToLong(group -> tile(group.kind, side(group.members), columns)).sum();
+  }
+
+  /** Unpacks only as many columns at a time as fit. */
+  private long list(List<Group> rows, Members columns) {
+    int size = columns.size();
+    if (size > 1 && columns.packedAway() > context.memory() / 16) {
+      return list(rows, columns.range(0, size / 2)) + list(rows, columns.range(size / 2, size));
+    }
+    return new Listing(rows, columns.withPlainLists(), false).score();
   }
 
   /** Counts a pair with a version that went. */

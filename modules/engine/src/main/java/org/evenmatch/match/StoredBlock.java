@@ -2,8 +2,11 @@ package org.evenmatch.match;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.evenmatch.analysis.BlockDistributionMatrix;
 import org.evenmatch.analysis.EarlierKeySets;
@@ -14,6 +17,7 @@ import org.evenmatch.analysis.SubBlock;
 import org.evenmatch.files.FileRange;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.plan.BlockCuts;
+import org.evenmatch.plan.Granularity;
 import org.evenmatch.result.Manifest;
 import org.evenmatch.task.Stage;
 
@@ -74,6 +78,55 @@ record StoredBlock(
     }
     return new StoredBlock(
         row.key(), row.size(), slices.stream().map(StoredBlock::subBlock).toList(), cost, runs);
+  }
+
+  /**
+   * The same, but neighbouring slices share a sub-block as far as {@code limits} allow. A block is
+   * cut by the length of its text, and packed lists can make it several times smaller.
+   */
+  static StoredBlock assemble(
+      BlockDistributionMatrix.Row row, List<Piece> pieces, Granularity limits) {
+    Map<Integer, Long> bytesOfGroup = new HashMap<>();
+    for (Piece piece : pieces) {
+      for (int run = 0; run < piece.gathered.runs().size(); run++) {
+        bytesOfGroup.merge(
+            piece.stretch.runs().get(run).firstSubBlock(),
+            piece.gathered.runs().get(run).sliceBytes(),
+            Long::sum);
+      }
+    }
+    StoredBlock cut = assemble(row, pieces);
+    List<SubBlock> joined = new ArrayList<>();
+    List<Manifest.Run> runs = new ArrayList<>();
+    for (int next = 0; next < cut.runs.size(); ) {
+      int first = cut.runs.get(next).firstSubBlock();
+      List<SubBlock> group =
+          cut.subBlocks.subList(first, first + cut.runs.get(next).slices().length);
+      long fitting =
+          Math.min(
+              limits.subBlockSize() / group.stream().mapToInt(SubBlock::size).reduce(1, Math::max),
+              limits.subBlockBytes() / Math.max(1, bytesOfGroup.getOrDefault(first, 0L)));
+      int[] ends = shares(group.size(), (int) Math.ceilDiv(group.size(), Math.max(1, fitting)));
+      for (; next < cut.runs.size() && cut.runs.get(next).firstSubBlock() == first; next++) {
+        Manifest.Run run = cut.runs.get(next);
+        int[] sizes = new int[ends.length - 1];
+        Arrays.setAll(sizes, i -> Arrays.stream(run.slices(), ends[i], ends[i + 1]).sum());
+        runs.add(new Manifest.Run(run.ranks(), joined.size(), sizes));
+      }
+      for (int i = 1; i < ends.length; i++) {
+        joined.add(
+            subBlock(
+                group.subList(ends[i - 1], ends[i]).stream()
+                    .flatMap(each -> each.slices().stream())
+                    .toList()));
+      }
+    }
+    return new StoredBlock(cut.key, cut.size, joined, cut.cost, runs);
+  }
+
+  /** The bounds of so many nearly equal shares, from 0 to {@code size}. */
+  private static int[] shares(int size, int count) {
+    return IntStream.rangeClosed(0, count).map(i -> (int) ((long) i * size / count)).toArray();
   }
 
   /** A stretch, as a gather task found it. */

@@ -47,6 +47,11 @@ final class FactoredTiler implements Tiler<Tests.Strip> {
   }
 
   @Override
+  public Column[] pack(Column[] fields) {
+    return tests.pack(fields);
+  }
+
+  @Override
   public Indexed<Tests.Strip> index(Column[] fields, int firstRow, int rows) {
     Tests.Strip strip = tests.index(fields, firstRow, rows);
     return new Indexed<>(

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class FastScorer implements Scorer {
   /** The most rows of a strip; a power of two. */
-  static final int STRIP = 4096;
+  static final int STRIP = Tests.MOST_ROWS;
 
   /** A model with more possible outcomes than this gets factored pages, if its weights allow. */
   static final long FEW_OUTCOMES = 1 << 16;
@@ -71,14 +71,20 @@ final class FastScorer implements Scorer {
   }
 
   @Override
+  public Column[] pack(Column[] fields) {
+    return tiler.pack(fields);
+  }
+
+  @Override
   public Rows prepare(Column[] fields) {
+    Column[] packed = pack(fields);
     int size = fields[0].rows();
     List<Strip> strips = new ArrayList<>();
     long heapBytes = 0;
     long scratchBytes = 0;
     for (int first = 0, most = STRIP; first < size; ) {
       int rows = Math.min(most, size - first);
-      Tiler.Indexed<?> indexed = tiler.index(fields, first, rows);
+      Tiler.Indexed<?> indexed = tiler.index(packed, first, rows);
       if (most > LEAST_STRIP && indexed.tableBytes() > tableBytes) {
         most /= 2;
         continue;
@@ -136,6 +142,6 @@ final class FastScorer implements Scorer {
   @Override
   public double cost(Column[] fields) {
     int rows = Math.min(STRIP, fields[0].rows());
-    return tiler.cost(fields, (fields[0].rows() - rows) / 2, rows);
+    return tiler.cost(pack(fields), (fields[0].rows() - rows) / 2, rows);
   }
 }

@@ -1,6 +1,7 @@
 package org.evenmatch.score;
 
 import org.evenmatch.record.Column;
+import org.evenmatch.score.measure.PackedLists;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +36,12 @@ public interface Scorer {
 
   /** Scores {@code left[i]} against {@code right[i]}, with no set-up cost. For small blocks. */
   void scorePairs(Column[] fields, int[] left, int[] right, int count, long[] outcomes);
+
+  /**
+   * The same rows, perhaps with {@link PackedLists}. All methods but {@link #scorePairs} take the
+   * result. Only this one and {@link #prepare} take what another scorer has packed.
+   */
+  Column[] pack(Column[] fields);
 
   Rows prepare(Column[] fields);
 

@@ -88,7 +88,7 @@ final class StoredLines implements RowSums.Source {
   /** One test, with the line of the key that was last asked for. */
   private final class Part {
     final int test;
-    final int @Nullable [] keys;
+    final char @Nullable [] keys;
 
     /** For each key, the number of its line in the page plus one, or 0 before it has one. */
     final char[] numbers;
@@ -98,7 +98,7 @@ final class StoredLines implements RowSums.Source {
     int number;
     long @Nullable [] line;
 
-    Part(int test, int @Nullable [] keys) {
+    Part(int test, char @Nullable [] keys) {
       this.test = test;
       this.keys = keys;
       numbers = new char[keys == null ? 0 : joined.keyCount(test)];

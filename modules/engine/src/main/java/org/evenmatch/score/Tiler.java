@@ -1,6 +1,7 @@
 package org.evenmatch.score;
 
 import org.evenmatch.record.Column;
+import org.evenmatch.score.measure.PackedLists;
 
 /**
  * Turns two strips of rows into pages, for one thread. See {@link Scorer} for the orders and the
@@ -19,6 +20,11 @@ interface Tiler<S> {
   /** Receives the pages of two strips, each with all columns, from the first row to the last. */
   interface Pages {
     void accept(int firstRow, int rows, CodePage page);
+  }
+
+  /** See {@link Scorer#pack}. Only its result may be indexed. */
+  default Column[] pack(Column[] fields) {
+    return PackedLists.unpack(fields);
   }
 
   Indexed<S> index(Column[] fields, int firstRow, int rows);

@@ -136,6 +136,16 @@ class FastScorerTest {
   }
 
   @Test
+  void longListsOfLikeValues() {
+    for (int seed = 0; seed < SEEDS / 10; seed++) {
+      Condition contained = new Condition.TokenOverlap(1);
+      ScoreModel model =
+          seed % 5 == 4 ? oneField(new Condition.Exact(), contained) : oneField(contained);
+      check(model, new Column[] {RandomLists.column(seed, 27)}, seed, 1 << (16 + seed % 3 * 4));
+    }
+  }
+
+  @Test
   void aDozenFields() {
     RandomBlocks blocks = new RandomBlocks(1);
     ScoreModel model = blocks.model(14);

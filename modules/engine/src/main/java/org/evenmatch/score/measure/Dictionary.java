@@ -4,12 +4,13 @@ import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.Arrays;
 import org.evenmatch.base.ByteWriter;
+import org.evenmatch.record.Column;
 
 /** Numbers distinct byte strings from 0, and keeps a copy of each. */
 public final class Dictionary {
   private static final Hasher64 HASHER = Hashing.komihash5_0();
 
-  private final ByteWriter bytes = new ByteWriter();
+  private final ByteWriter bytes;
   private int[] starts;
   private int[] hashes;
 
@@ -22,10 +23,29 @@ public final class Dictionary {
   private int size;
 
   public Dictionary(int expected) {
+    bytes = new ByteWriter();
     int capacity = 2 * Integer.highestOneBit(Math.max(8, expected - 1));
     starts = new int[capacity + 1];
     hashes = new int[capacity];
     slots = new int[2 * capacity];
+  }
+
+  /** Some distinct values of a column, one for each of their hashes, with no room to spare. */
+  Dictionary(Column column, int[] values, int[] hashes) {
+    this.hashes = hashes;
+    size = hashes.length;
+    starts = new int[size + 1];
+    for (int id = 0; id < size; id++) {
+      starts[id + 1] = starts[id] + column.length(values[id]);
+    }
+    bytes = new ByteWriter(starts[size] + Long.BYTES);
+    for (int first = 0, end = 1; first < size; first = end++) {
+      while (end < size && values[end] == values[end - 1] + 1) {
+        end++;
+      }
+      bytes.write(column.bytes(), column.start(values[first]), starts[end] - starts[first]);
+    }
+    slots = slotsOf(hashes, size, 2 * Integer.highestOneBit(size + size / 2 + 1));
   }
 
   public static int hash(byte[] source, int from, int to) {
@@ -39,7 +59,7 @@ public final class Dictionary {
   /** The id of these bytes, which is {@link #size} if they are new. */
   public int add(byte[] source, int from, int to) {
     if (size == hashes.length) {
-      grow(2 * size);
+      grow(2 * Integer.highestOneBit(size | 1));
     }
     int hash = hash(source, from, to);
     int slot = slotOf(source, from, to, hash);
@@ -83,14 +103,6 @@ public final class Dictionary {
     return starts[id + 1];
   }
 
-  /** Makes room for so many more entries and bytes at once. */
-  void reserve(int entries, int moreBytes) {
-    bytes.room(moreBytes);
-    if (size + entries > hashes.length) {
-      grow(2 * Integer.highestOneBit(size + entries - 1));
-    }
-  }
-
   public void clear() {
     Arrays.fill(slots, 0);
     bytes.truncate(0);
@@ -119,7 +131,11 @@ public final class Dictionary {
   private void grow(int capacity) {
     starts = Arrays.copyOf(starts, capacity + 1);
     hashes = Arrays.copyOf(hashes, capacity);
-    slots = new int[2 * capacity];
+    slots = slotsOf(hashes, size, 2 * capacity);
+  }
+
+  private static int[] slotsOf(int[] hashes, int size, int count) {
+    int[] slots = new int[count];
     for (int id = 0; id < size; id++) {
       int slot = hashes[id] & (slots.length - 1);
       while (slots[slot] != 0) {
@@ -127,5 +143,6 @@ public final class Dictionary {
       }
       slots[slot] = (hashes[id] & -slots.length) | (id + 1);
     }
+    return slots;
   }
 }

@@ -1,5 +1,6 @@
 package org.evenmatch.score.measure;
 
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Equality. A value's line is that of the equal right value, so a join keeps none. */
@@ -33,7 +34,6 @@ final class ExactJoiner implements Joiner<FieldLists> {
     private final FieldLists right;
     private final Translation equals;
     private final long[] line;
-    private int valueInLine = -1;
 
     @SuppressWarnings("ReferenceEquality")
     Lookup(FieldLists left, FieldLists right) {
@@ -61,11 +61,8 @@ final class ExactJoiner implements Joiner<FieldLists> {
       if (whole != null) {
         return whole;
       }
-      if (valueInLine >= 0) {
-        right.rowsOfValue.clear(valueInLine, line);
-      }
-      right.rowsOfValue.set(equal, line);
-      valueInLine = equal;
+      Arrays.fill(line, 0);
+      right.addRows(equal, line);
       return line;
     }
   }

@@ -71,8 +71,7 @@ final class MeasureJoiner<I> implements Joiner<MeasureJoiner.Index<I>> {
 
     /** In a strip with itself, whether no row of one value comes after a row of another. */
     boolean isBefore(int value, int other) {
-      Postings rows = right.rowsOfValue;
-      return rows.members()[rows.starts()[value + 1] - 1] <= right.firstRow(other);
+      return right.lastRow(value) <= right.firstRow(other);
     }
 
     long[] line(int condition, int value) {

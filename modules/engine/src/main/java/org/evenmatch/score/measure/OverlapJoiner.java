@@ -28,7 +28,7 @@ final class OverlapJoiner implements Joiner<OverlapJoiner.Index> {
       int leastNeed) {}
 
   private final MeasureJoiner<TokenMeasure.Index> plain;
-  private final boolean needsAll;
+
   private final LineCounter counter = new LineCounter();
 
   /** For each number of words, how many of them must be shared. */
@@ -37,7 +37,7 @@ final class OverlapJoiner implements Joiner<OverlapJoiner.Index> {
   /** The measure must have one level, which needs a shared word. */
   OverlapJoiner(TokenMeasure measure, double threshold) {
     plain = new MeasureJoiner<>(measure, 1);
-    needsAll = threshold >= 1;
+
     for (int size = 0, need = 1; size < needs.length; size++) {
       while (need <= size && (double) need / size < threshold - ThresholdLevels.SLACK) {
         need++;
@@ -49,7 +49,7 @@ final class OverlapJoiner implements Joiner<OverlapJoiner.Index> {
   @Override
   public Index index(FieldLists field) {
     MeasureJoiner.Index<TokenMeasure.Index> words = plain.index(field);
-    boolean fits = field.rowsOfValue.members().length <= MOST_LANES_PER_ROW * field.rows();
+    boolean fits = field.entries() <= MOST_LANES_PER_ROW * field.rows();
     for (int size : words.values().sizes()) {
       fits &= size < needs.length;
     }
@@ -130,7 +130,7 @@ final class OverlapJoiner implements Joiner<OverlapJoiner.Index> {
   @Override
   public double cost(FieldLists sample) {
     if (sample.valuesPerRow() > MOST_LANES_PER_ROW) {
-      return needsAll ? 0 : plain.cost(sample);
+      return plain.cost(sample);
     }
     return sample.distinctPerRow() * sample.valuesPerRow() * (0.05 + sample.meanLength() / 400);
   }

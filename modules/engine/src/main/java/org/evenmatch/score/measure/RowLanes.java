@@ -27,7 +27,7 @@ final class RowLanes {
     int[] sizes = new int[field.rows()];
     Arrays.setAll(sizes, row -> starts[field.listOfRow[row] + 1] - starts[field.listOfRow[row]]);
     int layers = 0;
-    int later = field.rowsOfValue.members().length;
+    int later = field.entries();
     for (int having; (having = countAbove(sizes, layers)) >= 16 * layerWords; layers++) {
       later -= having;
     }

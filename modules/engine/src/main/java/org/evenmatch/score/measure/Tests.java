@@ -2,6 +2,7 @@ package org.evenmatch.score.measure;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -24,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  * them.
  */
 public final class Tests {
+  /** The most rows of a strip; a power of two. */
+  public static final int MOST_ROWS = 4096;
+
   /** A line's header, and a reference to it. */
   private static final int LINE_OVERHEAD = 20;
 
@@ -70,6 +74,11 @@ public final class Tests {
   /** For each test, its join, or -1 for a test of presence. */
   private final int[] joinOfTest;
 
+  /** The fields with a test that cannot take {@link PackedLists}. */
+  private final BitSet plainFields = new BitSet();
+
+  private final ListNumbering numbering = new ListNumbering();
+
   /** The kernels' masks take at most {@code maskBytes} beside those of {@code measures}. */
   public Tests(ScoreModel model, Measures measures, long maskBytes) {
     List<String> fields = model.fields();
@@ -91,6 +100,9 @@ public final class Tests {
     Map<List<Object>, List<Condition>> kinds = new LinkedHashMap<>();
     for (Test test : tests) {
       if (test.condition != null) {
+        if (!isContainment(test.condition)) {
+          plainFields.set(test.field);
+        }
         kinds
             .computeIfAbsent(List.of(test.field, kind(test.condition)), _ -> new ArrayList<>())
             .add(test.condition);
@@ -103,7 +115,7 @@ public final class Tests {
           conditions.sort(Tests::strictestFirst);
           int[] own =
               conditions.stream().mapToInt(each -> tests.indexOf(new Test(field, each))).toArray();
-          add(new Join(field, field, erased(joiner(conditions, measures, masks)), own));
+          add(new Join(field, field, erased(joiner(conditions, measures, masks, maskBytes)), own));
         });
     for (int number = 0; number < joins.size(); number++) {
       for (int test : joins.get(number).tests) {
@@ -138,6 +150,10 @@ public final class Tests {
     };
   }
 
+  private static boolean isContainment(Condition condition) {
+    return condition instanceof Condition.TokenOverlap(double share) && share == 1;
+  }
+
   private static int strictestFirst(Condition one, Condition other) {
     return one instanceof Condition.Within(var distance)
         ? distance.compareTo(((Condition.Within) other).distance())
@@ -151,11 +167,13 @@ public final class Tests {
   }
 
   private static Joiner<?> joiner(
-      List<Condition> conditions, Measures measures, EditJoiner.Masks masks) {
+      List<Condition> conditions, Measures measures, EditJoiner.Masks masks, long maskBytes) {
     Measure<?> measure =
         measures.measure(conditions, IntStream.range(0, conditions.size()).toArray());
     return switch (conditions.getLast()) {
       case Condition.Exact _ -> new ExactJoiner();
+      case Condition.TokenOverlap overlap when isContainment(overlap) ->
+          new MeasureJoiner<>(new ContainmentMeasure((TokenMeasure) measure, maskBytes / 8), 1);
       case Condition.TokenOverlap(double share) when share > ThresholdLevels.SLACK ->
           new OverlapJoiner((TokenMeasure) measure, share);
       case Condition.Levenshtein(int limit) when limit <= EditBand.MOST_LIMIT ->
@@ -176,16 +194,28 @@ public final class Tests {
     return ofComparison;
   }
 
+  /** The same rows as {@link #index} wants them: long lists are packed where their tests allow. */
+  public Column[] pack(Column[] columns) {
+    Column[] packed = new Column[columns.length];
+    for (int field = 0; field < packed.length; field++) {
+      packed[field] =
+          plainFields.get(field)
+              ? PackedLists.unpack(columns[field])
+              : PackedLists.pack(columns[field]);
+    }
+    return packed;
+  }
+
   public Strip index(Column[] columns, int firstRow, int rows) {
     FieldLists[] fields = new FieldLists[columns.length];
-    FieldLists absent = new FieldLists(Column.missing(rows), 0, rows);
+    FieldLists absent = numbering.number(Column.missing(rows), 0, rows);
     Strip strip = new Strip(fields, joins.size());
     for (int field = 0; field < fields.length; field++) {
       int[] starts = columns[field].rowStarts();
       if (starts[firstRow] == starts[firstRow + rows]) {
         fields[field] = absent;
       } else {
-        fields[field] = new FieldLists(columns[field], firstRow, rows);
+        fields[field] = numbering.number(columns[field], firstRow, rows);
         strip.heapBytes += fields[field].heapBytes();
       }
     }
@@ -211,7 +241,7 @@ public final class Tests {
             join ->
                 join.joiner.cost(
                     fields.computeIfAbsent(
-                        join.field, field -> new FieldLists(columns[field], firstRow, rows))))
+                        join.field, field -> numbering.number(columns[field], firstRow, rows))))
         .sum();
   }
 
@@ -233,18 +263,18 @@ public final class Tests {
     }
 
     /** Each left row's key, or null if no line has a bit. Key 0 has none. */
-    public int @Nullable [] keys(int test) {
+    public char @Nullable [] keys(int test) {
       int field = tests.get(test).field;
       if (left.fields[field].values.size() == 0 || right.fields[field].values.size() == 0) {
         return null;
       }
-      int[] lists = left.fields[field].listOfRow;
+      char[] lists = left.fields[field].listOfRow;
       if (joinOfTest[test] >= 0) {
         return lists;
       }
-      int[] keys = new int[lists.length];
+      char[] keys = new char[lists.length];
       for (int row = 0; row < keys.length; row++) {
-        keys[row] = Math.min(1, lists[row]);
+        keys[row] = (char) Math.min(1, lists[row]);
       }
       return keys;
     }

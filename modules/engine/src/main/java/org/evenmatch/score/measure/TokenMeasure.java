@@ -90,10 +90,10 @@ final class TokenMeasure implements Measure<TokenMeasure.Index> {
      */
     int split(int from, int to) {
       int start = from;
-      int end = nextSpace(start, to);
+      int end = nextSpace(text, start, to);
       while (end == start && start < to) {
         start += Utf8.width(text[start]);
-        end = nextSpace(start, to);
+        end = nextSpace(text, start, to);
       }
       if (start >= to) {
         return 0;
@@ -114,23 +114,23 @@ final class TokenMeasure implements Measure<TokenMeasure.Index> {
       found.size(1);
       for (int end = from; end < to; ) {
         int start = end + Utf8.width(text[end]);
-        end = nextSpace(start, to);
+        end = nextSpace(text, start, to);
         if (end > start) {
           found.add(words.add(start, end));
         }
       }
     }
+  }
 
-    /** Where the first space starts, or else {@code to}. */
-    private int nextSpace(int from, int to) {
-      int at = nextCandidate(text, from, to);
-      while (at < to
-          && text[at] != ' '
-          && (Utf8.continues(text[at]) || !Text.isSpace(Utf8.codePointAt(text, at)))) {
-        at = nextCandidate(text, at + 1, to);
-      }
-      return Math.min(at, to);
+  /** Where the first space starts, or else {@code to}. */
+  static int nextSpace(byte[] text, int from, int to) {
+    int at = nextCandidate(text, from, to);
+    while (at < to
+        && text[at] != ' '
+        && (Utf8.continues(text[at]) || !Text.isSpace(Utf8.codePointAt(text, at)))) {
+      at = nextCandidate(text, at + 1, to);
     }
+    return Math.min(at, to);
   }
 
   /** The first byte that is no visible ASCII, or a place at or after {@code to}. */
@@ -172,6 +172,7 @@ final class TokenMeasure implements Measure<TokenMeasure.Index> {
       }
       sizes[value] = count - starts[value];
     }
+    words.trim();
     Postings byValue = new Postings(starts, Arrays.copyOf(wordIds, count));
     // Threads that race make equal ones.
     AtomicReference<@Nullable Inverted> made = new AtomicReference<>();

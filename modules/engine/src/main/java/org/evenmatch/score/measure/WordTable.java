@@ -53,6 +53,15 @@ final class WordTable {
     return (int) (spread(words[2 * word]) >>> Integer.SIZE);
   }
 
+  /** Gives up the spare room. No word may be added afterwards. */
+  void trim() {
+    words = Arrays.copyOf(words, 2 * size);
+    int enough = 2 * Integer.highestOneBit(size + size / 2 + 1);
+    if (enough < slots.length) {
+      rehash(enough);
+    }
+  }
+
   int size() {
     return size;
   }
@@ -114,7 +123,11 @@ final class WordTable {
 
   private void grow() {
     words = Arrays.copyOf(words, 2 * words.length);
-    slots = new int[words.length];
+    rehash(words.length);
+  }
+
+  private void rehash(int count) {
+    slots = new int[count];
     for (int word = 0; word < size; word++) {
       long spread = spread(words[2 * word]);
       int slot = firstSlot(spread);
