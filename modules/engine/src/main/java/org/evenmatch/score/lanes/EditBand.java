@@ -11,7 +11,7 @@ import jdk.incubator.vector.LongVector;
 /**
  * The edit distance between one text and a group of others, with a bit for each of the others.
  *
- * <p>With a limit of k, only 2k + 1 cells of each row of the edit matrix matter. A <i>state</i>
+ * <p>With a limit of k, at most 2k + 1 cells of each row of the edit matrix matter, and k + 1 if the others all have one length. A <i>state</i>
  * holds them after some letters of the one text: the first cell as a binary counter, and then for
  * each cell whether it rises or falls from the cell before. The counter starts so high that a
  * cell's total overflows exactly when its distance passes the limit. States are kept in numbered
@@ -30,28 +30,60 @@ public final class EditBand {
   private static final int CELLS_AT = (DIGITS + 1) * STEP;
 
   private final int limit;
-  private final int cells;
+  
   private final int slotSize;
   private long[] states;
+
+/** The cells before the main diagonal's, and all cells. */
+private int before;
+private int cells;
+
+/** Where a slot's cells start. They always end with the slot. */
+private int cellsAt;
 
   /** The digits of each lane's total, and then the lanes that are within the limit. */
   private final long[] totals = new long[CELLS_AT];
 
-  /** Slot 0 has the state before any letter. */
-  public EditBand(int limit) {
-    this.limit = limit;
-    cells = 2 * limit + 1;
-    slotSize = CELLS_AT + 2 * (cells + 1) * STEP;
-    states = new long[slotSize];
-    for (int digit = 0; digit < DIGITS; digit++) {
-      setAll(digit * STEP, -((63L - 2L * limit) >> digit & 1));
-    }
-    for (int cell = 1; cell <= cells; cell++) {
-      setAll(CELLS_AT + (2 * cell + (cell <= limit ? 1 : 0)) * STEP, -1);
-    }
-  }
+  /** It must be {@link #fit} before it reads. */
+public EditBand(int limit) {
+this.limit = limit;
+slotSize = CELLS_AT + 2 * (2 * limit + 2) * STEP;
+states = new long[0];
+reserve(1);
+}
 
-  /** Makes room for so many slots. The cell beyond the band always rises. */
+/**
+ * Narrows the band to texts that are from {@code least} to {@code most} letters longer than the one text, both within the limit. Slot 0 then has the state before any letter. Tells whether the other slots still hold.
+ */
+public boolean fit(int least, int most) {
+int lower = (limit - least) / 2;
+int upper = (limit + most) / 2;
+if (lower == before && lower + upper + 1 == cells) {
+return true;
+}
+before = lower;
+cells = lower + upper + 1;
+cellsAt = slotSize - 2 * (cells + 1) * STEP;
+for (int digit = 0; digit < DIGITS; digit++) {
+setAll(digit * STEP, -((63L - limit - upper) >> digit & 1));
+}
+for (int cell = 1; cell < cells; cell++) {
+setAll(cellsAt + 2 * cell * STEP, cell <= lower ? 0 : -1);
+setAll(cellsAt + (2 * cell + 1) * STEP, cell <= lower ? -1 : 0);
+}
+return false;
+}
+
+/** How many cells the band lacks at its start, compared with the widest. */
+public int inset() {
+return limit - before;
+}
+
+public int cells() {
+return cells;
+}
+
+/** Makes room for so many slots. The cell beyond the band always rises. */
   public void reserve(int slots) {
     int known = states.length / slotSize;
     if (known < slots) {
@@ -73,8 +105,8 @@ public final class EditBand {
    */
   public void read(long[] equal, int at, int fromSlot, int toSlot) {
     long[] state = states;
-    int in = fromSlot * slotSize + CELLS_AT + 2 * STEP;
-    int out = toSlot * slotSize + CELLS_AT;
+    int in = fromSlot * slotSize + cellsAt + 2 * STEP;
+    int out = toSlot * slotSize + cellsAt;
     LongVector carry =
         LongVector.fromArray(LONGS, equal, at)
             .or(LongVector.fromArray(LONGS, state, in + STEP))
@@ -103,13 +135,13 @@ public final class EditBand {
 
   /**
    * Reads two letters, the second one cell behind the first, so that the row between them stays in
-   * registers. The limit must be above 0.
+   * registers. The band must have at least two cells.
    */
   public void readTwo(long[] equal, int at, int secondAt, int fromSlot, int toSlot) {
     countTwo(equal, at, secondAt, fromSlot * slotSize, toSlot * slotSize);
     long[] state = states;
-    int in = fromSlot * slotSize + CELLS_AT + 2 * STEP;
-    int out = toSlot * slotSize + CELLS_AT;
+    int in = fromSlot * slotSize + cellsAt + 2 * STEP;
+    int out = toSlot * slotSize + cellsAt;
     int last = (cells - 1) * STEP;
     LongVector rose = LongVector.fromArray(LONGS, state, in);
     LongVector fell = LongVector.fromArray(LONGS, state, in + STEP);
@@ -141,7 +173,7 @@ public final class EditBand {
   /** Adds to the counter what two letters add to the first cell. */
   private void countTwo(long[] equal, int at, int secondAt, int from, int to) {
     long[] state = states;
-    int in = from + CELLS_AT + 2 * STEP;
+    int in = from + cellsAt + 2 * STEP;
     LongVector rose = LongVector.fromArray(LONGS, state, in);
     LongVector fell = LongVector.fromArray(LONGS, state, in + STEP);
     LongVector stays = LongVector.fromArray(LONGS, equal, at).or(fell);
@@ -186,7 +218,7 @@ public final class EditBand {
     // A rise adds 2, a fall 0, and any other cell 1.
     for (int cell = STEP; cell < end; cell += STEP) {
       LongVector counted = LongVector.fromArray(LONGS, reaching, at + cell);
-      int in = from + CELLS_AT + 2 * cell;
+      int in = from + cellsAt + 2 * cell;
       LongVector two = LongVector.fromArray(LONGS, state, in).and(counted);
       LongVector one = LongVector.fromArray(LONGS, state, in + STEP).and(counted).or(two).not();
       LongVector carry1 = two.or(one.and(d0));

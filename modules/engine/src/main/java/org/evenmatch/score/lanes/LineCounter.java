@@ -1,13 +1,12 @@
 package org.evenmatch.score.lanes;
 
-import static jdk.incubator.vector.VectorOperators.OR;
 import static jdk.incubator.vector.VectorOperators.XOR;
 import static org.evenmatch.score.lanes.Lines.LONGS;
 import static org.evenmatch.score.lanes.Lines.STEP;
 
 import jdk.incubator.vector.LongVector;
 
-/** Counts for each column how many {@link Lines} have its bit, with a vector for each digit. */
+/** Counts for each column how many {@link Lines} have its bit, with a line for each digit. */
 public final class LineCounter {
   /** The binary digits of a count. */
   public static final int DIGITS = 7;
@@ -15,68 +14,99 @@ public final class LineCounter {
   /** The most lines that it can count. */
   public static final int MOST = (1 << DIGITS) - 1;
 
-  private final long[] digits = new long[DIGITS * STEP];
+  private final long[] nothing;
 
-  /**
-   * Finds the columns whose count reaches {@code need} or their own need, and tells whether there
-   * is any.
-   *
-   * @param needs the columns' own needs, as one line for each digit, end to end
-   */
-  public boolean reach(long[][] lines, int count, long[] needs, int need, int from, long[] hits) {
-    boolean any = false;
-    for (int word = from; word < hits.length; word += STEP) {
-      count(lines, count, word);
-      any |= compare(needs, need, word, hits);
-    }
-    return any;
+  /** For each digit, two lines whose sum is not taken yet. Either may be {@link #nothing}. */
+  private final long[][] held = new long[DIGITS + 1][];
+
+  private final long[][] waiting = new long[DIGITS + 1][];
+
+  /** For each digit, room for its sum and for two carries. */
+  private final long[][] room;
+
+  /** For lines of so many words. */
+  public LineCounter(int words) {
+    nothing = new long[words];
+    room = new long[3 * DIGITS][words];
   }
 
-  private void count(long[][] lines, int count, int word) {
-    LongVector d0 = LongVector.zero(LONGS);
-    LongVector d1 = d0;
-    LongVector d2 = d0;
-    LongVector d3 = d0;
-    LongVector d4 = d0;
-    LongVector d5 = d0;
-    LongVector d6 = d0;
-    for (int line = 0; line < count; line++) {
-      LongVector carry0 = LongVector.fromArray(LONGS, lines[line], word);
-      LongVector carry1 = d0.and(carry0);
-      LongVector carry2 = d1.and(carry1);
-      LongVector carry3 = d2.and(carry2);
-      LongVector carry4 = d3.and(carry3);
-      LongVector carry5 = d4.and(carry4);
-      d6 = d6.or(d5.and(carry5));
-      d5 = d5.lanewise(XOR, carry5);
-      d4 = d4.lanewise(XOR, carry4);
-      d3 = d3.lanewise(XOR, carry3);
-      d2 = d2.lanewise(XOR, carry2);
-      d1 = d1.lanewise(XOR, carry1);
-      d0 = d0.lanewise(XOR, carry0);
+  /**
+   * Finds the columns from a word on whose count reaches {@code need} or their own need.
+   *
+   * @param needs for each digit, the columns whose need has it, and then those whose need has
+   *     neither it nor a higher one. There is one more of the latter.
+   */
+  public void reach(long[][] lines, int count, long[][] needs, int need, int from, long[] hits) {
+    int digits = Integer.SIZE - Integer.numberOfLeadingZeros(count);
+    for (int digit = 0; digit <= digits; digit++) {
+      held[digit] = waiting[digit] = nothing;
     }
-    d0.intoArray(digits, 0);
-    d1.intoArray(digits, STEP);
-    d2.intoArray(digits, 2 * STEP);
-    d3.intoArray(digits, 3 * STEP);
-    d4.intoArray(digits, 4 * STEP);
-    d5.intoArray(digits, 5 * STEP);
-    d6.intoArray(digits, 6 * STEP);
+    for (int line = 0; line < count; line++) {
+      add(0, lines[line], from);
+    }
+    long[] ownBorrow = nothing;
+    long[] borrow = nothing;
+    for (int digit = 0; digit < digits; digit++) {
+      if (waiting[digit] != nothing) {
+        add(digit, nothing, from);
+      }
+      subtract(held[digit], needs[digit], -(need >> digit & 1L), ownBorrow, borrow, from, hits);
+      ownBorrow = hits;
+      borrow = room[1];
+    }
+    finish(needs[DIGITS + digits], need > count ? 0 : -1, from, hits);
+  }
+
+  private void add(int lowest, long[] line, int from) {
+    long[] carry = line;
+    int digit = lowest;
+    for (; waiting[digit] != nothing; digit++) {
+      int next = digit + 1;
+      long[] out = room[3 * next + (held[next] == nothing ? 0 : waiting[next] == nothing ? 1 : 2)];
+      addThree(held[digit], waiting[digit], carry, room[3 * digit], out, from);
+      held[digit] = room[3 * digit];
+      waiting[digit] = nothing;
+      carry = out;
+    }
+    (held[digit] == nothing ? held : waiting)[digit] = carry;
+  }
+
+  private static void addThree(long[] a, long[] b, long[] c, long[] sum, long[] carry, int from) {
+    for (int word = from; word < sum.length; word += STEP) {
+      LongVector one = LongVector.fromArray(LONGS, a, word);
+      LongVector two = LongVector.fromArray(LONGS, b, word);
+      LongVector three = LongVector.fromArray(LONGS, c, word);
+      LongVector odd = one.lanewise(XOR, two);
+      odd.lanewise(XOR, three).intoArray(sum, word);
+      one.and(two).or(odd.and(three)).intoArray(carry, word);
+    }
   }
 
   /** A count reaches a need if subtracting the need leaves no borrow. */
-  private boolean compare(long[] needs, int need, int word, long[] hits) {
-    LongVector ownBorrow = LongVector.zero(LONGS);
-    LongVector borrow = ownBorrow;
-    for (int digit = 0; digit < DIGITS; digit++) {
-      LongVector zero = LongVector.fromArray(LONGS, digits, digit * STEP).not();
-      LongVector own = LongVector.fromArray(LONGS, needs, digit * hits.length + word);
-      LongVector common = LongVector.broadcast(LONGS, -(long) (need >> digit & 1));
-      ownBorrow = zero.and(own).or(zero.or(own).and(ownBorrow));
-      borrow = zero.and(common).or(zero.or(common).and(borrow));
+  private void subtract(
+      long[] digit, long[] own, long common, long[] ownBorrow, long[] borrow, int from, long[] out) {
+    long[] commonOut = room[1];
+    LongVector all = LongVector.broadcast(LONGS, common);
+    for (int word = from; word < out.length; word += STEP) {
+      LongVector zero = LongVector.fromArray(LONGS, digit, word).not();
+      LongVector each = LongVector.fromArray(LONGS, own, word);
+      zero.and(each)
+          .or(zero.or(each).and(LongVector.fromArray(LONGS, ownBorrow, word)))
+          .intoArray(out, word);
+      zero.and(all)
+          .or(zero.or(all).and(LongVector.fromArray(LONGS, borrow, word)))
+          .intoArray(commonOut, word);
     }
-    LongVector found = ownBorrow.and(borrow).not();
-    found.intoArray(hits, word);
-    return found.reduceLanes(OR) != 0;
+  }
+
+  private void finish(long[] ownFits, long commonFits, int from, long[] hits) {
+    long[] borrow = room[1];
+    LongVector fits = LongVector.broadcast(LONGS, commonFits);
+    for (int word = from; word < hits.length; word += STEP) {
+      LongVector own = LongVector.fromArray(LONGS, hits, word).not();
+      own.and(LongVector.fromArray(LONGS, ownFits, word))
+          .or(LongVector.fromArray(LONGS, borrow, word).not().and(fits))
+          .intoArray(hits, word);
+    }
   }
 }

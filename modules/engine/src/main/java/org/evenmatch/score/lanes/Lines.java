@@ -1,5 +1,6 @@
 package org.evenmatch.score.lanes;
 
+import static jdk.incubator.vector.VectorOperators.OR;
 import static jdk.incubator.vector.VectorOperators.ADD;
 import static jdk.incubator.vector.VectorOperators.ASHR;
 import static jdk.incubator.vector.VectorOperators.BIT_COUNT;
@@ -66,7 +67,23 @@ public final class Lines {
     return (int) count.reduceLanes(ADD);
   }
 
-  public static void unite(long[] one, long[] other, long[] union) {
+  public static boolean isEmpty(long[] line, int from) {
+LongVector any = LongVector.zero(LONGS);
+for (int word = from; word < line.length; word += STEP) {
+any = LongVector.fromArray(LONGS, line, word).or(any);
+}
+return any.reduceLanes(OR) == 0;
+}
+
+/** For so few words, it is several times as fast as the JIT's unrolled fill. */
+public static void clear(long[] line) {
+LongVector zero = LongVector.zero(LONGS);
+for (int word = 0; word < line.length; word += STEP) {
+zero.intoArray(line, word);
+}
+}
+
+public static void unite(long[] one, long[] other, long[] union) {
     for (int word = 0; word < union.length; word += STEP) {
       LongVector.fromArray(LONGS, one, word)
           .or(LongVector.fromArray(LONGS, other, word))

@@ -1,5 +1,6 @@
 package org.evenmatch.score.measure;
 
+import org.evenmatch.score.lanes.Lines;
 import static org.evenmatch.score.lanes.Lines.STEP;
 
 import java.util.Arrays;
@@ -9,9 +10,7 @@ import org.evenmatch.score.lanes.EditBand;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Edit distance under several limits in one pass of an {@link EditBand}. The right rows lie in its
- * lanes. The left values come alphabetically, and each goes on from the prefix that it shares with
- * the one before.
+ * Edit distance under several limits in one pass of an {@link EditBand}. The right values lie in its lanes by length, so a left value meets only the groups within reach, in a narrow band. Each left value goes on from the prefix that it shares with the one before.
  */
 final class EditJoiner implements Joiner<Spellings> {
   /** The states of longer shared prefixes are not kept. */
@@ -64,14 +63,15 @@ final class EditJoiner implements Joiner<Spellings> {
   public long scratchBytes(Spellings index) {
     int largest = 0;
     Dictionary values = index.field.values;
-    for (int value : index.odd) {
+    for (int place = index.usual; place < values.size(); place++) {
+int value = index.values[place];
       for (int at = values.start(value);
           at < values.end(value);
           at += Utf8.width(values.bytes()[at])) {
         largest = Math.max(largest, Utf8.codePointAt(values.bytes(), at));
       }
     }
-    return index.odd.length == 0 ? 0 : 16L * (largest + values.start(values.size()));
+    return index.usual == values.size() ? 0 : 16L * (largest + values.start(values.size()));
   }
 
   @Override
@@ -102,12 +102,20 @@ final class EditJoiner implements Joiner<Spellings> {
   }
 
   /** Joins two sides that it {@link #hasKernelFor}, and perhaps another joiner's too. */
-  ValueLines[] pass(Spellings left, Spellings right, @Nullable Guest guest) {
+  ValueLines[] pass(Spellings left, Spellings right, @Nullable Hits guest) {
     int words = maskWords(right);
     if (masks.words.length < words) {
       masks.words = new long[(int) Math.min(masks.mostWords, words + words / 2L)];
     }
-    return new Pass(left, right, guest).run();
+    Hits own = new Hits(whole(left), whole(right));
+new Pass(left, right, guest == null ? new Hits[] {own} : new Hits[] {own, guest}).run();
+return own.lines;
+}
+
+private static SharedEditJoiner.Subset whole(Spellings all) {
+long[] places = new long[Lines.words(all.values.length)];
+Arrays.fill(places, -1);
+return new SharedEditJoiner.Subset(all.field, all.values, places);
   }
 
   private int maskWords(Spellings right) {
@@ -116,259 +124,267 @@ final class EditJoiner implements Joiner<Spellings> {
 
   /** The words of one letter's masks. An odd number of vectors spreads them over the cache. */
   private int stride(Spellings right) {
-    return ((right.longest + 3 * limit + 2) | 1) * STEP;
+    return ((right.longest() + 3 * limit + 2) | 1) * STEP;
   }
 
   private static boolean hasManyOdd(Spellings values) {
-    return values.odd.length > 1 + values.sorted.length / ODD_SHARE;
+    return values.values.length - values.usual > 1 + values.usual / ODD_SHARE;
   }
 
   @Override
   public double cost(FieldLists sample) {
     double letters = Math.min(sample.meanLength(), 4 + 3 * limit);
-    return sample.distinctPerRow() * sample.valuesPerRow() * letters * (2 + limit) / 250;
+    return Math.pow(sample.distinctPerRow(), 2) * letters * (2 + limit) / 700;
   }
 
-  private final class Pass {
-    private final Spellings left;
-    private final Spellings right;
-    private final @Nullable Guest guest;
-    private final boolean itself;
-    private final int stride;
-    private final MeasureJoiner.LineTable table;
 
-    /** For each letter and each position plus the limit, the lanes that have the letter there. */
-    private final long[] equal = masks.words;
+/** Of a strip with itself, it compares a place only with later ones. */
+private final class Pass {
+private final Spellings left;
+private final Spellings right;
+private final Hits[] takers;
+private final boolean itself;
+private final int stride;
 
-    /** Where each left letter lies in {@link #equal}. */
-    private final int[] offsets;
+/** For each letter and each position plus the limit, the lanes that have the letter there. */
+private final long[] equal = masks.words;
 
-    /** For each length plus the limit, the lanes that are at least so long. */
-    private final long[] reaching;
+// Where each side's letters lie in that.
+private final int[] leftOffsets;
+private final int[] rightOffsets;
 
-    /** The depths whose slots have their state. Of two neighbours, at least one does. */
-    private final boolean[] isKept = new boolean[LONGEST_PREFIX + 1];
+/** For each length plus the limit, the lanes that are at least so long. */
+private final long[] reaching;
 
-    private int firstLane;
-    private int longest;
+/** The depths whose slots have their state. Of two neighbours, at least one does. */
+private final boolean[] isKept = new boolean[LONGEST_PREFIX + 1];
 
-    @SuppressWarnings("ReferenceEquality")
-    Pass(Spellings left, Spellings right, @Nullable Guest guest) {
-      this.left = left;
-      this.right = right;
-      this.guest = guest;
-      stride = stride(right);
-      itself = left == right;
-      table = new MeasureJoiner.LineTable(limits.length, left.field, right.field);
-      reaching = new long[stride];
-      offsets = new int[left.letterCount() + 1];
-      for (int letter = 1; letter < offsets.length; letter++) {
-        offsets[letter] = stride * right.letterOf(left.codePointOf(letter));
-      }
-      band.reserve(Math.min(left.longest, LONGEST_PREFIX) + 2);
-    }
+// The right places of the group.
+private int firstLane;
+private int endLane;
 
-    ValueLines[] run() {
-      for (firstLane = 0; firstLane < right.lanes.size(); firstLane += EditBand.LANES) {
-        Waits.checkInterrupt();
-        int endLane = Math.min(right.lanes.size(), firstLane + EditBand.LANES);
-        int lastRow = load(endLane);
-        sweep(itself ? lastRow : Integer.MAX_VALUE);
-        unload();
-      }
-      for (int value : left.odd) {
-        for (int other = 0; other < right.field.values.size(); other++) {
-          compareOdd(value, other);
-        }
-      }
-      for (int other : right.odd) {
-        for (int value : left.sorted) {
-          compareOdd(value, other);
-        }
-      }
-      return table.cumulated();
-    }
+// Of the band.
+private int inset;
+private boolean readsTwo;
 
-    /** Sets the bits of a group's letters and lengths, and returns its last row. */
-    private int load(int endLane) {
-      int lastRow = 0;
-      longest = 0;
-      for (int lane = firstLane; lane < endLane; lane++) {
-        int value = right.lanes.valueOfLane[lane];
-        int length = value == RowLanes.GAP ? 0 : right.length(value);
-        if (length > 0) {
-          int at = limit * STEP + ((lane - firstLane) >> 6);
-          for (int i = right.starts[value]; i < right.starts[value + 1]; i++, at += STEP) {
-            equal[(right.letters[i] & 0xFF) * stride + at] |= 1L << lane;
-          }
-          reaching[at] |= 1L << lane;
-          longest = Math.max(longest, length);
-          lastRow = Math.max(lastRow, right.lanes.row(lane));
-        }
-      }
-      for (int at = (longest + limit) * STEP - 1; at >= 0; at--) {
-        reaching[at] |= reaching[at + STEP];
-      }
-      return lastRow;
-    }
+/** The letters of the next left place for which a slot has the state. */
+private int known;
 
-    private void unload() {
-      Arrays.fill(reaching, 0);
-      for (int letter = 1; letter <= right.letterCount(); letter++) {
-        int from = letter * stride + limit * STEP;
-        Arrays.fill(equal, from, from + longest * STEP, 0);
-      }
-    }
+/** The letters that were read of the last one. */
+private int lastEnd;
 
-    /** Slot d has the state after d letters, for as many as the next value shares. */
-    private void sweep(int endRow) {
-      isKept[0] = true;
-      int known = 0;
-      int lastEnd = 0;
-      for (int i = 0; i < left.sorted.length; i++) {
-        int value = left.sorted[i];
-        int length = left.length(value);
-        known = Math.min(known, left.shared[i]);
-        if (!isInReach(length) || (itself && left.field.firstRow(value) >= endRow)) {
-          continue;
-        }
-        int keep = Math.max(known, Math.min(LONGEST_PREFIX, left.shared[i + 1]));
-        int depth = isKept[known] ? known : known - 1;
-        // A total costs more than a letter. Lanes mostly fail where those of the value before did.
-        int stop = Math.clamp(lastEnd - 1L, known, known + 3 * limit + 3);
-        boolean isOpen;
-        do {
-          stop = Math.min(stop, length);
-          read(value, depth, stop, keep);
-          depth = stop;
-          stop += 2 + limit / 4;
-          isOpen =
-              band.total(Math.min(depth, keep + 1), reaching, length * STEP)
-                  && (!itself || hasLaterRows(value));
-        } while (isOpen && depth < length);
-        lastEnd = depth;
-        known = Math.min(depth, keep);
-        if (isOpen) {
-          report(value);
-        }
-      }
-    }
+@SuppressWarnings("ReferenceEquality")
+Pass(Spellings left, Spellings right, Hits[] takers) {
+this.left = left;
+this.right = right;
+this.takers = takers;
+stride = stride(right);
+itself = left == right;
+reaching = new long[stride];
+leftOffsets = right.numbersOf(left, stride);
+rightOffsets = itself ? leftOffsets : right.numbersOf(right, stride);
+isKept[0] = true;
+band.reserve(Math.min(left.longest(), LONGEST_PREFIX) + 2);
+}
 
-    private void read(int value, int from, int to, int keep) {
-      for (int depth = from, end; depth < to; depth = end) {
-        end = limit > 0 && depth + 2 <= to && depth + 1 != keep ? depth + 2 : depth + 1;
-        int fromSlot = Math.min(depth, keep + 1);
-        int toSlot = Math.min(end, keep + 1);
-        if (end == depth + 1) {
-          band.read(equal, at(value, depth), fromSlot, toSlot);
-        } else {
-          band.readTwo(equal, at(value, depth), at(value, depth + 1), fromSlot, toSlot);
-        }
-        if (end <= keep) {
-          isKept[end - 1] = end == depth + 1;
-          isKept[end] = true;
-        }
-      }
-    }
+void run() {
+for (int first = 0; endLane < right.usual; firstLane = endLane) {
+Waits.checkInterrupt();
+endLane = Math.min(right.usual, firstLane + EditBand.LANES);
+while (first < left.usual && left.lengths[first] < right.lengths[firstLane] - limit) {
+first++;
+}
+load();
+sweep(first);
+unload();
+}
+compareOdd(left.usual, left.values.length, 0);
+compareOdd(0, left.usual, right.usual);
+if (itself) {
+for (Hits hits : takers) {
+hits.addEqual();
+}
+}
+}
 
-    private int at(int value, int depth) {
-      return offsets[left.letters[left.starts[value] + depth] & 0xFF] + depth * STEP;
-    }
+/** Sets the bits of the group's letters and lengths. */
+private void load() {
+for (int lane = firstLane; lane < endLane; lane++) {
+load(lane);
+}
+for (int at = (right.lengths[endLane - 1] + limit) * STEP - 1; at >= 0; at--) {
+reaching[at] |= reaching[at + STEP];
+}
+}
 
-    private boolean isInReach(int length) {
-      long lanes = 0;
-      for (int at = length * STEP; length <= longest + limit && at < (length + 1) * STEP; at++) {
-        lanes |= reaching[at] ^ reaching[at + (2 * limit + 1) * STEP];
-      }
-      return lanes != 0;
-    }
+private void load(int lane) {
+byte[] text = right.text(lane);
+int at = limit * STEP + ((lane - firstLane) >> 6);
+for (int i = right.start(lane), end = i + right.lengths[lane]; i < end; i++, at += STEP) {
+equal[rightOffsets[text[i] & 0xFF] + at] |= 1L << lane;
+}
+reaching[at] |= 1L << lane;
+}
 
-    /** A value's own row must not keep a group open. */
-    private boolean hasLaterRows(int value) {
-      for (int word = STEP - 1; word >= 0; word--) {
-        long lanes = band.atMost(limit, word);
-        if (lanes != 0
-            && right.lanes.after(left.field.firstRow(value), (firstLane >> 6) + word, lanes) != 0) {
-          return true;
-        }
-      }
-      return false;
-    }
+private void unload() {
+Arrays.fill(reaching, 0);
+for (int letter = 1; letter <= right.letterCount(); letter++) {
+System.arraycopy(reaching, 0, equal, letter * stride + limit * STEP, right.lengths[endLane - 1] * STEP);
+}
+}
 
-    private void report(int value) {
-      for (int word = 0, at = firstLane >> 6; word < STEP; word++, at++) {
-        if (band.atMost(limit, word) != 0) {
-          addRows(limits, word, -1, table, value);
-          if (guest != null && guest.left.values()[value] >= 0) {
-            addRows(
-                guest.limits(),
-                word,
-                guest.right.lanes()[at],
-                guest.table,
-                guest.left.values()[value]);
-          }
-        }
-      }
-    }
+/** Compares the group with the left places from the first within its reach to the last. */
+private void sweep(int first) {
+int shortest = right.lengths[firstLane];
+int longest = right.lengths[endLane - 1];
+int end = itself ? endLane - 1 : left.usual;
+known = lastEnd = 0;
+for (int place = first, length = 0; place < end && left.lengths[place] <= longest + limit; place++) {
+if (left.lengths[place] != length) {
+length = left.lengths[place];
+known = band.fit(Math.max(-limit, shortest - length), Math.min(limit, longest - length)) ? known : 0;
+inset = band.inset();
+readsTwo = band.cells() > 1;
+}
+if (reaches(place, length)) {
+report(place);
+}
+}
+}
 
-    private void addRows(int[] own, int word, long mask, MeasureJoiner.LineTable to, int value) {
-      for (int level = own.length - 1; level >= 0; level--) {
-        long lanes = band.atMost(own[level], word) & mask;
-        if (lanes == 0) {
-          return;
-        }
-        right.lanes.addRows((firstLane >> 6) + word, lanes, to.line(level, value));
-      }
-    }
+/** Slot d has the state after d letters, for as many as the next place shares. */
+private boolean reaches(int place, int length) {
+known = Math.min(known, left.shared[place]);
+int keep = Math.max(known, Math.min(LONGEST_PREFIX, left.shared[place + 1]));
+int depth = isKept[known] ? known : known - 1;
+// A total costs more than a letter. Lanes mostly fail where those of the value before did.
+int stop = Math.clamp(lastEnd - 1L, known, known + 3 * limit + 3);
+boolean isOpen;
+do {
+stop = Math.min(stop, length);
+read(place, depth, stop, keep);
+depth = stop;
+stop += 2 + limit / 4;
+isOpen = band.total(Math.min(depth, keep + 1), reaching, (length + inset) * STEP) && (!itself || place < firstLane || hasLaterLanes(place));
+} while (isOpen && depth < length);
+lastEnd = depth;
+known = Math.min(depth, keep);
+return isOpen;
+}
 
-    private void compareOdd(int value, int other) {
-      if (Math.abs(left.lengths[value] - right.lengths[other]) <= limit) {
-        compare(left.field, value, right.field, other, table);
-        if (guest != null) {
-          guest.compareOdd(value, other);
-        }
-      }
-    }
-  }
+private void read(int place, int from, int to, int keep) {
+byte[] text = left.text(place);
+int start = left.start(place);
+for (int depth = from, end; depth < to; depth = end) {
+end = readsTwo && depth + 2 <= to && depth + 1 != keep ? depth + 2 : depth + 1;
+int fromSlot = Math.min(depth, keep + 1);
+int toSlot = Math.min(end, keep + 1);
+int at = at(text[start + depth], depth);
+if (end == depth + 1) {
+band.read(equal, at, fromSlot, toSlot);
+} else {
+band.readTwo(equal, at, at(text[start + depth + 1], depth + 1), fromSlot, toSlot);
+}
+if (end <= keep) {
+isKept[end - 1] = end == depth + 1;
+isKept[end] = true;
+}
+}
+}
 
-  private void compare(
-      FieldLists left, int value, FieldLists right, int other, MeasureJoiner.LineTable table) {
-    Waits.checkInterrupt();
-    Dictionary a = left.values;
-    Dictionary b = right.values;
-    int level =
-        measure.level(
-            a.bytes(), a.start(value), a.end(value), b.bytes(), b.start(other), b.end(other));
-    if (level != Measure.NONE) {
-      right.addRows(other, table.line(level, value));
-    }
-  }
+private int at(byte letter, int depth) {
+return leftOffsets[letter & 0xFF] + (depth + inset) * STEP;
+}
 
-  /** This joiner's lines, as another's pass finds them. */
-  final class Guest {
-    private final SharedEditJoiner.Subset left;
-    private final SharedEditJoiner.Subset right;
-    private final MeasureJoiner.LineTable table;
+/** A value's own lane must not keep a group open. */
+private boolean hasLaterLanes(int place) {
+long lanes = 0;
+for (int word = 0; word < STEP; word++) {
+lanes |= band.atMost(limit, word) & after(place, word);
+}
+return lanes != 0;
+}
 
-    Guest(SharedEditJoiner.Subset left, SharedEditJoiner.Subset right) {
-      this.left = left;
-      this.right = right;
-      table = new MeasureJoiner.LineTable(limits.length, left.field(), right.field());
-    }
+/** The lanes of one of the group's words that a place is compared with. */
+private long after(int place, int word) {
+int passed = itself ? place - firstLane - Long.SIZE * word : -1;
+return passed < 0 ? -1 : passed >= Long.SIZE ? 0 : -2L << passed;
+}
 
-    ValueLines[] lines() {
-      return table.cumulated();
-    }
+private void report(int place) {
+for (int word = 0; word < STEP; word++) {
+long lanes = band.atMost(limit, word) & after(place, word);
+for (int taker = 0; lanes != 0 && taker < takers.length; taker++) {
+takers[taker].add(place, (firstLane >> 6) + word, lanes, band);
+}
+}
+}
 
-    private int[] limits() {
-      return limits;
-    }
+/** Compares some left places with the right ones from {@code firstOther} on, pair by pair. */
+private void compareOdd(int first, int end, int firstOther) {
+for (int other = firstOther; first < end && other < right.values.length; other++) {
+for (int place = first; place < end; place++) {
+if (Math.abs(left.lengths[place] - right.lengths[other]) <= limit) {
+for (Hits hits : takers) {
+hits.compare(place, other);
+}
+}
+}
+}
+}
+}
 
-    /** Takes the host's values. */
-    private void compareOdd(int value, int other) {
-      if (left.values()[value] >= 0 && right.values()[other] >= 0) {
-        compare(left.field(), left.values()[value], right.field(), right.values()[other], table);
-      }
-    }
-  }
+/** This joiner's lines, as its own pass or another's finds them. It takes the pass's places. */
+final class Hits {
+final HitLines[] lines;
+private final SharedEditJoiner.Subset left;
+private final SharedEditJoiner.Subset right;
+private final boolean itself;
+
+@SuppressWarnings("ReferenceEquality")
+Hits(SharedEditJoiner.Subset left, SharedEditJoiner.Subset right) {
+this.left = left;
+this.right = right;
+itself = left.field() == right.field();
+lines = HitLines.of(limits.length, left.field(), right.field());
+}
+
+/** Takes those of a word's lanes whose last total is within each limit. */
+private void add(int place, int word, long lanes, EditBand totals) {
+int value = left.values()[place];
+long within = value < 0 ? 0 : lanes & right.places()[word];
+for (int level = limits.length - 1; level >= 0 && within != 0; level--) {
+within &= totals.atMost(limits[level], word % STEP);
+if (within != 0) {
+lines[level].addAll(value, right.values(), Long.SIZE * word, within);
+}
+for (long rest = itself ? within : 0; rest != 0; rest &= rest - 1) {
+lines[level].add(right.values()[Long.SIZE * word + Long.numberOfTrailingZeros(rest)], value);
+}
+}
+}
+
+private void addEqual() {
+for (HitLines each : lines) {
+for (int value = 0; value < left.field().values.size(); value++) {
+each.add(value, value);
+}
+}
+}
+
+private void compare(int place, int otherPlace) {
+int value = left.values()[place];
+int other = right.values()[otherPlace];
+if (value < 0 || other < 0) {
+return;
+}
+Waits.checkInterrupt();
+Dictionary a = left.field().values;
+Dictionary b = right.field().values;
+int level = measure.level(a.bytes(), a.start(value), a.end(value), b.bytes(), b.start(other), b.end(other));
+for (; level < lines.length; level++) {
+lines[level].add(value, other);
+}
+}
+}
 }

@@ -1,5 +1,6 @@
 package org.evenmatch.score.measure;
 
+import org.evenmatch.score.lanes.Lines;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -32,28 +33,32 @@ final class ExactJoiner implements Joiner<FieldLists> {
 
   private static final class Lookup implements ValueLines {
     private final FieldLists right;
-    private final Translation equals;
+    /** For each left value, the equal right one or -1. */
+private final int[] equals;
     private final long[] line;
 
     @SuppressWarnings("ReferenceEquality")
     Lookup(FieldLists left, FieldLists right) {
       this.right = right;
-      equals =
-          new Translation(left.values.size()) {
-            @Override
-            int find(int value) {
-              if (left != right) {
-                return right.values.find(left.values, value);
-              }
-              return left.rowCount(value) > 1 ? value : -1;
-            }
-          };
-      line = right.newLine();
+      equals = new int[left.values.size()];
+for (int value = 0; value < equals.length; value++) {
+if (left == right) {
+equals[value] = left.rowCount(value) > 1 ? value : -1;
+} else {
+equals[value] = right.values.find(left.values, value);
+}
+}
+line = right.newLine();
     }
 
     @Override
-    public long @Nullable [] of(int value) {
-      int equal = equals.of(value);
+    public boolean mayHit(int value) {
+return equals[value] >= 0;
+}
+
+@Override
+public long @Nullable [] of(int value) {
+      int equal = equals[value];
       if (equal < 0) {
         return null;
       }
@@ -61,7 +66,7 @@ final class ExactJoiner implements Joiner<FieldLists> {
       if (whole != null) {
         return whole;
       }
-      Arrays.fill(line, 0);
+      Lines.clear(line);
       right.addRows(equal, line);
       return line;
     }

@@ -50,13 +50,6 @@ public record Postings(int[] starts, int[] members) {
     }
   }
 
-  /** Clears the words in which {@link #set} has set bits. */
-  void clear(int key, long[] bits) {
-    for (int i = starts[key]; i < starts[key + 1]; i++) {
-      bits[members[i] >> 6] = 0;
-    }
-  }
-
   public long heapBytes() {
     return 4L * (starts.length + members.length);
   }

@@ -70,36 +70,22 @@ final class RowLanes {
     return layeredWords == 0 ? 0 : row;
   }
 
-  /** Those of a word's lanes whose rows come after this one. */
-  long after(int row, int word, long lanes) {
-    if (word < layeredWords) {
-      int passed = row - Long.SIZE * lineWord(word);
-      return passed < 0 ? lanes : passed >= Long.SIZE ? 0 : lanes & -2L << passed;
-    }
-    long rest = lanes;
-    while (rest != 0 && row(Long.SIZE * word + Long.numberOfTrailingZeros(rest)) <= row) {
-      rest &= rest - 1;
-    }
-    return rest;
-  }
+  /** Sets the bits of the rows of some lanes, from a word of the first layer on. */
+void addRows(long[] lanes, int from, long[] line) {
+for (int first = 0; first < layeredWords; first += layerWords) {
+for (int word = from; word < layerWords; word++) {
+line[word] |= lanes[first + word];
+}
+}
+for (int word = layeredWords; word < lanes.length; word++) {
+for (long rest = lanes[word]; rest != 0; rest &= rest - 1) {
+int row = laterRows[Long.SIZE * (word - layeredWords) + Long.numberOfTrailingZeros(rest)];
+line[row >> 6] |= 1L << row;
+}
+}
+}
 
-  /** Sets the bits of the rows of some lanes of a word. */
-  void addRows(int word, long lanes, long[] line) {
-    if (word < layeredWords) {
-      line[lineWord(word)] |= lanes;
-      return;
-    }
-    for (long rest = lanes; rest != 0; rest &= rest - 1) {
-      int row = laterRows[Long.SIZE * (word - layeredWords) + Long.numberOfTrailingZeros(rest)];
-      line[row >> 6] |= 1L << row;
-    }
-  }
-
-  private int lineWord(int word) {
-    return word < layerWords ? word : word % layerWords;
-  }
-
-  long heapBytes() {
+long heapBytes() {
     return 4L * (valueOfLane.length + laterRows.length);
   }
 }

@@ -1,25 +1,22 @@
 package org.evenmatch.score.measure;
 
-import java.util.Arrays;
 import java.util.stream.Stream;
+import org.evenmatch.score.lanes.Lines;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The edit distances of two fields. Where the <i>guest</i> field has only values that the host has
- * in the same row, as a filtered copy does, the host's pass settles both. The host's conditions
- * come first, and its limit is no lower.
+ * too, as a filtered copy does, the host's pass settles both. The host's conditions come first, and
+ * its limit is no lower.
  */
 final class SharedEditJoiner implements Joiner<SharedEditJoiner.Index> {
-  /** Longer lists are not searched for the guest's values. */
-  private static final int LONGEST_LIST = 8;
-
   /**
    * Where a guest field's values lie in its host.
    *
-   * @param values the guest's number for each of the host's values, or -1
-   * @param lanes a bit for each of the host's lanes that the guest has too
+   * @param values the guest's number for each of the host's places, or -1
+   * @param places a bit for each place that the guest has
    */
-  record Subset(FieldLists field, int[] values, long[] lanes) {}
+  record Subset(FieldLists field, int[] values, long[] places) {}
 
   /** It has the guest as a subset, or else by itself. */
   record Index(
@@ -45,54 +42,28 @@ final class SharedEditJoiner implements Joiner<SharedEditJoiner.Index> {
   @Override
   public Index index(FieldLists field, FieldLists guestField) {
     Spellings own = host.index(field);
-    Subset subset = isSubset(guestField, field) ? subset(guestField, own) : null;
+    Subset subset = subset(guestField, own);
     return new Index(own, guestField, subset, subset == null ? guest.index(guestField) : null);
   }
 
-  private static boolean isSubset(FieldLists part, FieldLists whole) {
-    for (int row = 0; row < part.rows(); row++) {
-      int list = part.listOfRow[row];
-      for (int i = part.lists.starts()[list]; i < part.lists.starts()[list + 1]; i++) {
-        if (!has(whole, row, whole.values.find(part.values, part.lists.members()[i]))) {
-          return false;
-        }
-      }
-      if (part.lists.starts()[list + 1] - part.lists.starts()[list] > LONGEST_LIST) {
-        return false;
-      }
-    }
-    return true;
-  }
-
-  private static Subset subset(FieldLists part, Spellings whole) {
-    int[] values = new int[whole.field.values.size()];
-    Arrays.setAll(values, value -> part.values.find(whole.field.values, value));
-    long[] lanes = new long[Math.ceilDiv(whole.lanes.size(), Long.SIZE)];
-    for (int lane = 0; lane < whole.lanes.size(); lane++) {
-      int value = whole.lanes.valueOfLane[lane];
-      if (value != RowLanes.GAP && has(part, whole.lanes.row(lane), values[value])) {
-        lanes[lane >> 6] |= 1L << lane;
+  private static @Nullable Subset subset(FieldLists part, Spellings whole) {
+    int[] values = new int[whole.values.length];
+    long[] places = new long[Lines.words(values.length)];
+    int found = 0;
+    for (int place = 0; place < values.length; place++) {
+      values[place] = part.values.find(whole.field.values, whole.values[place]);
+      if (values[place] >= 0) {
+        places[place >> 6] |= 1L << place;
+        found++;
       }
     }
-    return new Subset(part, values, lanes);
-  }
-
-  /** Whether a value is among the first of a row's list. */
-  private static boolean has(FieldLists field, int row, int value) {
-    int first = field.lists.starts()[field.listOfRow[row]];
-    int end = Math.min(first + LONGEST_LIST, field.lists.starts()[field.listOfRow[row] + 1]);
-    for (int i = first; i < end; i++) {
-      if (field.lists.members()[i] == value) {
-        return true;
-      }
-    }
-    return false;
+    return found == part.values.size() ? new Subset(part, values, places) : null;
   }
 
   @Override
   public long heapBytes(Index index) {
     return host.heapBytes(index.host)
-        + (index.apart != null ? guest.heapBytes(index.apart) : 5L * index.host.lanes.size());
+        + (index.apart != null ? guest.heapBytes(index.apart) : 5L * index.host.values.length);
   }
 
   /** A subset's own index, if a join needs one, is no larger than its host's. */
@@ -111,8 +82,8 @@ final class SharedEditJoiner implements Joiner<SharedEditJoiner.Index> {
   @SuppressWarnings("ReferenceEquality")
   public ValueLines[] join(Index left, Index right) {
     if (left.subset != null && right.subset != null && host.hasKernelFor(left.host, right.host)) {
-      EditJoiner.Guest rider = guest.new Guest(left.subset, right.subset);
-      return concat(host.pass(left.host, right.host, rider), rider.lines());
+      EditJoiner.Hits rider = guest.new Hits(left.subset, right.subset);
+      return concat(host.pass(left.host, right.host, rider), rider.lines);
     }
     Spellings apart = left.guestApart();
     return concat(

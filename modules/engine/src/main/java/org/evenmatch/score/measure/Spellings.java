@@ -2,138 +2,170 @@ package org.evenmatch.score.measure;
 
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
+import org.evenmatch.base.ByteWriter;
 import org.evenmatch.score.kernel.Utf8;
 
 /**
- * A field's distinct values in alphabetical order, with a byte for each code point. Values that are
- * too long, or that come with too many new code points, are <i>odd</i> and have no letters.
- * Immutable.
+ * A field's distinct values by rising length, each at a <i>place</i>, with a byte for each code
+ * point. Values that are too long, or that come with too many new code points, are <i>odd</i>. They
+ * have no such letters and come last. Immutable.
  */
 final class Spellings {
   static final int LONGEST = 400;
 
-  /** Letters are numbered from 1. */
-  private static final int MOST_LETTERS = 255;
+  /** All letters are below this. ASCII stands for itself. */
+  static final int LETTERS = 256;
 
   private static final int ASCII = 128;
 
   final FieldLists field;
-  final RowLanes lanes;
-  final byte[] letters;
 
-  /** Value v has the letters from {@code starts[v]} up to {@code starts[v + 1]}. */
-  final int[] starts;
+  /** The value at each place. Those of one length keep the order of their rows. */
+  final int[] values;
 
-  /** The values that are not odd, alphabetically. */
-  final int[] sorted;
+  /** The places before this one are not odd. */
+  final int usual;
 
-  /** How many letters each of them shares with the one before, and then a 0. */
-  final int[] shared;
-
-  /** The code points of each value, odd or not. */
+  /** The code points at each place, odd or not. */
   final int[] lengths;
 
-  final int[] odd;
-  final int longest;
+  /** How many letters each usual place shares with the one before, and then a 0. */
+  final char[] shared;
 
-  private final int[] asciiLetters = new int[ASCII];
-  private final Int2IntOpenHashMap otherLetters = new Int2IntOpenHashMap();
-  private final IntArrayList codePoints = new IntArrayList();
+  /** The letters of the values that are not ASCII. The others have theirs in the dictionary. */
+  private final byte[] respelled;
+
+  /** Where each place's letters start: in the dictionary, or inverted in {@link #respelled}. */
+  private final int[] starts;
+
+  /** Numbers the letters that occur, from 1. */
+  private final int[] numberOfLetter = new int[LETTERS];
+
+  private int letterCount;
+  private final Int2IntOpenHashMap otherLetters = new Int2IntOpenHashMap(0);
+  private final IntArrayList otherCodePoints = new IntArrayList();
 
   Spellings(FieldLists field) {
     this.field = field;
-    lanes = new RowLanes(field);
-    Dictionary values = field.values;
-    letters = new byte[values.start(values.size())];
-    starts = new int[values.size() + 1];
-    IntArrayList usual = new IntArrayList(values.size());
-    IntArrayList others = new IntArrayList();
-    lengths = new int[values.size()];
-    int most = 0;
-    for (int value = 0; value < values.size(); value++) {
-      starts[value + 1] =
-          spell(values.bytes(), values.start(value), values.end(value), starts[value]);
-      (length(value) > 0 ? usual : others).add(value);
-      lengths[value] =
-          length(value) > 0
-              ? length(value)
-              : Utf8.count(values.bytes(), values.start(value), values.end(value));
-      most = Math.max(most, length(value));
+    Dictionary texts = field.values;
+    int size = texts.size();
+    int[] startOfValue = new int[size];
+    int[] lengthOfValue = new int[size];
+    int[] keys = new int[size];
+    ByteWriter letters = new ByteWriter(0);
+    for (int value = 0; value < size; value++) {
+      int from = texts.start(value);
+      int to = texts.end(value);
+      boolean isAscii = markBytes(texts.bytes(), from, to);
+      int length = isAscii ? to - from : Utf8.count(texts.bytes(), from, to);
+      startOfValue[value] = isAscii ? from : ~letters.size();
+      lengthOfValue[value] = length;
+      boolean isUsual =
+          length > 0 && length <= LONGEST && (isAscii || spell(texts.bytes(), from, to, letters));
+      keys[value] = isUsual ? length : LONGEST + 1;
     }
-    longest = most;
-    odd = others.toIntArray();
-    sorted = usual.toIntArray();
-    byte[] bytes = values.bytes();
-    int[] at = values.starts();
-    IntArrays.mergeSort(
-        sorted, (a, b) -> Arrays.compareUnsigned(bytes, at[a], at[a + 1], bytes, at[b], at[b + 1]));
-    shared = new int[sorted.length + 1];
-    for (int i = 1; i < sorted.length; i++) {
-      int a = sorted[i - 1];
-      int b = sorted[i];
-      shared[i] =
-          Arrays.mismatch(letters, starts[a], starts[a + 1], letters, starts[b], starts[b + 1]);
-    }
+    respelled = letters.toArray();
+    starts = new int[size];
+    Arrays.setAll(starts, value -> value);
+    Postings byLength = Postings.of(LONGEST + 2, keys, starts, size);
+    values = byLength.members();
+    usual = byLength.starts()[LONGEST + 1];
+    lengths = new int[size];
+    shared = new char[usual + 1];
+    arrange(startOfValue, lengthOfValue);
+    numberLetters();
   }
 
-  /** Appends a value's letters at {@code start} and returns their end, unless the value is odd. */
-  private int spell(byte[] bytes, int from, int to, int start) {
-    if (to - from > LONGEST && Utf8.count(bytes, from, to) > LONGEST) {
-      return start;
+  /** Notes that these bytes occur, and tells whether all are ASCII. */
+  private boolean markBytes(byte[] bytes, int from, int to) {
+    int[] marks = numberOfLetter;
+    int all = 0;
+    for (int at = from; at < to; at++) {
+      marks[bytes[at] & (marks.length - 1)] = 1;
+      all |= bytes[at];
     }
-    int end = start;
-    for (int at = from; at < to; ) {
-      int letter = bytes[at] >= 0 ? asciiLetters[bytes[at]] : 0;
-      if (letter > 0) {
-        at++;
-      } else {
-        letter = number(Utf8.codePointAt(bytes, at));
-        at += Utf8.width(bytes[at]);
-        if (letter == 0) {
-          return start;
-        }
-      }
-      letters[end++] = (byte) letter;
-    }
-    return end;
+    return all >= 0;
   }
 
   /** Half of the letters are kept for ASCII, so that a few values cannot make all others odd. */
-  private int number(int codePoint) {
-    int letter = letterOf(codePoint);
-    if (letter > 0 || (codePoint >= ASCII && otherLetters.size() == MOST_LETTERS - ASCII)) {
-      return letter;
+  private boolean spell(byte[] bytes, int from, int to, ByteWriter letters) {
+    byte[] out = letters.room(to - from);
+    int end = letters.size();
+    for (int at = from; at < to; at += Utf8.width(bytes[at])) {
+      int codePoint = Utf8.codePointAt(bytes, at);
+      int letter = codePoint < ASCII ? codePoint : otherLetters.getOrDefault(codePoint, -1);
+      if (letter < 0) {
+        letter = ASCII + otherCodePoints.size();
+        if (letter == LETTERS) {
+          return false;
+        }
+        otherLetters.put(codePoint, letter);
+        otherCodePoints.add(codePoint);
+      }
+      out[end++] = (byte) letter;
     }
-    codePoints.add(codePoint);
-    if (codePoint < ASCII) {
-      asciiLetters[codePoint] = codePoints.size();
-    } else {
-      otherLetters.put(codePoint, codePoints.size());
-    }
-    return codePoints.size();
+    letters.truncate(end);
+    return true;
   }
 
-  /** A code point's letter, or 0 if it has none. */
-  int letterOf(int codePoint) {
-    return codePoint < ASCII ? asciiLetters[codePoint] : otherLetters.get(codePoint);
+  private void arrange(int[] startOfValue, int[] lengthOfValue) {
+    for (int place = 0; place < values.length; place++) {
+      starts[place] = startOfValue[values[place]];
+      lengths[place] = lengthOfValue[values[place]];
+      if (place > 0 && place < usual) {
+        shared[place] = (char) mismatch(place - 1, place);
+      }
+    }
   }
 
-  int codePointOf(int letter) {
-    return codePoints.getInt(letter - 1);
+  private int mismatch(int one, int other) {
+    int from = start(one);
+    int otherFrom = start(other);
+    return Arrays.mismatch(
+        text(one), from, from + lengths[one], text(other), otherFrom, otherFrom + lengths[other]);
+  }
+
+  private void numberLetters() {
+    for (int letter = 0; letter < LETTERS; letter++) {
+      boolean occurs =
+          letter < ASCII ? numberOfLetter[letter] > 0 : letter < ASCII + otherCodePoints.size();
+      numberOfLetter[letter] = occurs ? ++letterCount : 0;
+    }
+  }
+
+  /** The array with a usual place's letters. */
+  byte[] text(int place) {
+    return starts[place] >= 0 ? field.values.bytes() : respelled;
+  }
+
+  int start(int place) {
+    return starts[place] >= 0 ? starts[place] : ~starts[place];
+  }
+
+  /** For each of another's letters, the number that its code point has here or 0, times a factor. */
+  int[] numbersOf(Spellings other, int factor) {
+    int[] numbers = new int[LETTERS];
+    for (int letter = 0; letter < ASCII; letter++) {
+      numbers[letter] = factor * numberOfLetter[letter];
+    }
+    for (int i = 0; i < other.otherCodePoints.size(); i++) {
+      int letter = otherLetters.getOrDefault(other.otherCodePoints.getInt(i), -1);
+      numbers[ASCII + i] = letter < 0 ? 0 : factor * numberOfLetter[letter];
+    }
+    return numbers;
   }
 
   int letterCount() {
-    return codePoints.size();
+    return letterCount;
   }
 
-  /** 0 for an odd value. */
-  int length(int value) {
-    return starts[value + 1] - starts[value];
+  /** The length of the last usual place. */
+  int longest() {
+    return usual == 0 ? 0 : lengths[usual - 1];
   }
 
   long heapBytes() {
-    return lanes.heapBytes() + letters.length + 16L * starts.length + 4096;
+    return respelled.length + 14L * values.length + 2048;
   }
 }

@@ -17,35 +17,43 @@ final class TokenMeasure implements Measure<TokenMeasure.Index> {
   record Index(WordTable words, Postings byValue, int[] sizes, Supplier<Inverted> inverted) {}
 
   /**
-   * What only this measure's own joins need, which are the rare way to join words.
+   * What only this measure's own joins need.
    *
    * @param byWord each word's values
-   * @param filter has each word's hash
-   * @param rarest the hash of each value's rarest word
+   * @param signatures for each value, a bit for each of its words
+   * @param rarest each value's rarest word, or -1 if it has none
    */
-  record Inverted(Postings byWord, HashFilter filter, int[] rarest) {
-    static Inverted of(WordTable words, Postings byValue, int values) {
-      Postings byWord = byValue.invert(values, words.size());
-      HashFilter filter = new HashFilter(words.size());
-      for (int word = 0; word < words.size(); word++) {
-        filter.add(words.hash(word));
-      }
-      int[] rarest = new int[values];
-      for (int value = 0; value < values; value++) {
-        int fewest = Integer.MAX_VALUE;
-        for (int i = byValue.starts()[value]; i < byValue.starts()[value + 1] && fewest > 1; i++) {
-          int word = byValue.members()[i];
-          if (byWord.count(word) < fewest) {
-            fewest = byWord.count(word);
-            rarest[value] = words.hash(word);
-          }
-        }
-      }
-      return new Inverted(byWord, filter, rarest);
-    }
+record Inverted(Postings byWord, long[] signatures, int[] rarest) {
+static Inverted of(WordTable words, Postings byValue, int values) {
+Inverted inverted = new Inverted(byValue.invert(values, words.size()), new long[values], new int[values]);
+long[] ranks = new long[words.size()];
+for (int word = 0; word < ranks.length; word++) {
+ranks[word] = (long) inverted.byWord.count(word) << 37 | (long) word << 6 | words.hash(word) >>> 26;
+}
+for (int value = 0; value < values; value++) {
+inverted.summarize(value, byValue, ranks);
+}
+return inverted;
+}
+
+/** A word's rank has its count, its number, and in the lowest bits its bit of a signature. */
+private void summarize(int value, Postings byValue, long[] ranks) {
+long signature = 0;
+long lowest = Long.MAX_VALUE;
+for (int i = byValue.starts()[value]; i < byValue.starts()[value + 1]; i++) {
+long rank = ranks[byValue.members()[i]];
+signature |= 1L << rank;
+lowest = Math.min(lowest, rank);
+}
+signatures[value] = signature;
+rarest[value] = signature == 0 ? -1 : (int) (lowest >> 6) & Integer.MAX_VALUE;
+}
   }
 
-  private static final int BYTES_PER_WORD = 8;
+  private static final int BYTES_PER_WORD = 4;
+
+/** If more wholes have a part's rarest word, it pays to look for the word that is rarest there. */
+private static final int MANY_WHOLES = 128;
 
   private final ThresholdLevels thresholds;
 
@@ -194,21 +202,21 @@ final class TokenMeasure implements Measure<TokenMeasure.Index> {
   public long heapBytes(Index index) {
     return index.words.heapBytes()
         + 2 * index.byValue.heapBytes()
-        + 8L * (index.words.size() + index.sizes.length);
+        + 4L * index.words.size() + 12L * index.sizes.length;
   }
 
   @Override
   public void join(Index left, Index right, HitSink hits) {
     if (thresholds.least() >= 1 - 2 * ThresholdLevels.SLACK) {
-      joinByRarestWord(left, right, 0, hits);
-      joinByRarestWord(right, left, 1, (part, whole, level) -> hits.add(whole, part, level));
+      new Search(left, right, false, hits).run();
+new Search(right, left, true, hits).run();
     } else {
       joinByCounting(left, right, hits);
     }
   }
 
   /** The id in {@code to} of each word of {@code from}, or -1. */
-  private static int[] translate(Index from, Index to) {
+  static int[] translate(Index from, Index to) {
     int[] ids = new int[from.words.size()];
     for (int word = 0; word < ids.length; word++) {
       ids[word] = to.words.find(from.words, word);
@@ -217,60 +225,97 @@ final class TokenMeasure implements Measure<TokenMeasure.Index> {
   }
 
   /**
-   * Reports each part with the wholes that have all its words, and at least {@code surplus} more.
-   * Such a whole has the part's rarest word, so no other is looked at.
-   */
-  private void joinByRarestWord(Index parts, Index wholes, int surplus, HitSink hits) {
-    int[] hashes = parts.inverted.get().rarest;
-    Inverted inverted = wholes.inverted.get();
-    int[] marks = new int[wholes.words.size()];
-    for (int part = 0; part < hashes.length; part++) {
-      if (inverted.filter.mayHave(hashes[part])) {
-        Waits.checkInterrupt();
-        int rarest = mark(parts, part, wholes, marks);
-        if (rarest >= 0) {
-          int size = parts.sizes[part];
-          for (int i = inverted.byWord.starts()[rarest];
-              i < inverted.byWord.starts()[rarest + 1];
-              i++) {
-            int whole = inverted.byWord.members()[i];
-            if (wholes.sizes[whole] >= size + surplus
-                && countMarked(wholes.byValue, whole, marks, part + 1) == size) {
-              hits.add(part, whole, level(size, size, wholes.sizes[whole]));
-            }
-          }
-        }
-      }
-    }
-  }
+ * Reports each part with the wholes that have all its words. Such a whole has the part's rarest word, so no other is looked at. Values with the same words are reported only from the left.
+ */
+private final class Search {
+private final Index parts;
+private final Index wholes;
+private final Inverted ofParts;
+private final Inverted ofWholes;
+private final boolean partsAreRight;
+private final HitSink hits;
 
-  /**
-   * Marks the wholes' words that a part has with its number plus one. Returns the rarest of them,
-   * or -1 if the part has a word that no whole has.
-   */
-  private static int mark(Index parts, int part, Index wholes, int[] marks) {
-    Postings byWord = wholes.inverted.get().byWord;
-    int rarest = -1;
-    for (int i = parts.byValue.starts()[part]; i < parts.byValue.starts()[part + 1]; i++) {
-      int word = wholes.words.find(parts.words, parts.byValue.members()[i]);
-      if (word < 0) {
-        return -1;
-      }
-      marks[word] = part + 1;
-      rarest = rarest < 0 || byWord.count(word) < byWord.count(rarest) ? word : rarest;
-    }
-    return rarest;
-  }
+/** For each of the wholes' words, the last part that was marked as having it, plus one. */
+private final int[] marks;
 
-  private static int countMarked(Postings byValue, int value, int[] marks, int mark) {
-    int count = 0;
-    for (int i = byValue.starts()[value]; i < byValue.starts()[value + 1]; i++) {
-      count += marks[byValue.members()[i]] == mark ? 1 : 0;
-    }
-    return count;
-  }
+private int marked = -1;
 
-  private void joinByCounting(Index left, Index right, HitSink hits) {
+Search(Index parts, Index wholes, boolean partsAreRight, HitSink hits) {
+this.parts = parts;
+this.wholes = wholes;
+this.partsAreRight = partsAreRight;
+this.hits = hits;
+ofParts = parts.inverted.get();
+ofWholes = wholes.inverted.get();
+marks = new int[wholes.words.size()];
+}
+
+void run() {
+for (int part = 0; part < parts.sizes.length; part++) {
+int rarest = ofParts.rarest[part];
+int word = rarest < 0 ? -1 : wholes.words.find(parts.words, rarest);
+if (word >= 0 && ofWholes.byWord.count(word) > MANY_WHOLES) {
+word = mark(part);
+}
+if (word >= 0) {
+lookAt(word, part);
+}
+}
+}
+
+private void lookAt(int word, int part) {
+long signature = ofParts.signatures[part];
+long[] signatures = ofWholes.signatures;
+int[] having = ofWholes.byWord.members();
+int at = ofWholes.byWord.starts()[word];
+for (int end = ofWholes.byWord.starts()[word + 1]; at < end; at++) {
+if ((signature & ~signatures[having[at]]) == 0) {
+check(part, having[at]);
+}
+}
+}
+
+private void check(int part, int whole) {
+int size = parts.sizes[part];
+if (wholes.sizes[whole] >= size + (partsAreRight ? 1 : 0) && countShared(part, whole) == size) {
+hits.add(partsAreRight ? whole : part, partsAreRight ? part : whole, level(size, size, wholes.sizes[whole]));
+}
+}
+
+@SuppressWarnings("ReferenceEquality")
+private int countShared(int part, int whole) {
+if (parts == wholes && part == whole) {
+return parts.sizes[part];
+}
+if (marked != part) {
+mark(part);
+}
+int count = 0;
+for (int i = wholes.byValue.starts()[whole]; i < wholes.byValue.starts()[whole + 1]; i++) {
+count += marks[wholes.byValue.members()[i]] == part + 1 ? 1 : 0;
+}
+return count;
+}
+
+/** Returns the part's word that fewest wholes have, or -1 if it has one that none has. */
+private int mark(int part) {
+Waits.checkInterrupt();
+marked = part;
+Postings byWord = ofWholes.byWord;
+int rarest = -1;
+for (int i = parts.byValue.starts()[part]; i < parts.byValue.starts()[part + 1]; i++) {
+int word = wholes.words.find(parts.words, parts.byValue.members()[i]);
+if (word < 0) {
+return -1;
+}
+marks[word] = part + 1;
+rarest = rarest < 0 || byWord.count(word) < byWord.count(rarest) ? word : rarest;
+}
+return rarest;
+}
+}
+
+private void joinByCounting(Index left, Index right, HitSink hits) {
     int[] rightWords = translate(left, right);
     Postings byWord = right.inverted.get().byWord;
     int[] shared = new int[right.sizes.length];
