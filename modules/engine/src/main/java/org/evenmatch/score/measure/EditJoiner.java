@@ -1,5 +1,7 @@
 package org.evenmatch.score.measure;
 
+import static org.evenmatch.score.measure.PlacedValues.STEM;
+import static org.evenmatch.score.measure.PlacedValues.WHOLE;
 import org.evenmatch.score.lanes.Lines;
 import static org.evenmatch.score.lanes.Lines.STEP;
 
@@ -63,7 +65,7 @@ final class EditJoiner implements Joiner<Spellings> {
   public long scratchBytes(Spellings index) {
     int largest = 0;
     Dictionary values = index.field.values;
-    for (int place = index.usual; place < values.size(); place++) {
+    for (int place = index.usual; place < index.values.length; place++) {
 int value = index.values[place];
       for (int at = values.start(value);
           at < values.end(value);
@@ -71,7 +73,7 @@ int value = index.values[place];
         largest = Math.max(largest, Utf8.codePointAt(values.bytes(), at));
       }
     }
-    return index.usual == values.size() ? 0 : 16L * (largest + values.start(values.size()));
+    return index.usual == index.values.length ? 0 : 16L * (largest + values.start(values.size()));
   }
 
   @Override
@@ -107,16 +109,12 @@ int value = index.values[place];
     if (masks.words.length < words) {
       masks.words = new long[(int) Math.min(masks.mostWords, words + words / 2L)];
     }
-    Hits own = new Hits(whole(left), whole(right));
+    Hits own = new Hits(PlacedValues.of(left.field, left), PlacedValues.of(right.field, right));
 new Pass(left, right, guest == null ? new Hits[] {own} : new Hits[] {own, guest}).run();
 return own.lines;
 }
 
-private static SharedEditJoiner.Subset whole(Spellings all) {
-long[] places = new long[Lines.words(all.values.length)];
-Arrays.fill(places, -1);
-return new SharedEditJoiner.Subset(all.field, all.values, places);
-  }
+
 
   private int maskWords(Spellings right) {
     return (right.letterCount() + 1) * stride(right);
@@ -124,7 +122,7 @@ return new SharedEditJoiner.Subset(all.field, all.values, places);
 
   /** The words of one letter's masks. An odd number of vectors spreads them over the cache. */
   private int stride(Spellings right) {
-    return ((right.longest() + 3 * limit + 2) | 1) * STEP;
+    return ((right.longest() + 3 * limit + Spellings.LONGEST_ENDING + 2) | 1) * STEP;
   }
 
   private static boolean hasManyOdd(Spellings values) {
@@ -153,8 +151,8 @@ private final long[] equal = masks.words;
 private final int[] leftOffsets;
 private final int[] rightOffsets;
 
-/** For each length plus the limit, the lanes that are at least so long. */
-private final long[] reaching;
+/** For each end, and each length plus the limit, the lanes that are at least so long. */
+private final long[][] reaching;
 
 /** The depths whose slots have their state. Of two neighbours, at least one does. */
 private final boolean[] isKept = new boolean[LONGEST_PREFIX + 1];
@@ -180,7 +178,7 @@ this.right = right;
 this.takers = takers;
 stride = stride(right);
 itself = left == right;
-reaching = new long[stride];
+reaching = new long[right.longestEnding == 0 ? 1 : 2][stride];
 leftOffsets = right.numbersOf(left, stride);
 rightOffsets = itself ? leftOffsets : right.numbersOf(right, stride);
 isKept[0] = true;
@@ -191,7 +189,7 @@ void run() {
 for (int first = 0; endLane < right.usual; firstLane = endLane) {
 Waits.checkInterrupt();
 endLane = Math.min(right.usual, firstLane + EditBand.LANES);
-while (first < left.usual && left.lengths[first] < right.lengths[firstLane] - limit) {
+while (first < left.usual && left.lengths[first] < right.lengths[firstLane] - right.longestEnding - limit) {
 first++;
 }
 load();
@@ -202,7 +200,7 @@ compareOdd(left.usual, left.values.length, 0);
 compareOdd(0, left.usual, right.usual);
 if (itself) {
 for (Hits hits : takers) {
-hits.addEqual();
+hits.addEqual(left);
 }
 }
 }
@@ -212,8 +210,10 @@ private void load() {
 for (int lane = firstLane; lane < endLane; lane++) {
 load(lane);
 }
+for (long[] lanes : reaching) {
 for (int at = (right.lengths[endLane - 1] + limit) * STEP - 1; at >= 0; at--) {
-reaching[at] |= reaching[at + STEP];
+lanes[at] |= lanes[at + STEP];
+}
 }
 }
 
@@ -223,20 +223,25 @@ int at = limit * STEP + ((lane - firstLane) >> 6);
 for (int i = right.start(lane), end = i + right.lengths[lane]; i < end; i++, at += STEP) {
 equal[rightOffsets[text[i] & 0xFF] + at] |= 1L << lane;
 }
-reaching[at] |= 1L << lane;
+reaching[WHOLE][at] |= 1L << lane;
+if (right.endings[lane] > 0) {
+reaching[STEM][at - right.endings[lane] * STEP] |= 1L << lane;
+}
 }
 
 private void unload() {
-Arrays.fill(reaching, 0);
+for (long[] lanes : reaching) {
+Arrays.fill(lanes, 0);
+}
 for (int letter = 1; letter <= right.letterCount(); letter++) {
-System.arraycopy(reaching, 0, equal, letter * stride + limit * STEP, right.lengths[endLane - 1] * STEP);
+System.arraycopy(reaching[WHOLE], 0, equal, letter * stride + limit * STEP, right.lengths[endLane - 1] * STEP);
 }
 }
 
 /** Compares the group with the left places from the first within its reach to the last. */
 private void sweep(int first) {
-int shortest = right.lengths[firstLane];
-int longest = right.lengths[endLane - 1];
+int shortest = right.lengths[firstLane] - right.longestEnding;
+int longest = right.lengths[endLane - 1] + left.longestEnding;
 int end = itself ? endLane - 1 : left.usual;
 known = lastEnd = 0;
 for (int place = first, length = 0; place < end && left.lengths[place] <= longest + limit; place++) {
@@ -246,29 +251,42 @@ known = band.fit(Math.max(-limit, shortest - length), Math.min(limit, longest - 
 inset = band.inset();
 readsTwo = band.cells() > 1;
 }
-if (reaches(place, length)) {
-report(place);
-}
+compare(place, length);
 }
 }
 
 /** Slot d has the state after d letters, for as many as the next place shares. */
-private boolean reaches(int place, int length) {
-known = Math.min(known, left.shared[place]);
+private void compare(int place, int length) {
+int stem = length - left.endings[place];
+known = Math.min(Math.min(known, left.shared[place]), stem - 1);
 int keep = Math.max(known, Math.min(LONGEST_PREFIX, left.shared[place + 1]));
 int depth = isKept[known] ? known : known - 1;
 // A total costs more than a letter. Lanes mostly fail where those of the value before did.
 int stop = Math.clamp(lastEnd - 1L, known, known + 3 * limit + 3);
 boolean isOpen;
 do {
-stop = Math.min(stop, length);
+stop = Math.min(stop, depth < stem ? stem : length);
 read(place, depth, stop, keep);
 depth = stop;
 stop += 2 + limit / 4;
-isOpen = band.total(Math.min(depth, keep + 1), reaching, (length + inset) * STEP) && (!itself || place < firstLane || hasLaterLanes(place));
+int slot = Math.min(depth, keep + 1);
+isOpen = (stem < length && depth <= stem && check(place, STEM, stem, slot, depth == stem)) || check(place, WHOLE, length, slot, depth == length);
 } while (isOpen && depth < length);
 lastEnd = depth;
 known = Math.min(depth, keep);
+}
+
+/** Tells whether an end of a place is still within reach of a lane, and reports it if it was read. */
+private boolean check(int place, int end, int length, int slot, boolean isRead) {
+boolean isOpen = false;
+for (int otherEnd = WHOLE; otherEnd < reaching.length && (isRead || !isOpen); otherEnd++) {
+if (band.total(slot, reaching[otherEnd], (length + inset) * STEP) && (!itself || place < firstLane || hasLaterLanes(place))) {
+isOpen = true;
+if (isRead) {
+report(place, end, otherEnd);
+}
+}
+}
 return isOpen;
 }
 
@@ -311,11 +329,11 @@ int passed = itself ? place - firstLane - Long.SIZE * word : -1;
 return passed < 0 ? -1 : passed >= Long.SIZE ? 0 : -2L << passed;
 }
 
-private void report(int place) {
+private void report(int place, int end, int otherEnd) {
 for (int word = 0; word < STEP; word++) {
 long lanes = band.atMost(limit, word) & after(place, word);
 for (int taker = 0; lanes != 0 && taker < takers.length; taker++) {
-takers[taker].add(place, (firstLane >> 6) + word, lanes, band);
+takers[taker].add(takers[taker].left.at(end, place), otherEnd, (firstLane >> 6) + word, lanes, band);
 }
 }
 }
@@ -324,7 +342,7 @@ takers[taker].add(place, (firstLane >> 6) + word, lanes, band);
 private void compareOdd(int first, int end, int firstOther) {
 for (int other = firstOther; first < end && other < right.values.length; other++) {
 for (int place = first; place < end; place++) {
-if (Math.abs(left.lengths[place] - right.lengths[other]) <= limit) {
+if (Math.abs(left.lengths[place] - right.lengths[other]) <= limit + Spellings.LONGEST_ENDING) {
 for (Hits hits : takers) {
 hits.compare(place, other);
 }
@@ -337,12 +355,12 @@ hits.compare(place, other);
 /** This joiner's lines, as its own pass or another's finds them. It takes the pass's places. */
 final class Hits {
 final HitLines[] lines;
-private final SharedEditJoiner.Subset left;
-private final SharedEditJoiner.Subset right;
+private final PlacedValues left;
+private final PlacedValues right;
 private final boolean itself;
 
 @SuppressWarnings("ReferenceEquality")
-Hits(SharedEditJoiner.Subset left, SharedEditJoiner.Subset right) {
+Hits(PlacedValues left, PlacedValues right) {
 this.left = left;
 this.right = right;
 itself = left.field() == right.field();
@@ -350,21 +368,34 @@ lines = HitLines.of(limits.length, left.field(), right.field());
 }
 
 /** Takes those of a word's lanes whose last total is within each limit. */
-private void add(int place, int word, long lanes, EditBand totals) {
-int value = left.values()[place];
-long within = value < 0 ? 0 : lanes & right.places()[word];
+private void add(int value, int end, int word, long lanes, EditBand totals) {
+int[] others = right.values()[end];
+long within = value < 0 ? 0 : lanes & right.places()[end][word];
 for (int level = limits.length - 1; level >= 0 && within != 0; level--) {
 within &= totals.atMost(limits[level], word % STEP);
 if (within != 0) {
-lines[level].addAll(value, right.values(), Long.SIZE * word, within);
+lines[level].addAll(value, others, Long.SIZE * word, within);
 }
 for (long rest = itself ? within : 0; rest != 0; rest &= rest - 1) {
-lines[level].add(right.values()[Long.SIZE * word + Long.numberOfTrailingZeros(rest)], value);
+lines[level].add(others[Long.SIZE * word + Long.numberOfTrailingZeros(rest)], value);
 }
 }
 }
 
-private void addEqual() {
+private void add(int value, int other, int distance) {
+for (int level = 0; level < limits.length && value >= 0 && other >= 0; level++) {
+if (distance <= limits[level]) {
+lines[level].add(value, other);
+}
+}
+}
+
+/** In a strip with itself, compares each place with itself. */
+private void addEqual(Spellings all) {
+for (int place = 0; place < all.stems.length; place++) {
+add(left.at(WHOLE, place), left.at(STEM, place), all.endings[place]);
+add(left.at(STEM, place), left.at(WHOLE, place), all.endings[place]);
+}
 for (HitLines each : lines) {
 for (int value = 0; value < left.field().values.size(); value++) {
 each.add(value, value);
@@ -373,8 +404,13 @@ each.add(value, value);
 }
 
 private void compare(int place, int otherPlace) {
-int value = left.values()[place];
-int other = right.values()[otherPlace];
+for (int end = WHOLE; end <= STEM; end++) {
+compareValues(left.at(end, place), right.at(WHOLE, otherPlace));
+compareValues(left.at(end, place), right.at(STEM, otherPlace));
+}
+}
+
+private void compareValues(int value, int other) {
 if (value < 0 || other < 0) {
 return;
 }

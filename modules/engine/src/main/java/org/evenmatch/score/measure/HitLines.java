@@ -22,7 +22,7 @@ final class HitLines implements Joiner.ValueLines {
   /** So many nodes take half as much as a line. */
   private final int mostListed;
 
-  // By keeper. Both are made at the first hit.
+  // By keeper, and -1 with a line. Both are made at the first hit.
   private int[] lastNode = {};
   private long[] @Nullable [] lines = {};
 
@@ -47,11 +47,14 @@ final class HitLines implements Joiner.ValueLines {
 
   @SuppressWarnings("ReferenceEquality")
   void add(int value, int other) {
-    if (left == right && right.lastRow(other) <= left.firstRow(value)) {
-      return;
-    }
-    long[] line = lineFor(value, 1);
-    if (line != null) {
+    long[] line = lines.length == 0 ? null : lines[left.keeperOfValue[value]];
+if (line == null) {
+if (left == right && right.lastRow(other) <= left.firstRow(value)) {
+return;
+}
+line = lineFor(value, 1);
+}
+if (line != null) {
       right.addRows(other, line);
       return;
     }

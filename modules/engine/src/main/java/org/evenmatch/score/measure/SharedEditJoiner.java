@@ -10,17 +10,11 @@ import org.jspecify.annotations.Nullable;
  * its limit is no lower.
  */
 final class SharedEditJoiner implements Joiner<SharedEditJoiner.Index> {
-  /**
-   * Where a guest field's values lie in its host.
-   *
-   * @param values the guest's number for each of the host's places, or -1
-   * @param places a bit for each place that the guest has
-   */
-  record Subset(FieldLists field, int[] values, long[] places) {}
+  
 
   /** It has the guest as a subset, or else by itself. */
   record Index(
-      Spellings host, FieldLists guest, @Nullable Subset subset, @Nullable Spellings apart) {
+      Spellings host, FieldLists guest, @Nullable PlacedValues subset, @Nullable Spellings apart) {
     Spellings guestApart() {
       return apart != null ? apart : new Spellings(guest);
     }
@@ -42,28 +36,14 @@ final class SharedEditJoiner implements Joiner<SharedEditJoiner.Index> {
   @Override
   public Index index(FieldLists field, FieldLists guestField) {
     Spellings own = host.index(field);
-    Subset subset = subset(guestField, own);
-    return new Index(own, guestField, subset, subset == null ? guest.index(guestField) : null);
-  }
-
-  private static @Nullable Subset subset(FieldLists part, Spellings whole) {
-    int[] values = new int[whole.values.length];
-    long[] places = new long[Lines.words(values.length)];
-    int found = 0;
-    for (int place = 0; place < values.length; place++) {
-      values[place] = part.values.find(whole.field.values, whole.values[place]);
-      if (values[place] >= 0) {
-        places[place >> 6] |= 1L << place;
-        found++;
-      }
-    }
-    return found == part.values.size() ? new Subset(part, values, places) : null;
-  }
+    PlacedValues subset = PlacedValues.of(guestField, own);
+return subset.isWhole() ? new Index(own, guestField, subset, null) : new Index(own, guestField, null, guest.index(guestField));
+}
 
   @Override
   public long heapBytes(Index index) {
     return host.heapBytes(index.host)
-        + (index.apart != null ? guest.heapBytes(index.apart) : 5L * index.host.values.length);
+        + (index.apart != null ? guest.heapBytes(index.apart) : 9L * index.host.values.length);
   }
 
   /** A subset's own index, if a join needs one, is no larger than its host's. */

@@ -50,11 +50,13 @@ record WordHashes(Dictionary lists, Postings words, Postings probes, HashFilter 
    * Marks the lists here that may have a value within a value of {@code wholes}, and the lists
    * there that may have the latter. A list's meeting with an equal list marks neither.
    */
-  void markContained(WordHashes wholes, BitSet own, BitSet ofWholes) {
+  @SuppressWarnings("ReferenceEquality")
+void markContained(WordHashes wholes, BitSet own, BitSet ofWholes) {
+HashFilter elsewhere = wholes == this ? repeated() : wholes.filter;
     IntArrayList passed = new IntArrayList();
     for (int list = 0; list < lists.size(); list++) {
       for (int at = probes.starts()[list]; at < probes.starts()[list + 1]; at++) {
-        if (wholes.filter.mayHave(probes.members()[at])) {
+        if (elsewhere.mayHave(probes.members()[at])) {
           passed.add(probes.members()[at]);
           passed.add(list);
         }
@@ -76,7 +78,16 @@ record WordHashes(Dictionary lists, Postings words, Postings probes, HashFilter 
     }
   }
 
-  /** Marks the lists that have a hash of an unequal other list, and returns those hashes. */
+  private HashFilter repeated() {
+HashFilter once = new HashFilter(words.members().length);
+HashFilter twice = new HashFilter(words.members().length / 4);
+for (int hash : words.members()) {
+(once.mayHave(hash) ? twice : once).add(hash);
+}
+return twice;
+}
+
+/** Marks the lists that have a hash of an unequal other list, and returns those hashes. */
   private IntOpenHashSet find(
       HashFilter sought, Int2IntOpenHashMap owners, Dictionary others, BitSet marks) {
     IntOpenHashSet found = new IntOpenHashSet();
