@@ -35,15 +35,18 @@ final class LineCode {
     private final char[] lineOfRow;
     private final int words;
     private final long[] nothing;
+    private final int[] columns;
     private long[] last;
     private long[] next;
     private int count;
     private int cleared;
 
-    Writer(int rows, int columns, long[] nothing) {
+    /** Writers share a line without bits, and room to list the columns of a line. */
+    Writer(int rows, int width, long[] nothing, int[] columns) {
+      this.columns = columns;
       this.nothing = nothing;
       lineOfRow = new char[rows];
-      words = RowBits.words(columns);
+      words = RowBits.words(width);
       last = new long[nothing.length];
       next = new long[nothing.length];
     }
@@ -61,11 +64,12 @@ final class LineCode {
       next[first] &= -1L << firstColumn;
       last[first] &= -1L << firstColumn;
       int from = Lines.firstWord(firstColumn);
-      int own = Lines.distance(next, nothing, from);
+      long counts = Lines.countAndDistance(next, last, from);
+      int own = (int) counts;
       if (own == 0) {
         return EMPTY;
       }
-      int changed = Lines.distance(next, last, from);
+      int changed = (int) (counts >>> Integer.SIZE);
       if (changed > 0) {
         write(changed < own ? last : nothing, Math.min(own, changed), changed < own, first);
         long[] older = last;
@@ -81,24 +85,26 @@ final class LineCode {
       lines.writeVar(
           (isPlain ? (words - first) << FLAG_BITS | IS_PLAIN : bits << FLAG_BITS)
               | (isDifference ? IS_DIFFERENCE : 0));
-      byte[] out = lines.room(Long.BYTES * words + 2 * bits);
+      if (isPlain) {
+        for (int word = words - 1; word >= first; word--) {
+          lines.writeLong(next[word] ^ base[word]);
+        }
+      } else {
+        list(base, bits, Lines.firstWord(Long.SIZE * first));
+      }
+    }
+
+    private void list(long[] base, int bits, int from) {
+      SetBits.differences(next, base, from, columns);
+      byte[] out = lines.room(2 * bits + 1);
       int size = lines.size();
-      for (int word = words - 1, before = Long.SIZE * words; word >= first; word--) {
-        long rest = next[word] ^ base[word];
-        if (isPlain) {
-          ByteWriter.setLong(out, size, rest);
-          size += Long.BYTES;
-          continue;
-        }
-        for (rest = Long.reverse(rest); rest != 0; rest &= rest - 1) {
-          int column = Long.SIZE * word + Long.SIZE - 1 - Long.numberOfTrailingZeros(rest);
-          int gap = before - column - 1;
-          int more = (127 - gap) >>> 31;
-          out[size] = (byte) (gap | more << 7);
-          out[size + 1] = (byte) (gap >> 7);
-          size += 1 + more;
-          before = column;
-        }
+      columns[bits] = Long.SIZE * words;
+      for (int i = bits; i > 0; i--) {
+        int gap = columns[i] - columns[i - 1] - 1;
+        int more = (127 - gap) >>> 31;
+        out[size] = (byte) (gap | more << 7);
+        out[size + 1] = (byte) (gap >> 7);
+        size += 1 + more;
       }
       lines.truncate(size);
     }

@@ -1,5 +1,8 @@
 package org.evenmatch.score;
 
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import it.unimi.dsi.fastutil.objects.ObjectArrays;
 import java.util.Arrays;
 import org.evenmatch.score.lanes.Lines;
 import org.jspecify.annotations.Nullable;
@@ -10,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * the reader of a factored page both go through this class, so they ask for the same lines.
  */
 final class RowSums {
+
   /** Gives the lines of a row. */
   interface Source {
     /** Null has no bits. The line may change at the next call for the test. */
@@ -36,13 +40,21 @@ final class RowSums {
   private final int columns;
   private final int lowest;
 
-  /** The sets of columns that have one level, each with its size and weight. */
+  /** A set with no greater spread is added column by column. See {@link Lines#split}. */
+  private final int sparse;
+
+  /** The sets of columns that have one level, each with its spread and weight. */
   private final long[][] sets;
 
   private final int[] sizes;
   private final long[] weights;
   private int setCount;
   private long[] open;
+  private final long[] nothing;
+  private final int[] listed;
+
+  /** For each comparison, a line of presence that has every column. Such lines never change. */
+  private final long[] @Nullable [] everywhere;
 
   RowSums(Ladders ladders, Source source, int columns) {
     this.ladders = ladders;
@@ -57,6 +69,10 @@ final class RowSums {
     sets = new long[Arrays.stream(ladders.tests()).mapToInt(own -> own.length + 1).sum()][words];
     sizes = new int[sets.length];
     weights = new long[sets.length];
+    nothing = new long[words];
+    listed = new int[columns + SetBits.PADDING];
+    everywhere = new long[ladders.tests().length][];
+    sparse = endWord / Lines.STEP * 3 / 2;
   }
 
   /**
@@ -70,9 +86,13 @@ final class RowSums {
       base = ceiling = -lowest;
       setCount = 0;
       for (int c = 0; c < ladders.tests().length; c++) {
-        compare(ladders.tests()[c], ladders.weights()[c], row, pairs);
+        compare(c, row, pairs == columns);
       }
-      Lines.sum(base, sets, weights, setCount, firstWord, endWord, sums);
+      int dense = denseFirst();
+      Lines.sum(base, sets, weights, dense, firstWord, endWord, sums);
+      for (int set = dense; set < setCount; set++) {
+        addSparse(sets[set], (short) weights[set]);
+      }
     }
     return pairs;
   }
@@ -93,30 +113,71 @@ final class RowSums {
     paired[firstColumn >> 6] &= -1L << firstColumn;
     paired[last] &= -1L >>> -columns;
     int pairs = columns - firstColumn;
-    return skipped == null ? pairs : pairs - Lines.split(paired, skipped, open, paired, firstWord);
+    if (skipped == null) {
+      return pairs;
+    }
+    Lines.split(paired, skipped, open, paired, firstWord);
+    return pairs - (int) Lines.countAndDistance(open, nothing, firstWord);
   }
 
-  private void compare(int[] tests, int[] ownWeights, int row, int pairs) {
+  private void compare(int comparison, int row, boolean pairsAll) {
+    int[] tests = ladders.tests()[comparison];
     long[] present = source.line(tests[0], row);
     if (present == null) {
       return;
     }
+    int[] ownWeights = ladders.weights()[comparison];
     int first = setCount;
-    int left = Lines.split(paired, present, open, sets[first], firstWord);
-    addSet(pairs - left, 0);
+    long[] rest = paired;
+    int left = Integer.MAX_VALUE;
+    if (present != everywhere[comparison]) {
+      long spreads = Lines.split(rest, present, open, sets[first], firstWord);
+      addSet((int) (spreads >>> Integer.SIZE), 0);
+      left = (int) spreads;
+      rest = open;
+      everywhere[comparison] = pairsAll && setCount == first ? present : null;
+    }
     for (int level = 1; level < tests.length && left > 0; level++) {
       long[] line = source.line(tests[level], row);
       if (line != null) {
-        int hits = Lines.split(open, line, sets[setCount], open, firstWord);
-        addSet(hits, ownWeights[level - 1]);
-        left -= hits;
+        long spreads = Lines.split(rest, line, sets[setCount], open, firstWord);
+        addSet((int) spreads, ownWeights[level - 1]);
+        left = (int) (spreads >>> Integer.SIZE);
+        rest = open;
       }
     }
-    long[] rest = open;
+    if (setCount == first) {
+      base += ownWeights[tests.length - 1];
+      ceiling += ownWeights[tests.length - 1];
+      return;
+    }
     open = sets[setCount];
     sets[setCount] = rest;
     addSet(left, ownWeights[tests.length - 1]);
     dropUsual(first);
+  }
+
+  /** Moves the sets that are not sparse to the front, and returns their number. */
+  private int denseFirst() {
+    int dense = 0;
+    for (int set = 0; set < setCount; set++) {
+      if (sizes[set] > sparse) {
+        swap(set, dense++);
+      }
+    }
+    return dense;
+  }
+
+  private void addSparse(long[] set, short weight) {
+    for (int i = SetBits.differences(set, nothing, firstWord, listed) - 1; i >= 0; i--) {
+      sums[Lines.placeOfSum(listed[i])] += weight;
+    }
+  }
+
+  private void swap(int one, int other) {
+    ObjectArrays.swap(sets, one, other);
+    IntArrays.swap(sizes, one, other);
+    LongArrays.swap(weights, one, other);
   }
 
   private void addSet(int size, int weight) {
@@ -139,10 +200,8 @@ final class RowSums {
     int kept = first;
     for (int set = first; set < setCount; set++) {
       if (weights[set] != usual) {
-        long[] columnsOfSet = sets[set];
-        sets[set] = sets[kept];
-        sets[kept] = columnsOfSet;
-        weights[kept++] = weights[set] - usual;
+        weights[set] -= usual;
+        swap(set, kept++);
       }
     }
     setCount = kept;

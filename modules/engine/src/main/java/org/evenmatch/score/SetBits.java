@@ -1,5 +1,7 @@
 package org.evenmatch.score;
 
+import org.evenmatch.score.lanes.Lines;
+
 /** Lists the bits that are set in longs. */
 final class SetBits {
   /** A list needs room for this many numbers beyond its end. */
@@ -13,6 +15,22 @@ final class SetBits {
     for (int word = 0; word < words.length; word++) {
       count = list(words[word], Long.SIZE * word, list, count);
       words[word] = 0;
+    }
+    return count;
+  }
+
+  /**
+   * Lists the columns from a word on in which two {@link Lines} differ, and returns their count.
+   */
+  static int differences(long[] line, long[] other, int from, int[] list) {
+    int count = 0;
+    for (int first = from; first < line.length; first += Long.SIZE) {
+      long words =
+          Lines.differingWords(line, other, first, Math.min(line.length, first + Long.SIZE));
+      for (; words != 0; words &= words - 1) {
+        int word = first + Long.numberOfTrailingZeros(words);
+        count = list(line[word] ^ other[word], Long.SIZE * word, list, count);
+      }
     }
     return count;
   }

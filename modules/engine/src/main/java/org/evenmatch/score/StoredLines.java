@@ -1,18 +1,25 @@
 package org.evenmatch.score;
 
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.evenmatch.score.lanes.Lines;
+import org.evenmatch.score.measure.TestLines;
 import org.evenmatch.score.measure.Tests;
 import org.jspecify.annotations.Nullable;
 
 /** Gives the lines between two strips row by row, and stores each when a page first needs it. */
 final class StoredLines implements RowSums.Source {
+  /** A test keeps a copy of so many lines whose keys come again. */
+  private static final int MOST_COPIES = 48;
+
   private final Tests.Joined joined;
   private final int rows;
   private final int columns;
   private final SkippedPairs skips;
   private final long[] nothing;
+  private final char[] noKeys;
+  private final int[] listed;
   private final long[] skipped;
 
   /** One for each test, and then one for the places that another key owns. */
@@ -27,9 +34,11 @@ final class StoredLines implements RowSums.Source {
     this.columns = columns;
     this.skips = skips;
     nothing = new long[Lines.words(columns)];
+    listed = new int[columns + SetBits.PADDING];
+    noKeys = new char[rows];
     skipped = new long[nothing.length];
     parts = new Part[tests + 1];
-    Arrays.setAll(parts, test -> new Part(test, test < tests ? joined.keys(test) : null));
+    Arrays.setAll(parts, Part::new);
   }
 
   void beginPage(int row) {
@@ -72,7 +81,7 @@ final class StoredLines implements RowSums.Source {
   @Override
   public long @Nullable [] line(int test, int row) {
     Part part = parts[test];
-    int key = part.keys == null ? 0 : part.keys[row];
+    int key = (part.keys != null ? part.keys : part.join())[row];
     if (key == 0) {
       return null;
     }
@@ -88,20 +97,33 @@ final class StoredLines implements RowSums.Source {
   /** One test, with the line of the key that was last asked for. */
   private final class Part {
     final int test;
-    final char @Nullable [] keys;
+    @Nullable TestLines source;
+    char @Nullable [] keys;
 
     /** For each key, the number of its line in the page plus one, or 0 before it has one. */
-    final char[] numbers;
+    char[] numbers = {};
+
+    /** For each key, its place among the copies, or 0. */
+    byte[] copyOfKey = {};
+
+    final long[] @Nullable [] copies = new long[MOST_COPIES + 1][];
+    byte copyCount;
 
     LineCode.@Nullable Writer writer;
     int key;
     int number;
     long @Nullable [] line;
 
-    Part(int test, char @Nullable [] keys) {
+    Part(int test) {
       this.test = test;
-      this.keys = keys;
-      numbers = new char[keys == null ? 0 : joined.keyCount(test)];
+    }
+
+    char[] join() {
+      source = joined.of(test);
+      keys = source == null ? noKeys : source.keys();
+      numbers = new char[source == null ? 0 : source.keyCount()];
+      copyOfKey = new byte[numbers.length];
+      return keys;
     }
 
     void beginPage() {
@@ -113,11 +135,21 @@ final class StoredLines implements RowSums.Source {
     void moveTo(int next, int row) {
       key = next;
       number = numbers[key] - 1;
-      line = number == LineCode.EMPTY ? null : joined.line(test, key);
+      line = number == LineCode.EMPTY ? null : copies[copyOfKey[key]];
+      if (number < 0 || (number != LineCode.EMPTY && line == null)) {
+        fetch(row);
+      }
+    }
+
+    private void fetch(int row) {
+      line = Objects.requireNonNull(source).line(key);
       if (number < 0) {
         number = line == null ? LineCode.EMPTY : store(line, row);
         numbers[key] = (char) (number + 1);
         line = number == LineCode.EMPTY ? null : line;
+      } else if (line != null && copyCount < MOST_COPIES) {
+        copies[++copyCount] = line.clone();
+        copyOfKey[key] = copyCount;
       }
     }
 
@@ -131,7 +163,7 @@ final class StoredLines implements RowSums.Source {
 
     LineCode.Writer writer() {
       if (writer == null) {
-        writer = new LineCode.Writer(rows - firstRow, columns, nothing);
+        writer = new LineCode.Writer(rows - firstRow, columns, nothing, listed);
       }
       return writer;
     }

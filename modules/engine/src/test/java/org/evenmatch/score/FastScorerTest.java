@@ -108,6 +108,9 @@ class FastScorerTest {
       Column random = new RandomBlocks(seed).rows(text, 110, 30)[0];
       List<List<String>> rows = new ArrayList<>();
       IntStream.range(0, random.rows()).forEach(row -> rows.add(random.texts(row)));
+      if (seed % 2 == 1) {
+        rows.replaceAll(FastScorerTest::withEndings);
+      }
       rows.addFirst(List.of("a".repeat(401)));
       rows.add(List.of("a".repeat(398), "a".repeat(403)));
       Random filter = new Random(seed);
@@ -142,6 +145,21 @@ class FastScorerTest {
       ScoreModel model =
           seed % 5 == 4 ? oneField(new Condition.Exact(), contained) : oneField(contained);
       check(model, new Column[] {RandomLists.column(seed, 27)}, seed, 1 << (16 + seed % 3 * 4));
+    }
+  }
+
+  @Test
+  void stemsInSeveralGroupsOfLanes() {
+    for (int seed = 0; seed < SEEDS / 50; seed++) {
+      Random random = new Random(seed);
+      ScoreModel model =
+          oneField(new Condition.Levenshtein(seed % 2), new Condition.Levenshtein(2 + seed % 5));
+      List<List<String>> rows =
+          Stream.generate(() -> random.ints(random.nextInt(4, 14), 'a', 'd').toArray())
+              .limit(600)
+              .map(letters -> withEndings(List.of(new String(letters, 0, letters.length))))
+              .toList();
+      check(model, new Column[] {Column.of(rows)}, seed);
     }
   }
 
@@ -229,6 +247,14 @@ class FastScorerTest {
     Scorer scorer = Scorers.create(distinct.model());
     assertThat(scorer.cost(distinct.fields()))
         .isGreaterThan(3 * scorer.cost(ScoreWorkload.REPETITIVE_CATALOG.block(2000).fields()));
+  }
+
+  /** Follows most values with one that continues it. */
+  private static List<String> withEndings(List<String> stems) {
+    return stems.stream()
+        .flatMap(stem -> Stream.of(stem, stem + "aé baab".substring(0, stem.hashCode() & 7)))
+        .distinct()
+        .toList();
   }
 
   private static ScoreModel oneField(Condition... conditions) {

@@ -11,11 +11,12 @@ import jdk.incubator.vector.LongVector;
 /**
  * The edit distance between one text and a group of others, with a bit for each of the others.
  *
- * <p>With a limit of k, at most 2k + 1 cells of each row of the edit matrix matter, and k + 1 if the others all have one length. A <i>state</i>
- * holds them after some letters of the one text: the first cell as a binary counter, and then for
- * each cell whether it rises or falls from the cell before. The counter starts so high that a
- * cell's total overflows exactly when its distance passes the limit. States are kept in numbered
- * slots, so that a text can go on from the prefix that it shares with another.
+ * <p>With a limit of k, at most 2k + 1 cells of each row of the edit matrix matter, and k + 1 if
+ * the others all have one length. A <i>state</i> holds them after some letters of the one text: the
+ * first cell as a binary counter, and then for each cell whether it rises or falls from the cell
+ * before. The counter starts so high that a cell's total overflows exactly when its distance passes
+ * the limit. States are kept in numbered slots, so that a text can go on from the prefix that it
+ * shares with another.
  */
 public final class EditBand {
   /** The texts of a group. */
@@ -30,60 +31,63 @@ public final class EditBand {
   private static final int CELLS_AT = (DIGITS + 1) * STEP;
 
   private final int limit;
-  
+
   private final int slotSize;
   private long[] states;
 
-/** The cells before the main diagonal's, and all cells. */
-private int before;
-private int cells;
+  /** The cells before the main diagonal's, and all cells. */
+  private int before;
 
-/** Where a slot's cells start. They always end with the slot. */
-private int cellsAt;
+  private int cells;
+
+  /** Where a slot's cells start. They always end with the slot. */
+  private int cellsAt;
 
   /** The digits of each lane's total, and then the lanes that are within the limit. */
   private final long[] totals = new long[CELLS_AT];
 
   /** It must be {@link #fit} before it reads. */
-public EditBand(int limit) {
-this.limit = limit;
-slotSize = CELLS_AT + 2 * (2 * limit + 2) * STEP;
-states = new long[0];
-reserve(1);
-}
+  public EditBand(int limit) {
+    this.limit = limit;
+    slotSize = CELLS_AT + 2 * (2 * limit + 2) * STEP;
+    states = new long[0];
+    reserve(1);
+  }
 
-/**
- * Narrows the band to texts that are from {@code least} to {@code most} letters longer than the one text, both within the limit. Slot 0 then has the state before any letter. Tells whether the other slots still hold.
- */
-public boolean fit(int least, int most) {
-int lower = (limit - least) / 2;
-int upper = (limit + most) / 2;
-if (lower == before && lower + upper + 1 == cells) {
-return true;
-}
-before = lower;
-cells = lower + upper + 1;
-cellsAt = slotSize - 2 * (cells + 1) * STEP;
-for (int digit = 0; digit < DIGITS; digit++) {
-setAll(digit * STEP, -((63L - limit - upper) >> digit & 1));
-}
-for (int cell = 1; cell < cells; cell++) {
-setAll(cellsAt + 2 * cell * STEP, cell <= lower ? 0 : -1);
-setAll(cellsAt + (2 * cell + 1) * STEP, cell <= lower ? -1 : 0);
-}
-return false;
-}
+  /**
+   * Narrows the band to texts that are from {@code least} to {@code most} letters longer than the
+   * one text, both within the limit. Slot 0 then has the state before any letter. Tells whether the
+   * other slots still hold.
+   */
+  public boolean fit(int least, int most) {
+    int lower = (limit - least) / 2;
+    int upper = (limit + most) / 2;
+    if (lower == before && lower + upper + 1 == cells) {
+      return true;
+    }
+    before = lower;
+    cells = lower + upper + 1;
+    cellsAt = slotSize - 2 * (cells + 1) * STEP;
+    for (int digit = 0; digit < DIGITS; digit++) {
+      setAll(digit * STEP, -((63L - limit - upper) >> digit & 1));
+    }
+    for (int cell = 1; cell < cells; cell++) {
+      setAll(cellsAt + 2 * cell * STEP, cell <= lower ? 0 : -1);
+      setAll(cellsAt + (2 * cell + 1) * STEP, cell <= lower ? -1 : 0);
+    }
+    return false;
+  }
 
-/** How many cells the band lacks at its start, compared with the widest. */
-public int inset() {
-return limit - before;
-}
+  /** How many cells the band lacks at its start, compared with the widest. */
+  public int inset() {
+    return limit - before;
+  }
 
-public int cells() {
-return cells;
-}
+  public int cells() {
+    return cells;
+  }
 
-/** Makes room for so many slots. The cell beyond the band always rises. */
+  /** Makes room for so many slots. The cell beyond the band always rises. */
   public void reserve(int slots) {
     int known = states.length / slotSize;
     if (known < slots) {

@@ -84,7 +84,13 @@ public final class LineCounter {
 
   /** A count reaches a need if subtracting the need leaves no borrow. */
   private void subtract(
-      long[] digit, long[] own, long common, long[] ownBorrow, long[] borrow, int from, long[] out) {
+      long[] digit,
+      long[] own,
+      long common,
+      long[] ownBorrow,
+      long[] borrow,
+      int from,
+      long[] out) {
     long[] commonOut = room[1];
     LongVector all = LongVector.broadcast(LONGS, common);
     for (int word = from; word < out.length; word += STEP) {

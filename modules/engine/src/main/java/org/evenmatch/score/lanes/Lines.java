@@ -1,12 +1,14 @@
 package org.evenmatch.score.lanes;
 
-import static jdk.incubator.vector.VectorOperators.OR;
 import static jdk.incubator.vector.VectorOperators.ADD;
 import static jdk.incubator.vector.VectorOperators.ASHR;
 import static jdk.incubator.vector.VectorOperators.BIT_COUNT;
 import static jdk.incubator.vector.VectorOperators.LSHL;
+import static jdk.incubator.vector.VectorOperators.LSHR;
+import static jdk.incubator.vector.VectorOperators.OR;
 import static jdk.incubator.vector.VectorOperators.XOR;
 
+import java.util.stream.LongStream;
 import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.ShortVector;
 import jdk.incubator.vector.VectorSpecies;
@@ -23,6 +25,10 @@ public final class Lines {
   public static final int STEP = LONGS.length();
 
   private static final int SUMS = SHORTS.length();
+
+  // They move the sign of word n to bit n.
+  private static final long[] SHIFTS = LongStream.range(0, 64).map(n -> 63 - n).toArray();
+  private static final long[] BITS = LongStream.range(0, 64).map(n -> 1L << n).toArray();
 
   private Lines() {}
 
@@ -41,49 +47,81 @@ public final class Lines {
     return column - within + (within & 15) * SUMS + (within >> 4);
   }
 
-  /** Divides {@code open} into the bits that {@code line} has, and the rest. Counts the first. */
-  public static int split(long[] open, long[] line, long[] hits, long[] rest, int from) {
-    LongVector count = LongVector.zero(LONGS);
+  /**
+   * Divides {@code open} into the bits that {@code line} has, and the rest. Returns the
+   * <i>spread</i> of the first, under that of the rest in the upper half. A spread is the number of
+   * places in a vector at which any vector has a bit, which is cheaper than a count.
+   */
+  public static long split(long[] open, long[] line, long[] hits, long[] rest, int from) {
+    LongVector anyHit = LongVector.zero(LONGS);
+    LongVector anyRest = anyHit;
     for (int word = from; word < open.length; word += STEP) {
       LongVector all = LongVector.fromArray(LONGS, open, word);
       LongVector both = all.and(LongVector.fromArray(LONGS, line, word));
+      LongVector others = all.lanewise(XOR, both);
       both.intoArray(hits, word);
-      all.lanewise(XOR, both).intoArray(rest, word);
-      count = both.lanewise(BIT_COUNT).add(count);
+      others.intoArray(rest, word);
+      anyHit = both.or(anyHit);
+      anyRest = others.or(anyRest);
     }
-    return (int) count.reduceLanes(ADD);
+    LongVector none = LongVector.zero(LONGS);
+    return none.or(anyRest)
+        .lanewise(BIT_COUNT)
+        .lanewise(LSHL, Integer.SIZE)
+        .add(none.or(anyHit).lanewise(BIT_COUNT))
+        .reduceLanes(ADD);
   }
 
-  /** The number of columns in which two lines differ. */
-  public static int distance(long[] one, long[] other, int from) {
-    LongVector count = LongVector.zero(LONGS);
-    for (int word = from; word < one.length; word += STEP) {
-      LongVector bits = LongVector.fromArray(LONGS, one, word);
-      count =
+  /** The bits of a line, under the number of columns in which another differs in the upper half. */
+  public static long countAndDistance(long[] line, long[] other, int from) {
+    LongVector counts = LongVector.zero(LONGS);
+    for (int word = from; word < line.length; word += STEP) {
+      LongVector bits = LongVector.fromArray(LONGS, line, word);
+      counts =
           bits.lanewise(XOR, LongVector.fromArray(LONGS, other, word))
               .lanewise(BIT_COUNT)
-              .add(count);
+              .lanewise(LSHL, Integer.SIZE)
+              .add(bits.lanewise(BIT_COUNT))
+              .add(counts);
     }
-    return (int) count.reduceLanes(ADD);
+    return counts.reduceLanes(ADD);
+  }
+
+  /** A bit for each of up to 64 words in which two lines differ, the first word lowest. */
+  public static long differingWords(long[] line, long[] other, int from, int to) {
+    LongVector words = LongVector.zero(LONGS);
+    for (int word = from; word < to; word += STEP) {
+      LongVector bits =
+          LongVector.fromArray(LONGS, line, word)
+              .lanewise(XOR, LongVector.fromArray(LONGS, other, word));
+      words =
+          LongVector.zero(LONGS)
+              .sub(bits)
+              .or(bits)
+              .lanewise(LSHR, LongVector.fromArray(LONGS, SHIFTS, word - from))
+              .and(LongVector.fromArray(LONGS, BITS, word - from))
+              .or(words);
+    }
+    return words.reduceLanes(OR);
   }
 
   public static boolean isEmpty(long[] line, int from) {
-LongVector any = LongVector.zero(LONGS);
-for (int word = from; word < line.length; word += STEP) {
-any = LongVector.fromArray(LONGS, line, word).or(any);
-}
-return any.reduceLanes(OR) == 0;
-}
+    LongVector any = LongVector.zero(LONGS);
+    for (int word = from; word < line.length; word += STEP) {
+      any = LongVector.fromArray(LONGS, line, word).or(any);
+    }
+    return any.reduceLanes(OR) == 0;
+  }
 
-/** For so few words, it is several times as fast as the JIT's unrolled fill. */
-public static void clear(long[] line) {
-LongVector zero = LongVector.zero(LONGS);
-for (int word = 0; word < line.length; word += STEP) {
-zero.intoArray(line, word);
-}
-}
+  /** For so few words, it is several times as fast as the JIT's unrolled fill. */
+  public static void clear(long[] line) {
+    LongVector zero = LongVector.zero(LONGS);
+    for (int word = 0; word < line.length; word += STEP) {
+      zero.intoArray(line, word);
+    }
+  }
 
-public static void unite(long[] one, long[] other, long[] union) {
+  public static void unite(long[] one, long[] other, long[] union) {
     for (int word = 0; word < union.length; word += STEP) {
       LongVector.fromArray(LONGS, one, word)
           .or(LongVector.fromArray(LONGS, other, word))

@@ -78,7 +78,11 @@ public final class Dictionary {
   }
 
   /** The id here of another dictionary's entry, or -1. */
+  @SuppressWarnings("ReferenceEquality")
   int find(Dictionary other, int id) {
+    if (other == this) {
+      return id;
+    }
     return idAt(slotOf(other.bytes(), other.start(id), other.end(id), other.hashes[id]));
   }
 

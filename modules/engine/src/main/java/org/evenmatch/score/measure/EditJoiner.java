@@ -1,9 +1,8 @@
 package org.evenmatch.score.measure;
 
+import static org.evenmatch.score.lanes.Lines.STEP;
 import static org.evenmatch.score.measure.PlacedValues.STEM;
 import static org.evenmatch.score.measure.PlacedValues.WHOLE;
-import org.evenmatch.score.lanes.Lines;
-import static org.evenmatch.score.lanes.Lines.STEP;
 
 import java.util.Arrays;
 import org.evenmatch.base.Waits;
@@ -12,7 +11,9 @@ import org.evenmatch.score.lanes.EditBand;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Edit distance under several limits in one pass of an {@link EditBand}. The right values lie in its lanes by length, so a left value meets only the groups within reach, in a narrow band. Each left value goes on from the prefix that it shares with the one before.
+ * Edit distance under several limits in one pass of an {@link EditBand}. The right values lie in
+ * its lanes by length, so a left value meets only the groups within reach, in a narrow band. Each
+ * left value goes on from the prefix that it shares with the one before.
  */
 final class EditJoiner implements Joiner<Spellings> {
   /** The states of longer shared prefixes are not kept. */
@@ -66,7 +67,7 @@ final class EditJoiner implements Joiner<Spellings> {
     int largest = 0;
     Dictionary values = index.field.values;
     for (int place = index.usual; place < index.values.length; place++) {
-int value = index.values[place];
+      int value = index.values[place];
       for (int at = values.start(value);
           at < values.end(value);
           at += Utf8.width(values.bytes()[at])) {
@@ -110,11 +111,9 @@ int value = index.values[place];
       masks.words = new long[(int) Math.min(masks.mostWords, words + words / 2L)];
     }
     Hits own = new Hits(PlacedValues.of(left.field, left), PlacedValues.of(right.field, right));
-new Pass(left, right, guest == null ? new Hits[] {own} : new Hits[] {own, guest}).run();
-return own.lines;
-}
-
-
+    new Pass(left, right, guest == null ? new Hits[] {own} : new Hits[] {own, guest}).run();
+    return own.lines;
+  }
 
   private int maskWords(Spellings right) {
     return (right.letterCount() + 1) * stride(right);
@@ -135,292 +134,309 @@ return own.lines;
     return Math.pow(sample.distinctPerRow(), 2) * letters * (2 + limit) / 700;
   }
 
+  /** Of a strip with itself, it compares a place only with later ones. */
+  private final class Pass {
+    private final Spellings left;
+    private final Spellings right;
+    private final Hits[] takers;
+    private final boolean itself;
+    private final int stride;
 
-/** Of a strip with itself, it compares a place only with later ones. */
-private final class Pass {
-private final Spellings left;
-private final Spellings right;
-private final Hits[] takers;
-private final boolean itself;
-private final int stride;
+    /** For each letter and each position plus the limit, the lanes that have the letter there. */
+    private final long[] equal = masks.words;
 
-/** For each letter and each position plus the limit, the lanes that have the letter there. */
-private final long[] equal = masks.words;
+    // Where each side's letters lie in that.
+    private final int[] leftOffsets;
+    private final int[] rightOffsets;
 
-// Where each side's letters lie in that.
-private final int[] leftOffsets;
-private final int[] rightOffsets;
+    /** For each end, and each length plus the limit, the lanes that are at least so long. */
+    private final long[][] reaching;
 
-/** For each end, and each length plus the limit, the lanes that are at least so long. */
-private final long[][] reaching;
+    /** The depths whose slots have their state. Of two neighbours, at least one does. */
+    private final boolean[] isKept = new boolean[LONGEST_PREFIX + 1];
 
-/** The depths whose slots have their state. Of two neighbours, at least one does. */
-private final boolean[] isKept = new boolean[LONGEST_PREFIX + 1];
+    // The right places of the group.
+    private int firstLane;
+    private int endLane;
 
-// The right places of the group.
-private int firstLane;
-private int endLane;
+    // Of the band.
+    private int inset;
+    private boolean readsTwo;
 
-// Of the band.
-private int inset;
-private boolean readsTwo;
+    /** The letters of the next left place for which a slot has the state. */
+    private int known;
 
-/** The letters of the next left place for which a slot has the state. */
-private int known;
+    /** The letters that were read of the last one. */
+    private int lastEnd;
 
-/** The letters that were read of the last one. */
-private int lastEnd;
+    @SuppressWarnings("ReferenceEquality")
+    Pass(Spellings left, Spellings right, Hits[] takers) {
+      this.left = left;
+      this.right = right;
+      this.takers = takers;
+      stride = stride(right);
+      itself = left == right;
+      reaching = new long[right.longestEnding == 0 ? 1 : 2][stride];
+      leftOffsets = right.numbersOf(left, stride);
+      rightOffsets = itself ? leftOffsets : right.numbersOf(right, stride);
+      isKept[0] = true;
+      band.reserve(Math.min(left.longest(), LONGEST_PREFIX) + 2);
+    }
 
-@SuppressWarnings("ReferenceEquality")
-Pass(Spellings left, Spellings right, Hits[] takers) {
-this.left = left;
-this.right = right;
-this.takers = takers;
-stride = stride(right);
-itself = left == right;
-reaching = new long[right.longestEnding == 0 ? 1 : 2][stride];
-leftOffsets = right.numbersOf(left, stride);
-rightOffsets = itself ? leftOffsets : right.numbersOf(right, stride);
-isKept[0] = true;
-band.reserve(Math.min(left.longest(), LONGEST_PREFIX) + 2);
-}
+    void run() {
+      for (int first = 0; endLane < right.usual; firstLane = endLane) {
+        Waits.checkInterrupt();
+        endLane = Math.min(right.usual, firstLane + EditBand.LANES);
+        while (first < left.usual
+            && left.lengths[first] < right.lengths[firstLane] - right.longestEnding - limit) {
+          first++;
+        }
+        load();
+        sweep(first);
+        unload();
+      }
+      compareOdd(left.usual, left.values.length, 0);
+      compareOdd(0, left.usual, right.usual);
+      if (itself) {
+        for (Hits hits : takers) {
+          hits.addEqual(left);
+        }
+      }
+    }
 
-void run() {
-for (int first = 0; endLane < right.usual; firstLane = endLane) {
-Waits.checkInterrupt();
-endLane = Math.min(right.usual, firstLane + EditBand.LANES);
-while (first < left.usual && left.lengths[first] < right.lengths[firstLane] - right.longestEnding - limit) {
-first++;
-}
-load();
-sweep(first);
-unload();
-}
-compareOdd(left.usual, left.values.length, 0);
-compareOdd(0, left.usual, right.usual);
-if (itself) {
-for (Hits hits : takers) {
-hits.addEqual(left);
-}
-}
-}
+    /** Sets the bits of the group's letters and lengths. */
+    private void load() {
+      for (int lane = firstLane; lane < endLane; lane++) {
+        load(lane);
+      }
+      for (long[] lanes : reaching) {
+        for (int at = (right.lengths[endLane - 1] + limit) * STEP - 1; at >= 0; at--) {
+          lanes[at] |= lanes[at + STEP];
+        }
+      }
+    }
 
-/** Sets the bits of the group's letters and lengths. */
-private void load() {
-for (int lane = firstLane; lane < endLane; lane++) {
-load(lane);
-}
-for (long[] lanes : reaching) {
-for (int at = (right.lengths[endLane - 1] + limit) * STEP - 1; at >= 0; at--) {
-lanes[at] |= lanes[at + STEP];
-}
-}
-}
+    private void load(int lane) {
+      byte[] text = right.text(lane);
+      int at = limit * STEP + ((lane - firstLane) >> 6);
+      for (int i = right.start(lane), end = i + right.lengths[lane]; i < end; i++, at += STEP) {
+        equal[rightOffsets[text[i] & 0xFF] + at] |= 1L << lane;
+      }
+      reaching[WHOLE][at] |= 1L << lane;
+      if (right.endings[lane] > 0) {
+        reaching[STEM][at - right.endings[lane] * STEP] |= 1L << lane;
+      }
+    }
 
-private void load(int lane) {
-byte[] text = right.text(lane);
-int at = limit * STEP + ((lane - firstLane) >> 6);
-for (int i = right.start(lane), end = i + right.lengths[lane]; i < end; i++, at += STEP) {
-equal[rightOffsets[text[i] & 0xFF] + at] |= 1L << lane;
-}
-reaching[WHOLE][at] |= 1L << lane;
-if (right.endings[lane] > 0) {
-reaching[STEM][at - right.endings[lane] * STEP] |= 1L << lane;
-}
-}
+    private void unload() {
+      for (long[] lanes : reaching) {
+        Arrays.fill(lanes, 0);
+      }
+      for (int letter = 1; letter <= right.letterCount(); letter++) {
+        System.arraycopy(
+            reaching[WHOLE],
+            0,
+            equal,
+            letter * stride + limit * STEP,
+            right.lengths[endLane - 1] * STEP);
+      }
+    }
 
-private void unload() {
-for (long[] lanes : reaching) {
-Arrays.fill(lanes, 0);
-}
-for (int letter = 1; letter <= right.letterCount(); letter++) {
-System.arraycopy(reaching[WHOLE], 0, equal, letter * stride + limit * STEP, right.lengths[endLane - 1] * STEP);
-}
-}
+    /** Compares the group with the left places from the first within its reach to the last. */
+    private void sweep(int first) {
+      int shortest = right.lengths[firstLane] - right.longestEnding;
+      int longest = right.lengths[endLane - 1] + left.longestEnding;
+      int end = itself ? endLane - 1 : left.usual;
+      known = lastEnd = 0;
+      for (int place = first, length = 0;
+          place < end && left.lengths[place] <= longest + limit;
+          place++) {
+        if (left.lengths[place] != length) {
+          length = left.lengths[place];
+          known =
+              band.fit(Math.max(-limit, shortest - length), Math.min(limit, longest - length))
+                  ? known
+                  : 0;
+          inset = band.inset();
+          readsTwo = band.cells() > 1;
+        }
+        compare(place, length);
+      }
+    }
 
-/** Compares the group with the left places from the first within its reach to the last. */
-private void sweep(int first) {
-int shortest = right.lengths[firstLane] - right.longestEnding;
-int longest = right.lengths[endLane - 1] + left.longestEnding;
-int end = itself ? endLane - 1 : left.usual;
-known = lastEnd = 0;
-for (int place = first, length = 0; place < end && left.lengths[place] <= longest + limit; place++) {
-if (left.lengths[place] != length) {
-length = left.lengths[place];
-known = band.fit(Math.max(-limit, shortest - length), Math.min(limit, longest - length)) ? known : 0;
-inset = band.inset();
-readsTwo = band.cells() > 1;
-}
-compare(place, length);
-}
-}
+    /** Slot d has the state after d letters, for as many as the next place shares. */
+    private void compare(int place, int length) {
+      int stem = length - left.endings[place];
+      known = Math.min(Math.min(known, left.shared[place]), stem - 1);
+      int keep = Math.max(known, Math.min(LONGEST_PREFIX, left.shared[place + 1]));
+      int depth = isKept[known] ? known : known - 1;
+      // A total costs more than a letter. Lanes mostly fail where those of the value before did.
+      int stop = Math.clamp(lastEnd - 1L, known, known + 3 * limit + 3);
+      boolean isOpen;
+      do {
+        stop = Math.min(stop, depth < stem ? stem : length);
+        read(place, depth, stop, keep);
+        depth = stop;
+        stop += 2 + limit / 4;
+        int slot = Math.min(depth, keep + 1);
+        isOpen =
+            (stem < length && depth <= stem && check(place, STEM, stem, slot, depth == stem))
+                || check(place, WHOLE, length, slot, depth == length);
+      } while (isOpen && depth < length);
+      lastEnd = depth;
+      known = Math.min(depth, keep);
+    }
 
-/** Slot d has the state after d letters, for as many as the next place shares. */
-private void compare(int place, int length) {
-int stem = length - left.endings[place];
-known = Math.min(Math.min(known, left.shared[place]), stem - 1);
-int keep = Math.max(known, Math.min(LONGEST_PREFIX, left.shared[place + 1]));
-int depth = isKept[known] ? known : known - 1;
-// A total costs more than a letter. Lanes mostly fail where those of the value before did.
-int stop = Math.clamp(lastEnd - 1L, known, known + 3 * limit + 3);
-boolean isOpen;
-do {
-stop = Math.min(stop, depth < stem ? stem : length);
-read(place, depth, stop, keep);
-depth = stop;
-stop += 2 + limit / 4;
-int slot = Math.min(depth, keep + 1);
-isOpen = (stem < length && depth <= stem && check(place, STEM, stem, slot, depth == stem)) || check(place, WHOLE, length, slot, depth == length);
-} while (isOpen && depth < length);
-lastEnd = depth;
-known = Math.min(depth, keep);
-}
+    /**
+     * Tells whether an end of a place is still within reach of a lane, and reports it if it was
+     * read.
+     */
+    private boolean check(int place, int end, int length, int slot, boolean isRead) {
+      boolean isOpen = false;
+      for (int otherEnd = WHOLE; otherEnd < reaching.length && (isRead || !isOpen); otherEnd++) {
+        if (band.total(slot, reaching[otherEnd], (length + inset) * STEP)
+            && (!itself || place < firstLane || hasLaterLanes(place))) {
+          isOpen = true;
+          if (isRead) {
+            report(place, end, otherEnd);
+          }
+        }
+      }
+      return isOpen;
+    }
 
-/** Tells whether an end of a place is still within reach of a lane, and reports it if it was read. */
-private boolean check(int place, int end, int length, int slot, boolean isRead) {
-boolean isOpen = false;
-for (int otherEnd = WHOLE; otherEnd < reaching.length && (isRead || !isOpen); otherEnd++) {
-if (band.total(slot, reaching[otherEnd], (length + inset) * STEP) && (!itself || place < firstLane || hasLaterLanes(place))) {
-isOpen = true;
-if (isRead) {
-report(place, end, otherEnd);
-}
-}
-}
-return isOpen;
-}
+    private void read(int place, int from, int to, int keep) {
+      byte[] text = left.text(place);
+      int start = left.start(place);
+      for (int depth = from, end; depth < to; depth = end) {
+        end = readsTwo && depth + 2 <= to && depth + 1 != keep ? depth + 2 : depth + 1;
+        int fromSlot = Math.min(depth, keep + 1);
+        int toSlot = Math.min(end, keep + 1);
+        int at = at(text[start + depth], depth);
+        if (end == depth + 1) {
+          band.read(equal, at, fromSlot, toSlot);
+        } else {
+          band.readTwo(equal, at, at(text[start + depth + 1], depth + 1), fromSlot, toSlot);
+        }
+        if (end <= keep) {
+          isKept[end - 1] = end == depth + 1;
+          isKept[end] = true;
+        }
+      }
+    }
 
-private void read(int place, int from, int to, int keep) {
-byte[] text = left.text(place);
-int start = left.start(place);
-for (int depth = from, end; depth < to; depth = end) {
-end = readsTwo && depth + 2 <= to && depth + 1 != keep ? depth + 2 : depth + 1;
-int fromSlot = Math.min(depth, keep + 1);
-int toSlot = Math.min(end, keep + 1);
-int at = at(text[start + depth], depth);
-if (end == depth + 1) {
-band.read(equal, at, fromSlot, toSlot);
-} else {
-band.readTwo(equal, at, at(text[start + depth + 1], depth + 1), fromSlot, toSlot);
-}
-if (end <= keep) {
-isKept[end - 1] = end == depth + 1;
-isKept[end] = true;
-}
-}
-}
+    private int at(byte letter, int depth) {
+      return leftOffsets[letter & 0xFF] + (depth + inset) * STEP;
+    }
 
-private int at(byte letter, int depth) {
-return leftOffsets[letter & 0xFF] + (depth + inset) * STEP;
-}
+    /** A value's own lane must not keep a group open. */
+    private boolean hasLaterLanes(int place) {
+      long lanes = 0;
+      for (int word = 0; word < STEP; word++) {
+        lanes |= band.atMost(limit, word) & after(place, word);
+      }
+      return lanes != 0;
+    }
 
-/** A value's own lane must not keep a group open. */
-private boolean hasLaterLanes(int place) {
-long lanes = 0;
-for (int word = 0; word < STEP; word++) {
-lanes |= band.atMost(limit, word) & after(place, word);
-}
-return lanes != 0;
-}
+    /** The lanes of one of the group's words that a place is compared with. */
+    private long after(int place, int word) {
+      int passed = itself ? place - firstLane - Long.SIZE * word : -1;
+      return passed < 0 ? -1 : passed >= Long.SIZE ? 0 : -2L << passed;
+    }
 
-/** The lanes of one of the group's words that a place is compared with. */
-private long after(int place, int word) {
-int passed = itself ? place - firstLane - Long.SIZE * word : -1;
-return passed < 0 ? -1 : passed >= Long.SIZE ? 0 : -2L << passed;
-}
+    private void report(int place, int end, int otherEnd) {
+      for (int word = 0; word < STEP; word++) {
+        long lanes = band.atMost(limit, word) & after(place, word);
+        for (int taker = 0; lanes != 0 && taker < takers.length; taker++) {
+          takers[taker].add(
+              takers[taker].left.at(end, place), otherEnd, (firstLane >> 6) + word, lanes, band);
+        }
+      }
+    }
 
-private void report(int place, int end, int otherEnd) {
-for (int word = 0; word < STEP; word++) {
-long lanes = band.atMost(limit, word) & after(place, word);
-for (int taker = 0; lanes != 0 && taker < takers.length; taker++) {
-takers[taker].add(takers[taker].left.at(end, place), otherEnd, (firstLane >> 6) + word, lanes, band);
-}
-}
-}
+    /** Compares some left places with the right ones from {@code firstOther} on, pair by pair. */
+    private void compareOdd(int first, int end, int firstOther) {
+      for (int other = firstOther; first < end && other < right.values.length; other++) {
+        for (int place = first; place < end; place++) {
+          if (Math.abs(left.lengths[place] - right.lengths[other])
+              <= limit + Spellings.LONGEST_ENDING) {
+            for (Hits hits : takers) {
+              hits.compare(place, other);
+            }
+          }
+        }
+      }
+    }
+  }
 
-/** Compares some left places with the right ones from {@code firstOther} on, pair by pair. */
-private void compareOdd(int first, int end, int firstOther) {
-for (int other = firstOther; first < end && other < right.values.length; other++) {
-for (int place = first; place < end; place++) {
-if (Math.abs(left.lengths[place] - right.lengths[other]) <= limit + Spellings.LONGEST_ENDING) {
-for (Hits hits : takers) {
-hits.compare(place, other);
-}
-}
-}
-}
-}
-}
+  /** This joiner's lines, as its own pass or another's finds them. It takes the pass's places. */
+  final class Hits {
+    final HitLines[] lines;
+    private final PlacedValues left;
+    private final PlacedValues right;
+    private final boolean itself;
 
-/** This joiner's lines, as its own pass or another's finds them. It takes the pass's places. */
-final class Hits {
-final HitLines[] lines;
-private final PlacedValues left;
-private final PlacedValues right;
-private final boolean itself;
+    @SuppressWarnings("ReferenceEquality")
+    Hits(PlacedValues left, PlacedValues right) {
+      this.left = left;
+      this.right = right;
+      itself = left.field() == right.field();
+      lines = HitLines.of(limits.length, left.field(), right.field());
+    }
 
-@SuppressWarnings("ReferenceEquality")
-Hits(PlacedValues left, PlacedValues right) {
-this.left = left;
-this.right = right;
-itself = left.field() == right.field();
-lines = HitLines.of(limits.length, left.field(), right.field());
-}
+    /** Takes those of a word's lanes whose last total is within each limit. */
+    private void add(int value, int end, int word, long lanes, EditBand totals) {
+      int[] others = right.values()[end];
+      long within = value < 0 ? 0 : lanes & right.places()[end][word];
+      for (int level = limits.length - 1; level >= 0 && within != 0; level--) {
+        within &= totals.atMost(limits[level], word % STEP);
+        if (within != 0) {
+          lines[level].addAll(value, others, right.soleRows()[end], Long.SIZE * word, within);
+        }
+      }
+    }
 
-/** Takes those of a word's lanes whose last total is within each limit. */
-private void add(int value, int end, int word, long lanes, EditBand totals) {
-int[] others = right.values()[end];
-long within = value < 0 ? 0 : lanes & right.places()[end][word];
-for (int level = limits.length - 1; level >= 0 && within != 0; level--) {
-within &= totals.atMost(limits[level], word % STEP);
-if (within != 0) {
-lines[level].addAll(value, others, Long.SIZE * word, within);
-}
-for (long rest = itself ? within : 0; rest != 0; rest &= rest - 1) {
-lines[level].add(others[Long.SIZE * word + Long.numberOfTrailingZeros(rest)], value);
-}
-}
-}
+    private void add(int value, int other, int distance) {
+      for (int level = 0; level < limits.length && value >= 0 && other >= 0; level++) {
+        if (distance <= limits[level]) {
+          lines[level].add(value, other);
+        }
+      }
+    }
 
-private void add(int value, int other, int distance) {
-for (int level = 0; level < limits.length && value >= 0 && other >= 0; level++) {
-if (distance <= limits[level]) {
-lines[level].add(value, other);
-}
-}
-}
+    /** In a strip with itself, compares each place with itself. */
+    private void addEqual(Spellings all) {
+      for (int place = 0; place < all.stems.length; place++) {
+        add(left.at(WHOLE, place), left.at(STEM, place), all.endings[place]);
+        add(left.at(STEM, place), left.at(WHOLE, place), all.endings[place]);
+      }
+      for (HitLines each : lines) {
+        for (int value = 0; value < left.field().values.size(); value++) {
+          each.add(value, value);
+        }
+      }
+    }
 
-/** In a strip with itself, compares each place with itself. */
-private void addEqual(Spellings all) {
-for (int place = 0; place < all.stems.length; place++) {
-add(left.at(WHOLE, place), left.at(STEM, place), all.endings[place]);
-add(left.at(STEM, place), left.at(WHOLE, place), all.endings[place]);
-}
-for (HitLines each : lines) {
-for (int value = 0; value < left.field().values.size(); value++) {
-each.add(value, value);
-}
-}
-}
+    private void compare(int place, int otherPlace) {
+      for (int end = WHOLE; end <= STEM; end++) {
+        compareValues(left.at(end, place), right.at(WHOLE, otherPlace));
+        compareValues(left.at(end, place), right.at(STEM, otherPlace));
+      }
+    }
 
-private void compare(int place, int otherPlace) {
-for (int end = WHOLE; end <= STEM; end++) {
-compareValues(left.at(end, place), right.at(WHOLE, otherPlace));
-compareValues(left.at(end, place), right.at(STEM, otherPlace));
-}
-}
-
-private void compareValues(int value, int other) {
-if (value < 0 || other < 0) {
-return;
-}
-Waits.checkInterrupt();
-Dictionary a = left.field().values;
-Dictionary b = right.field().values;
-int level = measure.level(a.bytes(), a.start(value), a.end(value), b.bytes(), b.start(other), b.end(other));
-for (; level < lines.length; level++) {
-lines[level].add(value, other);
-}
-}
-}
+    private void compareValues(int value, int other) {
+      if (value < 0 || other < 0) {
+        return;
+      }
+      Waits.checkInterrupt();
+      Dictionary a = left.field().values;
+      Dictionary b = right.field().values;
+      int level =
+          measure.level(
+              a.bytes(), a.start(value), a.end(value), b.bytes(), b.start(other), b.end(other));
+      for (; level < lines.length; level++) {
+        lines[level].add(value, other);
+      }
+    }
+  }
 }

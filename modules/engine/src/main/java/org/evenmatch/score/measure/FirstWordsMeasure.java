@@ -62,38 +62,43 @@ record FirstWordsMeasure(int firstLevel) implements Measure<FirstWordsMeasure.In
 
   @Override
   public void join(Index left, Index right, HitSink hits) {
-    findBeginnings(left, right, hits);
-    findBeginnings(right, left, (longer, shorter, level) -> hits.add(shorter, longer, level));
+    findBeginnings(left, right, true, hits);
+    findBeginnings(
+        right, left, false, (longer, shorter, level) -> hits.add(shorter, longer, level));
   }
 
-  private void findBeginnings(Index longer, Index shorter, HitSink hits) {
+  private void findBeginnings(Index longer, Index shorter, boolean withEqual, HitSink hits) {
     int[] starts = longer.beginnings.starts();
     int[] hashes = longer.beginnings.members();
-    for (int at = 0, value = 0; at < hashes.length; ) {
-      if (shorter.wholes.mayHave(hashes[at++])) {
-        while (starts[value + 1] < at) {
-          value++;
+    for (int at = 0, value = 0, end = -1, passed = 0; at < hashes.length; at++) {
+      if (shorter.wholes.mayHave(hashes[at])) {
+        for (; starts[value + 1] <= at; value++) {
+          passed = starts[value + 1];
+          end = longer.values.end(value) - 1;
         }
-        lookUp(longer, value, shorter, hits);
-        at = starts[value + 1];
-      }
-    }
-  }
-
-  private void lookUp(Index longer, int value, Index shorter, HitSink hits) {
-    byte[] bytes = longer.values.bytes();
-    int start = longer.values.start(value);
-    int end = longer.values.end(value);
-    for (int at = start, next = longer.beginnings.starts()[value]; at <= end; at++) {
-      if ((at == end || bytes[at] == ' ')
-          && shorter.wholes.mayHave(longer.beginnings.members()[next++])) {
-        Waits.checkInterrupt();
-        int found = shorter.values.find(bytes, start, at);
+        int found = -1;
+        if (at + 1 < starts[value + 1]) {
+          Waits.checkInterrupt();
+          end = spaceAfter(longer.values.bytes(), end, at + 1 - passed);
+          passed = at + 1;
+          found = shorter.values.find(longer.values.bytes(), longer.values.start(value), end);
+        } else if (withEqual) {
+          found = shorter.values.find(longer.values, value);
+        }
         if (found >= 0) {
           hits.add(value, found, firstLevel);
         }
       }
     }
+  }
+
+  /** Where the last of so many spaces after a place is. */
+  private static int spaceAfter(byte[] text, int place, int spaces) {
+    int at = place;
+    for (int left = spaces; left > 0; ) {
+      left -= text[++at] == ' ' ? 1 : 0;
+    }
+    return at;
   }
 
   @Override

@@ -1,8 +1,7 @@
 package org.evenmatch.score.measure;
 
-import org.evenmatch.score.lanes.Lines;
 import it.unimi.dsi.fastutil.ints.IntArrays;
-import java.util.Arrays;
+import org.evenmatch.score.lanes.Lines;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,13 +47,13 @@ final class HitLines implements Joiner.ValueLines {
   @SuppressWarnings("ReferenceEquality")
   void add(int value, int other) {
     long[] line = lines.length == 0 ? null : lines[left.keeperOfValue[value]];
-if (line == null) {
-if (left == right && right.lastRow(other) <= left.firstRow(value)) {
-return;
-}
-line = lineFor(value, 1);
-}
-if (line != null) {
+    if (line == null) {
+      if (left == right && right.lastRow(other) <= left.firstRow(value)) {
+        return;
+      }
+      line = lineFor(value, 1);
+    }
+    if (line != null) {
       right.addRows(other, line);
       return;
     }
@@ -67,15 +66,40 @@ if (line != null) {
     nodesEnd += NODE;
   }
 
-  /** Adds a left value with {@code others[first + b]} for each set bit b, of which there is one. */
-  void addAll(int value, int[] others, int first, long bits) {
+  /**
+   * Adds a left value with {@code others[first + b]} for each set bit b. In a strip with itself, it
+   * adds them the other way round too.
+   *
+   * @param soleRows the only row of each of the others, or -1
+   */
+  @SuppressWarnings("ReferenceEquality")
+  void addAll(int value, int[] others, short[] soleRows, int first, long bits) {
+    if (left == right) {
+      addBothWays(value, others, soleRows, first, bits);
+      return;
+    }
     long[] line = lineFor(value, Long.bitCount(bits));
     for (long rest = bits; rest != 0; rest &= rest - 1) {
-      int other = others[first + Long.numberOfTrailingZeros(rest)];
-      if (line != null) {
-        right.addRows(other, line);
+      int place = first + Long.numberOfTrailingZeros(rest);
+      int row = soleRows[place];
+      if (line != null && row >= 0) {
+        line[row >> 6] |= 1L << row;
       } else {
-        add(value, other);
+        add(value, others[place]);
+      }
+    }
+  }
+
+  /** Values are numbered by their first rows, so a sole row comes before all of a higher value. */
+  private void addBothWays(int value, int[] others, short[] soleRows, int first, long bits) {
+    boolean isSole = left.rowCount(value) == 1;
+    for (long rest = bits; rest != 0; rest &= rest - 1) {
+      int place = first + Long.numberOfTrailingZeros(rest);
+      int lower = Math.min(value, others[place]);
+      int higher = value + others[place] - lower;
+      add(lower, higher);
+      if (!isSole || soleRows[place] < 0) {
+        add(higher, lower);
       }
     }
   }

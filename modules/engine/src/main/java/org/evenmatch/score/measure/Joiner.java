@@ -16,8 +16,10 @@ interface Joiner<I> {
     /** Null stands for a line without bits. The next call may change the line. */
     long @Nullable [] of(int leftValue);
 
-/** If not, the value's line has no bits. It is asked of all values in turn, and should be quick. */
-boolean mayHit(int leftValue);
+    /**
+     * If not, the value's line has no bits. It is asked of all values in turn, and should be quick.
+     */
+    boolean mayHit(int leftValue);
   }
 
   I index(FieldLists field);

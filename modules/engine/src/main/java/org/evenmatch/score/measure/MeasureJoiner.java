@@ -1,8 +1,5 @@
 package org.evenmatch.score.measure;
 
-import org.evenmatch.score.lanes.Lines;
-import org.jspecify.annotations.Nullable;
-
 /** Makes lines from the pairs of values that any {@link Measure} finds. */
 final class MeasureJoiner<I> implements Joiner<MeasureJoiner.Index<I>> {
   record Index<I>(FieldLists field, I values) {}
@@ -38,19 +35,20 @@ final class MeasureJoiner<I> implements Joiner<MeasureJoiner.Index<I>> {
 
   @Override
   public ValueLines[] join(Index<I> left, Index<I> right) {
-HitLines[] lines = HitLines.of(levels, left.field, right.field);
-measure.join(left.values, right.values, (value, other, level) -> {
-for (int holds = level; level != Measure.NONE && holds < levels; holds++) {
-lines[holds].add(value, other);
-}
-});
-return lines;
+    HitLines[] lines = HitLines.of(levels, left.field, right.field);
+    measure.join(
+        left.values,
+        right.values,
+        (value, other, level) -> {
+          for (int holds = level; level != Measure.NONE && holds < levels; holds++) {
+            lines[holds].add(value, other);
+          }
+        });
+    return lines;
   }
 
   @Override
   public double cost(FieldLists sample) {
     return Math.pow(sample.distinctPerRow(), 2) * measure.cost(sample.meanLength());
   }
-
-  
 }

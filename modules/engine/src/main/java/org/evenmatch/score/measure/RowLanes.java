@@ -71,21 +71,21 @@ final class RowLanes {
   }
 
   /** Sets the bits of the rows of some lanes, from a word of the first layer on. */
-void addRows(long[] lanes, int from, long[] line) {
-for (int first = 0; first < layeredWords; first += layerWords) {
-for (int word = from; word < layerWords; word++) {
-line[word] |= lanes[first + word];
-}
-}
-for (int word = layeredWords; word < lanes.length; word++) {
-for (long rest = lanes[word]; rest != 0; rest &= rest - 1) {
-int row = laterRows[Long.SIZE * (word - layeredWords) + Long.numberOfTrailingZeros(rest)];
-line[row >> 6] |= 1L << row;
-}
-}
-}
+  void addRows(long[] lanes, int from, long[] line) {
+    for (int first = 0; first < layeredWords; first += layerWords) {
+      for (int word = from; word < layerWords; word++) {
+        line[word] |= lanes[first + word];
+      }
+    }
+    for (int word = layeredWords; word < lanes.length; word++) {
+      for (long rest = lanes[word]; rest != 0; rest &= rest - 1) {
+        int row = laterRows[Long.SIZE * (word - layeredWords) + Long.numberOfTrailingZeros(rest)];
+        line[row >> 6] |= 1L << row;
+      }
+    }
+  }
 
-long heapBytes() {
+  long heapBytes() {
     return 4L * (valueOfLane.length + laterRows.length);
   }
 }

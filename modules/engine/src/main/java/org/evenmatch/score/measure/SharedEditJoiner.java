@@ -1,7 +1,6 @@
 package org.evenmatch.score.measure;
 
 import java.util.stream.Stream;
-import org.evenmatch.score.lanes.Lines;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,7 +9,6 @@ import org.jspecify.annotations.Nullable;
  * its limit is no lower.
  */
 final class SharedEditJoiner implements Joiner<SharedEditJoiner.Index> {
-  
 
   /** It has the guest as a subset, or else by itself. */
   record Index(
@@ -37,8 +35,10 @@ final class SharedEditJoiner implements Joiner<SharedEditJoiner.Index> {
   public Index index(FieldLists field, FieldLists guestField) {
     Spellings own = host.index(field);
     PlacedValues subset = PlacedValues.of(guestField, own);
-return subset.isWhole() ? new Index(own, guestField, subset, null) : new Index(own, guestField, null, guest.index(guestField));
-}
+    return subset.isWhole()
+        ? new Index(own, guestField, subset, null)
+        : new Index(own, guestField, null, guest.index(guestField));
+  }
 
   @Override
   public long heapBytes(Index index) {

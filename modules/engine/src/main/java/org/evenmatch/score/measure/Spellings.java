@@ -1,9 +1,9 @@
 package org.evenmatch.score.measure;
 
-import java.util.stream.IntStream;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import org.evenmatch.base.ByteWriter;
 import org.evenmatch.score.kernel.Utf8;
 
@@ -12,7 +12,8 @@ import org.evenmatch.score.kernel.Utf8;
  * point. Values that are too long, or that come with too many new code points, are <i>odd</i>. They
  * have no such letters and come last.
  *
- * <p>Where many values are the one before with a few more letters, that <i>stem</i> has no place of its own. One edit matrix then holds the distances of two places and of their stems. Immutable.
+ * <p>Where many values are the one before with a few more letters, that <i>stem</i> has no place of
+ * its own. One edit matrix then holds the distances of two places and of their stems. Immutable.
  */
 final class Spellings {
   static final int LONGEST = 400;
@@ -22,11 +23,11 @@ final class Spellings {
 
   private static final int ASCII = 128;
 
-/** Each letter after a stem widens the band. */
-static final int LONGEST_ENDING = 6;
+  /** Each letter after a stem widens the band. */
+  static final int LONGEST_ENDING = 6;
 
-private static final int ODD = LONGEST + 1;
-private static final int STEM = ODD + 1;
+  private static final int ODD = LONGEST + 1;
+  private static final int STEM = ODD + 1;
 
   final FieldLists field;
 
@@ -34,14 +35,14 @@ private static final int STEM = ODD + 1;
   final int[] values;
 
   /** The value that is each place's stem, or -1. It is empty if no place has one. */
-final int[] stems;
+  final int[] stems;
 
-/** The letters after each stem, and 0 without one. */
-final byte[] endings;
+  /** The letters after each stem, and 0 without one. */
+  final byte[] endings;
 
-final int longestEnding;
+  final int longestEnding;
 
-/** The places before this one are not odd. */
+  /** The places before this one are not odd. */
   final int usual;
 
   /** The code points at each place, odd or not. */
@@ -84,49 +85,49 @@ final int longestEnding;
     }
     respelled = letters.toArray();
     longestEnding = findStems(texts, keys);
-Postings byLength = Postings.of(STEM + 1, keys, IntStream.range(0, size).toArray(), size);
-values = Arrays.copyOf(byLength.members(), byLength.starts()[STEM]);
-usual = byLength.starts()[ODD];
-starts = new int[values.length];
-lengths = new int[values.length];
-endings = new byte[values.length];
-shared = new char[usual + 1];
-stems = new int[longestEnding == 0 ? 0 : values.length];
-arrange(startOfValue, lengthOfValue);
-for (int place = 0; place < stems.length; place++) {
-int before = values[place] - 1;
-stems[place] = before >= 0 && keys[before] == STEM ? before : -1;
-endings[place] = (byte) (stems[place] < 0 ? 0 : lengths[place] - lengthOfValue[before]);
-}
-numberLetters();
-}
+    Postings byLength = Postings.of(STEM + 1, keys, IntStream.range(0, size).toArray(), size);
+    values = Arrays.copyOf(byLength.members(), byLength.starts()[STEM]);
+    usual = byLength.starts()[ODD];
+    starts = new int[values.length];
+    lengths = new int[values.length];
+    endings = new byte[values.length];
+    shared = new char[usual + 1];
+    stems = new int[longestEnding == 0 ? 0 : values.length];
+    arrange(startOfValue, lengthOfValue);
+    for (int place = 0; place < stems.length; place++) {
+      int before = values[place] - 1;
+      stems[place] = before >= 0 && keys[before] == STEM ? before : -1;
+      endings[place] = (byte) (stems[place] < 0 ? 0 : lengths[place] - lengthOfValue[before]);
+    }
+    numberLetters();
+  }
 
-/** Marks the stems among some lengths if they are many, and returns the longest ending. */
-private static int findStems(Dictionary texts, int[] keys) {
-IntArrayList found = new IntArrayList();
-int longest = 0;
-for (int value = 1; value < keys.length; ) {
-int ending = keys[value] - keys[value - 1];
-if (keys[value] != ODD && ending > 0 && ending <= LONGEST_ENDING && continues(texts, value)) {
-found.add(value++ - 1);
-longest = Math.max(longest, ending);
-}
-value++;
-}
-if (8 * found.size() < keys.length) {
-return 0;
-}
-found.forEach(stem -> keys[stem] = STEM);
-return longest;
-}
+  /** Marks the stems among some lengths if they are many, and returns the longest ending. */
+  private static int findStems(Dictionary texts, int[] keys) {
+    IntArrayList found = new IntArrayList();
+    int longest = 0;
+    for (int value = 1; value < keys.length; ) {
+      int ending = keys[value] - keys[value - 1];
+      if (keys[value] != ODD && ending > 0 && ending <= LONGEST_ENDING && continues(texts, value)) {
+        found.add(value++ - 1);
+        longest = Math.max(longest, ending);
+      }
+      value++;
+    }
+    if (8 * found.size() < keys.length) {
+      return 0;
+    }
+    found.forEach(stem -> keys[stem] = STEM);
+    return longest;
+  }
 
-/** Whether a value starts with the one before. */
-private static boolean continues(Dictionary texts, int value) {
-int before = texts.start(value - 1);
-int start = texts.start(value);
-int end = Math.min(texts.end(value), start + start - before);
-return Arrays.equals(texts.bytes(), before, start, texts.bytes(), start, end);
-}
+  /** Whether a value starts with the one before. */
+  private static boolean continues(Dictionary texts, int value) {
+    int before = texts.start(value - 1);
+    int start = texts.start(value);
+    int end = Math.min(texts.end(value), start + start - before);
+    return Arrays.equals(texts.bytes(), before, start, texts.bytes(), start, end);
+  }
 
   /** Notes that these bytes occur, and tells whether all are ASCII. */
   private boolean markBytes(byte[] bytes, int from, int to) {
@@ -194,7 +195,9 @@ return Arrays.equals(texts.bytes(), before, start, texts.bytes(), start, end);
     return starts[place] >= 0 ? starts[place] : ~starts[place];
   }
 
-  /** For each of another's letters, the number that its code point has here or 0, times a factor. */
+  /**
+   * For each of another's letters, the number that its code point has here or 0, times a factor.
+   */
   int[] numbersOf(Spellings other, int factor) {
     int[] numbers = new int[LETTERS];
     for (int letter = 0; letter < ASCII; letter++) {

@@ -245,91 +245,43 @@ public final class Tests {
         .sum();
   }
 
-  /** Nothing is joined until a line is asked for. */
+  /** Nothing is joined until a test is asked for. */
   public Joined between(Strip left, Strip right) {
     return new Joined(left, right);
   }
 
-  /** The tests between two strips. Left rows with the same <i>key</i> in a test have one line. */
+  /** The tests between two strips. */
   public final class Joined {
     private final Strip left;
     private final Strip right;
     private final Joiner.@Nullable ValueLines[] joined = new Joiner.ValueLines[tests.size()];
-    private final long[] @Nullable [] unions = new long[tests.size()][];
 
     private Joined(Strip left, Strip right) {
       this.left = left;
       this.right = right;
     }
 
-    /** Each left row's key, or null if no line has a bit. Key 0 has none. */
-    public char @Nullable [] keys(int test) {
-      int field = tests.get(test).field;
-      if (left.fields[field].values.size() == 0 || right.fields[field].values.size() == 0) {
+    /** A test's lines, or null if none has a bit. */
+    public @Nullable TestLines of(int test) {
+      FieldLists rows = left.fields[tests.get(test).field];
+      FieldLists columns = right.fields[tests.get(test).field];
+      if (rows.values.size() == 0 || columns.values.size() == 0) {
         return null;
       }
-      char[] lists = left.fields[field].listOfRow;
-      if (joinOfTest[test] >= 0) {
-        return lists;
-      }
-      char[] keys = new char[lists.length];
-      for (int row = 0; row < keys.length; row++) {
-        keys[row] = (char) Math.min(1, lists[row]);
-      }
-      return keys;
-    }
-
-    /** All of a test's keys are below this. */
-    public int keyCount(int test) {
-      return joinOfTest[test] < 0 ? 2 : left.fields[tests.get(test).field].listCount;
-    }
-
-    /**
-     * The line of a key above 0, until the next call for this test. Null has no bits. Of a strip
-     * with itself, the line is right only after the key's first row.
-     */
-    public long @Nullable [] line(int test, int key) {
-      int field = tests.get(test).field;
-      if (joinOfTest[test] < 0) {
-        return right.fields[field].present;
-      }
-      Joiner.ValueLines values = joined[test] == null ? join(test) : joined[test];
-      Postings lists = left.fields[field].lists;
-      int first = lists.starts()[key];
-      int end = lists.starts()[key + 1];
-      if (end - first == 1) {
-        return values.of(lists.members()[first]);
-      }
-      long[] union = null;
-      for (int i = first; i < end; i++) {
-        long[] line = values.of(lists.members()[i]);
-        if (line != null) {
-          long[] before = union == null ? line : union;
-          union = union(test, line.length);
-          Lines.unite(before, line, union);
-        }
-      }
-      return union;
-    }
-
-    private long[] union(int test, int words) {
-      long[] union = unions[test];
-      if (union == null) {
-        union = new long[words];
-        unions[test] = union;
-      }
-      return union;
+      return new TestLines(rows, columns, joinOfTest[test] < 0 ? null : join(test));
     }
 
     private Joiner.ValueLines join(int test) {
-      int number = joinOfTest[test];
-      Join join = joins.get(number);
-      Joiner.ValueLines[] lines =
-          join.joiner.join(
-              Objects.requireNonNull(left.indexes[number]),
-              Objects.requireNonNull(right.indexes[number]));
-      for (int i = 0; i < lines.length; i++) {
-        joined[join.tests[i]] = lines[i];
+      if (joined[test] == null) {
+        int number = joinOfTest[test];
+        Join join = joins.get(number);
+        Joiner.ValueLines[] lines =
+            join.joiner.join(
+                Objects.requireNonNull(left.indexes[number]),
+                Objects.requireNonNull(right.indexes[number]));
+        for (int i = 0; i < lines.length; i++) {
+          joined[join.tests[i]] = lines[i];
+        }
       }
       return Objects.requireNonNull(joined[test]);
     }

@@ -23,37 +23,41 @@ final class TokenMeasure implements Measure<TokenMeasure.Index> {
    * @param signatures for each value, a bit for each of its words
    * @param rarest each value's rarest word, or -1 if it has none
    */
-record Inverted(Postings byWord, long[] signatures, int[] rarest) {
-static Inverted of(WordTable words, Postings byValue, int values) {
-Inverted inverted = new Inverted(byValue.invert(values, words.size()), new long[values], new int[values]);
-long[] ranks = new long[words.size()];
-for (int word = 0; word < ranks.length; word++) {
-ranks[word] = (long) inverted.byWord.count(word) << 37 | (long) word << 6 | words.hash(word) >>> 26;
-}
-for (int value = 0; value < values; value++) {
-inverted.summarize(value, byValue, ranks);
-}
-return inverted;
-}
+  record Inverted(Postings byWord, long[] signatures, int[] rarest) {
+    static Inverted of(WordTable words, Postings byValue, int values) {
+      Inverted inverted =
+          new Inverted(byValue.invert(values, words.size()), new long[values], new int[values]);
+      long[] ranks = new long[words.size()];
+      for (int word = 0; word < ranks.length; word++) {
+        ranks[word] =
+            (long) inverted.byWord.count(word) << 37 | (long) word << 6 | words.hash(word) >>> 26;
+      }
+      for (int value = 0; value < values; value++) {
+        inverted.summarize(value, byValue, ranks);
+      }
+      return inverted;
+    }
 
-/** A word's rank has its count, its number, and in the lowest bits its bit of a signature. */
-private void summarize(int value, Postings byValue, long[] ranks) {
-long signature = 0;
-long lowest = Long.MAX_VALUE;
-for (int i = byValue.starts()[value]; i < byValue.starts()[value + 1]; i++) {
-long rank = ranks[byValue.members()[i]];
-signature |= 1L << rank;
-lowest = Math.min(lowest, rank);
-}
-signatures[value] = signature;
-rarest[value] = signature == 0 ? -1 : (int) (lowest >> 6) & Integer.MAX_VALUE;
-}
+    /** A word's rank has its count, its number, and in the lowest bits its bit of a signature. */
+    private void summarize(int value, Postings byValue, long[] ranks) {
+      long signature = 0;
+      long lowest = Long.MAX_VALUE;
+      for (int i = byValue.starts()[value]; i < byValue.starts()[value + 1]; i++) {
+        long rank = ranks[byValue.members()[i]];
+        signature |= 1L << rank;
+        lowest = Math.min(lowest, rank);
+      }
+      signatures[value] = signature;
+      rarest[value] = signature == 0 ? -1 : (int) (lowest >> 6) & Integer.MAX_VALUE;
+    }
   }
 
   private static final int BYTES_PER_WORD = 4;
 
-/** If more wholes have a part's rarest word, it pays to look for the word that is rarest there. */
-private static final int MANY_WHOLES = 128;
+  /**
+   * If more wholes have a part's rarest word, it pays to look for the word that is rarest there.
+   */
+  private static final int MANY_WHOLES = 128;
 
   private final ThresholdLevels thresholds;
 
@@ -202,14 +206,15 @@ private static final int MANY_WHOLES = 128;
   public long heapBytes(Index index) {
     return index.words.heapBytes()
         + 2 * index.byValue.heapBytes()
-        + 4L * index.words.size() + 12L * index.sizes.length;
+        + 4L * index.words.size()
+        + 12L * index.sizes.length;
   }
 
   @Override
   public void join(Index left, Index right, HitSink hits) {
     if (thresholds.least() >= 1 - 2 * ThresholdLevels.SLACK) {
       new Search(left, right, false, hits).run();
-new Search(right, left, true, hits).run();
+      new Search(right, left, true, hits).run();
     } else {
       joinByCounting(left, right, hits);
     }
@@ -225,97 +230,102 @@ new Search(right, left, true, hits).run();
   }
 
   /**
- * Reports each part with the wholes that have all its words. Such a whole has the part's rarest word, so no other is looked at. Values with the same words are reported only from the left.
- */
-private final class Search {
-private final Index parts;
-private final Index wholes;
-private final Inverted ofParts;
-private final Inverted ofWholes;
-private final boolean partsAreRight;
-private final HitSink hits;
+   * Reports each part with the wholes that have all its words. Such a whole has the part's rarest
+   * word, so no other is looked at. Values with the same words are reported only from the left.
+   */
+  private final class Search {
+    private final Index parts;
+    private final Index wholes;
+    private final Inverted ofParts;
+    private final Inverted ofWholes;
+    private final boolean partsAreRight;
+    private final HitSink hits;
 
-/** For each of the wholes' words, the last part that was marked as having it, plus one. */
-private final int[] marks;
+    /** For each of the wholes' words, the last part that was marked as having it, plus one. */
+    private final int[] marks;
 
-private int marked = -1;
+    private int marked = -1;
 
-Search(Index parts, Index wholes, boolean partsAreRight, HitSink hits) {
-this.parts = parts;
-this.wholes = wholes;
-this.partsAreRight = partsAreRight;
-this.hits = hits;
-ofParts = parts.inverted.get();
-ofWholes = wholes.inverted.get();
-marks = new int[wholes.words.size()];
-}
+    Search(Index parts, Index wholes, boolean partsAreRight, HitSink hits) {
+      this.parts = parts;
+      this.wholes = wholes;
+      this.partsAreRight = partsAreRight;
+      this.hits = hits;
+      ofParts = parts.inverted.get();
+      ofWholes = wholes.inverted.get();
+      marks = new int[wholes.words.size()];
+    }
 
-void run() {
-for (int part = 0; part < parts.sizes.length; part++) {
-int rarest = ofParts.rarest[part];
-int word = rarest < 0 ? -1 : wholes.words.find(parts.words, rarest);
-if (word >= 0 && ofWholes.byWord.count(word) > MANY_WHOLES) {
-word = mark(part);
-}
-if (word >= 0) {
-lookAt(word, part);
-}
-}
-}
+    void run() {
+      for (int part = 0; part < parts.sizes.length; part++) {
+        int rarest = ofParts.rarest[part];
+        int word = rarest < 0 ? -1 : wholes.words.find(parts.words, rarest);
+        if (word >= 0 && ofWholes.byWord.count(word) > MANY_WHOLES) {
+          word = mark(part);
+        }
+        if (word >= 0) {
+          lookAt(word, part);
+        }
+      }
+    }
 
-private void lookAt(int word, int part) {
-long signature = ofParts.signatures[part];
-long[] signatures = ofWholes.signatures;
-int[] having = ofWholes.byWord.members();
-int at = ofWholes.byWord.starts()[word];
-for (int end = ofWholes.byWord.starts()[word + 1]; at < end; at++) {
-if ((signature & ~signatures[having[at]]) == 0) {
-check(part, having[at]);
-}
-}
-}
+    private void lookAt(int word, int part) {
+      long signature = ofParts.signatures[part];
+      long[] signatures = ofWholes.signatures;
+      int[] having = ofWholes.byWord.members();
+      int at = ofWholes.byWord.starts()[word];
+      for (int end = ofWholes.byWord.starts()[word + 1]; at < end; at++) {
+        if ((signature & ~signatures[having[at]]) == 0) {
+          check(part, having[at]);
+        }
+      }
+    }
 
-private void check(int part, int whole) {
-int size = parts.sizes[part];
-if (wholes.sizes[whole] >= size + (partsAreRight ? 1 : 0) && countShared(part, whole) == size) {
-hits.add(partsAreRight ? whole : part, partsAreRight ? part : whole, level(size, size, wholes.sizes[whole]));
-}
-}
+    private void check(int part, int whole) {
+      int size = parts.sizes[part];
+      if (wholes.sizes[whole] >= size + (partsAreRight ? 1 : 0)
+          && countShared(part, whole) == size) {
+        hits.add(
+            partsAreRight ? whole : part,
+            partsAreRight ? part : whole,
+            level(size, size, wholes.sizes[whole]));
+      }
+    }
 
-@SuppressWarnings("ReferenceEquality")
-private int countShared(int part, int whole) {
-if (parts == wholes && part == whole) {
-return parts.sizes[part];
-}
-if (marked != part) {
-mark(part);
-}
-int count = 0;
-for (int i = wholes.byValue.starts()[whole]; i < wholes.byValue.starts()[whole + 1]; i++) {
-count += marks[wholes.byValue.members()[i]] == part + 1 ? 1 : 0;
-}
-return count;
-}
+    @SuppressWarnings("ReferenceEquality")
+    private int countShared(int part, int whole) {
+      if (parts == wholes && part == whole) {
+        return parts.sizes[part];
+      }
+      if (marked != part) {
+        mark(part);
+      }
+      int count = 0;
+      for (int i = wholes.byValue.starts()[whole]; i < wholes.byValue.starts()[whole + 1]; i++) {
+        count += marks[wholes.byValue.members()[i]] == part + 1 ? 1 : 0;
+      }
+      return count;
+    }
 
-/** Returns the part's word that fewest wholes have, or -1 if it has one that none has. */
-private int mark(int part) {
-Waits.checkInterrupt();
-marked = part;
-Postings byWord = ofWholes.byWord;
-int rarest = -1;
-for (int i = parts.byValue.starts()[part]; i < parts.byValue.starts()[part + 1]; i++) {
-int word = wholes.words.find(parts.words, parts.byValue.members()[i]);
-if (word < 0) {
-return -1;
-}
-marks[word] = part + 1;
-rarest = rarest < 0 || byWord.count(word) < byWord.count(rarest) ? word : rarest;
-}
-return rarest;
-}
-}
+    /** Returns the part's word that fewest wholes have, or -1 if it has one that none has. */
+    private int mark(int part) {
+      Waits.checkInterrupt();
+      marked = part;
+      Postings byWord = ofWholes.byWord;
+      int rarest = -1;
+      for (int i = parts.byValue.starts()[part]; i < parts.byValue.starts()[part + 1]; i++) {
+        int word = wholes.words.find(parts.words, parts.byValue.members()[i]);
+        if (word < 0) {
+          return -1;
+        }
+        marks[word] = part + 1;
+        rarest = rarest < 0 || byWord.count(word) < byWord.count(rarest) ? word : rarest;
+      }
+      return rarest;
+    }
+  }
 
-private void joinByCounting(Index left, Index right, HitSink hits) {
+  private void joinByCounting(Index left, Index right, HitSink hits) {
     int[] rightWords = translate(left, right);
     Postings byWord = right.inverted.get().byWord;
     int[] shared = new int[right.sizes.length];

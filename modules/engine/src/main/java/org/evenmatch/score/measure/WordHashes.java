@@ -1,26 +1,26 @@
 package org.evenmatch.score.measure;
 
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.chars.CharArrayList;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.Arrays;
 import java.util.BitSet;
 import org.evenmatch.base.Waits;
 import org.evenmatch.score.kernel.Utf8;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Hashes of the words in a dictionary of {@link PackedLists}. They only rule lists out. Immutable.
  *
  * @param words the hashes of each list's words
  * @param probes for each list, the hash of one word of each of its values
+ * @param seconds for each probe, the low bits of the hash of another of the value's words, if any
  * @param filter has all of {@code words}
  */
-record WordHashes(Dictionary lists, Postings words, Postings probes, HashFilter filter) {
+record WordHashes(
+    Dictionary lists, Postings words, Postings probes, char[] seconds, HashFilter filter) {
   /** A value's probe is its longest word that no more lists have than this, or else its rarest. */
   private static final int RARE = 8;
-
-  private static final int NO_LIST = -2;
-  private static final int SEVERAL_LISTS = -3;
 
   static WordHashes of(Dictionary lists) {
     Hasher hasher = new Hasher(lists);
@@ -43,7 +43,11 @@ record WordHashes(Dictionary lists, Postings words, Postings probes, HashFilter 
       hasher.replaceCommon(list, probes, probeStarts[list], probeStarts[list + 1]);
     }
     return new WordHashes(
-        lists, new Postings(wordStarts, words), new Postings(probeStarts, probes), filter);
+        lists,
+        new Postings(wordStarts, words),
+        new Postings(probeStarts, probes),
+        hasher.seconds.toCharArray(),
+        filter);
   }
 
   /**
@@ -51,58 +55,91 @@ record WordHashes(Dictionary lists, Postings words, Postings probes, HashFilter 
    * there that may have the latter. A list's meeting with an equal list marks neither.
    */
   @SuppressWarnings("ReferenceEquality")
-void markContained(WordHashes wholes, BitSet own, BitSet ofWholes) {
-HashFilter elsewhere = wholes == this ? repeated() : wholes.filter;
-    IntArrayList passed = new IntArrayList();
-    for (int list = 0; list < lists.size(); list++) {
-      for (int at = probes.starts()[list]; at < probes.starts()[list + 1]; at++) {
-        if (elsewhere.mayHave(probes.members()[at])) {
-          passed.add(probes.members()[at]);
-          passed.add(list);
+  void markContained(WordHashes wholes, BitSet own, BitSet ofWholes) {
+    HashFilter elsewhere = wholes == this ? repeated() : wholes.filter;
+    Search search = new Search(this, elsewhere);
+    for (int list = 0; list < wholes.lists.size(); list++) {
+      int equal = lists.find(wholes.lists, list);
+      for (int at = wholes.words.starts()[list]; at < wholes.words.starts()[list + 1]; at++) {
+        int hash = wholes.words.members()[at];
+        if (search.sought.mayHave(hash) && search.mark(hash, wholes, list, equal, own)) {
+          ofWholes.set(list);
         }
-      }
-    }
-    Int2IntOpenHashMap owners = new Int2IntOpenHashMap(passed.size() / 2);
-    HashFilter sought = new HashFilter(passed.size());
-    for (int i = 0; i < passed.size(); i += 2) {
-      int hash = passed.getInt(i);
-      int list = passed.getInt(i + 1);
-      owners.put(hash, owners.getOrDefault(hash, list) == list ? list : SEVERAL_LISTS);
-      sought.add(hash);
-    }
-    IntOpenHashSet found = wholes.find(sought, owners, lists, ofWholes);
-    for (int i = 0; i < passed.size(); i += 2) {
-      if (found.contains(passed.getInt(i))) {
-        own.set(passed.getInt(i + 1));
       }
     }
   }
 
   private HashFilter repeated() {
-HashFilter once = new HashFilter(words.members().length);
-HashFilter twice = new HashFilter(words.members().length / 4);
-for (int hash : words.members()) {
-(once.mayHave(hash) ? twice : once).add(hash);
-}
-return twice;
-}
+    HashFilter once = new HashFilter(words.members().length);
+    HashFilter twice = new HashFilter(words.members().length / 4);
+    for (int hash : words.members()) {
+      (once.mayHave(hash) ? twice : once).add(hash);
+    }
+    return twice;
+  }
 
-/** Marks the lists that have a hash of an unequal other list, and returns those hashes. */
-  private IntOpenHashSet find(
-      HashFilter sought, Int2IntOpenHashMap owners, Dictionary others, BitSet marks) {
-    IntOpenHashSet found = new IntOpenHashSet();
-    for (int list = 0; list < lists.size(); list++) {
-      int equal = others.find(lists, list);
-      for (int at = words.starts()[list]; at < words.starts()[list + 1]; at++) {
-        int hash = words.members()[at];
-        int owner = sought.mayHave(hash) ? owners.getOrDefault(hash, NO_LIST) : NO_LIST;
-        if (owner != NO_LIST && owner != equal) {
-          found.add(hash);
-          marks.set(list);
-        }
-      }
+  private boolean mayHave(int list, char lowBits) {
+    boolean found = false;
+    for (int at = words.starts()[list]; !found && at < words.starts()[list + 1]; at++) {
+      found = (char) words.members()[at] == lowBits;
     }
     return found;
+  }
+
+  /** The probes that pass a filter, by their hashes. */
+  private static final class Search {
+    /** A longer list is taken to have any second word. */
+    private static final int MOST_SCANNED = 512;
+
+    /** Links the probes with one hash. There are {@code count} from this one on. */
+    private record Probe(int list, char second, int count, @Nullable Probe next) {}
+
+    /** Stands for many probes whose lists are all marked. */
+    private static final Probe MARKED = new Probe(-1, '\0', 0, null);
+
+    final HashFilter sought;
+    private final Int2ObjectOpenHashMap<Probe> byHash = new Int2ObjectOpenHashMap<>();
+
+    Search(WordHashes parts, HashFilter filter) {
+      int[] starts = parts.probes.starts();
+      int[] hashes = parts.probes.members();
+      for (int list = 0; list < parts.lists.size(); list++) {
+        for (int at = starts[list]; at < starts[list + 1]; at++) {
+          if (filter.mayHave(hashes[at])) {
+            Probe next = byHash.get(hashes[at]);
+            byHash.put(
+                hashes[at],
+                new Probe(list, parts.seconds[at], next == null ? 1 : next.count + 1, next));
+          }
+        }
+      }
+      sought = new HashFilter(2 * byHash.size());
+      byHash.keySet().forEach(sought::add);
+    }
+
+    /**
+     * Marks the lists, but for {@code equal}, that one word of a whole list leaves. Tells whether
+     * there are any.
+     */
+    boolean mark(int hash, WordHashes wholes, int whole, int equal, BitSet marks) {
+      Probe first = byHash.get(hash);
+      if (first == null || first.count == 0) {
+        return first != null;
+      }
+      boolean areMany = first.count > RARE;
+      boolean isSure = areMany || wholes.words.count(whole) > MOST_SCANNED;
+      boolean any = false;
+      for (Probe probe = first; probe != null; probe = probe.next) {
+        if ((areMany || probe.list != equal) && (isSure || wholes.mayHave(whole, probe.second))) {
+          marks.set(probe.list);
+          any = true;
+        }
+      }
+      if (areMany) {
+        byHash.put(hash, MARKED);
+      }
+      return any;
+    }
   }
 
   long heapBytes() {
@@ -115,6 +152,7 @@ return twice;
 
     final IntArrayList words;
     final IntArrayList probes;
+    final CharArrayList seconds;
 
     /** At least how many lists have a hash, by its low bits. */
     byte[] counts = {0};
@@ -127,6 +165,7 @@ return twice;
       int expected = lists.start(lists.size()) / 10;
       words = new IntArrayList(expected);
       probes = new IntArrayList(expected);
+      seconds = new CharArrayList(expected);
     }
 
     void add(int list) {
@@ -142,9 +181,13 @@ return twice;
           tailEnd = to;
           ofTail = addTail(text, end, to);
         }
-        long best = Math.min(addWord(text, values.start(value), end), end < to ? ofTail : NO_WORD);
+        long head = addWord(text, values.start(value), end);
+        long tail = end < to ? ofTail : NO_WORD;
+        long best = Math.min(head, tail);
+        long second = Math.max(head, tail);
         if (best != NO_WORD) {
           probes.add((int) best);
+          seconds.add((char) (second == NO_WORD ? best : second));
         }
       }
     }
