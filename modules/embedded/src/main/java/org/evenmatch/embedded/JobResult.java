@@ -2,6 +2,7 @@ package org.evenmatch.embedded;
 
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -11,6 +12,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.evenmatch.catalogue.export.MergeFlow;
 import org.evenmatch.catalogue.export.MergedExport;
+import org.evenmatch.catalogue.publish.PublishFlow;
 import org.evenmatch.dataset.Batch;
 import org.evenmatch.dataset.NameRules;
 import org.evenmatch.dataset.Snapshot;
@@ -18,6 +20,10 @@ import org.evenmatch.dataset.override.Decision;
 import org.evenmatch.entity.EntityFlow;
 import org.evenmatch.entity.EntitySet;
 import org.evenmatch.entity.IncrementalEntityFlow;
+import org.evenmatch.evaluate.Evaluation;
+import org.evenmatch.evaluate.Evaluator;
+import org.evenmatch.evaluate.JobOutput;
+import org.evenmatch.evaluate.Labels;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSource;
 import org.evenmatch.format.output.OutputFormat;
@@ -159,6 +165,25 @@ public final class JobResult {
     return copy.build();
   }
 
+  /**
+   * Measures all pairs, and the entities at the threshold, as the command {@code evaluate} does.
+   */
+  public Evaluation evaluate(Path labels) throws IOException {
+    JobOutput output =
+        new JobOutput() {
+          @Override
+          public void forEachPair(double minScore, PairSink pairs) {
+            JobResult.this.forEachPair(minScore, pairs::accept);
+          }
+
+          @Override
+          public void forEachEntity(double minScore, BiConsumer<String, String> records) {
+            JobResult.this.forEachEntity(minScore, records);
+          }
+        };
+    return Evaluator.evaluate(output, new Labels(labels, List.of()), threshold(), true, null);
+  }
+
   /** Whether all records have their MARC originals, so that they can be merged as MARC. */
   public boolean hasOriginals() {
     return snapshot.batches().stream().allMatch(Batch::hasOriginals);
@@ -176,6 +201,11 @@ public final class JobResult {
     Flow flow =
         MergeFlow.ofJob(
             stored.spec().dataset(), entityDirectory(minScore), snapshot, prefer, format);
+    writeMerged(flow, format, out);
+  }
+
+  /** Runs a {@link MergeFlow} on this job's records. */
+  void writeMerged(Flow flow, OutputFormat format, OutputStream out) throws IOException {
     workspace.runBriefly(
         flow,
         snapshot,
@@ -201,6 +231,26 @@ public final class JobResult {
     for (int part = 0; part < set.parts().size(); part++) {
       set.readPart(workspace.files(), part, rows);
     }
+  }
+
+  boolean belongsTo(EngineResources engine) {
+    return workspace.equals(engine);
+  }
+
+  String id() {
+    return id;
+  }
+
+  Snapshot snapshot() {
+    return snapshot;
+  }
+
+  StoredResult stored() {
+    return stored;
+  }
+
+  PublishFlow publishFlow(long issue, PublishFlow.@Nullable Previous previous) {
+    return new PublishFlow(issue, stored.yaml(), snapshot, entityDirectory(threshold()), previous);
   }
 
   IncrementalFlow.Parent asParent() {
