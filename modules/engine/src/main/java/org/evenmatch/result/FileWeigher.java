@@ -10,8 +10,8 @@ import org.evenmatch.task.TaskContext;
 
 /**
  * Makes all that depends on a job's weights, prior and threshold anew for some result files. A file
- * stays as it is unless it has factored pages of other weights. Those count by score, so such a
- * file is written again, and no reader ever meets a page of other weights than its job's.
+ * stays as it is unless it has pages that count by the scores of other weights. Such a file is
+ * written again, and no reader ever meets a page of other weights than its job's.
  */
 public final class FileWeigher {
   /**
@@ -53,7 +53,7 @@ public final class FileWeigher {
     if (stale.pages()
         && file.sections().stream()
             .flatMap(section -> section.pages().stream())
-            .anyMatch(page -> page.codes().isFactored())) {
+            .anyMatch(page -> page.codes().countsByScore())) {
       rewrite(file);
     } else {
       keep(part, file);
@@ -89,7 +89,7 @@ public final class FileWeigher {
       out.copyMembers(section);
       for (ResultFile.Page page : section.pages()) {
         context.progress(0);
-        if (page.codes().isFactored()) {
+        if (page.codes().countsByScore()) {
           weigh(page, out);
         } else {
           copy(page, out);
@@ -102,19 +102,20 @@ public final class FileWeigher {
   }
 
   private void weigh(ResultFile.Page page, ResultWriter out) {
-    PageWeigher.Weighed weighed = weigher.weigh(page.codes(), page.maskedPlaces());
-    if (weighed != null) {
-      out.page(page.shape(), weighed.page());
-      unmasked.add(weighed.page().outcomes(), weighed.unmasked());
-      return;
-    }
+
     PageShape.Rectangle whole = (PageShape.Rectangle) page.shape();
-    PageWeigher.unfactor(
+    weigher.weigh(
         page.codes(),
-        (row, codes) -> {
+        page.maskedPlaces(),
+        (row, codes, counts) -> {
           PageShape band =
               new PageShape.Rectangle(whole.firstRow() + row, whole.firstColumn(), whole.columns());
-          copy(new ResultFile.Page(band, codes, page.members()), out);
+          if (counts == null) {
+            copy(new ResultFile.Page(band, codes, page.members()), out);
+          } else {
+            out.page(band, codes);
+            unmasked.add(codes.outcomes(), counts);
+          }
         });
   }
 

@@ -149,7 +149,7 @@ public record ResultFile(List<Section> sections) {
     /** Counts the pairs that are not masked. It decodes the page only if some may be. */
     void countInto(Histogram histogram) {
       int[] counts = codes.counts().clone();
-      if (codes.isFactored()) {
+      if (codes.countsByScore()) {
         maskedPlaces().subtractFrom(counts, codes);
       } else if (!members.masked().isEmpty()) {
         scanStored(_ -> true, members.masked(), (_, _, outcome) -> counts[outcome]--);

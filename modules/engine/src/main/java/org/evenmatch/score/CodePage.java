@@ -8,8 +8,8 @@ import org.jspecify.annotations.Nullable;
  * The outcomes of some places, counted and compressed.
  *
  * @param outcomes the distinct outcomes in the page, perhaps {@link Scorer#SKIPPED} among them. A
- *     {@link FactoredPage} has that first, and then rising {@link Outcomes#isScoreCode score
- *     codes}.
+ *     {@link FactoredPage} has that first, and then rising {@link Outcomes#isScoreCode score codes}
+ *     or outcomes.
  * @param counts how often each of them occurs, which is 0 if exceptions took all its places
  * @param packed for every place, an index into {@code outcomes}
  */
@@ -74,8 +74,10 @@ public record CodePage(long[] outcomes, int[] counts, byte[] packed, @Nullable K
     if (kept != null && kept.scan(wanted, visitor)) {
       return;
     }
-    if (isFactored()) {
+    if (countsByScore()) {
       new FactoredPage(this).scan(wanted, visitor);
+    } else if (isFactored()) {
+      new OutcomeIndexes(this).scan(wanted, visitor);
     } else {
       new PageReader(this, wanted, visitor).scan();
     }
@@ -88,7 +90,7 @@ public record CodePage(long[] outcomes, int[] counts, byte[] packed, @Nullable K
 
   /** It decodes a factored page, so keep it for all of the page's pairs. */
   public Levels levels() {
-    if (!isFactored()) {
+    if (!countsByScore()) {
       return (_, index) -> outcomes[index];
     }
     FactoredPage page = new FactoredPage(this);
@@ -99,18 +101,26 @@ public record CodePage(long[] outcomes, int[] counts, byte[] packed, @Nullable K
     return FactoredPage.is(packed);
   }
 
+  /** Whether it is factored, with counts that hold only for its job's weights. */
+  public boolean countsByScore() {
+    return isFactored() && outcomes.length > 1 && Outcomes.isScoreCode(outcomes[1]);
+  }
+
   /** Counts each outcome's places in the packed bytes. In a sound page, that gives the counts. */
   public int[] recount() {
+    if (countsByScore()) {
+      return new FactoredPage(this).count();
+    }
     return isFactored()
-        ? new FactoredPage(this).count()
+        ? new OutcomeIndexes(this).count()
         : new PageReader(this, new boolean[outcomes.length], (_, _, _) -> {}).count();
   }
 
-  /** A factored page begins with a 0, and has the steps between its scores as whole numbers. */
+  /** A factored page begins with a 0, which {@link FactoredCounts} follow. */
   public void writeTo(ByteWriter out) {
     if (isFactored()) {
       out.writeVar(0);
-      FactoredPage.writeCounts(this, out);
+      FactoredCounts.write(this, out);
     } else {
       out.writeVar(outcomes.length);
       for (int i = 0; i < outcomes.length; i++) {
@@ -124,7 +134,7 @@ public record CodePage(long[] outcomes, int[] counts, byte[] packed, @Nullable K
   public static CodePage readFrom(ByteReader in) {
     long[] outcomes = new long[in.readVarInt()];
     if (outcomes.length == 0) {
-      return FactoredPage.readFrom(in);
+      return FactoredCounts.readPage(in);
     }
     int[] counts = new int[outcomes.length];
     for (int i = 0; i < outcomes.length; i++) {

@@ -2,6 +2,7 @@ package org.evenmatch.score;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.evenmatch.base.ByteReader;
@@ -60,13 +61,8 @@ final class FactoredPage implements RowSums.Source {
     return packed.length > 0 && packed[0] == MARK;
   }
 
-  /** Makes a page of each test's lines, or null where it has none, and the pairs of each sum. */
-  static CodePage pack(
-      Shape shape,
-      Ladders ladders,
-      LineCode.@Nullable Writer[] tests,
-      int[] pairsOfSum,
-      KeptPlaces.Builder kept) {
+  /** A page's bytes, from each test's lines or null where it has none. */
+  static byte[] pack(Shape shape, Ladders ladders, LineCode.@Nullable Writer[] tests) {
     ByteWriter head = beginHead(shape, ladders);
     ByteWriter bits = new ByteWriter();
     head.writeVar(tests.length);
@@ -81,18 +77,45 @@ final class FactoredPage implements RowSums.Source {
     packed.writeByte(MARK);
     PageWriter.pack(head.array(), head.size(), packed);
     PageWriter.pack(bits.array(), bits.size(), packed);
-    return counted(shape, ladders, packed, pairsOfSum, kept);
+    return packed.toArray();
   }
 
-  /** The same lines under other ladders, by which they give so many pairs of each sum. */
-  CodePage repack(Ladders other, int[] pairsOfSum, KeptPlaces.Builder kept) {
+  /** The same lines under other ladders. */
+  byte[] repack(Ladders other) {
     ByteWriter head = beginHead(shape, other);
     head.write(restOfHead.array(), restOfHead.position(), restOfHead.end() - restOfHead.position());
     ByteWriter packed = new ByteWriter(head.size() + packedLines.length);
     packed.writeByte(MARK);
     PageWriter.pack(head.array(), head.size(), packed);
     packed.writeSized(packedLines, 0, packedLines.length);
-    return counted(shape, other, packed, pairsOfSum, kept);
+    return packed.toArray();
+  }
+
+  /** The same for the rows from {@code first} up to {@code end}. */
+  byte[] repack(Ladders other, int first, int end) {
+    if (end - first == shape.rows) {
+      return repack(other);
+    }
+    long[] nothing = new long[Lines.words(shape.columns)];
+    int[] listed = new int[shape.columns + SetBits.PADDING];
+    LineCode.Writer[] writers = new LineCode.Writer[lines.length];
+    for (int test = 0; test < lines.length; test++) {
+      writers[test] = new LineCode.Writer(end - first, shape.columns, nothing, listed);
+      IdentityHashMap<long[], Integer> numbers = new IdentityHashMap<>();
+      for (int row = first; row < end; row++) {
+        long[] line = line(test, row);
+        if (line != null) {
+          if (!numbers.containsKey(line)) {
+            numbers.put(line, writers[test].add(line, shape.firstColumn(row)));
+          }
+          writers[test].set(row - first, numbers.get(line));
+        }
+      }
+    }
+    return pack(
+        new Shape(end - first, shape.columns, shape.diagonal, shape.offset + first),
+        other,
+        writers);
   }
 
   private static ByteWriter beginHead(Shape shape, Ladders ladders) {
@@ -104,66 +127,12 @@ final class FactoredPage implements RowSums.Source {
     return head;
   }
 
-  private static CodePage counted(
-      Shape shape, Ladders ladders, ByteWriter packed, int[] pairsOfSum, KeptPlaces.Builder kept) {
-    int[] sums = IntStream.range(0, pairsOfSum.length).filter(s -> pairsOfSum[s] > 0).toArray();
-    long[] outcomes = new long[sums.length + 1];
-    int[] counts = new int[outcomes.length];
-    outcomes[0] = Scorer.SKIPPED;
-    counts[0] = shape.rows * shape.columns;
-    long lowest = ladders.prior() + ladders.lowest();
-    for (int i = 0; i < sums.length; i++) {
-      outcomes[i + 1] = Outcomes.ofScore(Math.scalb((double) (lowest + sums[i]), -ladders.scale()));
-      counts[i + 1] = pairsOfSum[sums[i]];
-      counts[0] -= counts[i + 1];
-    }
-    return new CodePage(outcomes, counts, packed.toArray(), kept.build(pairsOfSum, packed.size()));
-  }
-
-  /** Writes a page's scores and counts, but not its packed bytes. */
-  static void writeCounts(CodePage page, ByteWriter out) {
-    long[] codes = page.outcomes();
-    long all = 0;
-    for (int i = 1; i < codes.length; i++) {
-      all |= finest(codes[i]);
-    }
-    int step = Math.min(Ladders.MOST_SCALE, Long.numberOfTrailingZeros(all));
-    out.writeVar(codes.length);
-    out.writeVar(step);
-    out.writeVar(page.counts()[0]);
-    for (int i = 1; i < codes.length; i++) {
-      Ladders.writeSigned((finest(codes[i]) - (i == 1 ? 0 : finest(codes[i - 1]))) >> step, out);
-      out.writeVar(page.counts()[i]);
-    }
-  }
-
-  /** Reads what {@link #writeCounts} wrote, and then the packed bytes. */
-  static CodePage readFrom(ByteReader in) {
-    long[] codes = new long[in.readVarInt()];
-    int[] counts = new int[codes.length];
-    int step = in.readVarInt();
-    codes[0] = Scorer.SKIPPED;
-    counts[0] = in.readVarInt();
-    long score = 0;
-    for (int i = 1; i < codes.length; i++) {
-      score += Ladders.readSigned(in) << step;
-      codes[i] = Outcomes.ofScore(Math.scalb((double) score, -Ladders.MOST_SCALE));
-      counts[i] = in.readVarInt();
-    }
-    return new CodePage(codes, counts, in.readSized());
-  }
-
-  /** A score as a whole number, on the finest scale. */
-  private static long finest(long code) {
-    return (long) Math.scalb(Outcomes.scoreOf(code), Ladders.MOST_SCALE);
-  }
-
   @Override
   public long @Nullable [] line(int test, int row) {
     return lines[test].length == 0 ? null : lines[test][row];
   }
 
-  private long @Nullable [] skipped(int row) {
+  long @Nullable [] skipped(int row) {
     return line(lines.length - 1, row);
   }
 
@@ -194,15 +163,8 @@ final class FactoredPage implements RowSums.Source {
     return line != null && (line[column >> 6] & 1L << column) != 0;
   }
 
-  /** For each sum, the index of its outcome. One that the page does not list counts as skipped. */
   int[] indexOfSum() {
-    int[] indexes = new int[ladders.sums()];
-    long lowest = ladders.prior() + ladders.lowest();
-    for (int index = 1; index < outcomes.length; index++) {
-      double whole = Math.scalb(Outcomes.scoreOf(outcomes[index]), ladders.scale());
-      indexes[(int) ((long) whole - lowest)] = index;
-    }
-    return indexes;
+    return ladders.indexOfSum(outcomes);
   }
 
   int[] count() {

@@ -4,20 +4,24 @@ import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.evenmatch.base.Waits;
+import org.evenmatch.job.ScoreModel;
 import org.evenmatch.record.Column;
 import org.evenmatch.score.lanes.Lines;
+import org.evenmatch.score.measure.Measures;
 import org.evenmatch.score.measure.Tests;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Makes {@link FactoredPage}s, for models in which most pairs have an outcome of their own. It adds
- * up and counts every pair's score, and stores the lines that it needed for that.
+ * Makes {@link FactoredPage}s, for models in which most pairs have an outcome of their own. It
+ * counts every pair, and stores the lines that it needed for that.
  */
 final class FactoredTiler implements Tiler<Tests.Strip> {
   /** The nanoseconds that counting takes a pair, and that each comparison adds. */
   private static final double PAIR_COST = 0.5;
 
   private static final double COMPARISON_COST = 0.04;
+
+  /** What counting by outcome adds. */
+  private static final double OUTCOME_COST = 4;
 
   /** What each byte of a row adds to a pair, for indexes and look-ups in strips of usual size. */
   private static final double BYTE_COST = 0.002;
@@ -29,21 +33,24 @@ final class FactoredTiler implements Tiler<Tests.Strip> {
   private static final long MOST_LINE_BYTES = 16 << 20;
 
   private final Tests tests;
-  private final Ladders ladders;
+  private final PageCounter counter;
   private final long lineBytes;
-  private @Nullable SumCounts counts;
-  private int leastKept;
+  private double keptScore = Double.POSITIVE_INFINITY;
 
-  FactoredTiler(Tests tests, Ladders ladders, long memory) {
-    this.tests = tests;
-    this.ladders = ladders;
-    lineBytes = Math.min(MOST_LINE_BYTES, memory / 16);
-    leastKept = ladders.sums();
+  FactoredTiler(ScoreModel model, Measures measures, long memory) {
+    tests = new Tests(model, measures, memory / 8);
+    lineBytes = pageBytes(memory);
+    counter = PageCounter.of(model, tests.ofComparisons(), lineBytes);
+  }
+
+  /** What a page's lines may take, and its counts again. */
+  static long pageBytes(long memory) {
+    return Math.min(MOST_LINE_BYTES, memory / 16);
   }
 
   @Override
   public void keepFrom(double score) {
-    leastKept = ladders.leastSum(score);
+    keptScore = score;
   }
 
   @Override
@@ -61,32 +68,25 @@ final class FactoredTiler implements Tiler<Tests.Strip> {
   @Override
   public void score(
       Tests.Strip left, int rows, Tests.Strip right, int columns, SkippedPairs skips, Pages pages) {
-    SumCounts sums = counts == null ? new SumCounts(ladders.sums()) : counts;
-    // A tile that fails leaves no counts to the next.
-    counts = null;
+
     StoredLines lines =
         new StoredLines(tests.between(left, right), tests.size(), rows, columns, skips);
-    RowSums row = new RowSums(ladders, lines, columns);
+
     long mostLines = lineBytes / (20 + 8L * Lines.words(columns));
     for (int first = 0, end = 0; first < rows; first = end) {
       lines.beginPage(first);
-      KeptPlaces.Builder kept = new KeptPlaces.Builder(leastKept, columns, lineBytes / 4);
+      counter.begin(lines, columns, keptScore);
       do {
         Waits.checkInterrupt();
-        int pairs = row.add(end, lines.firstColumn(end), lines.skipped(end));
-        if (pairs > 0) {
-          sums.add(row, pairs);
-          kept.add(row, (end - first) * columns);
-        }
-      } while (++end < rows && lines.count() < mostLines);
+        counter.add(end, lines.firstColumn(end), lines.skipped(end));
+      } while (++end < rows && lines.count() < mostLines && !counter.isFull());
       FactoredPage.Shape shape =
           new FactoredPage.Shape(end - first, columns, skips.isDiagonal(), first);
       pages.accept(
           first,
           end - first,
-          FactoredPage.pack(shape, ladders, lines.writers(), sums.drain(), kept));
+          counter.finish(FactoredPage.pack(shape, counter.ladders(), lines.writers())));
     }
-    counts = sums;
   }
 
   @Override
@@ -123,7 +123,8 @@ final class FactoredTiler implements Tiler<Tests.Strip> {
 
   @Override
   public double cost(Column[] fields, int firstRow, int rows) {
-    double cost = PAIR_COST + COMPARISON_COST * ladders.tests().length;
+    double cost = PAIR_COST + COMPARISON_COST * tests.ofComparisons().length;
+    cost += counter instanceof OutcomeCounter ? OUTCOME_COST : 0;
     if (rows > 0) {
       long rowBytes =
           1 + Arrays.stream(fields).mapToLong(Column::byteSize).sum() / fields[0].rows();

@@ -16,7 +16,7 @@ final class FastScorer implements Scorer {
   /** The most rows of a strip; a power of two. */
   static final int STRIP = Tests.MOST_ROWS;
 
-  /** A model with more possible outcomes than this gets factored pages, if its weights allow. */
+  /** A model with more possible outcomes than this gets factored pages. */
   static final long FEW_OUTCOMES = 1 << 16;
 
   /** Strips have a multiple of this many rows. */
@@ -50,16 +50,11 @@ final class FastScorer implements Scorer {
     this.model = model;
     pairBytes = Math.clamp(LEAST_PAIR_BYTES, memory / 8, memory / 2);
     Measures measures = new Measures(memory / 8);
-    Tiler<?> factored =
-        new Outcomes(model).count() > fewOutcomes ? factored(model, measures, memory) : null;
-    tiler =
-        (Tiler<Object>) (factored != null ? factored : new LayeredTiler(model, measures, memory));
-  }
-
-  private static @Nullable Tiler<?> factored(ScoreModel model, Measures measures, long memory) {
-    Tests tests = new Tests(model, measures, memory / 8);
-    Ladders ladders = Ladders.of(model, tests.ofComparisons());
-    return ladders == null ? null : new FactoredTiler(tests, ladders, memory);
+    Tiler<?> chosen =
+        new Outcomes(model).count() > fewOutcomes
+            ? new FactoredTiler(model, measures, memory)
+            : new LayeredTiler(model, measures, memory);
+    tiler = (Tiler<Object>) chosen;
   }
 
   @Override

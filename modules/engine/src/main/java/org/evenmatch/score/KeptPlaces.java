@@ -1,8 +1,6 @@
 package org.evenmatch.score;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.shorts.ShortArrayList;
-import org.evenmatch.score.lanes.Lines;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,27 +9,27 @@ import org.jspecify.annotations.Nullable;
  */
 public final class KeptPlaces {
   /** The bytes of a place. */
-  private static final int BYTES = Integer.BYTES + Short.BYTES;
+  private static final int BYTES = 2 * Integer.BYTES;
 
   /** Kept places take at most so many times the bytes of their page. */
-  private static final int MOST_GROWTH = 2;
+  private static final int MOST_GROWTH = 3;
 
-  /** All places of the outcomes from this index on are kept. */
-  private final int firstIndex;
+  /** For each of the page's outcomes, whether all its places are kept. */
+  private final boolean[] isKept;
 
   private final int[] places;
-  private final short[] indexes;
+  private final int[] indexes;
 
-  private KeptPlaces(int firstIndex, int[] places, short[] indexes) {
-    this.firstIndex = firstIndex;
+  private KeptPlaces(boolean[] isKept, int[] places, int[] indexes) {
+    this.isKept = isKept;
     this.places = places;
     this.indexes = indexes;
   }
 
   /** Scans the kept places, unless others are wanted too. Tells whether it did. */
   boolean scan(boolean[] wanted, CodePage.RunVisitor visitor) {
-    for (int index = 0; index < firstIndex; index++) {
-      if (wanted[index]) {
+    for (int index = 0; index < isKept.length; index++) {
+      if (wanted[index] && !isKept[index]) {
         return false;
       }
     }
@@ -43,53 +41,40 @@ public final class KeptPlaces {
     return true;
   }
 
-  /** Collects one page's places with at least some sum, and gives up when they are too many. */
+  /** Collects one page's places, and gives up when they are too many. */
   static final class Builder {
-    private final int leastSum;
     private final long mostPlaces;
     private final IntArrayList places = new IntArrayList();
-    private final ShortArrayList sums = new ShortArrayList();
-    private final long[] found;
+    private final IntArrayList labels = new IntArrayList();
 
-    Builder(int leastSum, int columns, long mostBytes) {
-      this.leastSum = leastSum;
+    Builder(long mostBytes) {
       mostPlaces = mostBytes / BYTES;
-      found = new long[Lines.words(columns)];
     }
 
-    /** Takes the row that was added up last, which must have pairs. */
-    void add(RowSums row, int firstPlace) {
-      if (leastSum > row.ceiling || places.size() > mostPlaces) {
-        return;
-      }
-      row.select(leastSum, Short.MAX_VALUE, found);
-      for (int word = row.firstWord; word < row.endWord; word++) {
-        for (long rest = found[word]; rest != 0; rest &= rest - 1) {
-          int column = RowBits.column(word, rest);
-          places.add(firstPlace + column);
-          sums.add(row.sums[Lines.placeOfSum(column)]);
-        }
-      }
+    boolean hasRoom() {
+      return places.size() <= mostPlaces;
     }
 
-    /** The page lists {@link Scorer#SKIPPED}, and then each sum that has pairs. */
-    @Nullable KeptPlaces build(int[] pairsOfSum, int pageBytes) {
+    /** The label stands for the place's outcome, which has no index yet. */
+    void add(int place, int label) {
+      places.add(place);
+      labels.add(label);
+    }
+
+    void clear() {
+      places.clear();
+      labels.clear();
+    }
+
+    @Nullable KeptPlaces build(int[] indexOfLabel, boolean[] isKept, int pageBytes) {
       if (places.size() > Math.min(mostPlaces, (long) MOST_GROWTH * pageBytes / BYTES)) {
         return null;
       }
-      short[] indexOfSum = new short[pairsOfSum.length];
-      int firstIndex = 1;
-      for (int sum = 0, next = 1; sum < pairsOfSum.length; sum++) {
-        if (pairsOfSum[sum] > 0) {
-          indexOfSum[sum] = (short) next++;
-          firstIndex = sum < leastSum ? next : firstIndex;
-        }
-      }
-      short[] indexes = sums.toShortArray();
+      int[] indexes = labels.toIntArray();
       for (int i = 0; i < indexes.length; i++) {
-        indexes[i] = indexOfSum[indexes[i]];
+        indexes[i] = indexOfLabel[indexes[i]];
       }
-      return new KeptPlaces(firstIndex, places.toIntArray(), indexes);
+      return new KeptPlaces(isKept, places.toIntArray(), indexes);
     }
   }
 }

@@ -76,6 +76,17 @@ record Ladders(int[][] tests, int[][] weights, long prior, int scale) {
     return (int) Math.clamp(Math.ceil(Math.scalb(score, scale)) - prior - lowest(), 0, sums());
   }
 
+  /** For each sum, the index of its code in a page. One that the page lacks counts as skipped. */
+  int[] indexOfSum(long[] scoreCodes) {
+    int[] indexes = new int[sums()];
+    long lowest = prior + lowest();
+    for (int index = 1; index < scoreCodes.length; index++) {
+      double whole = Math.scalb(Outcomes.scoreOf(scoreCodes[index]), scale);
+      indexes[(int) ((long) whole - lowest)] = index;
+    }
+    return indexes;
+  }
+
   void writeTo(ByteWriter out) {
     out.writeVar(scale);
     writeSigned(prior, out);

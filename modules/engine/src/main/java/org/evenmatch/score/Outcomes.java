@@ -86,8 +86,10 @@ public final class Outcomes {
       return scoreOf(outcome);
     }
     double score = prior;
-    for (int c = 0; c < units.length; c++) {
-      score += weight(outcome, c);
+    long rest = outcome;
+    for (double[] own : weights) {
+      score += own[(int) (rest % own.length)];
+      rest /= own.length;
     }
     return score;
   }

@@ -30,17 +30,27 @@ public final class RowBits {
   private RowBits(int columns, int planes, int[] planeOfOutcome, Visitor visitor) {
     this.columns = columns;
     this.visitor = visitor;
-    startOfOutcome =
-        Arrays.stream(planeOfOutcome).map(p -> (p == NONE ? planes : p) * words(columns)).toArray();
+    startOfOutcome = starts(columns, planes, planeOfOutcome);
     reference = new long[(planes + 1) * words(columns)];
     bits = new long[reference.length];
+  }
+
+  /** Where each outcome's plane starts. Those without one share a last plane. */
+  static int[] starts(int columns, int planes, int[] planeOfOutcome) {
+    return Arrays.stream(planeOfOutcome)
+        .map(p -> (p == NONE ? planes : p) * words(columns))
+        .toArray();
   }
 
   /** The visitor may change the bits, which are reused for the next row. */
   public static void scan(
       CodePage page, int columns, int planes, int[] planeOfOutcome, Visitor visitor) {
-    if (page.isFactored()) {
+    if (page.countsByScore()) {
       new FactoredPage(page).scanPlanes(planes, planeOfOutcome, visitor);
+      return;
+    }
+    if (page.isFactored()) {
+      new OutcomeIndexes(page).scanPlanes(planes, planeOfOutcome, visitor);
       return;
     }
     RowBits rows = new RowBits(columns, planes, planeOfOutcome, visitor);

@@ -97,6 +97,11 @@ final class RowSums {
     return pairs;
   }
 
+  /** Whether all pairs of the last row have the sum {@link #base}. */
+  boolean isEven() {
+    return setCount == 0;
+  }
+
   /** Finds the pairs of the last row whose sums lie from {@code least} to {@code most}. */
   void select(int least, int most, long[] found) {
     Lines.between(sums, least, most, paired, firstWord, found);

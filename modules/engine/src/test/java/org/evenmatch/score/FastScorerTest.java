@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Random;
 import java.util.function.BiPredicate;
@@ -124,7 +125,7 @@ class FastScorerTest {
   }
 
   @Test
-  void onlyWeightsThatAddUpExactlyAreFactored() {
+  void onlyWeightsThatAddUpExactlyAreCountedByScore() {
     Column[] fields = {Column.of(List.of(List.of("a"), List.of("a")))};
     for (double weight : new double[] {3, -0.125, 30_000, 0.1, 40_000, 1e300}) {
       Comparison.Level level = new Comparison.Level(new Condition.Exact(), weight);
@@ -134,7 +135,8 @@ class FastScorerTest {
       List<CodePage> pages = new ArrayList<>();
       scorer.scoreTile(rows, rows, null, (_, _, _, _, page) -> pages.add(page));
       assertThat(new Outcomes(model).maxScore(pages.getFirst())).isEqualTo(-7 + weight);
-      assertThat(pages.getFirst().isFactored()).isEqualTo(weight != 0.1 && weight <= 30_000);
+      assertThat(pages.getFirst().isFactored()).isTrue();
+      assertThat(pages.getFirst().countsByScore()).isEqualTo(weight != 0.1 && weight <= 30_000);
     }
   }
 
@@ -161,6 +163,33 @@ class FastScorerTest {
               .toList();
       check(model, new Column[] {Column.of(rows)}, seed);
     }
+  }
+
+  @Test
+  void aPageWithTooManyOutcomesIsWeighedInBands() {
+    RandomBlocks blocks = new RandomBlocks(2);
+    ScoreModel model = blocks.model(6);
+    ScoreModel inexact = new ScoreModel(0.1, model.comparisons());
+    Scorer scorer = new FastScorer(model, 1 << 28, 0);
+    Scorer.Rows rows = scorer.prepare(blocks.rows(model, 90, 8));
+    List<CodePage> pages = new ArrayList<>();
+    scorer.scoreTile(
+        rows,
+        rows,
+        exclusions((r, c) -> (r + c) % 7 == 0, 90),
+        (_, _, _, _, page) -> pages.add(page));
+    List<long[]> bands = new ArrayList<>();
+
+    new PageWeigher(inexact, KEPT, 1 << 16)
+        .weigh(
+            pages.getFirst(),
+            new MaskedPlaces(new BitSet(), new BitSet(), 90),
+            (_, band, _) -> bands.add(read(new Outcomes(inexact), band, 90)));
+
+    assertThat(pages.getFirst().countsByScore()).isTrue();
+    assertThat(bands).hasSizeGreaterThan(3);
+    assertThat(bands.stream().flatMapToLong(LongStream::of).toArray())
+        .isEqualTo(read(new Outcomes(model), pages.getFirst(), 90));
   }
 
   @Test
@@ -290,6 +319,10 @@ class FastScorerTest {
     }
     for (long fewOutcomes : new long[] {0, Long.MAX_VALUE}) {
       checkTiles(model, () -> new FastScorer(model, memory, fewOutcomes), fields, expected, seed);
+    }
+    if (size <= 300) {
+      ScoreModel inexact = new ScoreModel(model.prior() + 0.1, model.comparisons());
+      checkTiles(inexact, () -> new FastScorer(inexact, memory, 0), fields, expected, seed);
     }
   }
 
