@@ -11,9 +11,15 @@ import org.evenmatch.score.Scorer;
 import org.evenmatch.task.TaskContext;
 import org.evenmatch.task.Work;
 
-/** Scores adjacent tiles of one heavy block. A worker fetches and prepares a sub-block once. */
+/**
+ * Scores adjacent tiles of one heavy block. A worker's cache keeps prepared sub-blocks between
+ * tasks. A small node's cache may have no room at all, so the task holds some too.
+ */
 public record TileWork(SubBlockFiles subBlocks, List<Planner.Tile> tiles)
     implements Work<MatchSummary> {
+  /** The share of a task's memory for the sub-blocks that it will need again. */
+  private static final double HELD_SHARE = 0.42;
+
   /** Renumbers a task's tiles to the few sub-blocks that it needs. */
   static TileWork of(List<Planner.Tile> tiles, List<SubBlock> all) {
     int[] used = usedSubBlocks(tiles);
@@ -41,13 +47,18 @@ public record TileWork(SubBlockFiles subBlocks, List<Planner.Tile> tiles)
   public MatchSummary run(TaskContext context) {
     TileScorer tileScorer = TileScorer.into(context.sink(), context);
     Scorer scorer = tileScorer.scorer();
+    // Tiles come column by column, and a result lists the ids of a page's rows only once.
+    HeldValues<TileScorer.Side> sides =
+        new HeldValues<>(
+            tiles.stream()
+                .flatMapToInt(tile -> IntStream.of(tile.column(), tile.row()).distinct())
+                .toArray(),
+            (long) (HELD_SHARE * context.memory()),
+            subBlock -> side(context, scorer, subBlock),
+            TileScorer.Side::heapBytes);
     for (Planner.Tile tile : tiles) {
-      // Tiles come column by column, and a result lists the ids of a page's rows only once.
-      TileScorer.Side rows = side(context, scorer, tile.column());
-      long scored =
-          tile.row() == tile.column()
-              ? tileScorer.within(rows)
-              : tileScorer.between(rows, side(context, scorer, tile.row()));
+      TileScorer.Side rows = sides.next();
+      long scored = tileScorer.between(rows, tile.row() == tile.column() ? rows : sides.next());
       CoverageCheck.requireEqual("pairs of a tile", tile.pairs(), scored);
     }
     return new MatchSummary(tileScorer.result().finish(), BlockTotals.ZERO, 0, new byte[0]);

@@ -73,6 +73,11 @@ public record Granularity(
     return Math.min(pairs, taskNanos / cost);
   }
 
+  /** The same for a task whose start is dear. */
+  double pairsOfLongTask(double cost) {
+    return Math.min((double) BRIEF_GROWTH * taskPairs, 2 * LONGEST_TASK_NANOS / cost);
+  }
+
   /**
    * For blocks of these weights: where cutting by bytes would give too many tiles, sub-blocks grow
    * as far as a task's memory allows.

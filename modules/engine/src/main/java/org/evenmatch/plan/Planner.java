@@ -28,6 +28,9 @@ public final class Planner {
 
   private static final int LEAST_BAND = 3;
 
+  /** Where fewer sub-blocks fit, each task is likely to prepare its band anew. */
+  private static final int SMALL_BAND = 8;
+
   /**
    * A heavy block.
    *
@@ -257,12 +260,17 @@ public final class Planner {
 
     /** Gives a worker a patch of tiles, cut into tasks. */
     private void give(int block, List<Tile> tiles, int worker) {
-      // A node's cache holds about seven sub-blocks of the most bytes, which are stored in a tenth.
+      // A task holds about six times the most bytes of a sub-block, which is stored in a twelfth.
       long cached = granularity.subBlockBytes() / (1 + 2 * blocks.get(block).storedBytes());
       List<Tile> patch =
           Patches.inBands(tiles, Math.clamp(cached - 1, LEAST_BAND, Integer.MAX_VALUE));
       double cost = blocks.get(block).cost();
-      double limit = Math.max(granularity.pairsOfTask(cost), leastNanos / cost);
+      double limit =
+          Math.max(
+              cached < SMALL_BAND
+                  ? granularity.pairsOfLongTask(cost)
+                  : granularity.pairsOfTask(cost),
+              leastNanos / cost);
       int from = 0;
       long taken = 0;
       for (int to = 1; to <= patch.size(); to++) {
