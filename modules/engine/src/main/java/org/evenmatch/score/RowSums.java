@@ -125,6 +125,7 @@ final class RowSums {
     return pairs - (int) Lines.countAndDistance(open, nothing, firstWord);
   }
 
+  @SuppressWarnings("ReferenceEquality")
   private void compare(int comparison, int row, boolean pairsAll) {
     int[] tests = ladders.tests()[comparison];
     long[] present = source.line(tests[0], row);
@@ -133,22 +134,22 @@ final class RowSums {
     }
     int[] ownWeights = ladders.weights()[comparison];
     int first = setCount;
-    long[] rest = paired;
+    long[] undecided = paired;
     int left = Integer.MAX_VALUE;
     if (present != everywhere[comparison]) {
-      long spreads = Lines.split(rest, present, open, sets[first], firstWord);
+      long spreads = Lines.split(undecided, present, open, sets[first], firstWord);
       addSet((int) (spreads >>> Integer.SIZE), 0);
       left = (int) spreads;
-      rest = open;
+      undecided = open;
       everywhere[comparison] = pairsAll && setCount == first ? present : null;
     }
     for (int level = 1; level < tests.length && left > 0; level++) {
       long[] line = source.line(tests[level], row);
       if (line != null) {
-        long spreads = Lines.split(rest, line, sets[setCount], open, firstWord);
+        long spreads = Lines.split(undecided, line, sets[setCount], open, firstWord);
         addSet((int) spreads, ownWeights[level - 1]);
         left = (int) (spreads >>> Integer.SIZE);
-        rest = open;
+        undecided = open;
       }
     }
     if (setCount == first) {
@@ -157,7 +158,7 @@ final class RowSums {
       return;
     }
     open = sets[setCount];
-    sets[setCount] = rest;
+    sets[setCount] = undecided;
     addSet(left, ownWeights[tests.length - 1]);
     dropUsual(first);
   }

@@ -39,6 +39,7 @@ import org.evenmatch.result.MaskedFile;
 import org.evenmatch.result.PairScan;
 import org.evenmatch.runtime.LocalFlows;
 import org.evenmatch.score.Outcomes;
+import org.evenmatch.score.RandomLists;
 import org.evenmatch.score.ReferenceScorer;
 import org.evenmatch.task.Flow;
 import org.evenmatch.task.FlowContext;
@@ -52,7 +53,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 class ChangeRoundTest {
   private static final int SEEDS = Integer.getInteger("rounds.seeds", 24);
   private static final int NIGHTS = 5;
-  private static final List<String> FIELDS = List.of("work", "tags", "title", "note");
+  private static final List<String> FIELDS = List.of("work", "tags", "title", "note", "parts");
 
   private final MemoryFiles files = new MemoryFiles();
   @TempDir Path scratch;
@@ -163,7 +164,8 @@ class ChangeRoundTest {
     LARGE(9, true, 0),
     WIDE_AND_LARGE(300, true, 0),
     SOME_DOZEN_KEYS(60, false, 0),
-    FACTORED(4, false, 9);
+    FACTORED(4, false, 9),
+    PACKED(4, false, 9);
 
     final int mostTags;
     final boolean longNotes;
@@ -222,6 +224,9 @@ class ChangeRoundTest {
                   .mapToObj(
                       "  - {field: title%d, levels: [{levenshtein: 1, weight: 0.5}]}\n"::formatted)
                   .collect(Collectors.joining())
+              + (shape == Shape.PACKED
+                  ? "  - {field: parts, levels: [{token_overlap: 1, weight: 0.3}]}\n"
+                  : "")
               + IntStream.range(0, shape.moreComparisons)
                   .mapToObj("title%d: {from: title}"::formatted)
                   .collect(Collectors.joining(", ", "fields: {", "}"));
@@ -396,6 +401,8 @@ class ChangeRoundTest {
           "title",
           random.nextInt(9) == 0 ? List.of() : List.of(Integer.toString(random.nextInt(700), 3)));
       fields.put("note", shape.longNotes ? RandomCatalog.note(random) : List.of());
+      fields.put(
+          "parts", shape == Shape.PACKED ? RandomLists.readings(random.nextInt(90)) : List.of());
       return new Version(fields);
     }
 

@@ -36,6 +36,7 @@ import org.evenmatch.result.PairScan;
 import org.evenmatch.result.RecordIndex;
 import org.evenmatch.runtime.LocalFlows;
 import org.evenmatch.score.Outcomes;
+import org.evenmatch.score.RandomLists;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -264,6 +265,31 @@ class MatchFlowTest {
     assertThat(found.bytesToMove()).isLessThan(2400 * 80 * 70);
     assertThat(found.pairs()).isEqualTo(1200);
     assertThat(found.pairsAtMost()).isEqualTo(1200 * 80);
+  }
+
+  @Test
+  void slicesOfPackedListsShareSubBlocks() {
+    int size = 400;
+    Snapshot snapshot =
+        snapshot(
+            Map.of(
+                "key",
+                Column.of(Collections.nCopies(size, List.of("k"))),
+                "parts",
+                Column.of(IntStream.range(0, size).mapToObj(RandomLists::readings).toList())));
+    String job =
+        "{dataset: d, blocking: [[key]], compare: [%s{field: parts, levels: [{token_overlap: 1, weight: 1}]}]}"
+            .formatted("{field: key, levels: [{exact: true, weight: 0}]}, ".repeat(11));
+    Object result =
+        new LocalFlows(1, 400_000, files).run(new MatchFlow(job, snapshot)).commit().result();
+    Manifest manifest = Manifest.read(files, ((MatchResult) result).manifest(), JobFile.parse(job));
+
+    assertThat(read(job, manifest.sources(), 1, List.of())).hasSize(size / 2).contains("6 7 1.0");
+    for (String id : List.of("0", "201", "399")) {
+      assertThat(read(job, indexed(job, snapshot, manifest, id), 0, List.of(id))).hasSize(size - 1);
+    }
+    // Their text alone would fill nine.
+assertThat(manifest.index().splits().getFirst().runs().getFirst().slices()).hasSizeBetween(2, 5);
   }
 
   @Test

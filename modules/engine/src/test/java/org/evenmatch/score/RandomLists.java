@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.evenmatch.record.Column;
 
 /** Makes long lists of values that differ little, with equal, short and missing ones among them. */
@@ -22,6 +23,12 @@ public final class RandomLists {
               : list(random, isShort ? random.nextInt(3) : random.nextInt(8, 40), 4 << seed % 7));
     }
     return Column.of(rows);
+  }
+
+  /** Two such lists have a value within one of the other if their numbers' halves are equal. */
+  public static List<String> readings(int number) {
+    String tail = " " + "word".repeat(15) + (number % 2 == 0 ? "" : " more");
+    return IntStream.range(0, 8).mapToObj(kind -> kind + "." + number / 2 + tail).toList();
   }
 
   private static List<String> list(SplittableRandom random, int length, int numbers) {

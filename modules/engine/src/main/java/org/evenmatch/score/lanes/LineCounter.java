@@ -7,6 +7,7 @@ import static org.evenmatch.score.lanes.Lines.STEP;
 import jdk.incubator.vector.LongVector;
 
 /** Counts for each column how many {@link Lines} have its bit, with a line for each digit. */
+@SuppressWarnings("ReferenceEquality") // One array stands for no line.
 public final class LineCounter {
   /** The binary digits of a count. */
   public static final int DIGITS = 7;

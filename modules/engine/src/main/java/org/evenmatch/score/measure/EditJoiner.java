@@ -374,13 +374,11 @@ final class EditJoiner implements Joiner<Spellings> {
     final HitLines[] lines;
     private final PlacedValues left;
     private final PlacedValues right;
-    private final boolean itself;
 
-    @SuppressWarnings("ReferenceEquality")
     Hits(PlacedValues left, PlacedValues right) {
       this.left = left;
       this.right = right;
-      itself = left.field() == right.field();
+
       lines = HitLines.of(limits.length, left.field(), right.field());
     }
 

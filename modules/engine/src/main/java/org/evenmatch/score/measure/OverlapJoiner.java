@@ -206,6 +206,7 @@ final class OverlapJoiner implements Joiner<OverlapJoiner.Index> {
     }
 
     @Override
+    @SuppressWarnings("ReferenceEquality")
     public long @Nullable [] of(int value) {
       if (leftField.rowCount(value) == 1) {
         return count(value) ? rows : null;

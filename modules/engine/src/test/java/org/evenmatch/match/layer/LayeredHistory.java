@@ -49,7 +49,7 @@ public final class LayeredHistory {
     NARROW,
     /** Factored pages, counted by score. */
     WHOLE_WEIGHTS,
-    /** No factored pages, and bins if there are pairs enough. */
+    /** Factored pages, counted by outcome, and bins if there are pairs enough. */
     ANY_WEIGHTS
   }
 
