@@ -11,6 +11,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.DoubleStream;
@@ -97,10 +98,16 @@ public final class LayeredHistory {
 
   /** Adds, changes or deletes up to so many records. */
   public void night(int changes) {
-    night(changes, 0.25);
+    night(changes, 0.25, _ -> {});
   }
 
-  private void night(int changes, double deleted) {
+  /** A night whose mask is made from spoiled copies of the versions that went. */
+  void spoiledNight(int changes, Consumer<SortedMap<String, Map<String, List<String>>>> spoil) {
+    night(changes, 0.25, spoil);
+  }
+
+  private void night(
+      int changes, double deleted, Consumer<SortedMap<String, Map<String, List<String>>>> spoil) {
     SortedMap<String, Map<String, List<String>>> went = new TreeMap<>();
     SortedMap<String, Map<String, List<String>>> came = new TreeMap<>();
     for (int number : random.ints(changes, 0, size * 5 / 4).distinct().toArray()) {
@@ -117,6 +124,7 @@ public final class LayeredHistory {
     snapshot = store(live);
     full = runInFull();
     Manifest layer = came.isEmpty() ? null : cutOut(full(), came.keySet());
+    spoil.accept(went);
     Snapshot old = store(went);
     layered =
         inFlow(
@@ -125,8 +133,17 @@ public final class LayeredHistory {
                     .finish(layer, gone));
   }
 
+  /** Adds a member of the giant that is not among some records. */
+  void addUnchangedRecord(Map<String, Map<String, List<String>>> went) {
+    live.entrySet().stream()
+        .filter(record -> !went.containsKey(record.getKey()))
+        .filter(record -> record.getValue().get("key").contains("k0"))
+        .limit(1)
+        .forEach(record -> went.put(record.getKey(), record.getValue()));
+  }
+
   void deleteHalf() {
-    night(size, 1);
+    night(size, 1, _ -> {});
   }
 
   private Manifest inFlow(Function<FlowContext, Manifest> stages) {
