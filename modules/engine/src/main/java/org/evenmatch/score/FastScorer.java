@@ -81,7 +81,9 @@ final class FastScorer implements Scorer {
       int rows = Math.min(most, size - first);
       Tiler.Indexed<?> indexed = tiler.index(packed, first, rows);
       if (most > LEAST_STRIP && indexed.tableBytes() > tableBytes) {
-        most /= 2;
+        // Tables grow at most with the square of the rows.
+        double fitting = rows * Math.sqrt((double) tableBytes / indexed.tableBytes());
+        most = Math.max(LEAST_STRIP, Integer.highestOneBit(Math.min(rows - 1, (int) fitting)));
         continue;
       }
       heapBytes += indexed.heapBytes();

@@ -25,7 +25,7 @@ final class OutcomeCache {
   void lookUp(long[] wanted, int count, int[] found) {
     int mask = outcomes.length - 1;
     for (int i = 0; i < count; i++) {
-      int slot = (int) (wanted[i] * 0x9E3779B97F4A7C15L >>> 48) & mask;
+      int slot = (int) ((wanted[i] * 0x9E3779B97F4A7C15L) >>> 48) & mask;
       if (outcomes[slot] != wanted[i]) {
         outcomes[slot] = wanted[i];
         indexes[slot] = indexOfOutcome.applyAsInt(wanted[i]);

@@ -281,15 +281,16 @@ class MatchFlowTest {
         "{dataset: d, blocking: [[key]], compare: [%s{field: parts, levels: [{token_overlap: 1, weight: 1}]}]}"
             .formatted("{field: key, levels: [{exact: true, weight: 0}]}, ".repeat(11));
     Object result =
-        new LocalFlows(1, 400_000, files).run(new MatchFlow(job, snapshot)).commit().result();
+        new LocalFlows(1, 200_000, files).run(new MatchFlow(job, snapshot)).commit().result();
     Manifest manifest = Manifest.read(files, ((MatchResult) result).manifest(), JobFile.parse(job));
 
     assertThat(read(job, manifest.sources(), 1, List.of())).hasSize(size / 2).contains("6 7 1.0");
     for (String id : List.of("0", "201", "399")) {
       assertThat(read(job, indexed(job, snapshot, manifest, id), 0, List.of(id))).hasSize(size - 1);
     }
-    // Their text alone would fill nine.
-assertThat(manifest.index().splits().getFirst().runs().getFirst().slices()).hasSizeBetween(2, 5);
+    // Their text alone would fill seventeen or more.
+    assertThat(manifest.index().splits().getFirst().runs().getFirst().slices())
+        .hasSizeBetween(2, 10);
   }
 
   @Test
