@@ -7,8 +7,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.evenmatch.base.Failure;
-import org.evenmatch.cli.output.AtomicOutput;
 import org.evenmatch.cli.output.Display;
+import org.evenmatch.cli.output.ResultFolder;
 import org.evenmatch.embedded.JobResult;
 import org.evenmatch.format.output.OutputFormat;
 import org.evenmatch.format.output.TableFormat;
@@ -50,7 +50,7 @@ final class MergedFile {
    * Adds the file to the folder, and publishes the folder even if the records are refused. That
    * refusal is only a warning unless the user asked for the file.
    */
-  void writeAndPublish(JobResult result, TableFormat usual, AtomicOutput folder)
+  void writeAndPublish(JobResult result, TableFormat usual, ResultFolder folder)
       throws IOException {
     boolean asked = format != null || !prefer.isEmpty();
     if (NONE.equalsIgnoreCase(format) || !(asked || result.hasOriginals())) {

@@ -72,12 +72,14 @@ class DatasetTableTest {
     Batch batch = FakeBatches.of("s", 1, () -> new FileRef(upload.id() + ".1", 1, List.of("a")));
     ClusterState state =
         new ClusterState(
-            new MemberTable(),
-            files,
-            datasets,
-            new RunTable(),
-            new RequestTable(),
-            new CredentialTable());
+            new ClusterState.Tables(
+                new MemberTable(),
+                files,
+                datasets,
+                new RunTable(),
+                new RequestTable(),
+                new CredentialTable(),
+                new BackupTable()));
     new CommitBatch(upload, batch, 0, 0, null).apply(state);
   }
 }

@@ -205,6 +205,9 @@ final class Invariants {
             file -> realHolders(file) != World.COPIES || file.holders().size() != World.COPIES)) {
       return "a file has too few or too many copies";
     }
+    if (world.hasZones() && world.fleet.unsettled() != null) {
+      return world.fleet.unsettled();
+    }
     long copies = world.nodes.values().stream().mapToLong(node -> node.disk.size()).sum();
     long kept =
         results.keySet().stream()

@@ -13,6 +13,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.evenmatch.base.Failure;
+import org.evenmatch.durability.DurabilityPolicy;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.metadata.AbortRun;
 import org.evenmatch.metadata.AcceptAttempts;
@@ -199,10 +200,10 @@ final class SimFlow {
   /** Waits until the replication monitor has given every kept file its live copies. */
   private boolean commit() {
     boolean whole = sizes.keySet().stream().allMatch(schedule::complete);
+    DurabilityPolicy policy = world.fleet.policy();
     for (FileRef file : keep) {
       FileRef current = file.heldBy(world.log.state.files().holders(file.name()));
-      int copies = leader.node.replicaManager.inspect(current).holders().size();
-      if (copies < World.COPIES) {
+      if (!policy.isDurable(leader.node.replicaManager.inspect(current).holders())) {
         lost.suspect(file.name(), false, world.now);
         whole = false;
       }

@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import org.evenmatch.base.Failure;
+import org.evenmatch.durability.DurabilityPolicy;
 import org.evenmatch.files.FileNames;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.metadata.ChangeCopies;
@@ -38,17 +39,23 @@ final class SimReplicaManager {
   FileRef save(String owner, long content) {
     List<SimNode> reachable =
         new ArrayList<>(world.nodes.values().stream().filter(SimNode::awake).toList());
+    reachable.removeIf(other -> !world.log.state.members().contains(other.id));
     if (reachable.size() < World.COPIES) {
       throw Failure.notNow("too few nodes");
     }
     String name = FileNames.of(owner, node.id + node.boot + "-" + saved++);
     List<String> holders = new ArrayList<>();
-    while (holders.size() < World.COPIES) {
+    DurabilityPolicy policy = world.fleet.policy();
+    while (!policy.isDurable(holders)) {
+      reachable.removeIf(other -> !policy.helps(other.id, holders));
+      if (reachable.isEmpty()) {
+        throw Failure.notNow("too few zones");
+      }
       SimNode holder = reachable.remove(world.random.nextInt(reachable.size()));
       holder.disk.put(name, content);
       holders.add(holder.id);
     }
-    return new FileRef(name, Long.BYTES, holders);
+    return new FileRef(name, world.hasZones() ? 1 << 20 : Long.BYTES, holders);
   }
 
   long read(String name) {
@@ -75,8 +82,12 @@ final class SimReplicaManager {
 
   void obey(ReplicationPlanner.Order order) {
     if (order.trim()) {
+      DurabilityPolicy policy = world.fleet.policy();
       List<FileRef> witnessed =
-          order.files().stream().map(f -> inspect(f.without(node.id))).toList();
+          order.files().stream()
+              .map(f -> inspect(f.without(node.id)))
+              .map(f -> f.heldBy(policy.successors(node.id, f.holders())))
+              .toList();
       change(new Change(null, List.of(), List.of(), witnessed));
       return;
     }
@@ -96,6 +107,9 @@ final class SimReplicaManager {
     DiskAudit audit =
         DiskAudit.of(
             onDisk, new CompareCopies(node.id, FileLocations.digest(onDisk)).read(world.log.state));
+    if (world.hasZones()) {
+      vouched = world.log.state.files().locations().ledger(node.id).boot().equals(node.boot);
+    }
     if (vouched && audit.missing().isEmpty() && audit.unlisted().isEmpty()) {
       return true;
     }
