@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Random;
 import java.util.function.BiPredicate;
@@ -108,6 +109,9 @@ class FastScorerTest {
       Column random = new RandomBlocks(seed).rows(text, 110, 30)[0];
       List<List<String>> rows = new ArrayList<>();
       IntStream.range(0, random.rows()).forEach(row -> rows.add(random.texts(row)));
+      if (seed % 2 == 1) {
+        rows.replaceAll(FastScorerTest::withEndings);
+      }
       rows.addFirst(List.of("a".repeat(401)));
       rows.add(List.of("a".repeat(398), "a".repeat(403)));
       Random filter = new Random(seed);
@@ -121,7 +125,7 @@ class FastScorerTest {
   }
 
   @Test
-  void onlyWeightsThatAddUpExactlyAreFactored() {
+  void onlyWeightsThatAddUpExactlyAreCountedByScore() {
     Column[] fields = {Column.of(List.of(List.of("a"), List.of("a")))};
     for (double weight : new double[] {3, -0.125, 30_000, 0.1, 40_000, 1e300}) {
       Comparison.Level level = new Comparison.Level(new Condition.Exact(), weight);
@@ -131,8 +135,61 @@ class FastScorerTest {
       List<CodePage> pages = new ArrayList<>();
       scorer.scoreTile(rows, rows, null, (_, _, _, _, page) -> pages.add(page));
       assertThat(new Outcomes(model).maxScore(pages.getFirst())).isEqualTo(-7 + weight);
-      assertThat(pages.getFirst().isFactored()).isEqualTo(weight != 0.1 && weight <= 30_000);
+      assertThat(pages.getFirst().isFactored()).isTrue();
+      assertThat(pages.getFirst().countsByScore()).isEqualTo(weight != 0.1 && weight <= 30_000);
     }
+  }
+
+  @Test
+  void longListsOfLikeValues() {
+    for (int seed = 0; seed < SEEDS / 10; seed++) {
+      Condition contained = new Condition.TokenOverlap(1);
+      ScoreModel model =
+          seed % 5 == 4 ? oneField(new Condition.Exact(), contained) : oneField(contained);
+      check(model, new Column[] {RandomLists.column(seed, 27)}, seed, 1 << (16 + seed % 3 * 4));
+    }
+  }
+
+  @Test
+  void stemsInSeveralGroupsOfLanes() {
+    for (int seed = 0; seed < SEEDS / 50; seed++) {
+      Random random = new Random(seed);
+      ScoreModel model =
+          oneField(new Condition.Levenshtein(seed % 2), new Condition.Levenshtein(2 + seed % 5));
+      List<List<String>> rows =
+          Stream.generate(() -> random.ints(random.nextInt(4, 14), 'a', 'd').toArray())
+              .limit(600)
+              .map(letters -> withEndings(List.of(new String(letters, 0, letters.length))))
+              .toList();
+      check(model, new Column[] {Column.of(rows)}, seed);
+    }
+  }
+
+  @Test
+  void aPageWithTooManyOutcomesIsWeighedInBands() {
+    RandomBlocks blocks = new RandomBlocks(2);
+    ScoreModel model = blocks.model(6);
+    ScoreModel inexact = new ScoreModel(0.1, model.comparisons());
+    Scorer scorer = new FastScorer(model, 1 << 28, 0);
+    Scorer.Rows rows = scorer.prepare(blocks.rows(model, 90, 8));
+    List<CodePage> pages = new ArrayList<>();
+    scorer.scoreTile(
+        rows,
+        rows,
+        exclusions((r, c) -> (r + c) % 7 == 0, 90),
+        (_, _, _, _, page) -> pages.add(page));
+    List<long[]> bands = new ArrayList<>();
+
+    new PageWeigher(inexact, KEPT, 1 << 16)
+        .weigh(
+            pages.getFirst(),
+            new MaskedPlaces(new BitSet(), new BitSet(), 90),
+            (_, band, _) -> bands.add(read(new Outcomes(inexact), band, 90)));
+
+    assertThat(pages.getFirst().countsByScore()).isTrue();
+    assertThat(bands).hasSizeGreaterThan(3);
+    assertThat(bands.stream().flatMapToLong(LongStream::of).toArray())
+        .isEqualTo(read(new Outcomes(model), pages.getFirst(), 90));
   }
 
   @Test
@@ -221,6 +278,14 @@ class FastScorerTest {
         .isGreaterThan(3 * scorer.cost(ScoreWorkload.REPETITIVE_CATALOG.block(2000).fields()));
   }
 
+  /** Follows most values with one that continues it. */
+  private static List<String> withEndings(List<String> stems) {
+    return stems.stream()
+        .flatMap(stem -> Stream.of(stem, stem + "aé baab".substring(0, stem.hashCode() & 7)))
+        .distinct()
+        .toList();
+  }
+
   private static ScoreModel oneField(Condition... conditions) {
     List<Comparison.Level> levels =
         Stream.of(conditions).map(condition -> new Comparison.Level(condition, 1)).toList();
@@ -254,6 +319,10 @@ class FastScorerTest {
     }
     for (long fewOutcomes : new long[] {0, Long.MAX_VALUE}) {
       checkTiles(model, () -> new FastScorer(model, memory, fewOutcomes), fields, expected, seed);
+    }
+    if (size <= 300) {
+      ScoreModel inexact = new ScoreModel(model.prior() + 0.1, model.comparisons());
+      checkTiles(inexact, () -> new FastScorer(inexact, memory, 0), fields, expected, seed);
     }
   }
 
