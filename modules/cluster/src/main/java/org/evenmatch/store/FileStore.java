@@ -6,6 +6,7 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -17,13 +18,14 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import org.evenmatch.base.Failure;
+import org.evenmatch.durability.AssessSurvival;
+import org.evenmatch.durability.Survival;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSink;
 import org.evenmatch.files.RunFiles;
 import org.evenmatch.membership.Cluster;
 import org.evenmatch.membership.Cluster.Peer;
 import org.evenmatch.membership.Leadership;
-import org.evenmatch.metadata.CountShortFiles;
 import org.evenmatch.metadata.PinnedFiles;
 import org.evenmatch.metadata.Reference;
 import org.evenmatch.metadata.SwapReferences;
@@ -100,6 +102,11 @@ public final class FileStore implements RunFiles, AutoCloseable {
     return (content, length) -> writer.save(owner, content, length, true);
   }
 
+  /** Saves a file of a backup under the name that it had. */
+  public FileRef saveAs(String name, byte[] content) {
+    return writer.saveAs(name, content);
+  }
+
   /** The live nodes on which {@link #sink} puts the other copies. */
   public List<Peer> partners() {
     return nodes.partners();
@@ -112,7 +119,13 @@ public final class FileStore implements RunFiles, AutoCloseable {
 
   /** Has every holder verify its copies in place, and repair the bad ones soon after. */
   public ReplicaReport check(List<FileRef> files) {
-    return inspector.inspect(locate(files), true);
+    List<FileRef> located = locate(files);
+    ReplicaReport report = inspector.inspect(located, true);
+    // A copy that has moved away since it was located is not missing.
+    Set<FileRef> asked = new HashSet<>(located);
+    List<FileRef> moved =
+        lookup.find(report.missing()).known().stream().filter(it -> !asked.contains(it)).toList();
+    return moved.isEmpty() ? report : report.updatedBy(inspector.inspect(moved, true));
   }
 
   /**
@@ -150,13 +163,13 @@ public final class FileStore implements RunFiles, AutoCloseable {
     var _ = enforcer.restore(List.copyOf(kept));
   }
 
-  /** The number of files with too few copies on nodes that are up and have checked their disks. */
-  public long underReplicated() {
+  /** What the cluster survives, with the nodes that this one sees as up. */
+  public Survival survival() {
     Map<String, String> boots =
         cluster.storage().stream()
             .filter(Peer::up)
             .collect(Collectors.toMap(peer -> peer.member().id(), Peer::boot));
-    return cluster.metadata().query(new CountShortFiles(boots, null));
+    return cluster.metadata().query(new AssessSurvival(boots, cluster.votes()));
   }
 
   @Override

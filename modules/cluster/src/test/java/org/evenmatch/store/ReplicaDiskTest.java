@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Consumer;
 import org.evenmatch.base.Failure;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -76,6 +77,17 @@ class ReplicaDiskTest {
     }
     assertThat(disk.names()).isEmpty();
     assertThat(folder.resolve("incoming")).isEmptyDirectory();
+  }
+
+  @Test
+  void aCopyThatIsWrittenAgainOutlivesTheNewsThatItWasGarbage() {
+    Path restored = write("job-1.a", new byte[1]);
+    Path garbage = write("job-1.b", new byte[1]);
+    Consumer<String> collector = disk.garbageCollector();
+    write("job-1.a", new byte[1]);
+    List.of("job-1.a", "job-1.b").forEach(collector);
+    assertThat(restored).exists();
+    assertThat(garbage).doesNotExist();
   }
 
   @Test

@@ -164,6 +164,10 @@ final class ApiRequest {
     return Long.parseLong(position);
   }
 
+  InputStream body() {
+    return body;
+  }
+
   /** The whole body, as UTF-8. */
   String text() throws IOException {
     String text = textWithinShare();

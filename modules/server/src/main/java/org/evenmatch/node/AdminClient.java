@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicReference;
@@ -18,13 +19,14 @@ import org.evenmatch.base.Failure;
 import org.evenmatch.consensus.AdminService;
 import org.evenmatch.consensus.NodeStatus;
 import org.evenmatch.consensus.RemoteMetadata;
+import org.evenmatch.durability.AssessSurvival;
+import org.evenmatch.durability.Survival;
 import org.evenmatch.membership.Cluster.Peer;
 import org.evenmatch.membership.Hello;
 import org.evenmatch.membership.Ids;
 import org.evenmatch.membership.Retry;
 import org.evenmatch.membership.Threads;
 import org.evenmatch.metadata.Ancestry;
-import org.evenmatch.metadata.CountShortFiles;
 import org.evenmatch.metadata.Metadata;
 import org.evenmatch.rpc.AdminCalls;
 import org.evenmatch.rpc.Operation;
@@ -227,16 +229,15 @@ public final class AdminClient {
         });
   }
 
-  /** The files with too few copies on nodes that are up, or -1 if no leader can count them. */
-  public long underReplicated(ClusterReport report) {
-    if (report.leader().isEmpty()) {
-      return -1;
-    }
-    String leader = report.leader().orElseThrow().self().member().address();
+  /** What the cluster survives, or empty if no leader can tell. */
+  public Optional<Survival> survival(ClusterReport report) {
     try {
-      return metadataAt(leader).query(new CountShortFiles(report.boots(_ -> true), null));
+      return report
+          .leader()
+          .map(leader -> metadataAt(leader.self().member().address()))
+          .map(leader -> leader.query(new AssessSurvival(report.boots(_ -> true), report.votes())));
     } catch (Failure noLongerLeading) {
-      return -1;
+      return Optional.empty();
     }
   }
 
