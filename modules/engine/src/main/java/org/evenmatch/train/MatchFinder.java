@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
+import java.util.function.IntToDoubleFunction;
 import java.util.function.Predicate;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
@@ -62,7 +63,7 @@ final class MatchFinder {
 
   double[] probabilities() {
     List<double[]> fits = new ArrayList<>();
-    String v = System.getProperty("v", "abcd");
+    String v = System.getProperty("v", "abcdef");
     for (boolean byRule : new boolean[] {false, true}) {
       LatentClasses classes = explore(byRule);
       BitSet matches = matchClasses(classes);
@@ -192,18 +193,34 @@ final class MatchFinder {
       }
     }
     double matchedShare = Math.min(1, Arrays.stream(matched).sum() / keyShare / baseline.records);
-    double seen = doubt;
-    double expected = seen;
-    for (int pair = 0; pair < pairs.size(); pair++) {
-      int left = pairs.left(pair);
-      int right = pairs.right(pair);
-      double amount = own[pairs.pattern(pair)] * Math.min(1, pairs.weight(pair));
-      expected += amount * matchedShare * matchedShare;
-      if (matched[left] > 0 && matched[right] > 0 && groups.root(left) != groups.root(right)) {
-        seen += amount;
+    IntToDoubleFunction amounts = pair -> own[pairs.pattern(pair)] * Math.min(1, pairs.weight(pair));
+    int[] members = IntStream.range(0, pairs.size()).filter(pair -> own[pairs.pattern(pair)] > 1e-3).toArray();
+    int[] sources = pairs.sample.sources();
+    double[] records = new double[Arrays.stream(sources).max().orElseThrow() + 2];
+    double[] withMatch = new double[records.length];
+    for (int pair : members) {
+      if (groups.root(pairs.left(pair)) == groups.root(pairs.right(pair))) {
+        continue;
+      }
+      for (int row : new int[] {pairs.left(pair), pairs.right(pair)}) {
+        records[sources[row] + 1] += amounts.applyAsDouble(pair);
+        withMatch[sources[row] + 1] += matched[row] > 0 ? amounts.applyAsDouble(pair) : 0;
       }
     }
-    if (Boolean.getBoolean("dbg")) System.err.printf(" riv %.2f q %.2f", seen / expected, matchedShare);
+    double overall = Arrays.stream(withMatch).sum() / Arrays.stream(records).sum();
+    IntToDoubleFunction chance = row -> (withMatch[sources[row] + 1] + 10 * overall) / (records[sources[row] + 1] + 10);
+
+    double seen = doubt;
+    double expected = doubt;
+    for (int pair : members) {
+      int left = pairs.left(pair);
+      int right = pairs.right(pair);
+      expected += amounts.applyAsDouble(pair) * Math.max(matchedShare * matchedShare, chance.applyAsDouble(left) * chance.applyAsDouble(right));
+      if (matched[left] > 0 && matched[right] > 0 && groups.root(left) != groups.root(right)) {
+        seen += amounts.applyAsDouble(pair);
+      }
+    }
+    if (Boolean.getBoolean("dbg")) System.err.printf("%n   n %.0f riv %.2f own %.2f q %.2f", Arrays.stream(members).mapToDouble(amounts).sum(), seen / expected, overall, matchedShare);
     return seen / expected;
   }
 

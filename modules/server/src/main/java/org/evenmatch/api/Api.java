@@ -57,7 +57,7 @@ public final class Api implements AutoCloseable {
   /** The live nodes that follow this one in the list, so that failed nodes' clients spread out. */
   private static List<String> otherNodes(Cluster cluster) {
     String self = cluster.self().member().id();
-    List<Cluster.Peer> peers = cluster.peers();
+    List<Cluster.Peer> peers = cluster.storage();
     Predicate<Cluster.Peer> other = peer -> !peer.member().id().equals(self);
     return Stream.concat(peers.stream().dropWhile(other), peers.stream().takeWhile(other))
         .filter(peer -> peer.up() && !peer.draining() && other.test(peer))
