@@ -38,8 +38,8 @@ final class TrainCommand implements Callable<Integer> {
   @Parameters(index = "0", paramLabel = "JOB.yaml", description = "The job file.")
   private Path jobFile;
 
-  @Parameters(index = "1..*", paramLabel = "FILE", description = "Train on these files without a cluster. They are read as dedupe reads them.")
-  private List<Path> files = new ArrayList<>();
+  @Parameters(index = "1..*", paramLabel = "FILE", converter = InputPaths.Checked.class, description = "Train on these files without a cluster. They are read as dedupe reads them.")
+  private List<String> inputNames = new ArrayList<>();
 
   @Option(names = "--labels", paramLabel = "FILE", description = "Learn from this table of labels, of any kind that evaluate takes.")
   private @Nullable Path labels;
@@ -56,7 +56,7 @@ final class TrainCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    JsonNode training = files.isEmpty() ? onCluster() : onFiles();
+    JsonNode training = inputNames.isEmpty() ? onCluster() : onFiles();
     if (json) {
       Display.json(training);
     } else {
@@ -81,6 +81,7 @@ final class TrainCommand implements Callable<Integer> {
     String yaml = DedupeCommand.readJobFile(jobFile);
     var _ = JobFile.parse(yaml);
     Labels known = labels == null ? null : new Labels(labels, sources);
+    List<Path> files = InputPaths.open(inputNames);
     List<String> names = DedupeCommand.sourceNames(files);
     try (Engine engine = Engine.open()) {
       engine.loadAll(

@@ -50,20 +50,6 @@ final class Baseline {
     guessedWeights = weights(guess);
   }
 
-  private Baseline(Baseline other, double[][] guess) {
-    chance = other.chance;
-    records = other.records;
-    keyed = other.keyed;
-    penalty = other.penalty;
-    this.guess = guess;
-    guessedWeights = weights(guess);
-  }
-
-  /** The same with a better guess. */
-  Baseline guessing(double[][] shares) {
-    return new Baseline(this, shares);
-  }
-
   private static double guessedShare(int level, int levels) {
     double first = (1 - GUESSED_DISAGREEMENT) * (1 - GUESSED_DECAY) / (1 - StrictMath.pow(GUESSED_DECAY, levels));
     return level == levels ? GUESSED_DISAGREEMENT : first * StrictMath.pow(GUESSED_DECAY, level);

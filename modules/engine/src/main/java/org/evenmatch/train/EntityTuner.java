@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiPredicate;
 import java.util.function.DoubleFunction;
+import java.util.function.DoubleUnaryOperator;
 import java.util.stream.IntStream;
 import org.evenmatch.base.Waits;
 import org.evenmatch.evaluate.Labels;
@@ -40,6 +41,13 @@ final class EntityTuner {
   /** A join is judged by so many members of each side. */
   private static final int MOST_MEMBERS = 24;
 
+  /** Chains find true pairs outside the sampled blocks. The first trial finds at most this share. */
+  private static final double MOST_RECALL = 0.95;
+
+  private interface JoinedPairs {
+    void accept(int one, int other, double weight, double untrimmed);
+  }
+
   record Choice(double threshold, double apartBelow, double f1) {}
 
   private final ComparedPairs pairs;
@@ -49,6 +57,7 @@ final class EntityTuner {
   private final Scorer scorer;
   private final Outcomes outcomes;
   private final Long2DoubleMap scored = new Long2DoubleOpenHashMap();
+  private final Map<List<Double>, Choice> trials = new HashMap<>();
   private final int[] bestFirst;
   private final int[][] cautious;
   private final double unopposed;
@@ -68,7 +77,8 @@ final class EntityTuner {
     for (int pair : bestFirst) {
       scored.put(Labels.pair(pairs.left(pair), pairs.right(pair)), score(pair));
     }
-    cautious = entities(Double.parseDouble(System.getProperty("c", "2")), USUAL_LIMIT, (_, _, _, _) -> {});
+    // A strong match outweighs an equally strong objection.
+    cautious = entities(CAUTIOUS, match -> Math.min(USUAL_LIMIT, -match), (_, _, _, _) -> {});
     unopposed = unopposed();
     for (int pair = 0; pair < pairs.size(); pair++) {
       double match = truth(pairs.left(pair), pairs.right(pair), score(pair));
@@ -79,7 +89,7 @@ final class EntityTuner {
   /** Searches one setting at a time. {@code apart_below} is at least {@code leastLimit}. */
   Choice best(double leastLimit) {
     Choice best = trial(0, Math.max(leastLimit, USUAL_LIMIT));
-    for (int round = 0; round < Integer.getInteger("n", 2); round++) {
+    for (int round = 0; round < 2; round++) {
       double threshold = best.threshold();
       best = climb(best, LIMITS, best.apartBelow(), other -> trial(threshold, Math.clamp(other, leastLimit, threshold)));
       double limit = best.apartBelow();
@@ -104,12 +114,12 @@ final class EntityTuner {
     return best;
   }
 
-  Choice trial(double threshold, double limit) {
+  private Choice trial(double threshold, double limit) {
     return trials.computeIfAbsent(List.of(threshold, limit), _ -> {
       DoubleSummaryStatistics right = new DoubleSummaryStatistics();
       DoubleSummaryStatistics found = new DoubleSummaryStatistics();
       DoubleSummaryStatistics trimmed = new DoubleSummaryStatistics();
-      entities(threshold, limit, (one, other, weight, untrimmed) -> {
+      entities(threshold, _ -> limit, (one, other, weight, untrimmed) -> {
         double match = truth(one, other, score(one, other));
         if (!Double.isNaN(match)) {
           right.accept(weight * match);
@@ -117,7 +127,6 @@ final class EntityTuner {
           trimmed.accept((untrimmed - weight) * (1 - match));
         }
       });
-      // The first trial also shows how many true pairs lie outside the sampled blocks.
       truePairs = trials.isEmpty() ? Math.max(truePairs, right.getSum() / MOST_RECALL) : truePairs;
       // Wrong pairs in giant blocks count less and less, as no setting may be able to avoid them.
       double inGiants = truePairs / 4 * StrictMath.log1p(4 * trimmed.getSum() / truePairs);
@@ -125,21 +134,14 @@ final class EntityTuner {
     });
   }
 
-  private final Map<List<Double>, Choice> trials = new HashMap<>();
-  private static final double MOST_RECALL = 0.95;
-
-  private interface JoinedPairs {
-    void accept(int one, int other, double weight, double untrimmed);
-  }
-
-  /** The members of each record's entity. */
-  private int[][] entities(double threshold, double limit, JoinedPairs joinedPairs) {
+  /** The members of each record's entity. The limit may depend on the joining match. */
+  private int[][] entities(double threshold, DoubleUnaryOperator limit, JoinedPairs joinedPairs) {
     int[][] entityOf = new int[pairs.sample.size()][];
     Arrays.setAll(entityOf, row -> new int[] {row});
     for (int i = 0; i < bestFirst.length && score(bestFirst[i]) >= threshold; i++) {
       int[] one = entityOf[pairs.left(bestFirst[i])];
       int[] other = entityOf[pairs.right(bestFirst[i])];
-      if (one[0] == other[0] || forbidden(one, other, limit)) {
+      if (one[0] == other[0] || forbidden(one, other, limit.applyAsDouble(score(bestFirst[i])))) {
         continue;
       }
       Waits.checkInterrupt();
@@ -179,7 +181,7 @@ final class EntityTuner {
     double share = IntStream.range(0, pairs.size())
         .filter(pair -> score(pair) < 0 && !(onePerSource && pairs.sample.sameSource(pairs.left(pair), pairs.right(pair))))
         .map(pair -> opposed(pairs.left(pair), pairs.right(pair)) ? 0 : 1).average().orElse(1);
-    return Math.min(Double.parseDouble(System.getProperty("u", "4")), -StrictMath.log(share) / StrictMath.log(2));
+    return Math.min(CONTEXT, -StrictMath.log(share) / StrictMath.log(2));
   }
 
   private boolean shareSource(int[] one, int[] other) {

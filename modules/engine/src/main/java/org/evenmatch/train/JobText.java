@@ -42,6 +42,14 @@ final class JobText {
         || (isElse(comparison, level) ? own.flag("fixed_else") : own.list("levels").get(level).flag("fixed"));
   }
 
+  /** Whether a level must not outweigh the one before it, which is a plain test of the same field. */
+  boolean isRanked(int comparison, int level) {
+    Set<String> keys = comparisons.get(comparison).list("levels").get(level - 1).entries().keySet();
+    return keys.size() == 2 && weight(comparison, level) <= weight(comparison, level - 1)
+        && !isFixed(comparison, level) && !isFixed(comparison, level - 1)
+        && (isElse(comparison, level) || model.comparisons().get(comparison).levels().get(level).otherField() == null);
+  }
+
   boolean isVeto(int comparison, int level) {
     return isFixed(comparison, level) && weight(comparison, level) <= MARKED_VETO;
   }

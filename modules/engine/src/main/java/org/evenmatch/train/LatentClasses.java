@@ -12,6 +12,9 @@ import org.evenmatch.base.Waits;
 final class LatentClasses {
   private static final double PSEUDO_COUNT = 0.2;
 
+  /** The highest odds of a disagreement in an anchored class. */
+  private static final double ANCHOR = 0.25;
+
   private final Baseline baseline;
   private final boolean[][] byChance;
   private final boolean byRule;
@@ -64,7 +67,7 @@ final class LatentClasses {
         if (k == 0 && anchored && baseline.rewardsAgreement(c)) {
           int otherwise = baseline.otherwise(c);
           double agreeing = Arrays.stream(shares[k][c], 0, otherwise).sum();
-          shares[k][c][otherwise] = Math.min(shares[k][c][otherwise], Double.parseDouble(System.getProperty("a", "0.05")) * agreeing);
+          shares[k][c][otherwise] = Math.min(shares[k][c][otherwise], ANCHOR * agreeing);
         }
         Baseline.normalize(shares[k][c]);
         if (byChance[k][c]) {

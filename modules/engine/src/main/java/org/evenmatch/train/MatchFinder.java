@@ -11,14 +11,12 @@ import java.util.function.IntToDoubleFunction;
 import java.util.function.Predicate;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
+import org.evenmatch.base.Parallel;
 import org.evenmatch.entity.UnionFind;
 
 /**
  * Finds each pattern's probability of being a match, without labels.
- *
- * <p>Latent classes sort the pairs into kinds. Levels alone cannot tell a class of corrupted
- * duplicates from one of relatives, but the records can: two relatives each have duplicates of
- * their own as often as any two records do, and two records of one thing do not.
+ * Latent classes sort the pairs into kinds, and {@link KnownMatches} judges the doubtful kinds.
  */
 final class MatchFinder {
   private static final int MOST_PATTERNS = 8000;
@@ -31,18 +29,10 @@ final class MatchFinder {
   /** A class with lower mean log odds is never one of matches. */
   private static final double LEAST_EVIDENCE = -2;
 
-  /** Classes of non-matches have about as many rivals as chance gives, and matches almost none. */
-  private static final double MOST_RIVALS = 0.55;
-
-  /** A class is tested as if it had up to so many more rivals, the larger it is. */
-  private static final double MOST_DOUBT = 10;
-
-  /** Look-alikes have many times the partners that matches have. */
-  private static final double MOST_PARTNERS = 5;
-
   private final Baseline baseline;
   private final ComparedPairs pairs;
   private final double keyShare;
+  private final Predicate<LevelPattern> allowed;
   private final List<LevelPattern> fitted;
 
   /** The comparisons that start a class of likely pairs that disagree in them. */
@@ -59,25 +49,28 @@ final class MatchFinder {
     subtypes = descending(disagreeing).filter(c -> disagreeing[c] > 0).limit(MOST_SUBTYPES).toArray();
   }
 
-  private final Predicate<LevelPattern> allowed;
-
+  /**
+   * The median of six fits. They differ in whether each rule has its own mix of classes, and in
+   * whether the matches end as one class. Each alone goes astray on some kind of data.
+   */
   double[] probabilities() {
-    List<double[]> fits = new ArrayList<>();
-    String v = System.getProperty("v", "abcdef");
-    for (boolean byRule : new boolean[] {false, true}) {
-      LatentClasses classes = explore(byRule);
-      BitSet matches = matchClasses(classes);
-      if (v.contains(byRule ? "c" : "a")) fits.add(refit(classes, matches, byRule, false));
-      if (v.contains(byRule ? "d" : "b")) fits.add(refit(classes, matches, byRule, true));
-      if (byRule && v.contains("e")) fits.add(refit(classes, matches, false, false));
-      if (byRule && v.contains("f")) fits.add(refit(classes, matches, false, true));
-    }
+    List<double[]> fits = Parallel.compute(List.of(false, true), 2, this::fits).stream().flatMap(List::stream).toList();
     double[] median = new double[pairs.patterns.size()];
     Arrays.setAll(median, p -> {
       double[] sorted = fits.stream().mapToDouble(fit -> fit[p]).sorted().toArray();
       return (sorted[(sorted.length - 1) / 2] + sorted[sorted.length / 2]) / 2;
     });
     return median;
+  }
+
+  private List<double[]> fits(boolean byRule) {
+    LatentClasses classes = explore(byRule);
+    BitSet matches = matchClasses(classes);
+    List<double[]> fits = new ArrayList<>();
+    for (boolean refitByRule : byRule ? List.of(false, true) : List.of(false)) {
+      fits.addAll(Parallel.compute(List.of(false, true), 2, merged -> refit(classes, matches, refitByRule, merged)));
+    }
+    return fits;
   }
 
   private double guess(LevelPattern pattern) {
@@ -113,7 +106,7 @@ final class MatchFinder {
       double[] posterior = new double[count];
       double likely = guess(pattern);
       long disagreements = Arrays.stream(subtypes).filter(c -> baseline.disagrees(pattern, c)).count();
-      posterior[0] = likely * StrictMath.pow(Double.parseDouble(System.getProperty("i", "0.1")), (double) disagreements);
+      posterior[0] = likely * StrictMath.pow(0.1, (double) disagreements);
       for (int s = 0; s < subtypes.length; s++) {
         if (baseline.disagrees(pattern, subtypes[s])) {
           posterior[1 + s] = (likely - posterior[0]) / disagreements;
@@ -163,82 +156,16 @@ final class MatchFinder {
           .anyMatch(c -> classes.agreement(k, c) < LOST && classes.agreement(likely[0], c) > 2 * LOST);
       matches.set(k, k == likely[0] || (evidence[k] > 0 && !lostField));
     }
-    if (Boolean.getBoolean("dbg")) for (int k : descending(evidence).toArray()) System.err.printf("%n k%d n %.0f ev %.1f %s %s", k, sizes[k], evidence[k], matches.get(k), IntStream.range(0, baseline.comparisons()).mapToObj(c -> "%.2f".formatted(classes.agreement(k, c))).toList());
     for (int k : likely) {
       if (!matches.get(k)) {
         double[] own = Arrays.stream(posteriors).mapToDouble(posterior -> posterior[k]).toArray();
         double[] known = share(posteriors, matches);
         // Pairs that beat the best class's mean count too, whichever class they are in.
         Arrays.setAll(known, p -> baseline.evidence(pairs.patterns.get(p)) > evidence[likely[0]] ? 1 : known[p]);
-        double doubt = Math.min(MOST_DOUBT, 1 + 3 * sizes[k] / sum(sizes, matches));
-        matches.set(k, rivals(own, known, doubt) < MOST_RIVALS && partners(own) < MOST_PARTNERS * (1 + partners(known)));
+        matches.set(k, new KnownMatches(pairs, known, keyShare * baseline.records).admit(own, sizes[k] / sum(sizes, matches)));
       }
     }
     return matches;
-  }
-
-  /**
-   * How often both records of a class's pairs have known matches of their own, and none in common,
-   * as a multiple of how often two random records do. Without enough data it tends to 1.
-   */
-  private double rivals(double[] own, double[] known, double doubt) {
-    UnionFind groups = new UnionFind();
-    groups.growTo(pairs.sample.size());
-    double[] matched = new double[pairs.sample.size()];
-    for (int pair = 0; pair < pairs.size(); pair++) {
-      if (known[pairs.pattern(pair)] > 0.5) {
-        groups.unite(pairs.left(pair), pairs.right(pair));
-        matched[pairs.left(pair)] = Math.min(1, pairs.weight(pair));
-        matched[pairs.right(pair)] = matched[pairs.left(pair)];
-      }
-    }
-    double matchedShare = Math.min(1, Arrays.stream(matched).sum() / keyShare / baseline.records);
-    IntToDoubleFunction amounts = pair -> own[pairs.pattern(pair)] * Math.min(1, pairs.weight(pair));
-    int[] members = IntStream.range(0, pairs.size()).filter(pair -> own[pairs.pattern(pair)] > 1e-3).toArray();
-    int[] sources = pairs.sample.sources();
-    double[] records = new double[Arrays.stream(sources).max().orElseThrow() + 2];
-    double[] withMatch = new double[records.length];
-    for (int pair : members) {
-      if (groups.root(pairs.left(pair)) == groups.root(pairs.right(pair))) {
-        continue;
-      }
-      for (int row : new int[] {pairs.left(pair), pairs.right(pair)}) {
-        records[sources[row] + 1] += amounts.applyAsDouble(pair);
-        withMatch[sources[row] + 1] += matched[row] > 0 ? amounts.applyAsDouble(pair) : 0;
-      }
-    }
-    double overall = Arrays.stream(withMatch).sum() / Arrays.stream(records).sum();
-    IntToDoubleFunction chance = row -> (withMatch[sources[row] + 1] + 10 * overall) / (records[sources[row] + 1] + 10);
-
-    double seen = doubt;
-    double expected = doubt;
-    for (int pair : members) {
-      int left = pairs.left(pair);
-      int right = pairs.right(pair);
-      expected += amounts.applyAsDouble(pair) * Math.max(matchedShare * matchedShare, chance.applyAsDouble(left) * chance.applyAsDouble(right));
-      if (matched[left] > 0 && matched[right] > 0 && groups.root(left) != groups.root(right)) {
-        seen += amounts.applyAsDouble(pair);
-      }
-    }
-    if (Boolean.getBoolean("dbg")) System.err.printf("%n   n %.0f riv %.2f own %.2f q %.2f", Arrays.stream(members).mapToDouble(amounts).sum(), seen / expected, overall, matchedShare);
-    return seen / expected;
-  }
-
-  /** How many partners in a class a record of one of its pairs has, on average. */
-  private double partners(double[] share) {
-    double[] partners = new double[pairs.sample.size()];
-    for (int pair = 0; pair < pairs.size(); pair++) {
-      partners[pairs.left(pair)] += share[pairs.pattern(pair)];
-      partners[pairs.right(pair)] += share[pairs.pattern(pair)];
-    }
-    double sum = 0;
-    double total = Double.MIN_NORMAL;
-    for (int pair = 0; pair < pairs.size(); pair++) {
-      double amount = share[pairs.pattern(pair)] * pairs.weight(pair);
-      sum += amount * partners[pairs.left(pair)];
-      total += amount;
-    }
-    return sum / total;
   }
 
   private double[][] posteriors(LatentClasses classes) {

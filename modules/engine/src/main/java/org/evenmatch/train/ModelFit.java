@@ -30,9 +30,12 @@ final class ModelFit {
   private static final double SURE = 0.9;
 
   /** A source is free of duplicates if at most this share of its matched records match within it. */
-  private static final double MOST_OWN_MATCHES = 0.1;
+  private static final double MOST_OWN_MATCHES = 0.07;
 
   private static final double MOST_LABELLED_OWN_MATCHES = 0.01;
+
+  /** The most that giant blocks add to one pattern's non-matches, as a share of all matches. */
+  private static final double MOST_FROM_GIANTS = 0.1;
 
   private final JobSpec job;
   private final JobText text;
@@ -56,21 +59,10 @@ final class ModelFit {
     this.keyShare = keyShare;
     this.labels = labels;
     vetoes = baseline.table((c, level) -> text.isVeto(c, level) ? 1 : 0);
-    matches = labels == null ? estimate() : pairs.mean(pair -> labels.judge(pairs.left(pair), pairs.right(pair)));
+    matches = labels == null ? new MatchFinder(baseline, pairs, keyShare, pattern -> !vetoed(pattern)).probabilities() : pairs.mean(pair -> labels.judge(pairs.left(pair), pairs.right(pair)));
     matchCount = IntStream.range(0, pairs.size()).mapToDouble(pair -> matches[pairs.pattern(pair)]).sum();
     requireBothKinds();
-    onePerSource = sourcesAreClean(matches);
-  }
-
-  /** Each pass starts from what the one before has learned. */
-  private double[] estimate() {
-    double[] found = new MatchFinder(baseline, pairs, keyShare, pattern -> !vetoed(pattern)).probabilities();
-    for (int pass = 1; pass < Integer.getInteger("p", 1); pass++) {
-      boolean clean = sourcesAreClean(found);
-      double[] before = found;
-      found = new MatchFinder(Boolean.getBoolean("m") ? baseline.guessing(unbiasedShares(found)) : baseline, pairs, keyShare, pattern -> !vetoed(pattern) && !(clean && pattern.sameSource())).probabilities();
-    }
-    return found;
+    onePerSource = sourcesAreClean();
   }
 
   private boolean vetoed(LevelPattern pattern) {
@@ -89,7 +81,7 @@ final class ModelFit {
   }
 
   /** Listed pairs cannot show that a source has no duplicates, so they keep the job's setting. */
-  private boolean sourcesAreClean(double[] matches) {
+  private boolean sourcesAreClean() {
     if (labels != null && labels.listsPairs()) {
       return job.entities().onePerSource();
     }
@@ -116,7 +108,6 @@ final class ModelFit {
     matched.or(within);
     Map<Integer, Double> shares = matched.stream().boxed().collect(
         Collectors.groupingBy(row -> pairs.sample.sources()[row], Collectors.averagingInt(row -> within.get(row) ? 1 : 0)));
-    if (Boolean.getBoolean("dbg")) System.err.println("\n" + shares);
     return shares.size() > 1 && Collections.max(shares.values()) <= (labels == null ? MOST_OWN_MATCHES : MOST_LABELLED_OWN_MATCHES);
   }
 
@@ -157,7 +148,7 @@ final class ModelFit {
 
   /** The rounded weights, as log2 odds. Pairs that a veto or a rule parts have no say in them. */
   private WeightRegression.Weights weights(double[][] seen) {
-    double[][] independent = baseline.weights(unbiasedShares(matches));
+    double[][] independent = baseline.weights(unbiasedShares());
     double matching = IntStream.range(0, matches.length).mapToDouble(p -> matches[p] * pairs.patterns.get(p).weight()).sum();
     WeightRegression.Weights centre = new WeightRegression.Weights(
         StrictMath.log(2 * matching / keyShare / baseline.records / baseline.records),
@@ -169,12 +160,13 @@ final class ModelFit {
       LevelPattern pattern = pairs.patterns.get(p);
       // The weights must reject a giant block's pairs, unless those look just like matches.
       boolean alike = matches[p] >= SURE && IntStream.range(0, seen.length).noneMatch(c -> baseline.disagrees(pattern, c));
-      double growth = alike ? 1 : Math.min(untrimmed[p], 1 + Double.parseDouble(System.getProperty("g", "0.1")) * matching / pattern.weight());
+      double growth = alike ? 1 : Math.min(untrimmed[p], 1 + MOST_FROM_GIANTS * matching / pattern.weight());
       boolean parted = vetoed(pattern) || (onePerSource && pattern.sameSource());
       open.add(pattern.weighing(parted ? 0 : pattern.weight() * growth));
       shares[p] = matches[p] / growth;
     }
-    WeightRegression.Weights fitted = new WeightRegression(open, shares, centre, (c, level) -> kept(seen, c, level)).fit();
+    WeightRegression.Weights fitted = new WeightRegression(open, shares, centre, (c, level) -> kept(seen, c, level))
+.fit((c, level) -> text.isRanked(c, level) && seen[c][level] > 0 && seen[c][level - 1] > 0);
     return new WeightRegression.Weights(rounded(fitted.prior()),
         baseline.table((c, level) -> kept(seen, c, level) ? text.weight(c, level) : rounded(interpolated(fitted.levels()[c], seen[c], level))));
   }
@@ -193,7 +185,7 @@ final class ModelFit {
   }
 
   /** The levels' shares among the matches that blocking did not select for that field. */
-  private double[][] unbiasedShares(double[] matches) {
+  private double[][] unbiasedShares() {
     double[][] shares = baseline.table((c, level) -> baseline.guess[c][level]);
     for (int p = 0; p < matches.length; p++) {
       LevelPattern pattern = pairs.patterns.get(p);

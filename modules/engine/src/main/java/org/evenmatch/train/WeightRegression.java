@@ -16,7 +16,7 @@ import org.hipparchus.linear.RealVector;
  * decides what the pairs leave open, such as the weight of a field that all of them agree on.
  */
 final class WeightRegression {
-  private static final double RIDGE = Double.parseDouble(System.getProperty("r", "0.3"));
+  private static final double RIDGE = 0.3;
   private static final int MOST_STEPS = 60;
   private static final double TOLERANCE = 1e-4;
 
@@ -42,7 +42,7 @@ final class WeightRegression {
   WeightRegression(List<LevelPattern> patterns, double[] matches, Weights centre, BiPredicate<Integer, Integer> fixed) {
     this.patterns = patterns;
     this.matches = matches;
-    this.centre = centre;
+    this.centre = new Weights(centre.prior(), Arrays.stream(centre.levels()).map(double[]::clone).toArray(double[][]::new));
     unknownOf = new int[centre.levels().length][];
     for (int c = 0; c < unknownOf.length; c++) {
       unknownOf[c] = new int[centre.levels()[c].length];
@@ -50,8 +50,32 @@ final class WeightRegression {
         unknownOf[c][level] = fixed.test(c, level) ? -1 : unknowns++;
       }
     }
-    terms = patterns.stream().map(pattern -> terms(pattern.levels())).toArray(int[][]::new);
-    offsets = patterns.stream().mapToDouble(centre::score).toArray();
+    terms = new int[patterns.size()][];
+    offsets = new double[patterns.size()];
+  }
+
+  /** A {@code ranked} level that would outweigh the one before it shares a weight with that one. */
+  Weights fit(BiPredicate<Integer, Integer> ranked) {
+    Weights weights = solve();
+    boolean pooled = false;
+    for (int c = 0; c < unknownOf.length; c++) {
+      for (int level = 1; level < unknownOf[c].length; level++) {
+        if (weights.levels()[c][level] > weights.levels()[c][level - 1] && ranked.test(c, level)) {
+          pool(c, level);
+          pooled = true;
+        }
+      }
+    }
+    return pooled ? fit(ranked) : weights;
+  }
+
+  private void pool(int comparison, int level) {
+    int[] own = unknownOf[comparison];
+    int replaced = own[level];
+    for (int next = level; next < own.length && own[next] == replaced; next++) {
+      own[next] = own[level - 1];
+      centre.levels()[comparison][next] = centre.levels()[comparison][level - 1];
+    }
   }
 
   private int[] terms(int[] levels) {
@@ -59,7 +83,9 @@ final class WeightRegression {
     return IntStream.concat(IntStream.of(0), own.filter(unknown -> unknown > 0)).toArray();
   }
 
-  Weights fit() {
+  private Weights solve() {
+    Arrays.setAll(terms, p -> terms(patterns.get(p).levels()));
+    Arrays.setAll(offsets, p -> centre.score(patterns.get(p)));
     RealVector shifts = new ArrayRealVector(unknowns);
     for (int round = 0; round < MOST_STEPS; round++) {
       Waits.checkInterrupt();

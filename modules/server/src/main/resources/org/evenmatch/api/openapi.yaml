@@ -524,6 +524,33 @@ paths:
           description: OK
           content: {application/json: {schema: {$ref: "#/components/schemas/Preview"}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/trainings:
+    post:
+      operationId: train
+      summary: Fit a job's weights, prior, threshold and entity rules, and answer with the new job file
+      x-changes: true
+      parameters:
+        - name: source
+          in: query
+          description: The source of the labels' ids; given twice, that of each column.
+          schema: {type: array, items: {type: string}}
+        - $ref: "#/components/parameters/key"
+      requestBody:
+        required: true
+        content:
+          application/yaml: {schema: {type: string}}
+          multipart/form-data:
+            schema:
+              type: object
+              description: The job file, and then the labels.
+              properties:
+                job: {contentMediaType: application/yaml}
+                labels: {contentMediaType: application/octet-stream}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Training"}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/jobs:
     get:
       operationId: listJobs
@@ -1577,6 +1604,29 @@ components:
         time: {type: integer}
         type: {enum: [phase, stage_started, stage_ended, retry]}
         text: {type: string}
+    Training:
+      type: object
+      properties:
+        job_file: {type: string}
+        records: {type: integer}
+        pairs: {type: integer, description: The sampled pairs that training learned from.}
+        matches: {type: integer, description: The labelled or estimated matches among those pairs.}
+        prior: {type: number}
+        threshold: {type: number}
+        apart_below: {type: number}
+        one_per_source: {type: boolean}
+        levels:
+          type: array
+          items:
+            type: object
+            properties:
+              field: {type: string}
+              level: {type: string}
+              m: {type: number, description: The level's share among matches.}
+              u: {type: number, description: The level's share among random pairs.}
+              weight: {type: number}
+              fixed: {type: boolean}
+        warnings: {type: array, items: {type: string}}
     Preview:
       type: object
       properties:
