@@ -1,5 +1,13 @@
 package org.evenmatch.warmup;
 
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import org.evenmatch.format.ReadOptions;
+import org.evenmatch.format.RecordSink;
+import org.evenmatch.format.read.RecordFiles;
+import org.evenmatch.task.Flow;
+import org.evenmatch.record.KnownRecords;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
@@ -37,42 +45,73 @@ final class JobWarmUp implements FileSource, FileSink {
 
   private final Map<String, byte[]> contents = new ConcurrentHashMap<>();
   private final AtomicInteger fileCount = new AtomicInteger();
+  private final PartitionStore partitions;
+  private final Path scratch;
+  private final int workers;
   private final BooleanSupplier wanted;
 
-  private JobWarmUp(BooleanSupplier wanted) {
-    this.wanted = wanted;
-  }
-
   /**
-   * Returns the pairs that it scored.
+   * Prepares one job.
    *
    * @param partitions the node's own, as code compiled for a stand-in would be thrown away
    * @param wanted ends the warm-up with a NOT_NOW failure once it turns false
    */
-  static long run(
-      PartitionStore partitions,
-      Path scratch,
-      RecordChunk records,
-      int workers,
-      BooleanSupplier wanted) {
-    JobWarmUp warmUp = new JobWarmUp(wanted);
-    try (BatchWriter writer = new BatchWriter(warmUp, scratch, 1)) {
-      writer.accept(records);
-      Snapshot snapshot = new Snapshot(List.of(writer.finish(null, false)));
-      MatchFlow match = new MatchFlow(WarmUpRecords.JOB, snapshot);
-      LocalRunner.Finished finished =
-          new LocalRunner(
-                  new LocalRunner.Limits(workers, 1, TASK_MEMORY), warmUp, warmUp, partitions)
-              .run(match, _ -> warmUp.giveWay());
-      Manifest manifest =
-          Manifest.read(warmUp, ((MatchResult) finished.commit().result()).manifest(), match.job());
-      String job = WarmUpRecords.JOB + (workers < MANY_WORKERS ? WarmUpRecords.RULES : "");
-      new LocalRunner(new LocalRunner.Limits(workers, 1, ENTITY_MEMORY), warmUp, warmUp, partitions)
-          .run(
-              new EntityFlow(snapshot, manifest, job, WarmUpRecords.MIN_SCORE),
-              _ -> warmUp.giveWay());
-      return finished.comparisons().values().stream().mapToLong(Long::longValue).sum();
+  JobWarmUp(PartitionStore partitions, Path scratch, int workers, BooleanSupplier wanted) {
+    this.partitions = partitions;
+    this.scratch = scratch;
+    this.workers = workers;
+    this.wanted = wanted;
+  }
+
+  /** Plays the job of the {@link WarmUpRecords}. */
+  LocalRunner.Finished onSmallRecords(int largestBlock, long seed) {
+    try (BatchWriter writer = new BatchWriter(this, scratch, 1)) {
+      writer.accept(WarmUpRecords.make(largestBlock, seed));
+      String rules = workers < MANY_WORKERS ? WarmUpRecords.RULES : "";
+      return play(writer, WarmUpRecords.JOB + rules, WarmUpRecords.MIN_SCORE, ENTITY_MEMORY);
     }
+  }
+
+  /** Loads {@link WarmUpMarc} records, and plays their job. */
+  LocalRunner.Finished onLargeRecords(int largestBlock, long seed) {
+    try (BatchWriter writer = new BatchWriter(this, scratch, 1)) {
+      RecordFiles.read(
+          "warmup.mrc",
+          new ByteArrayInputStream(WarmUpMarc.make(largestBlock, seed)),
+          ReadOptions.DEFAULT.withSource("library"),
+          scratch,
+          new RecordSink() {
+            @Override
+            public void accept(RecordChunk chunk) {
+              giveWay();
+              writer.accept(chunk);
+            }
+
+            @Override
+            public KnownRecords known() {
+              return writer.known();
+            }
+          });
+      return play(writer, WarmUpMarc.JOB, 0, TASK_MEMORY);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private LocalRunner.Finished play(
+      BatchWriter records, String job, double minScore, long entityMemory) {
+    Snapshot snapshot = new Snapshot(List.of(records.finish(null, false)));
+    MatchFlow match = new MatchFlow(job, snapshot);
+    LocalRunner.Finished finished = run(match, TASK_MEMORY);
+    Manifest manifest =
+        Manifest.read(this, ((MatchResult) finished.commit().result()).manifest(), match.job());
+    run(new EntityFlow(snapshot, manifest, job, minScore), entityMemory);
+    return finished;
+  }
+
+  private LocalRunner.Finished run(Flow flow, long taskMemory) {
+    return new LocalRunner(new LocalRunner.Limits(workers, 1, taskMemory), this, this, partitions)
+        .run(flow, _ -> giveWay());
   }
 
   private void giveWay() {

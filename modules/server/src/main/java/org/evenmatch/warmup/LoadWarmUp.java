@@ -47,7 +47,7 @@ final class LoadWarmUp {
     }
   }
 
-  /** Loads the records three times as one batch, in CSV, JSON Lines, Parquet or MARC. */
+  /** Loads the records three times as one batch, in CSV, JSON Lines or Parquet. */
   static Batch run(RecordChunk records, Format format, Path scratch) {
 
     try (BatchWriter writer = new BatchWriter(NOWHERE, scratch, new ChunkSlots(1))) {
@@ -55,14 +55,14 @@ final class LoadWarmUp {
           switch (format) {
             case CSV -> WarmUpFiles.csv(records).getBytes(StandardCharsets.UTF_8);
             case PARQUET -> WarmUpFiles.parquet(records);
-            case MARC -> WarmUpFiles.marc(records);
+            
             default -> WarmUpFiles.jsonLines(records).getBytes(StandardCharsets.UTF_8);
           };
       for (int time = 0; time < TIMES; time++) {
         ReadOptions options =
-            ReadOptions.DEFAULT.withSource(time == 0 && !format.isMarc() ? null : "s");
+            ReadOptions.DEFAULT.withSource(time == 0 ? null : "s");
         RecordFiles.read(
-            "warmup." + (format.isMarc() ? "mrc" : format.label()),
+            "warmup." + format.label(),
             new ByteArrayInputStream(bytes),
             options,
             scratch,

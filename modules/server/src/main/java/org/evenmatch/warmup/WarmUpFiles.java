@@ -72,53 +72,7 @@ final class WarmUpFiles {
             });
   }
 
-  /** Every third record is MARC-8, with an acute accent for each special letter. */
-  static byte[] marc(RecordChunk records) {
-    MarcFactory factory = MarcFactory.newInstance();
-    ByteArrayOutputStream out = new ByteArrayOutputStream();
-    MarcWriter utf8 = new MarcStreamWriter(out, "UTF-8");
-    MarcWriter marc8 = new MarcStreamWriter(out, "ISO8859_1");
-    for (int row = 0; row < records.rows(); row++) {
-      String title = first(records, "title", row);
-      String year = Integer.toString(1900 + row % 120);
-      Record book = factory.newRecord("00000nam a2200000 a 4500");
-      book.addVariableField(factory.newControlField("001", records.ids().text(row)));
-      book.addVariableField(
-          factory.newControlField(
-              "008",
-              "000101" + (row % 9 == 0 ? "nuuuu" : "s" + year) + "    xx            000 0 eng d"));
-      String[][] fields = {
-        {"020", "a", first(records, "code", row)},
-        {"035", "a", "(OCoLC)" + row},
-        {"100", "a", first(records, "name", row) + "."},
-        {
-          "245",
-          "a",
-          (row % 3 == 0 ? title.replaceAll("[^ -~]", "\u00E2e") : title) + " :",
-          "b",
-          "a study."
-        },
-        {
-          row % 2 == 0 ? "260" : "264",
-          "a",
-          "Here :",
-          "b",
-          row % 5 == 0 ? "A & B," : "C,",
-          "c",
-          year + "."
-        },
-        {"300", "a", row % 700 + " p. ;", "c", "24 cm"},
-        {row % 2 == 0 ? "650" : "700", "a", "Other"}
-      };
-      for (String[] field : fields) {
-        String[] subfields = Arrays.copyOfRange(field, 1, field.length);
-        subfields[1] = row % 3 == 0 ? subfields[1].replaceAll("[^ -~\u00E2]", "x") : subfields[1];
-        book.addVariableField(factory.newDataField(field[0], ' ', ' ', subfields));
-      }
-      (row % 3 == 0 ? marc8 : utf8).write(book);
-    }
-    return out.toByteArray();
-  }
+  
 
   private static String first(RecordChunk records, String field, int row) {
     return records.field(field).count(row) == 0 ? "" : records.field(field).texts(row).getFirst();

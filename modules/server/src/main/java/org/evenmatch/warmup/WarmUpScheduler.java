@@ -35,6 +35,7 @@ public record WarmUpScheduler(
   private static final Logger LOG = LoggerFactory.getLogger(WarmUpScheduler.class);
   private static final int SMALL_BLOCK = 150;
   private static final int LARGE_BLOCK = 2000;
+  private static final int MARC_BLOCK = 700;
 
   /** Warm-ups for few and for many workers take turns. */
   private static final int FEW_WORKERS = 4;
@@ -73,9 +74,13 @@ public record WarmUpScheduler(
         attempt(() -> exchange.run(seed));
       }
     }
+    for (int round = 1; round <= ROUNDS && awaitJobWarmUp(); round++) {
+      int seed = round;
+      attempt(() -> job(seed).onLargeRecords(MARC_BLOCK, seed));
+    }
     // A node of one core has too little time to spare for more.
     if (threads > 1) {
-      load(Format.PARQUET, Format.MARC);
+      load(Format.PARQUET);
     }
     LOG.info("warmed up");
   }
@@ -103,14 +108,12 @@ public record WarmUpScheduler(
   }
 
   private void warmUp(int largestBlock, int round) {
-    attempt(
-        () ->
-            JobWarmUp.run(
-                stages.partitions(),
-                scratch,
-                WarmUpRecords.make(largestBlock, round),
-                round % 2 == 0 ? JobWarmUp.MANY_WORKERS : FEW_WORKERS,
-                this::isIdle));
+    attempt(() -> job(round).onSmallRecords(largestBlock, round));
+  }
+
+  private JobWarmUp job(int round) {
+    int workers = round % 2 == 0 ? JobWarmUp.MANY_WORKERS : FEW_WORKERS;
+    return new JobWarmUp(stages.partitions(), scratch, workers, this::isIdle);
   }
 
   /** A warm-up may give way or lack room. Any other failure, such as a failed check, is a fault. */

@@ -1,5 +1,8 @@
 package org.evenmatch.warmup;
 
+import org.evenmatch.runtime.LocalRunner;
+import org.evenmatch.task.RunEvent;
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -23,20 +26,32 @@ import org.slf4j.LoggerFactory;
 
 class JobWarmUpTest {
   @ParameterizedTest
-  @EnumSource(names = {"CSV", "JSONL", "PARQUET", "MARC"})
+  @EnumSource(names = {"CSV", "JSONL", "PARQUET"})
   void aPretendLoadReadsEveryRecord(Format format, @TempDir Path folder) {
     RecordChunk records = WarmUpRecords.make(300, 1);
     Batch batch = LoadWarmUp.run(records, format, folder);
     assertThat(batch.rows()).isEqualTo(3 * records.rows());
-    assertThat(batch.displaced()).isEqualTo((format.isMarc() ? 2 : 1) * records.rows());
+    assertThat(batch.displaced()).isEqualTo( records.rows());
   }
 
   @Test
   void scoresTilesAndLeavesNothingBehind(@TempDir Path scratch) {
     PartitionStore partitions = new PartitionStore("a", scratch, 2 << 20);
 
-    assertThat(JobWarmUp.run(partitions, scratch, WarmUpRecords.make(2000, 1), 8, () -> true))
+    LocalRunner.Finished job = new JobWarmUp(partitions, scratch, 8, () -> true).onSmallRecords(2000, 1);
+    assertThat(job.comparisons().values().stream().mapToLong(Long::longValue).sum())
         .isGreaterThan(2_000_000);
+    assertThat(partitions.heapUsed()).isZero();
+    assertThat(scratch).isEmptyDirectory();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void largeRecordsTakeTheStagesOfKeysThatGoFirst(int seed, @TempDir Path scratch) {
+    PartitionStore partitions = new PartitionStore("a", scratch, 2 << 20);
+    assertThat(new JobWarmUp(partitions, scratch, 4, () -> true).onLargeRecords(700, seed).timeline())
+        .map(RunEvent::text)
+        .contains("gather", "tiles", "late-entries", "light-early");
     assertThat(partitions.heapUsed()).isZero();
     assertThat(scratch).isEmptyDirectory();
   }
@@ -48,12 +63,7 @@ class JobWarmUpTest {
       AtomicInteger left = new AtomicInteger(steps);
       assertThatThrownBy(
               () ->
-                  JobWarmUp.run(
-                      partitions,
-                      scratch,
-                      WarmUpRecords.make(150, 0),
-                      4,
-                      () -> left.getAndDecrement() > 0))
+                  new JobWarmUp(partitions, scratch, 4, () -> left.getAndDecrement() > 0).onSmallRecords(150, 0))
           .isInstanceOf(Failure.class)
           .hasMessageContaining("real work");
     }

@@ -1,0 +1,110 @@
+package org.evenmatch.warmup;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import org.evenmatch.base.ByteWriter;
+import org.evenmatch.format.whole.MarcFormat;
+import org.evenmatch.format.whole.WholeField;
+import org.evenmatch.format.whole.WholeRecord;
+
+/**
+ * A {@link JobWarmUp}'s large records, as a MARC file, and their job. Such records have other
+ * normalizers, stages and scorers than the {@link WarmUpRecords}.
+ */
+final class WarmUpMarc {
+  static final String JOB = resource("marc-job.yaml");
+
+  private static final int CODING_SCHEME = 9;
+  private static final byte MARC8_ACUTE = (byte) 0xE2;
+
+  private final RandomGrammar grammar = new RandomGrammar(resource("marc-grammar.properties"));
+  private final SplittableRandom random;
+  private final List<String> fields;
+  private final ByteWriter file = new ByteWriter();
+  private int records;
+
+  private WarmUpMarc(long seed) throws IOException {
+    random = new SplittableRandom(seed);
+    fields = List.of(grammar.expand("fields", random).split(" "));
+  }
+
+  /** Makes about five times as many records as the largest block has. */
+  static byte[] make(int largestBlock, long seed) throws IOException {
+    WarmUpMarc marc = new WarmUpMarc(seed);
+    for (int size = largestBlock; size > 4; size = size * 2 / 5) {
+      marc.addBlock(size);
+    }
+    for (int block = 0; block < largestBlock; block++) {
+      marc.addBlock(block % 40 == 0 ? 5 + block % 70 : 1 + block % 3);
+    }
+    return marc.file.toArray();
+  }
+
+  private void addBlock(int size) {
+    grammar.define("stem", size % 7 == 0 ? "^" : "^ ~");
+    grammar.define("stem", grammar.expand("stem", random));
+    grammar.define("year", Integer.toString(random.nextInt(1880, 2030)));
+    long book = 0;
+    for (int member = 0; member < size; member++) {
+      book = member == 0 || random.nextBoolean() ? random.nextLong() : book;
+      addCopy(new SplittableRandom(book), random.nextInt(4));
+    }
+  }
+
+  /** A copy has so many twentieths of its fields from another book. */
+  private void addCopy(SplittableRandom book, int twentieths) {
+    String leader = grammar.expand("leader", book);
+    List<WholeField> written = new ArrayList<>();
+    written.add(WholeField.of("001", (++records % 4 == 0 ? "ocm1000" : "00") + records));
+    for (String field : fields) {
+      SplittableRandom usual = book.split();
+      String text = grammar.expand(field, random.nextInt(20) < twentieths ? random : usual);
+      if (!text.isEmpty()) {
+        String typed = random.nextInt(20) < twentieths ? withSlip(text) : text;
+        written.add(
+            WholeField.of(
+                text.substring(0, 3), typed.substring(3).replace('$', (char) WholeField.DELIMITER)));
+      }
+    }
+    int start = file.size();
+    MarcFormat.MARC.write(new WholeRecord(leader, written), "a made-up record", file);
+    if (records % 8 == 0) {
+      turnIntoMarc8(start);
+    }
+  }
+
+  /** Loses a letter, or all that follows a colon. */
+  private String withSlip(String text) {
+    int colon = text.indexOf(" :");
+    int letter = text.lastIndexOf('n');
+    if (colon > 0 && random.nextBoolean()) {
+      return text.substring(0, colon);
+    }
+    return letter < 0 ? text : text.substring(0, letter) + text.substring(letter + 1);
+  }
+
+  /** Puts an accented letter in the place of each special one. */
+  private void turnIntoMarc8(int start) {
+    byte[] bytes = file.array();
+    bytes[start + CODING_SCHEME] = ' ';
+    for (int at = start; at < file.size(); at++) {
+      if (bytes[at] < 0) {
+        bytes[at] = (bytes[at] & 0xC0) == 0xC0 ? MARC8_ACUTE : (byte) 'e';
+      }
+    }
+  }
+
+  private static String resource(String name) {
+    try (InputStream in = Objects.requireNonNull(WarmUpMarc.class.getResourceAsStream(name))) {
+      return new String(in.readAllBytes(), StandardCharsets.UTF_8);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}
