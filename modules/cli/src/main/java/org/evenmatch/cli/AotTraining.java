@@ -51,7 +51,7 @@ final class AotTraining {
     Path folder = Path.of(args[0]);
     Files.write(
         folder.resolve("options"),
-        Stream.concat(NodeJvm.SMALL_UNITS.stream(), Scorers.JVM_OPTIONS.stream()).toList());
+        Stream.concat(NodeJvm.CHEAP_COMPILING.stream(), Scorers.JVM_OPTIONS.stream()).toList());
     Path keys = folder.resolve("credentials");
     HttpsServer server = serve(Credentials.load(keys, Role.NODE));
     Path cluster = folder.resolve("cluster.yaml");

@@ -28,9 +28,17 @@ public record NodeJvm(int threads, long memory) {
   public static final long MIB = 1 << 20;
   public static final long LEAST_MEMORY = 384 * MIB;
 
-  /** Small compiled units are ready sooner, and cheap to redo when new data surprises them. */
-  public static final List<String> SMALL_UNITS =
-      List.of("-XX:FreqInlineSize=100", "-XX:InlineSmallCode=1000", "-XX:MaxInlineLevel=9");
+  /**
+   * Small compiled units are ready sooner, and cheap to redo when new data surprises them. A method
+   * that loops over a column is compiled once, and not first for each loop and then as a whole.
+   */
+  public static final List<String> CHEAP_COMPILING =
+      List.of(
+          "-XX:FreqInlineSize=100",
+          "-XX:InlineSmallCode=1000",
+          "-XX:MaxInlineLevel=9",
+          "-XX:Tier4MinInvocationThreshold=10",
+          "-XX:Tier4BackEdgeThreshold=1000000");
 
   private static final String TUNED = "evenmatch.tuned";
   private static final String MAIN = "org.evenmatch.cli.Main";
@@ -144,7 +152,7 @@ public record NodeJvm(int threads, long memory) {
             "-XX:-UseGCOverheadLimit",
             "-XX:-UsePerfData",
             "-Dorg.apache.ratis.thirdparty.io.netty.allocator.useCacheForAllThreads=false"));
-    command.addAll(SMALL_UNITS);
+    command.addAll(CHEAP_COMPILING);
     command.add("-XX:CompileCommand=quiet");
     command.addAll(optimizerThresholds());
     command.addAll(Scorers.JVM_OPTIONS);
@@ -177,9 +185,9 @@ public record NodeJvm(int threads, long memory) {
     int factor = Math.ceilDiv(LONE_THREAD_TIMEOUT, threads);
     return List.of(
         "-XX:Tier4InvocationThreshold=" + 5_000 * factor,
-        "-XX:Tier4MinInvocationThreshold=" + 600 * factor,
+        
         "-XX:Tier4CompileThreshold=" + 15_000 * factor,
-        "-XX:Tier4BackEdgeThreshold=" + 40_000 * factor,
+        
         // Only optimized code uses the processor's instructions for AES-GCM.
         "-XX:CompileCommand=CompileThresholdScaling,com.sun.crypto.provider.*::*," + 0.1 / factor);
   }
