@@ -22,6 +22,9 @@ public sealed interface PartitionBlock extends BlockRef {
   /** The records of a partition. */
   ByteReader read(int partition) throws IOException;
 
+  /** A block on the heap with the records of some partitions, of which this one has records. */
+  PartitionBlock load(int from, int to) throws IOException;
+
   /** Sends the records of some partitions. It may fail after it has sent damaged bytes. */
   void send(int from, int to, OutputStream out) throws IOException;
 
@@ -43,6 +46,11 @@ public sealed interface PartitionBlock extends BlockRef {
     @Override
     public ByteReader read(int partition) {
       return new ByteReader(bytes, offset(partition), length(partition, partition + 1));
+    }
+
+    @Override
+    public PartitionBlock load(int from, int to) {
+      return this;
     }
 
     @Override
@@ -73,9 +81,17 @@ public sealed interface PartitionBlock extends BlockRef {
 
     @Override
     public ByteReader read(int partition) throws IOException {
-      byte[] bytes = new byte[length(partition, partition + 1)];
-      copy(partition, partition + 1, bytes, OutputStream.nullOutputStream());
-      return new ByteReader(bytes);
+      return load(partition, partition + 1).read(partition);
+    }
+
+    @Override
+    public PartitionBlock load(int from, int to) throws IOException {
+      byte[] bytes = new byte[length(from, to)];
+      copy(from, to, bytes, OutputStream.nullOutputStream());
+      int low = Math.max(from, first);
+      int[] starts = new int[Math.min(to, first + checksums.length) - low + 1];
+      Arrays.setAll(starts, i -> offset(low + i) - offset(low));
+      return new Held(low, starts, bytes);
     }
 
     @Override

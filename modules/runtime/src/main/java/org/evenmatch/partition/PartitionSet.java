@@ -33,8 +33,13 @@ public final class PartitionSet implements TaskContext.Partitions, AutoCloseable
 
   @Override
   public void read(int partition, Consumer<ByteReader> chunks) {
+    read(blocks, partition, chunks);
+  }
+
+  /** Reads from this set's blocks, or from those that {@link #load} has made of them. */
+  void read(List<? extends BlockRef> from, int partition, Consumer<ByteReader> chunks) {
     try {
-      for (PartitionBlock block : between(partition, partition + 1)) {
+      for (PartitionBlock block : between(from, partition, partition + 1)) {
         chunks.accept(block.read(partition));
       }
     } catch (IOException e) {
@@ -42,8 +47,37 @@ public final class PartitionSet implements TaskContext.Partitions, AutoCloseable
     }
   }
 
+  /** Puts some partitions on the heap, with one read for each spilled block. */
+  List<PartitionBlock> load(int from, int to) {
+    try {
+      List<PartitionBlock> loaded = new ArrayList<>();
+      for (PartitionBlock block : between(from, to)) {
+        loaded.add(block.load(from, to));
+      }
+      return loaded;
+    } catch (IOException e) {
+      throw new PartitionsLost(node, e);
+    }
+  }
+
+  /** The bytes of an input's partition that lie in files. */
+  long spilledBytes(int partition) {
+    long bytes = 0;
+    for (BlockRef block : blocks) {
+      if (block instanceof PartitionBlock.Spilled spilled) {
+        bytes += spilled.length(partition, partition + 1);
+      }
+    }
+    return bytes;
+  }
+
   /** The blocks that have records in these partitions. */
   List<PartitionBlock> between(int from, int to) throws IOException {
+    return between(blocks, from, to);
+  }
+
+  private static List<PartitionBlock> between(List<? extends BlockRef> blocks, int from, int to)
+      throws IOException {
     List<PartitionBlock> found = new ArrayList<>();
     for (BlockRef stored : blocks) {
       PartitionBlock block = stored.open(from, to);

@@ -10,7 +10,10 @@ import org.jspecify.annotations.Nullable;
 
 /** One attempt's inputs and output. Closing it frees all but a published output. */
 public final class TaskPartitions implements AutoCloseable {
-  private record Opened(Input range, PartitionSet records) {}
+  /** Each input reads ahead into this fraction of the task's memory. */
+  private static final int WINDOW_SHARE = 16;
+
+  private record Opened(Input range, PartitionSet records, PartitionWindow window) {}
 
   private final PartitionStore store;
   private final long memory;
@@ -24,7 +27,7 @@ public final class TaskPartitions implements AutoCloseable {
 
   /** Takes over the records of the next input. */
   public void addInput(Input range, PartitionSet records) {
-    inputs.add(new Opened(range, records));
+    inputs.add(new Opened(range, records, new PartitionWindow(records, range, memory / WINDOW_SHARE)));
   }
 
   public TaskContext.Partitions input(int position) {
@@ -33,7 +36,7 @@ public final class TaskPartitions implements AutoCloseable {
     return (partition, chunks) -> {
       Objects.checkIndex(partition - first, input.range.endPartition() - first);
       Waits.checkInterrupt();
-      input.records.read(partition, chunks);
+      input.window.read(partition, chunks);
     };
   }
 
