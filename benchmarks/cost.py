@@ -33,6 +33,8 @@ RECORD_FILES = ("*.mrc", "*.mrc.*", "*.jsonl")
 RECORDS_IN_A_PART = 500_000
 # Five idle nodes use about 0.2 cores together.
 QUIET_CORES = 0.4
+THREAD_KINDS = {"tasks": ("task-",), "calls": ("ForkJoinPool",), "compilers": ("C1 Compiler", "C2 Compiler"),
+                "collector": ("GC Thread", "ParGC Thread", "VM Thread")}
 
 
 def call(*command, **options):
@@ -71,6 +73,19 @@ class Cluster:
         stats = (Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split() for pid in self.pids)
         return sum(int(stat[11]) + int(stat[12]) for stat in stats) / os.sysconf("SC_CLK_TCK")
 
+    def parts(self):
+        """The seconds so far of each thread of the THREAD_KINDS, and of each node in the kernel."""
+        ticks = collections.Counter()
+        for pid in self.pids:
+            ticks["kernel", pid] = int(Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[12])
+            for thread in Path(f"/proc/{pid}/task").iterdir():
+                with contextlib.suppress(OSError):
+                    name, _, stat = (thread / "stat").read_text().partition("(")[2].rpartition(")")
+                    for kind, prefixes in THREAD_KINDS.items():
+                        if name.startswith(prefixes):
+                            ticks[kind, thread.name] = sum(map(int, stat.split()[11:13]))
+        return collections.Counter({key: count / os.sysconf("SC_CLK_TCK") for key, count in ticks.items()})
+
     def wait_until_quiet(self):
         """Waits for two quiet seconds. Returns the nodes' total before them, and the cores used in them."""
         for _ in range(300):
@@ -100,20 +115,29 @@ class Cluster:
 
     def dearest_stages(self, report):
         """The nodes' seconds while each stage ran. Stages that overlap share those seconds equally."""
-        spans, costs = stages(report), collections.Counter()
-        for (_, before), (now, after) in itertools.pairwise(self.samples[:]):
+        spans, costs, walls = stages(report), collections.Counter(), collections.Counter()
+        for (then, before), (now, after) in itertools.pairwise(self.samples[:]):
             running = [name for name, start, end in spans if start <= now - report["submitted_at"] / 1000 < end]
             costs.update({name: (after - before) / len(running) for name in running})
-        return ", ".join(f"{name} {cost:.1f}" for name, cost in costs.most_common(8))
+            walls.update({name: (now - then) / len(running) for name in running})
+        return ", ".join(f"{name} {cost:.1f} ({cost / walls[name]:.1f})" for name, cost in costs.most_common(8))
 
     def measure(self, cost, *arguments, **options):
         """Runs a command and adds what it took to a counter."""
+        parts = self.parts()
         nodes, client, start = self.seconds(), children_seconds(), time.monotonic()
         output = self(*arguments, **options)
         cost.update(wall=time.monotonic() - start, client=children_seconds() - client)
         total, cost["idle"] = self.wait_until_quiet()
         cost.update(nodes=total - nodes)
+        for (kind, _), seconds in (self.parts() - parts).items():
+            cost[kind] += seconds
         return output.strip()
+
+
+def shares(cost):
+    """A step's seconds by kind of thread, and those of all threads in the kernel."""
+    return ", ".join(f"{kind} {cost[kind]:.1f}" for kind in (*THREAD_KINDS, "kernel") if cost[kind])
 
 
 def record_files(folder):
@@ -156,7 +180,7 @@ def checksums(matches, entities):
 def run(cluster, dataset, source, job_file, scratch):
     def show(step):
         cost = costs[step]
-        print(f"{dataset} {step}: nodes {cost['nodes']:.1f} s, client {cost['client']:.1f} s,",
+        print(f"{dataset} {step}: nodes {cost['nodes']:.1f} s ({shares(cost)}), client {cost['client']:.1f} s,",
               f"wall {cost['wall']:.1f} s, then idle at {cost['idle']:.2f} cores", flush=True)
 
     costs = collections.defaultdict(collections.Counter)
@@ -177,7 +201,7 @@ def run(cluster, dataset, source, job_file, scratch):
           f"{report['result_bytes'] / (pairs or 1):.3f} bytes a pair,",
           f"peak disk {(cluster.peak_disk - disk_before) / 1e6:,.0f} MB,",
           f"job {seconds / records * 1e6:.1f} µs a record or {seconds / (pairs or 1) * 1e9:.1f} ns a pair", flush=True)
-    print(f"{dataset} stages: {cluster.dearest_stages(report)}", flush=True)
+    print(f"{dataset} stages, with busy cores: {cluster.dearest_stages(report)}", flush=True)
     if expected not in (None, pairs):
         sys.exit(f"WRONG: the generator counts {expected:,} pairs")
     return job
@@ -192,6 +216,7 @@ def main():
                         help="what the new nodes run first; default: '%(default)s'")
     parser.add_argument("--unchecked", action="store_true", help="leave out the checksums, which are slow on millions of records")
     parser.add_argument("--port", default=7400, help="the first of ten ports")
+    parser.add_argument("--nodes", type=int, default=5, help="fewer than five keep fewer copies; default: %(default)s")
     parser.add_argument("--threads", default=2, help="of each node; default: %(default)s")
     parser.add_argument("--memory", default="2g", help="of each node; default: %(default)s")
     options = parser.parse_args()
@@ -202,7 +227,8 @@ def main():
         cluster = Cluster(options.launcher, scratch / "cluster")
         job_file = options.job.read_text() if options.job else cluster("preset", "marc21", "--dataset", "any")
         try:
-            cluster.start("--base-port", options.port, "--threads", options.threads, "--memory", options.memory)
+            cluster.start("--base-port", options.port, "--threads", options.threads, "--memory", options.memory,
+                          "--nodes", options.nodes, "--tolerate", min(2, (options.nodes - 1) // 2))
             cluster.wait_until_quiet()
             run(cluster, "first", options.warm, job_file, scratch)
             for number, source in enumerate(options.inputs, 1):

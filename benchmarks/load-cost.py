@@ -6,38 +6,20 @@ Each input is loaded several times, each time into a new data set. The figures a
 """
 import argparse
 import collections
-import contextlib
 import json
-import os
 import signal
 import sys
 import tempfile
 from pathlib import Path
 
-from cost import OWN_LAUNCHER, SOURCE_PATTERN, Cluster, record_files
-
-THREAD_KINDS = {"compilers": ("C1 Compiler", "C2 Compiler"), "collector": ("GC Thread", "ParGC Thread", "VM Thread")}
-
-
-def parts(cluster):
-    """The nodes' seconds so far in the kernel, and in the JVM's own threads."""
-    ticks = collections.Counter()
-    for pid in cluster.pids:
-        ticks["kernel"] += int(Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[12])
-        for thread in Path(f"/proc/{pid}/task").iterdir():
-            with contextlib.suppress(OSError):
-                name, _, stat = (thread / "stat").read_text().partition("(")[2].rpartition(")")
-                for kind, prefixes in THREAD_KINDS.items():
-                    ticks[kind] += int(stat.split()[11]) if name.startswith(prefixes) else 0
-    return {kind: count / os.sysconf("SC_CLK_TCK") for kind, count in ticks.items()}
+from cost import OWN_LAUNCHER, SOURCE_PATTERN, Cluster, record_files, shares
 
 
 def load(cluster, dataset, folder):
-    cost, before = collections.Counter(), parts(cluster)
+    cost = collections.Counter()
     cluster.measure(cost, "load", dataset, *record_files(folder), "--replace", "--source-pattern", SOURCE_PATTERN)
-    shares = ", ".join(f"{kind} {seconds - before[kind]:.1f}" for kind, seconds in parts(cluster).items())
     records = json.loads(cluster("datasets", dataset, "--json"))["live"]
-    print(f"{folder}: {cost['nodes'] / records * 1e6:.1f} µs a record; nodes {cost['nodes']:.1f} s ({shares}),",
+    print(f"{folder}: {cost['nodes'] / records * 1e6:.1f} µs a record; nodes {cost['nodes']:.1f} s ({shares(cost)}),",
           f"client {cost['client']:.1f} s, wall {cost['wall']:.1f} s, then idle at {cost['idle']:.2f} cores", flush=True)
 
 
