@@ -27,7 +27,8 @@ public final class TaskPartitions implements AutoCloseable {
 
   /** Takes over the records of the next input. */
   public void addInput(Input range, PartitionSet records) {
-    inputs.add(new Opened(range, records, new PartitionWindow(records, range, memory / WINDOW_SHARE)));
+    inputs.add(
+        new Opened(range, records, new PartitionWindow(records, range, memory / WINDOW_SHARE)));
   }
 
   public TaskContext.Partitions input(int position) {

@@ -185,9 +185,8 @@ public record NodeJvm(int threads, long memory) {
     int factor = Math.ceilDiv(LONE_THREAD_TIMEOUT, threads);
     return List.of(
         "-XX:Tier4InvocationThreshold=" + 5_000 * factor,
-        
         "-XX:Tier4CompileThreshold=" + 15_000 * factor,
-        
+
         // Only optimized code uses the processor's instructions for AES-GCM.
         "-XX:CompileCommand=CompileThresholdScaling,com.sun.crypto.provider.*::*," + 0.1 / factor);
   }

@@ -3,11 +3,6 @@ package org.evenmatch.warmup;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import org.evenmatch.format.ReadOptions;
-import org.evenmatch.format.RecordSink;
-import org.evenmatch.format.read.RecordFiles;
-import org.evenmatch.task.Flow;
-import org.evenmatch.record.KnownRecords;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
@@ -23,12 +18,17 @@ import org.evenmatch.entity.EntityFlow;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSink;
 import org.evenmatch.files.FileSource;
+import org.evenmatch.format.ReadOptions;
+import org.evenmatch.format.RecordSink;
+import org.evenmatch.format.read.RecordFiles;
 import org.evenmatch.match.MatchFlow;
 import org.evenmatch.match.MatchResult;
 import org.evenmatch.partition.PartitionStore;
+import org.evenmatch.record.KnownRecords;
 import org.evenmatch.record.RecordChunk;
 import org.evenmatch.result.Manifest;
 import org.evenmatch.runtime.LocalRunner;
+import org.evenmatch.task.Flow;
 
 /**
  * Plays a job and its entities on made-up records, as its leader and as all its workers, so that

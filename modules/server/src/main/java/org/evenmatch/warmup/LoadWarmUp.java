@@ -55,12 +55,11 @@ final class LoadWarmUp {
           switch (format) {
             case CSV -> WarmUpFiles.csv(records).getBytes(StandardCharsets.UTF_8);
             case PARQUET -> WarmUpFiles.parquet(records);
-            
+
             default -> WarmUpFiles.jsonLines(records).getBytes(StandardCharsets.UTF_8);
           };
       for (int time = 0; time < TIMES; time++) {
-        ReadOptions options =
-            ReadOptions.DEFAULT.withSource(time == 0 ? null : "s");
+        ReadOptions options = ReadOptions.DEFAULT.withSource(time == 0 ? null : "s");
         RecordFiles.read(
             "warmup." + format.label(),
             new ByteArrayInputStream(bytes),

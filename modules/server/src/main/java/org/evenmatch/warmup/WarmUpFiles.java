@@ -12,20 +12,14 @@ import dev.hardwood.writer.ColumnEncoding;
 import dev.hardwood.writer.Compression;
 import dev.hardwood.writer.ParquetFileWriter;
 import dev.hardwood.writer.WriterConfig;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
 import java.util.List;
 import java.util.StringJoiner;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.evenmatch.record.RecordChunk;
-import org.marc4j.MarcStreamWriter;
-import org.marc4j.MarcWriter;
-import org.marc4j.marc.MarcFactory;
-import org.marc4j.marc.Record;
 
 /** Writes records in the formats that a {@link LoadWarmUp} reads. Their texts need no escapes. */
 final class WarmUpFiles {
@@ -71,8 +65,6 @@ final class WarmUpFiles {
               batch.bytes(name, values, missing);
             });
   }
-
-  
 
   private static String first(RecordChunk records, String field, int row) {
     return records.field(field).count(row) == 0 ? "" : records.field(field).texts(row).getFirst();

@@ -69,7 +69,8 @@ final class WarmUpMarc {
         String typed = random.nextInt(20) < twentieths ? withSlip(text) : text;
         written.add(
             WholeField.of(
-                text.substring(0, 3), typed.substring(3).replace('$', (char) WholeField.DELIMITER)));
+                text.substring(0, 3),
+                typed.substring(3).replace('$', (char) WholeField.DELIMITER)));
       }
     }
     int start = file.size();

@@ -1,8 +1,5 @@
 package org.evenmatch.warmup;
 
-import org.evenmatch.runtime.LocalRunner;
-import org.evenmatch.task.RunEvent;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -18,10 +15,13 @@ import org.evenmatch.dataset.Batch;
 import org.evenmatch.format.Format;
 import org.evenmatch.partition.PartitionStore;
 import org.evenmatch.record.RecordChunk;
+import org.evenmatch.runtime.LocalRunner;
+import org.evenmatch.task.RunEvent;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.slf4j.LoggerFactory;
 
 class JobWarmUpTest {
@@ -31,14 +31,15 @@ class JobWarmUpTest {
     RecordChunk records = WarmUpRecords.make(300, 1);
     Batch batch = LoadWarmUp.run(records, format, folder);
     assertThat(batch.rows()).isEqualTo(3 * records.rows());
-    assertThat(batch.displaced()).isEqualTo( records.rows());
+    assertThat(batch.displaced()).isEqualTo(records.rows());
   }
 
   @Test
   void scoresTilesAndLeavesNothingBehind(@TempDir Path scratch) {
     PartitionStore partitions = new PartitionStore("a", scratch, 2 << 20);
 
-    LocalRunner.Finished job = new JobWarmUp(partitions, scratch, 8, () -> true).onSmallRecords(2000, 1);
+    LocalRunner.Finished job =
+        new JobWarmUp(partitions, scratch, 8, () -> true).onSmallRecords(2000, 1);
     assertThat(job.comparisons().values().stream().mapToLong(Long::longValue).sum())
         .isGreaterThan(2_000_000);
     assertThat(partitions.heapUsed()).isZero();
@@ -49,7 +50,8 @@ class JobWarmUpTest {
   @ValueSource(ints = {1, 2})
   void largeRecordsTakeTheStagesOfKeysThatGoFirst(int seed, @TempDir Path scratch) {
     PartitionStore partitions = new PartitionStore("a", scratch, 2 << 20);
-    assertThat(new JobWarmUp(partitions, scratch, 4, () -> true).onLargeRecords(700, seed).timeline())
+    assertThat(
+            new JobWarmUp(partitions, scratch, 4, () -> true).onLargeRecords(700, seed).timeline())
         .map(RunEvent::text)
         .contains("gather", "tiles", "late-entries", "light-early");
     assertThat(partitions.heapUsed()).isZero();
@@ -63,7 +65,8 @@ class JobWarmUpTest {
       AtomicInteger left = new AtomicInteger(steps);
       assertThatThrownBy(
               () ->
-                  new JobWarmUp(partitions, scratch, 4, () -> left.getAndDecrement() > 0).onSmallRecords(150, 0))
+                  new JobWarmUp(partitions, scratch, 4, () -> left.getAndDecrement() > 0)
+                      .onSmallRecords(150, 0))
           .isInstanceOf(Failure.class)
           .hasMessageContaining("real work");
     }
