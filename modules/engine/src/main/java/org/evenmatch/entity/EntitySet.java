@@ -175,6 +175,11 @@ public record EntitySet(
         : groupOf(files, Listing.SPLIT, recordId, limit);
   }
 
+  /** The size of an entity, as {@link Entity} has it. */
+  long size(FileSource files, String entityId) {
+    return describe(files, Listing.ENTITIES, entityId, 1).size();
+  }
+
   /** The first records of a split component that have a source. */
   List<String> membersWithSource(FileSource files, String componentId, int limit) {
     return describe(files, Listing.SPLIT_WITH_SOURCE, componentId, limit).members();
@@ -183,16 +188,20 @@ public record EntitySet(
   private Optional<Entity> groupOf(FileSource files, Listing listing, String recordId, int limit) {
     IdView wanted = IdView.of(recordId);
     List<String> found = new ArrayList<>();
-    part(IdView.partition(wanted.hash(), parts.size()))
-        .read(
-            files,
-            listing.firstPage(pages),
-            listing.firstPage(pages) + pages,
-            row -> {
-              if (row.id.same(wanted)) {
-                found.add(row.group.text());
-              }
-            });
+    Consumer<PatchedPart.Row> seek =
+        row -> {
+          if (row.id.same(wanted)) {
+            found.add(row.group.text());
+          }
+        };
+    PatchedPart part = part(IdView.partition(wanted.hash(), parts.size()));
+    int first = listing.firstPage(pages);
+    // A group is named after its first record, so that record's page is known.
+    int own = first + EntityFile.pageOf(wanted, pages);
+    part.read(files, own, own + 1, seek);
+    if (found.isEmpty()) {
+      part.read(files, first, first + pages, seek);
+    }
     return found.stream().findAny().map(entity -> describe(files, listing, entity, limit));
   }
 
