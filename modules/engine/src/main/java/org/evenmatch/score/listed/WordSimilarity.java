@@ -65,16 +65,20 @@ final class WordSimilarity extends ListSimilarity {
     double best = soFar;
     for (int a = first, end = first + lists.count(one); a < end && best < enough; a++) {
       long signature = sets.signature(a);
-      int size = sets.size(a);
-      if (room(signature, size, any) < 0
-          || !sets.mayLackOnly((int) ((size * share) >> POINT), a, summary)) {
+      int count = sets.count(a);
+      if (room(signature, count, any) < 0
+          || !sets.mayLackOnly((int) ((count * share) >> POINT), a, summary)) {
         continue;
       }
       Waits.checkInterrupt();
       for (int b = otherFirst; b < otherEnd && best < enough; b++) {
-        if ((room(signature, size, sets.signature(b)) | (sets.size(b) - size - margin)) >= 0) {
-          int shared = sets.shared(a, b);
-          best = Math.max(best, (double) shared / (overlap ? size : size + sets.size(b) - shared));
+        if (room(signature, count, sets.signature(b)) >= 0) {
+          int size = sets.size(one, a);
+          int otherSize = sets.size(other, b);
+          if (otherSize - size >= margin) {
+            int shared = sets.shared(a, b);
+            best = Math.max(best, (double) shared / (overlap ? size : size + otherSize - shared));
+          }
         }
       }
     }
