@@ -10,7 +10,7 @@ import java.util.Arrays;
 final class IdentifierScan {
   private static final int MOST_OCLC_DIGITS = 12;
   private static final int SERIAL_DIGITS = 6;
-  private static final byte[] BOOKLAND = "978".getBytes(StandardCharsets.UTF_8);
+  private static final byte[] BOOKLAND = "97".getBytes(StandardCharsets.UTF_8);
 
   private final byte[] digits = new byte[13];
 
@@ -28,8 +28,14 @@ final class IdentifierScan {
     return Normalizer.ofTexts(Identifiers::isbns).unless(new IdentifierScan()::isbn);
   }
 
+  /** Digits, which may follow "ocm", "ocn" or "on". */
   private static boolean oclc(byte[] utf8, int from, int to, FieldBuilder results) {
-    int start = afterZeros(utf8, from, to);
+    int prefix = 0;
+    if (to - from > 3 && utf8[from] == 'o') {
+      boolean isOlder = utf8[from + 1] == 'c' && (utf8[from + 2] == 'm' || utf8[from + 2] == 'n');
+      prefix = isOlder ? 3 : utf8[from + 1] == 'n' ? 2 : 0;
+    }
+    int start = afterZeros(utf8, from + prefix, to);
     if (to - start > MOST_OCLC_DIGITS || !isDigits(utf8, start, to)) {
       return false;
     }
@@ -68,7 +74,9 @@ final class IdentifierScan {
       digits[count++] = utf8[at];
       at += at + 2 < to && utf8[at + 1] == '-' ? 1 : 0;
     }
-    boolean isLong = count == 13 && Arrays.equals(digits, 0, 3, BOOKLAND, 0, 3);
+    boolean isLong = count == 13 && Arrays.equals(digits, 0, 2, BOOKLAND, 0, 2);
+    int third = isLong ? digits[2] - '0' : 8;
+    isLong &= third == 8 || third == 9;
     int start = count - 10;
     if ((!isLong && start != 0) || !isDigits(digits, start, count - 1) || !isRemark(utf8, at, to)) {
       return false;
@@ -77,7 +85,7 @@ final class IdentifierScan {
     int step = digits[start + 1] - digits[start];
     boolean isRegular = true;
     int sum11 = 0;
-    int sum10 = 9 + 3 * 7 + 8;
+    int sum10 = 9 + 3 * 7 + third;
     for (int i = 0; i < 9; i++) {
       int digit = digits[start + i] - '0';
       isRegular &= digits[start + i] == digits[start] + i * step;
@@ -89,6 +97,7 @@ final class IdentifierScan {
       return false;
     }
     results.bytes().write(BOOKLAND);
+    results.bytes().writeByte('0' + third);
     results.bytes().writeValue(digits, start, 9);
     results.bytes().writeByte(check);
     results.endValue();

@@ -33,7 +33,19 @@ final class SpellingNormalizers {
   /** Spells out the signs that belong to a word, as in C++, C# and B♭. */
   static Normalizer signs() {
     return new SparseNormalizer(
-        SpellingNormalizers::nextWordSign, Normalizer.ofText(SpellingNormalizers::signs));
+        SpellingNormalizers::nextWordSign,
+        Normalizer.ofText(SpellingNormalizers::signs).unless(SpellingNormalizers::keepUnsigned));
+  }
+
+  /** Keeps a value in which {@link #nextWordSign} finds only parts of letters, as in Hebrew. */
+  private static boolean keepUnsigned(byte[] utf8, int from, int to, FieldBuilder results) {
+    for (int at = nextWordSign(utf8, from, to); at < to; at = nextWordSign(utf8, at + 1, to)) {
+      if (utf8[at] >= 0 || utf8[at - 1] == (byte) 0xE2) {
+        return false;
+      }
+    }
+    results.add(utf8, from, to - from);
+    return true;
   }
 
   /** The next byte that is not ASCII, or one of {@code & ' [ \ ] ^ _ `}. */
