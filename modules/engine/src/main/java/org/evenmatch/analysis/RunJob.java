@@ -16,8 +16,9 @@ public final class RunJob {
     flow.decide(DECISION, String.class, () -> yaml);
   }
 
+  /** The job counts for no bytes in the cache, so that sub-blocks do not push it out. */
   public static JobSpec of(TaskContext context) {
     String yaml = context.decision(DECISION, String.class);
-    return context.cached(DECISION, JobSpec.class, () -> JobFile.parse(yaml), _ -> yaml.length());
+    return context.cached(DECISION, JobSpec.class, () -> JobFile.parse(yaml), _ -> 0);
   }
 }
