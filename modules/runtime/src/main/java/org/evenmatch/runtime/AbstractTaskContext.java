@@ -65,7 +65,7 @@ public abstract class AbstractTaskContext implements TaskContext {
   @Override
   public void needs(long bytes) {
     if (bytes > memory) {
-      lease.takeAll(bytes, this::block);
+      lease.enlarge(bytes, this::block);
     }
   }
 

@@ -1,5 +1,7 @@
 package org.evenmatch.runtime;
 
+import java.util.concurrent.Semaphore;
+import org.evenmatch.base.Waits;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.evenmatch.base.MemoryBudget;
@@ -7,13 +9,22 @@ import org.evenmatch.base.MemoryUse;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The reservations of a node's running tasks. Each takes an equal share, or waits to be the only
- * one. A task that outgrows the heap all the same finds the {@link HeapReserve} used, and fails.
+ * The reservations of a node's running tasks. Each takes an equal share. One that needs more waits
+ * for a few shares, once, or to be the only one. A task that outgrows the heap all the same finds the {@link HeapReserve} used, and fails.
  */
 public final class TaskMemory {
+  /** A task gets several shares only if so many like it fit in all tasks' memory. */
+  private static final int FEWEST_ENLARGED = 4;
+
   private final MemoryBudget budget;
   private final MemoryBudget.Quota quota;
   private final Supplier<HeapReserve> reserves;
+
+  /**
+   * The shares of enlarged tasks. A task keeps these while it waits to be the only one, when no
+   * reservation covers what it has filled. So that memory stays bounded.
+   */
+  private final Semaphore enlargements;
 
   public TaskMemory(MemoryBudget budget) {
     this(budget, HeapReserve::current);
@@ -23,6 +34,7 @@ public final class TaskMemory {
     this.budget = budget;
     this.quota = budget.quota(MemoryUse.TASK);
     this.reserves = reserves;
+    this.enlargements = new Semaphore(quota.atOnce() - quota.atOnce() / 4, true);
   }
 
   /** One task's hold on memory. Its waits go through the given function. */
@@ -30,11 +42,31 @@ public final class TaskMemory {
     private MemoryBudget.@Nullable Reservation reservation;
     private @Nullable HeapReserve watched;
     private long asked;
+    private int enlargedShares;
 
     public void begin(Consumer<Runnable> waiting) {
       if (reservation == null) {
         take(quota.share(), waiting);
       }
+    }
+
+    /** Waits for so many bytes and half as many again, or else to be the only task. */
+    public void enlarge(long bytes, Consumer<Runnable> waiting) {
+      if (reservation != null && bytes <= asked) {
+        return;
+      }
+      long shares = Math.ceilDiv(Math.min(bytes, quota.limit()) / 2 * 3, quota.share());
+      if (hasAll() || enlargedShares > 0 || shares > quota.atOnce() / FEWEST_ENLARGED) {
+        takeAll(bytes, waiting);
+        return;
+      }
+      giveBack();
+      waiting.accept(
+          () -> {
+            Waits.acquire(enlargements, (int) shares);
+            enlargedShares = (int) shares;
+          });
+      take(shares * quota.share(), waiting);
     }
 
     /** Waits to be the only task. */
@@ -48,8 +80,7 @@ public final class TaskMemory {
      */
     public void takeAll(long bytes, Consumer<Runnable> waiting) {
       if (!hasAll()) {
-        // Two tasks that kept their shares while they waited would wait for ever.
-        end();
+        giveBack();
         take(Math.min(Math.max(bytes, quota.limit()), budget.capacity()), waiting);
       } else if (reservation != null && bytes > asked) {
         // It has filled what it has, so it cannot give that up and wait again.
@@ -70,6 +101,13 @@ public final class TaskMemory {
     }
 
     public void end() {
+      giveBack();
+      enlargements.release(enlargedShares);
+      enlargedShares = 0;
+    }
+
+    /** Two tasks that kept their shares while they waited for more would wait for ever. */
+    private void giveBack() {
       if (reservation != null) {
         reservation.close();
         reservation = null;

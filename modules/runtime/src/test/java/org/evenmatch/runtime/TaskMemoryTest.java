@@ -1,5 +1,7 @@
 package org.evenmatch.runtime;
 
+import java.util.Random;
+import org.junit.jupiter.api.Timeout;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -50,6 +52,49 @@ class TaskMemoryTest {
     try (ExecutorService threads = Executors.newFixedThreadPool(8)) {
       for (Future<Integer> most : threads.invokeAll(Collections.nCopies(8, task))) {
         assertThat(most.get()).isEqualTo(3);
+      }
+    }
+  }
+
+  @Test
+  void aTaskOfAFewSharesDoesNotStopTheOthersOfALargeNode() {
+    MemoryBudget large = MemoryBudget.only(MemoryUse.TASK, MemoryBudget.Quota.shares(10, 20));
+    TaskMemory memory = new TaskMemory(large);
+    TaskMemory.Lease enlarged = memory.lease();
+    enlarged.begin(Runnable::run);
+    enlarged.enlarge(20, Runnable::run);
+    enlarged.enlarge(28, _ -> fail("it has room to grow"));
+    memory.lease().begin(_ -> fail("another task has to wait"));
+    assertThat(large.held(MemoryUse.TASK)).isEqualTo(40);
+  }
+
+  @Test
+  @Timeout(60)
+  void tasksThatKeepGrowingStayWithinTheLimitAndAllEnd() throws Exception {
+    TaskMemory memory =
+        new TaskMemory(MemoryBudget.only(MemoryUse.TASK, MemoryBudget.Quota.shares(10, 20)));
+    AtomicInteger seeds = new AtomicInteger();
+    AtomicInteger inUse = new AtomicInteger();
+    Callable<Integer> task =
+        () -> {
+          Random random = new Random(seeds.incrementAndGet());
+          int most = 0;
+          for (int round = 0; round < 50; round++) {
+            TaskMemory.Lease lease = memory.lease();
+            lease.begin(Runnable::run);
+            for (int bytes = 10; bytes <= 200 && random.nextInt(4) > 0; bytes += bytes / 2) {
+              lease.enlarge(bytes, Runnable::run);
+              most = Math.max(most, inUse.addAndGet(bytes));
+              LockSupport.parkNanos(1000);
+              inUse.addAndGet(-bytes);
+            }
+            lease.end();
+          }
+          return most;
+        };
+    try (ExecutorService threads = Executors.newFixedThreadPool(20)) {
+      for (Future<Integer> most : threads.invokeAll(Collections.nCopies(20, task))) {
+        assertThat(most.get()).isBetween(10, 200);
       }
     }
   }
