@@ -1,5 +1,6 @@
 package org.evenmatch.warmup;
 
+import java.util.Locale;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -31,7 +32,7 @@ final class WarmUpMarc {
 
   private WarmUpMarc(long seed) throws IOException {
     random = new SplittableRandom(seed);
-    fields = List.of(grammar.expand("fields", random).split(" "));
+    fields = List.of(grammar.expand("fields", random).split(" ", -1));
   }
 
   /** Makes about five times as many records as the largest block has. */
@@ -41,7 +42,7 @@ final class WarmUpMarc {
       marc.addBlock(size);
     }
     for (int block = 0; block < largestBlock; block++) {
-      marc.addBlock(block % 40 == 0 ? 5 + block % 70 : 1 + block % 3);
+      marc.addBlock(block % 40 == 0 ? 5 + block % 110 : 1 + block % 3);
     }
     return marc.file.toArray();
   }
@@ -73,6 +74,9 @@ final class WarmUpMarc {
                 typed.substring(3).replace('$', (char) WholeField.DELIMITER)));
       }
     }
+    for (int holdings = records % 100 == 0 ? 80 : 0; holdings > 0; holdings--) {
+      written.add(written.get(written.size() / 2));
+    }
     int start = file.size();
     MarcFormat.MARC.write(new WholeRecord(leader, written), "a made-up record", file);
     if (records % 8 == 0) {
@@ -80,14 +84,22 @@ final class WarmUpMarc {
     }
   }
 
-  /** Loses a letter, or all that follows a colon. */
+  /** Changes a data field before one of its spaces, so that rare branches are taken too. */
   private String withSlip(String text) {
-    int colon = text.indexOf(" :");
-    int letter = text.lastIndexOf('n');
-    if (colon > 0 && random.nextBoolean()) {
-      return text.substring(0, colon);
+    int first = text.indexOf('$');
+    int at = first < 0 ? -1 : text.indexOf(' ', random.nextInt(first, text.length()) + 4);
+    if (at < 0 || text.charAt(at - 2) == '$') {
+      return text;
     }
-    return letter < 0 ? text : text.substring(0, letter) + text.substring(letter + 1);
+    String before = text.substring(0, at);
+    String after = text.substring(at);
+    return switch (random.nextInt(8)) {
+      case 0, 1 -> before;
+      case 2, 3 -> before.substring(0, at - 1) + after;
+      case 4 -> before + after.toUpperCase(Locale.ROOT);
+      case 5 -> text.substring(0, first + 2) + grammar.expand("oddity", random) + after;
+      default -> before + " " + grammar.expand("oddity", random) + after;
+    };
   }
 
   /** Puts an accented letter in the place of each special one. */
