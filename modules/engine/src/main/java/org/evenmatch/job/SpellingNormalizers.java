@@ -150,7 +150,7 @@ final class SpellingNormalizers {
         && Normalizer2.getNFKDInstance().getDecomposition(c) != null;
   }
 
-  private static String signs(String text) {
+  static String signs(String text) {
     StringBuilder out = new StringBuilder(text.length() + 8);
     for (int i = 0; i < text.length(); i++) {
       char c = text.charAt(i);

@@ -30,12 +30,12 @@ class ShortcutsTest {
   @Test
   void identifiersAreScannedAsThePatternsReadThem() {
     Random random = new Random(1);
-    List<String> starts = List.of("", "", "978", "979", "n", "sn ", "abcd", "00", "123456789");
+    List<String> starts = List.of("", "", "978", "979", "n", "sn ", "abcd", "00", "123456789", "977", "ocm", "ocn0", "on", "oc", "ocl7");
     List<String> ends =
         List.of(
             "", "", "", "", " (pbk. : alk. paper)", " :", "(X)", " x", " (٣)", " (set) 0306406152");
     List<String> numbers = new ArrayList<>();
-    while (numbers.size() < 150_000) {
+    while (numbers.size() < 250_000) {
       StringBuilder number = new StringBuilder(starts.get(random.nextInt(starts.size())));
       String characters = List.of("0123456789", "0123456789X -", "01", "7").get(random.nextInt(4));
       for (int length = random.nextInt(7, 15); number.length() < length; ) {
@@ -78,6 +78,12 @@ class ShortcutsTest {
         assertSame(sparse, sparse.rewrite(), texts);
       }
     }
+  }
+
+  @Test
+  void onlyValuesWithoutSignsAreKeptAsTheyAre() {
+    List<String> texts = RandomTexts.of("C + # ♯ ♭ ’ Й י 香 1 word", 4, 3000);
+    assertSame(SpellingNormalizers.signs(), Normalizer.ofText(SpellingNormalizers::signs), texts);
   }
 
   @Test

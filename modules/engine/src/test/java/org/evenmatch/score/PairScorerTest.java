@@ -74,6 +74,19 @@ class PairScorerTest {
     checkEachCondition(rows);
   }
 
+  /** Long lists have filters of hashes, in which a repeated word must count once. */
+  @Test
+  void repeatedWordsAgainstLongLists() {
+    String many = String.join(" ", IntStream.range(0, 50).mapToObj(i -> "w" + i).toList());
+    checkEachCondition(
+        List.of(
+            List.of(many),
+            List.of(many, "x"),
+            List.of("w1 w2" + " x".repeat(9)),
+            List.of("w1" + " w1".repeat(60)),
+            List.of("w1 x y z")));
+  }
+
   @Test
   void listsThatCutTheSameBytesDifferently() {
     checkEachCondition(
