@@ -66,6 +66,10 @@ final class Dialer implements AutoCloseable {
     }
   }
 
+  String cluster() {
+    return cluster;
+  }
+
   /** Sends a request that only the meant cluster takes, and learns from the answer. */
   ApiResponse exchange(NodeConnection connection, ApiCall call) throws IOException {
     ApiResponse response = connection.exchange(call, cluster);
