@@ -1,5 +1,6 @@
 package org.evenmatch.dataset;
 
+import java.util.concurrent.Executor;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.Collections;
@@ -51,6 +52,7 @@ public final class BatchWriter implements Consumer<RecordChunk>, AutoCloseable {
   private final Map<Integer, Written> written = Collections.synchronizedMap(new TreeMap<>());
   private final Map<String, Long> fieldBytes = new LinkedHashMap<>();
   private final ChunkJoiner joiner = new ChunkJoiner(this::start);
+  private Executor chunkWriter = threads;
   private int started;
   private long nameBytes;
   private long idBytes;
@@ -111,6 +113,8 @@ public final class BatchWriter implements Consumer<RecordChunk>, AutoCloseable {
 
   /** Stores the index and waits for every file. */
   public Batch finish(@Nullable String source, boolean replaces) {
+    // For each of thousands of tiny sources, a new thread would cost as much as the chunk.
+    chunkWriter = started == 0 ? Runnable::run : threads;
     joiner.flush();
     threads.close();
     Parallel.rethrow(failure.get());
@@ -169,7 +173,7 @@ public final class BatchWriter implements Consumer<RecordChunk>, AutoCloseable {
     int number = started++;
     deletions += chunk.deletions().cardinality();
     rows += chunk.rows() - chunk.deletions().cardinality();
-    threads.execute(
+    chunkWriter.execute(
         () -> {
           try {
             written.put(number, spooled(StoredChunk.write(chunk, sink, reusable)));

@@ -89,7 +89,7 @@ final class JobWarmUp implements FileSource, FileSink {
 
             @Override
             public KnownRecords known() {
-              return writer.known();
+              return writer.known(seed % 2 == 0);
             }
           });
       return play(writer, WarmUpMarc.JOB, 0, TASK_MEMORY);
