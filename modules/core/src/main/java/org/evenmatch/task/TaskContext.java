@@ -57,7 +57,8 @@ public interface TaskContext {
 
   /**
    * Announces that the task is about to hold this much. If that is more than {@link #memory}, it
-   * waits for more, or to be the node's only running task. A loader of a cached value must not call this.
+   * waits for more, or to be the node's only running task. A loader of a cached value must not call
+   * this.
    */
   default void needs(long bytes) {}
 

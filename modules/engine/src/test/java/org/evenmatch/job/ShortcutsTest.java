@@ -30,7 +30,23 @@ class ShortcutsTest {
   @Test
   void identifiersAreScannedAsThePatternsReadThem() {
     Random random = new Random(1);
-    List<String> starts = List.of("", "", "978", "979", "n", "sn ", "abcd", "00", "123456789", "977", "ocm", "ocn0", "on", "oc", "ocl7");
+    List<String> starts =
+        List.of(
+            "",
+            "",
+            "978",
+            "979",
+            "n",
+            "sn ",
+            "abcd",
+            "00",
+            "123456789",
+            "977",
+            "ocm",
+            "ocn0",
+            "on",
+            "oc",
+            "ocl7");
     List<String> ends =
         List.of(
             "", "", "", "", " (pbk. : alk. paper)", " :", "(X)", " x", " (٣)", " (set) 0306406152");

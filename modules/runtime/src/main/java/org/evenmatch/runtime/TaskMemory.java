@@ -1,16 +1,17 @@
 package org.evenmatch.runtime;
 
 import java.util.concurrent.Semaphore;
-import org.evenmatch.base.Waits;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.evenmatch.base.MemoryBudget;
 import org.evenmatch.base.MemoryUse;
+import org.evenmatch.base.Waits;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The reservations of a node's running tasks. Each takes an equal share. One that needs more waits
- * for a few shares, once, or to be the only one. A task that outgrows the heap all the same finds the {@link HeapReserve} used, and fails.
+ * for a few shares, once, or to be the only one. A task that outgrows the heap all the same finds
+ * the {@link HeapReserve} used, and fails.
  */
 public final class TaskMemory {
   /** A task gets several shares only if so many like it fit in all tasks' memory. */
