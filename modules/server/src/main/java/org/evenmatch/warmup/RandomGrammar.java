@@ -40,8 +40,9 @@ final class RandomGrammar {
 
   private void expand(String name, SplittableRandom random, StringBuilder text) {
     List<String> alternatives = Objects.requireNonNull(rules.get(name), name);
-    int count = alternatives.size();
-    String chosen = alternatives.get(Math.min(random.nextInt(count), random.nextInt(count)));
+    // The chances fall evenly from the first to the last.
+    int fromLast = (int) (alternatives.size() * Math.sqrt(random.nextDouble()));
+    String chosen = alternatives.get(alternatives.size() - 1 - fromLast);
     int at = 0;
     while (at < chosen.length()) {
       char sign = chosen.charAt(at++);
