@@ -67,6 +67,10 @@ public record WarmUpScheduler(
       if (awaitJobWarmUp()) {
         Scorers.warmUpLargeTiles(round);
       }
+      if (awaitJobWarmUp()) {
+        int seed = round;
+        attempt(() -> job(seed).onLargeRecords(MARC_BLOCK, seed));
+      }
     }
     try (exchange) {
       for (int round = 1; round <= ROUNDS && awaitJobWarmUp(); round++) {
@@ -74,10 +78,7 @@ public record WarmUpScheduler(
         attempt(() -> exchange.run(seed));
       }
     }
-    for (int round = 1; round <= ROUNDS && awaitJobWarmUp(); round++) {
-      int seed = round;
-      attempt(() -> job(seed).onLargeRecords(MARC_BLOCK, seed));
-    }
+    
     // A node of one core has too little time to spare for more.
     if (threads > 1) {
       load(Format.PARQUET);
