@@ -81,6 +81,25 @@ class BodyCodecTest {
         .isLessThan(title.byteSize() + fields[1].byteSize() + 16 * ids.rows());
   }
 
+  @Test
+  void variantsOfTwoTextsTakeAFewBytesEach() {
+    Random random = new Random(1);
+    Column ids = column(random, 1, 1);
+    Column endings = column(random, 2, 2);
+    List<List<String>> rows = new ArrayList<>();
+    for (List<String> two : texts(endings)) {
+      rows.add(IntStream.range(0, 20).mapToObj(i -> i * i + two.get(i % 2)).toList());
+    }
+    Column[] fields = {Column.of(rows)};
+    References references = new References();
+    references.add(fields, ROWS);
+    RowTexts texts = new RowTexts().take(fields, references.choose(1), 0, ROWS);
+
+    assertThat(IntStream.range(0, ROWS).map(row -> texts.end(row) - texts.start(row)).sum())
+        .isLessThan(endings.byteSize() + 6 * fields[0].values());
+    assertRoundTrip(new LargeBodies(trainPairs(fields, 20), references.choose(1)), ids, fields, random);
+  }
+
   /** Some rows are written without notice, and some are read while others still come. */
   private static void assertRoundTrip(BodyCode code, Column ids, Column[] fields, Random random) {
     BodyCode.Writer writer = code.writer();

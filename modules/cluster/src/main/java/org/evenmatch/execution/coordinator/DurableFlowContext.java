@@ -56,7 +56,7 @@ final class DurableFlowContext implements FlowContext {
    * Flows of another format may cut their tasks differently or write other bytes. The last part
    * rises when they do within one format.
    */
-  private static final String EDITION = "edition-" + Hello.FORMAT + ".1";
+  private static final String EDITION = "edition-" + Hello.FORMAT + ".2";
 
   final RunSchedule schedule;
   private final Coordinator leader;

@@ -1,5 +1,6 @@
 package org.evenmatch.analysis.code;
 
+import org.evenmatch.score.kernel.Utf8;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.TreeMap;
@@ -14,9 +15,14 @@ import org.jspecify.annotations.Nullable;
  * do. Such a field's n-th value leaves out the prefix that it shares with the n-th value of its
  * <em>reference</em>. If that has none, or the field is its own reference, the value before it
  * serves.
+ *
+ * <p>A later value of a list also leaves out the suffix that it shares with the value {@link
+ * #SUFFIX_DISTANCE} before it. A long list is mostly variants of one or two texts.
  */
 public final class References {
   public static final int NONE = -1;
+
+  static final int SUFFIX_DISTANCE = 2;
 
   /** A reference must save so many bytes in the mean record. */
   private static final int LEAST_GAIN = 6;
@@ -38,6 +44,17 @@ public final class References {
       return commonPrefix(field, value, reference, reference.rowStarts()[row] + index);
     }
     return index == 0 ? 0 : commonPrefix(field, value, field, value - 1);
+  }
+
+  /** The bytes at the end of a later value that it can leave out beside a prefix. */
+  static int sharedSuffix(Column field, int value, int prefix) {
+    int other = value - SUFFIX_DISTANCE;
+    return Utf8.commonSuffix(
+        field.bytes(),
+        field.start(value + 1),
+        field.bytes(),
+        field.start(other + 1),
+        Math.min(field.length(value) - prefix, field.length(other)));
   }
 
   private static int commonPrefix(Column field, int value, Column source, int other) {
@@ -79,7 +96,11 @@ public final class References {
     long gain = 0;
     for (int row = 0; row < field.rows(); row += ROW_STEP) {
       for (int value = field.rowStarts()[row]; value < field.rowStarts()[row + 1]; value++) {
-        gain += shared(field, reference, row, value);
+        int prefix = shared(field, reference, row, value);
+        gain += prefix;
+        if (value - field.rowStarts()[row] >= SUFFIX_DISTANCE) {
+          gain += sharedSuffix(field, value, prefix) - 1;
+        }
       }
     }
     return gain;

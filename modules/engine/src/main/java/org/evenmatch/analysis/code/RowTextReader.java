@@ -105,9 +105,15 @@ public final class RowTextReader {
         if (head != 0) {
           int shared = varAt(texts, at);
           at = afterVar(texts, at);
+          int suffix = 0;
+          if (value - field.rowStarts[row] >= References.SUFFIX_DISTANCE) {
+            suffix = varAt(texts, at);
+            at = afterVar(texts, at);
+          }
           int length = (head >>> 1) - 1;
           int size = field.valueStarts[value];
-          field.reserve(value, size + shared + length);
+          int end = size + shared + length;
+          field.reserve(value, end + suffix);
           if (other < otherEnd) {
             RowTexts.copy(reference.bytes, reference.valueStarts[other], field.bytes, size, shared);
           } else if (shared > 0) {
@@ -115,7 +121,11 @@ public final class RowTextReader {
           }
           RowTexts.copy(texts, at, field.bytes, size + shared, length);
           at += length;
-          field.valueStarts[++value] = size + shared + length;
+          if (suffix > 0) {
+            int from = field.valueStarts[value + 1 - References.SUFFIX_DISTANCE] - suffix;
+            RowTexts.copy(field.bytes, from, field.bytes, end, suffix);
+          }
+          field.valueStarts[++value] = end + suffix;
         }
       }
       cursors[row - rows] = at;

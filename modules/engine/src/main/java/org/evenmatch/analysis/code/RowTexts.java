@@ -14,17 +14,17 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * text  := field*
  * field := 0 | value+
- * value := head shared? byte*       head = 2 * (bytes + 1) + (1 if another value follows)
+ * value := head shared? suffix? byte*    head = 2 * (bytes + 1) + (1 if another value follows)
  * </pre>
  *
  * Only a field with one of the {@link References} has {@code shared}: the length of a prefix that
- * it leaves out.
+ * it leaves out. Its later values also have the length of a {@code suffix} that they leave out.
  */
 public final class RowTexts {
   /** A value up to this length is copied as two words, whatever follows it. */
   public static final int SHORT = 2 * Long.BYTES;
 
-  private static final int MOST_HEAD_BYTES = 10;
+  private static final int MOST_HEAD_BYTES = 15;
   private static final int SPARE = Math.max(SHORT, PairCode.PADDING) + Long.BYTES;
 
   private byte[] texts = {};
@@ -136,8 +136,11 @@ public final class RowTexts {
       }
       for (int value = rowStarts[first + row]; value < end; value++) {
         int shared = References.shared(field, reference, first + row, value);
-        int length = field.length(value) - shared;
+        boolean isLater = value - rowStarts[first + row] >= References.SUFFIX_DISTANCE;
+        int suffix = isLater ? References.sharedSuffix(field, value, shared) : 0;
+        int length = field.length(value) - shared - suffix;
         at = putVar(target, putVar(target, at, head(length, value + 1, end)), shared);
+        at = isLater ? putVar(target, at, suffix) : at;
         copy(field.bytes(), field.start(value) + shared, target, at, length);
         at += length;
       }

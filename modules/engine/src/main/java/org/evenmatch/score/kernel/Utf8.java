@@ -44,7 +44,7 @@ public final class Utf8 {
   }
 
   /** The number of equal bytes before two ends, up to {@code most}. */
-  static int commonSuffix(byte[] a, int aTo, byte[] b, int bTo, int most) {
+  public static int commonSuffix(byte[] a, int aTo, byte[] b, int bTo, int most) {
     int suffix = 0;
     while (suffix < most && Math.min(aTo, bTo) - suffix >= Long.BYTES) {
       long difference =
