@@ -20,6 +20,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.evenmatch.base.Failure;
+import org.evenmatch.durability.DurabilityPolicy;
 import org.evenmatch.files.FileNames;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.rpc.Operation;
@@ -86,6 +87,7 @@ final class ReplicaWriter {
     private final String start;
     private final int ring;
     private final Operation<StoreOperations.Put, Rpc.Nothing> operation;
+    private final DurabilityPolicy policy = nodes.policy();
     private final CompletionService<Outcome> outcomes = new ExecutorCompletionService<>(threads);
     private final Map<String, Future<Outcome>> tried = new LinkedHashMap<>();
     private final Map<String, Failure> problems = new LinkedHashMap<>();
@@ -108,10 +110,10 @@ final class ReplicaWriter {
     List<String> run() {
       long timeout = LAG.toNanos() + LAG_NANOS_PER_BYTE * size;
       try {
-        while (stored.size() < nodes.copies()) {
+        while (!policy.isDurable(stored)) {
           addTargets();
           if (tried.size() == stored.size() + problems.size()) {
-            throw nodes.tooFewCopies(stored.size(), problems);
+            throw nodes.tooFewCopies(stored, problems);
           }
           Future<Outcome> done = outcomes.poll(timeout, TimeUnit.NANOSECONDS);
           if (done == null) {
@@ -137,7 +139,7 @@ final class ReplicaWriter {
     }
 
     private void addTargets() {
-      while (chosen.size() < nodes.copies() && tried.size() < nodes.copies() + SPARE_TARGETS) {
+      while (!policy.isDurable(chosen) && tried.size() < policy.copies() + SPARE_TARGETS) {
         String node = nodes.next(start, ring, chosen, tried.keySet()).orElse(null);
         if (node == null) {
           return;

@@ -3,6 +3,7 @@ package org.evenmatch.consensus;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import org.evenmatch.consensus.FastElection.Contact;
 import org.junit.jupiter.api.Test;
@@ -16,6 +17,16 @@ final class FastElectionTest {
     Contact longer = new Contact(TERM, 101, 3900);
     assertThat(FastElection.order(Map.of("a", MISSES, "b", MISSES, "c", longer), TERM, 5))
         .containsExactly("c", "a", "b");
+  }
+
+  @Test
+  void ofThreeSurvivorsNoneStandsAgainstACandidateOrALongerLog() {
+    Contact candidate = new Contact(TERM + 1, 100, 0);
+    Contact longer = new Contact(TERM, 101, 4000);
+    assertThat(FastElection.mayWin(MISSES, List.of(MISSES, candidate), 3, 5)).isFalse();
+    assertThat(FastElection.mayWin(MISSES, List.of(MISSES, longer), 3, 5)).isFalse();
+    assertThat(FastElection.mayWin(longer, List.of(MISSES), 3, 5)).isTrue();
+    assertThat(FastElection.mayWin(MISSES, List.of(MISSES, MISSES, longer), 4, 5)).isTrue();
   }
 
   @Test
