@@ -97,7 +97,8 @@ class BodyCodecTest {
 
     assertThat(IntStream.range(0, ROWS).map(row -> texts.end(row) - texts.start(row)).sum())
         .isLessThan(endings.byteSize() + 6 * fields[0].values());
-    assertRoundTrip(new LargeBodies(trainPairs(fields, 20), references.choose(1)), ids, fields, random);
+    assertRoundTrip(
+        new LargeBodies(trainPairs(fields, 20), references.choose(1)), ids, fields, random);
   }
 
   /** Some rows are written without notice, and some are read while others still come. */

@@ -78,7 +78,7 @@ public record WarmUpScheduler(
         attempt(() -> exchange.run(seed));
       }
     }
-    
+
     // A node of one core has too little time to spare for more.
     if (threads > 1) {
       load(Format.PARQUET);

@@ -1,6 +1,5 @@
 package org.evenmatch.analysis.code;
 
-import org.evenmatch.score.kernel.Utf8;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.TreeMap;
@@ -8,6 +7,7 @@ import java.util.stream.IntStream;
 import org.evenmatch.base.ByteReader;
 import org.evenmatch.base.ByteWriter;
 import org.evenmatch.record.Column;
+import org.evenmatch.score.kernel.Utf8;
 import org.jspecify.annotations.Nullable;
 
 /**
