@@ -35,13 +35,13 @@ public record WarmUpScheduler(
   private static final Logger LOG = LoggerFactory.getLogger(WarmUpScheduler.class);
   private static final int SMALL_BLOCK = 150;
   private static final int LARGE_BLOCK = 2000;
-  private static final int MARC_BLOCK = 700;
+  static final int MARC_BLOCK = 700;
 
   /** Warm-ups for few and for many workers take turns. */
   private static final int FEW_WORKERS = 4;
 
   /** After so many, the compilers have little left to do. */
-  private static final int ROUNDS = 20;
+  static final int ROUNDS = 20;
 
   private static final int LOAD_ROUNDS = 3;
 

@@ -7,12 +7,16 @@ import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.Logger;
 import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.core.read.ListAppender;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.evenmatch.base.Failure;
 import org.evenmatch.dataset.Batch;
 import org.evenmatch.format.Format;
+import org.evenmatch.format.ReadOptions;
+import org.evenmatch.format.read.RecordFiles;
 import org.evenmatch.partition.PartitionStore;
 import org.evenmatch.record.RecordChunk;
 import org.evenmatch.runtime.LocalRunner;
@@ -56,6 +60,20 @@ class JobWarmUpTest {
         .contains("gather", "tiles", "late-entries", "light-early");
     assertThat(partitions.heapUsed()).isZero();
     assertThat(scratch).isEmptyDirectory();
+  }
+
+  @Test
+  void theMarcRecordsOfEveryRoundAreReadable(@TempDir Path scratch) throws IOException {
+    for (int round = 1; round <= WarmUpScheduler.ROUNDS; round++) {
+      AtomicInteger rows = new AtomicInteger();
+      RecordFiles.read(
+          "round.mrc",
+          new ByteArrayInputStream(WarmUpMarc.make(WarmUpScheduler.MARC_BLOCK, round)),
+          ReadOptions.DEFAULT.withSource("s"),
+          scratch,
+          chunk -> rows.addAndGet(chunk.rows()));
+      assertThat(rows).hasValueGreaterThan(4 * WarmUpScheduler.MARC_BLOCK);
+    }
   }
 
   @Test
