@@ -28,7 +28,7 @@ final class TemporaryCluster {
   LocalCluster start(int nodes, int tolerate) throws IOException {
     return LocalCluster.start(
         folder.resolve("cluster"),
-        new LocalSettings.Requested(nodes, freePorts(nodes), tolerate, null, null),
+        new LocalSettings.Requested(nodes, freePorts(nodes), tolerate, null, null, null),
         Display::note);
   }
 

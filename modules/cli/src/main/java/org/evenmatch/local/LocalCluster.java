@@ -1,5 +1,6 @@
 package org.evenmatch.local;
 
+import org.evenmatch.metadata.Member;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.FileLock;
@@ -63,16 +64,16 @@ public final class LocalCluster {
         () -> {
           // A node that turns out to be removed may leave fewer than were asked for.
           do {
-            cluster.settings = cluster.settings.with(requested, notes);
+            cluster.change(cluster.settings.with(requested, notes));
             cluster.bringUp(cluster.stopped());
-          } while (requested.nodes() != null && cluster.nodes().size() < requested.nodes());
+          } while (requested.nodes() != null && cluster.settings.storageNodes() < requested.nodes());
         });
     return cluster;
   }
 
   public List<LocalNode> nodes() {
     return settings.numbers().stream()
-        .map(n -> new LocalNode(dir, n, settings.address(n)))
+        .map(n -> new LocalNode(dir, n, settings.address(n), settings.role(n)))
         .toList();
   }
 
@@ -146,6 +147,12 @@ public final class LocalCluster {
         });
   }
 
+  /** Stops the compute nodes that the new settings do not want. */
+  private void change(LocalSettings next) {
+    nodes().stream().filter(node -> next.resting().contains(node.number())).forEach(LocalNode::stop);
+    settings = next;
+  }
+
   private List<LocalNode> stopped() {
     return nodes().stream().filter(node -> node.process().isEmpty()).toList();
   }
@@ -217,8 +224,8 @@ public final class LocalCluster {
     return nodes().stream().map(LocalNode::address).toList();
   }
 
-  private List<String> firstAddresses(int count) {
-    return addresses().stream().limit(count).toList();
+  /** Of storage nodes, since only those are sure to stay. */
+ private List<String> firstAddresses(int count) { return nodes().stream().filter(node -> node.role() == Member.Role.STORAGE).map(LocalNode::address).limit(count).toList();
   }
 
   private Path credentials() {

@@ -1,5 +1,6 @@
 package org.evenmatch.local;
 
+import org.evenmatch.metadata.Member;
 import java.io.File;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -28,9 +29,9 @@ public final class LocalNode {
   private final int number;
   private final Address address;
   private final Path cluster;
+ private final Member.Role role;
 
-  LocalNode(Path cluster, int number, Address address) {
-    this.cluster = cluster;
+  LocalNode(Path cluster, int number, Address address, Member.Role role) { this.role = role; this.cluster = cluster;
     this.number = number;
     this.address = address;
   }
@@ -43,7 +44,11 @@ public final class LocalNode {
     return address.toString();
   }
 
-  public Path dir() {
+  public Member.Role role() {
+ return role;
+ }
+
+ public Path dir() {
     return cluster.resolve(name());
   }
 
@@ -125,7 +130,7 @@ public final class LocalNode {
                 dataOption(),
                 "--name=" + name(),
                 "--listen=" + address,
-                "--threads=" + jvm.threads(),
+                "--role=" + role.label(), "--threads=" + jvm.threads(),
                 "--crowded=" + crowded,
                 "--credentials=" + credentials,
                 "--seeds=" + String.join(",", seeds))));

@@ -1,5 +1,6 @@
 package org.evenmatch.local;
 
+import org.evenmatch.metadata.Member;
 import java.io.IOException;
 import java.io.Reader;
 import java.nio.charset.StandardCharsets;
@@ -24,18 +25,27 @@ import org.jspecify.annotations.Nullable;
  *
  * @param created whether its voters have ever been started as a group
  * @param removed the numbers of the nodes that are not to be started again
+ * @param compute the numbers that are kept for compute nodes
+ * @param resting those of the compute nodes that are not wanted now
  */
 public record LocalSettings(
-    int nodes, int basePort, int tolerate, NodeJvm jvm, boolean created, List<Integer> removed) {
+    int nodes, int basePort, int tolerate, NodeJvm jvm, boolean created, List<Integer> removed, List<Integer> compute, List<Integer> resting) {
   /** What the operator asked for. Null means as before, or the default for a new cluster. */
   public record Requested(
       @Nullable Integer nodes,
       @Nullable Integer basePort,
       @Nullable Integer tolerate,
       @Nullable Integer threads,
-      @Nullable Long memory) {}
+      @Nullable Long memory, @Nullable Integer compute) {
+ public Requested {
+ if (compute != null && (compute < 0 || compute > MOST_NODES)) {
+ throw Failure.badInput("--compute must be from 0 to 1000, not " + compute);
+ }
+ }
+ }
 
   private static final int FORMAT = 1;
+ private static final int MOST_NODES = 1000;
   private static final int DEFAULT_NODES = 5;
   private static final int DEFAULT_PORT = 7400;
   private static final int DEFAULT_TOLERATE = 2;
@@ -43,8 +53,7 @@ public record LocalSettings(
   private static final int PORTS_PER_NODE = 2;
 
   public LocalSettings {
-    if (nodes < 1 || nodes > 1000) {
-      throw Failure.badInput("--nodes must be from 1 to 1000, not " + nodes);
+    if (nodes < 1 || nodes - compute.size() > MOST_NODES) { throw Failure.badInput("--nodes must be from 1 to 1000, not " + (nodes - compute.size()));
     }
     checkTolerate(tolerate);
     if (nodes < 2 * tolerate + 1) {
@@ -59,6 +68,11 @@ public record LocalSettings(
     }
   }
 
+  /** A cluster without compute nodes. */
+  LocalSettings(int nodes, int basePort, int tolerate, NodeJvm jvm, boolean created, List<Integer> removed) {
+    this(nodes, basePort, tolerate, jvm, created, removed, List.of(), List.of());
+  }
+
   public static void checkTolerate(int tolerate) {
     if (tolerate < 0 || tolerate > MOST_TOLERATED) {
       throw Failure.badInput(
@@ -69,7 +83,7 @@ public record LocalSettings(
   /** By default the nodes share all cores, and half of the memory up to 1 GiB a thread. */
   static LocalSettings of(Requested requested) {
     int nodes = Objects.requireNonNullElse(requested.nodes(), DEFAULT_NODES);
-    int sharing = Math.max(1, nodes);
+    int sharing = Math.max(1, nodes + Objects.requireNonNullElse(requested.compute(), 0));
     int cores = Math.max(1, Runtime.getRuntime().availableProcessors() / sharing);
     int threads = Objects.requireNonNullElse(requested.threads(), cores);
     long share =
@@ -81,9 +95,7 @@ public record LocalSettings(
         Objects.requireNonNullElse(requested.basePort(), DEFAULT_PORT),
         Objects.requireNonNullElse(requested.tolerate(), DEFAULT_TOLERATE),
         new NodeJvm(threads, memory),
-        false,
-        List.of());
-  }
+        false, List.of()).withComputeNodes(requested.compute()); }
 
   /** A cluster can grow, and its nodes can change size. Its ports and tolerance are fixed. */
   LocalSettings with(Requested requested, Consumer<String> notes) {
@@ -96,7 +108,7 @@ public record LocalSettings(
           "this cluster was created with --tolerate " + tolerate + ", which is fixed");
     }
     int wanted = Objects.requireNonNullElse(requested.nodes(), 0);
-    int present = numbers().size();
+    int present = storageNodes();
     if (requested.nodes() != null && wanted < present) {
       notes.accept("This cluster keeps its " + present + " nodes; `cluster remove` takes one out.");
     }
@@ -104,25 +116,43 @@ public record LocalSettings(
         new NodeJvm(
             Objects.requireNonNullElse(requested.threads(), jvm.threads()),
             Objects.requireNonNullElse(requested.memory(), jvm.memory()));
-    int grown = Math.max(wanted, present) + removed.size();
-    return new LocalSettings(grown, basePort, tolerate, resized, created, removed);
+    int grown = nodes + Math.max(0, wanted - present);
+    return new LocalSettings(grown, basePort, tolerate, resized, created, removed, compute, resting).withComputeNodes(requested.compute());
+  }
+
+  /** Resting compute nodes come back before new ones get numbers. */
+  private LocalSettings withComputeNodes(@Nullable Integer wanted) {
+    if (wanted == null) {
+      return this;
+    }
+    List<Integer> known = compute.stream().filter(n -> !removed.contains(n)).toList();
+    int grown = nodes + Math.max(0, wanted - known.size());
+    List<Integer> all = Stream.concat(compute.stream(), IntStream.rangeClosed(nodes + 1, grown).boxed()).toList();
+    return new LocalSettings(grown, basePort, tolerate, jvm, created, removed, all, known.stream().skip(wanted).toList());
   }
 
   LocalSettings movedTo(int port) {
-    return new LocalSettings(nodes, port, tolerate, jvm, created, removed);
+    return new LocalSettings(nodes, port, tolerate, jvm, created, removed, compute, resting);
   }
 
   LocalSettings asCreated() {
-    return new LocalSettings(nodes, basePort, tolerate, jvm, true, removed);
+    return new LocalSettings(nodes, basePort, tolerate, jvm, true, removed, compute, resting);
   }
 
   LocalSettings without(int number) {
     List<Integer> gone = Stream.concat(removed.stream(), Stream.of(number)).distinct().toList();
-    return new LocalSettings(nodes, basePort, tolerate, jvm, created, gone);
+    return new LocalSettings(nodes, basePort, tolerate, jvm, created, gone, compute, resting);
   }
 
   List<Integer> numbers() {
-    return IntStream.rangeClosed(1, nodes).boxed().filter(n -> !removed.contains(n)).toList();
+    return IntStream.rangeClosed(1, nodes).boxed().filter(n -> !removed.contains(n) && !resting.contains(n)).toList(); }
+
+  int storageNodes() {
+ return (int) numbers().stream().filter(n -> !compute.contains(n)).count();
+ }
+
+ Member.Role role(int number) {
+    return compute.contains(number) ? Member.Role.COMPUTE : Member.Role.STORAGE;
   }
 
   Address address(int number) {
@@ -145,13 +175,18 @@ public record LocalSettings(
               // Earlier releases took less than a node needs.
               Math.max(NodeJvm.LEAST_MEMORY, Long.parseLong(stored.getProperty("memory", "")))),
           !stored.getProperty("created", "").equals("false"),
-          Arrays.stream(stored.getProperty("removed", "").split(","))
-              .filter(number -> !number.isEmpty())
-              .map(Integer::valueOf)
-              .toList());
+          numbersOf(stored, "removed"), numbersOf(stored, "compute"), numbersOf(stored, "resting"));
     } catch (IllegalArgumentException e) {
       throw new Failure(Failure.Kind.DAMAGED, file + " is damaged: " + e.getMessage(), e);
     }
+  }
+
+  private static List<Integer> numbersOf(Properties stored, String key) {
+    return Arrays.stream(stored.getProperty(key, "").split(",")).filter(number -> !number.isEmpty()).map(Integer::valueOf).toList();
+  }
+
+  private static String joined(List<Integer> numbers) {
+    return numbers.stream().map(String::valueOf).collect(Collectors.joining(","));
   }
 
   void write(Path file) throws IOException {
@@ -165,7 +200,7 @@ public record LocalSettings(
             "threads=" + jvm.threads(),
             "memory=" + jvm.memory(),
             "created=" + created,
-            "removed=" + removed.stream().map(String::valueOf).collect(Collectors.joining(",")));
+            "removed=" + joined(removed), "compute=" + joined(compute), "resting=" + joined(resting));
     SyncedFiles.write(file, (text + "\n").getBytes(StandardCharsets.US_ASCII));
   }
 }

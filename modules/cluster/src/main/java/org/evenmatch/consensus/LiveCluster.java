@@ -1,5 +1,6 @@
 package org.evenmatch.consensus;
 
+import org.evenmatch.membership.ComputeNodeExpiry;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -81,6 +82,7 @@ public final class LiveCluster implements Cluster, AutoCloseable {
         new ClusterCreator(rpc, folder),
         new RecoveryService(rpc, folder, link, bootstrap),
         raftNode);
+    ComputeNodeExpiry.start(this);
     heartbeatSender.start();
     threads.add(folder.disk().start());
     threads.add(Threads.repeat("disk-watch", DISK_WATCH, this::watchDisk));

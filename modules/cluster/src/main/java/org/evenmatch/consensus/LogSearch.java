@@ -47,12 +47,17 @@ final class LogSearch {
    * @param otherReleases a message for each node that runs one
    */
   record Found(List<Answer> answers, Ancestry own, Set<String> rivals, List<String> otherReleases) {
+    /** Of the storage nodes. A compute node may have been cut off with stale voters. */
     List<RaftNodeReport> reports() {
-      return answers.stream().map(Answer::report).toList();
+      return all().filter(RaftNodeReport::stores).toList();
+    }
+
+    private Stream<RaftNodeReport> all() {
+      return answers.stream().map(Answer::report);
     }
 
     List<String> addresses() {
-      return reports().stream().map(RaftNodeReport::address).toList();
+      return all().map(RaftNodeReport::address).toList();
     }
 
     /** The latest generation whose leader any of the nodes has followed. */
@@ -69,7 +74,7 @@ final class LogSearch {
     /** A node that cannot write cannot promise, so it counts as absent, whatever its log. */
     Optional<RecoveryQuorum> quorum() {
       return RecoveryQuorum.of(
-          answers.stream().filter(answer -> !answer.diskFails()).map(Answer::report).toList());
+          answers.stream().filter(answer -> !answer.diskFails()).map(Answer::report).filter(RaftNodeReport::stores).toList());
     }
 
     /** The names of the nodes with a log that {@link #quorum} leaves out. */
@@ -95,7 +100,7 @@ final class LogSearch {
           reports().stream()
               .filter(node -> LogSummary.PROGRESS.compare(node.bestLog().orElse(log), log) > 0);
       return Stream.concat(better, past(log).stream())
-          .filter(node -> before.reports().stream().noneMatch(it -> it.name().equals(node.name())))
+          .filter(node -> before.all().noneMatch(it -> it.name().equals(node.name())))
           .map(RaftNodeReport::address)
           .toList();
     }

@@ -287,8 +287,7 @@ final class RaftNodeManager implements AutoCloseable {
         led.getAsBoolean(),
         running == null ? null : running.name(),
         running != null && running.voting(),
-        running != null && running.upToDate(),
-        all);
+        running != null && running.upToDate(), all, folder.stores());
   }
 
   private void seal(Seal seal) throws IOException {
@@ -365,6 +364,9 @@ final class RaftNodeManager implements AutoCloseable {
 
   /** The promise is the name of an empty file, so it can be made on a full disk too. */
   private void promise(long generation) throws IOException {
+    if (!folder.stores()) {
+      throw Failure.notNow(setup.name() + " is a compute node, and takes no vote");
+    }
     Path old = folder.part(LOGS).resolve("promised-" + promised);
     if (Files.notExists(old)) {
       Files.createFile(old);

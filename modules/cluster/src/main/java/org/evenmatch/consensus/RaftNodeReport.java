@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param running the log on which its Raft server runs
  * @param voting whether that server has been admitted and would answer a candidate
  * @param upToDate whether it also finds itself in a settled list of voters
+ * @param stores false for a compute node
  */
 record RaftNodeReport(
     Hello hello,
@@ -27,7 +28,7 @@ record RaftNodeReport(
     @Nullable LogName running,
     boolean voting,
     boolean upToDate,
-    List<LogSummary> logs) {
+    List<LogSummary> logs, boolean stores) {
   Optional<LogSummary> bestLog() {
     return logs.stream().filter(LogSummary::readable).max(LogSummary.PROGRESS);
   }

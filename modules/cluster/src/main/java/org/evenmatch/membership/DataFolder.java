@@ -1,5 +1,6 @@
 package org.evenmatch.membership;
 
+import org.evenmatch.metadata.Member;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -39,7 +40,7 @@ public final class DataFolder implements AutoCloseable {
   private static final Pattern IDENTITY =
       Pattern.compile(
           "format=(\\d{1,9})\nscoring=(\\d{1,9})\ncluster=(\\p{XDigit}*)\nnode=(\\p{XDigit}+)\n"
-              + "(?:restored=(\\p{XDigit}+) (\\d{1,18})\n)?");
+              + "(?:restored=(\\p{XDigit}+) (\\d{1,18})\n)?(role=compute\n)?");
 
   private final Path path;
   private final FileChannel lock;
@@ -53,6 +54,7 @@ public final class DataFolder implements AutoCloseable {
   private volatile String cluster = "";
   private volatile String node = Ids.next();
   private volatile Restored restored = Restored.NEVER;
+ private volatile boolean stores = true;
 
   private DataFolder(Path path, FileChannel lock) throws IOException {
     this.path = path;
@@ -182,7 +184,8 @@ public final class DataFolder implements AutoCloseable {
     if (stored.group(5) != null) {
       restored = new Restored(stored.group(5), Long.parseLong(stored.group(6)));
     }
-    ancestry.load();
+    stores = stored.group(7) == null;
+ ancestry.load();
     if (format != Hello.FORMAT) {
       // The older release must refuse the folder before anything new is written there.
       raiseFormat(stored);
@@ -240,6 +243,26 @@ public final class DataFolder implements AutoCloseable {
     return node;
   }
 
+  /** False for the folder of a compute node. */
+  public boolean stores() {
+    return stores;
+  }
+
+  /** Takes a role. A folder that a cluster may have put copies or a log in keeps its own. */
+  public synchronized void assume(Member.Role role) {
+    if (stores == (role == Member.Role.STORAGE)) {
+      return;
+    }
+    if (stores && !cluster.isEmpty()) {
+      throw Failure.badInput(
+          ("%s is the data folder of a storage node, and may hold copies; start the node without"
+                  + " `--role compute`, or take it out with `cluster remove` and empty the folder")
+              .formatted(path));
+    }
+    stores = !stores;
+    save(cluster, node, restored);
+  }
+
   /** Refuses a node of another cluster or release. */
   public void check(Hello other, String otherName) {
     other.check(otherName, hello(), "the data folder " + path);
@@ -287,8 +310,10 @@ public final class DataFolder implements AutoCloseable {
     if (!origin.equals(Restored.NEVER)) {
       text += "restored=" + origin.from() + " " + origin.generation() + "\n";
     }
-    try {
-      SyncedFiles.write(file(), text.getBytes(StandardCharsets.US_ASCII));
+    if (!stores) {
+      text += "role=compute\n";
+    }
+    try { SyncedFiles.write(file(), text.getBytes(StandardCharsets.US_ASCII));
       SyncedFiles.sync(path.resolve(".."));
     } catch (IOException e) {
       throw new Failure(Failure.Kind.NOT_NOW, "cannot write " + file() + ": " + e, e);

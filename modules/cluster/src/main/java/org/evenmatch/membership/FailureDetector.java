@@ -47,9 +47,6 @@ final class FailureDetector {
    */
   record Check(Member member, boolean probe, boolean call, long startedAt) {}
 
-  /** The first member has been without an answer from the second for so long. */
-  private record Link(Entry from, Entry to, long age, boolean probed) {}
-
   private static final Logger LOG = LoggerFactory.getLogger(FailureDetector.class);
   private static final long NEVER = Long.MAX_VALUE / 4;
   private static final long LONG_AGO = -NEVER;
@@ -217,46 +214,53 @@ final class FailureDetector {
    * dead link would hold up every job.
    */
   private void exclude(long timeout) {
-    List<Link> links = links();
+    List<DeadLink<Entry>> links = links();
     for (Entry entry : entries.values()) {
       if (entry.excluded && entry.state == State.ALIVE) {
         entry.excluded =
             links.stream()
-                .filter(link -> link.age >= CHECK_EVERY)
+                .filter(link -> link.age() >= CHECK_EVERY)
                 .anyMatch(
                     link ->
-                        (link.from.equals(entry) && link.to.up())
-                            || (link.to.equals(entry) && link.from.up()));
+                        (link.from().equals(entry) && link.to().up())
+                            || (link.to().equals(entry) && link.from().up()));
       }
     }
     // The leader's own probes can only count against the other end.
     links.removeIf(
         link ->
-            !link.from.up()
-                || !link.to.up()
-                || !(link.from.steady(timeout) && (link.to.steady(timeout) || link.probed)));
-    long spare = entries.values().stream().filter(Entry::up).count() - tolerate - 1;
-    for (; spare > 0 && links.stream().anyMatch(link -> link.age >= timeout); spare--) {
-      Entry worst = worst(links, timeout);
+            !link.from().up()
+                || !link.to().up()
+                || !(link.from().steady(timeout) && (link.to().steady(timeout) || link.probed())));
+    long spare = entries.values().stream().filter(e -> e.up() && e.stores()).count() - tolerate - 1;
+    while (true) {
+      if (spare <= 0) {
+        links.removeIf(DeadLink::joinsStorageNodes);
+      }
+      if (links.stream().noneMatch(link -> link.age() >= timeout)) {
+        break;
+      }
+      Entry worst = DeadLink.worst(links, timeout);
+      spare -= worst.stores() ? 1 : 0;
       worst.excluded = true;
-      List<Link> its =
-          links.stream().filter(link -> link.from.equals(worst) || link.to.equals(worst)).toList();
+      List<DeadLink<Entry>> its =
+          links.stream().filter(link -> link.from().equals(worst) || link.to().equals(worst)).toList();
       LOG.warn(
           "node {} counts as down while it cannot exchange data with all others: {}",
           worst,
-          its.stream().limit(5).map(link -> link.from + " to " + link.to).toList());
+          its.stream().limit(5).map(link -> link.from() + " to " + link.to()).toList());
       links.removeAll(its);
     }
     entries.values().stream()
-        .filter(entry -> entry.excluded && entry.state == State.ALIVE)
+        .filter(entry -> entry.excluded && entry.state == State.ALIVE && entry.stores())
         .limit(Math.max(0, -spare))
         .forEach(entry -> entry.excluded = false);
   }
 
   /** The members' reports and this node's failing probes, unless the fault is probably its own. */
-  private List<Link> links() {
+  private List<DeadLink<Entry>> links() {
     List<Entry> running = entries.values().stream().filter(Entry::running).toList();
-    List<Link> links = new ArrayList<>();
+    List<DeadLink<Entry>> links = new ArrayList<>();
     if (running.stream().allMatch(e -> e.unreached.isEmpty() && e.slowSince == NEVER)) {
       return links;
     }
@@ -267,7 +271,7 @@ final class FailureDetector {
           (boot, age) -> {
             Entry to = byBoot.get(boot);
             if (to != null && !to.equals(from)) {
-              links.add(new Link(from, to, age, false));
+              links.add(new DeadLink<>(from, to, age, false));
             }
           });
     }
@@ -276,10 +280,10 @@ final class FailureDetector {
       if (most(voters, Entry::prompt) && most(running, Entry::prompt)) {
         running.stream()
             .filter(to -> to.slowSince != NEVER && !to.equals(leader))
-            .forEach(to -> links.add(new Link(leader, to, to.slowFor(), true)));
+            .forEach(to -> links.add(new DeadLink<>(leader, to, to.slowFor(), true)));
       }
       if (most(voters, voter -> voter.unreached.containsKey(leader.boot))) {
-        links.removeIf(link -> link.to.equals(leader) || link.from.equals(leader));
+        links.removeIf(link -> link.to().equals(leader) || link.from().equals(leader));
       }
     }
     return links;
@@ -287,26 +291,6 @@ final class FailureDetector {
 
   private static boolean most(List<Entry> entries, Predicate<Entry> test) {
     return 2 * entries.stream().filter(test).count() > entries.size();
-  }
-
-  /**
-   * The end of a dead link that is cut off from the most others, counting younger reports too. A
-   * tie goes against one that complains, since a bad gateway has many accusers.
-   */
-  private static Entry worst(List<Link> links, long timeout) {
-    Map<Entry, Set<Entry>> others = new HashMap<>();
-    List<Entry> ends = new ArrayList<>();
-    for (Link link : links) {
-      others.computeIfAbsent(link.from, _ -> new HashSet<>()).add(link.to);
-      others.computeIfAbsent(link.to, _ -> new HashSet<>()).add(link.from);
-      if (link.age >= timeout) {
-        ends.addFirst(link.from);
-        ends.addLast(link.to);
-      }
-    }
-    ends.removeIf(Entry::leads);
-    return Collections.max(
-        ends, Comparator.comparingInt(end -> others.getOrDefault(end, Set.of()).size()));
   }
 
   synchronized Peer describe(Member member, boolean draining) {
@@ -366,7 +350,7 @@ final class FailureDetector {
   }
 
   /** What is known of one member's process. */
-  private final class Entry {
+  private final class Entry implements DeadLink.End {
     Member member;
     String boot = "";
     State state = State.STARTING;
@@ -404,7 +388,13 @@ final class FailureDetector {
       voter = votes;
     }
 
-    boolean leads() {
+    @Override
+ public boolean stores() {
+ return member.stores();
+ }
+
+ @Override
+ public boolean leads() {
       return member.address().equals(self);
     }
 

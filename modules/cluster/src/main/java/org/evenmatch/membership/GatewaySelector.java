@@ -24,9 +24,19 @@ public final class GatewaySelector {
 
   private GatewaySelector() {}
 
+  /**
+   * The size by which nodes get special duties. Members that are down count only while they are
+   * few, so that a restart changes nobody's duty and a mass loss does.
+   */
+  public static int clusterSize(List<Peer> peers) {
+    int live = (int) peers.stream().filter(Peer::up).count();
+    return Math.min(peers.size(), live + live / 10);
+  }
+
   /** The gateways. Voters are left out, so that the log never competes with this traffic. */
   public static List<Peer> among(List<Peer> peers) {
-    int usual = peers.size() < FROM_MEMBERS ? 0 : Math.max(CHOICES, peers.size() / MEMBERS_EACH);
+    int size = clusterSize(peers);
+ int usual = size < FROM_MEMBERS ? 0 : Math.max(CHOICES, size / MEMBERS_EACH);
     List<Peer> fit = peers.stream().filter(p -> p.up() && !p.voter() && !p.draining()).toList();
     return first(Integer.getInteger(COUNT, usual), fit, "");
   }

@@ -363,7 +363,10 @@ public final class RunSchedule {
       unreadable.put(failed.file(), failed.kind());
     }
     retries.add(task + " on " + worker.name + ": " + failed.message());
-    if (failed.kind() == Failure.Kind.BAD_INPUT) {
+    if (failed.outOfMemory() && queues.moveToLargerHeap(task, worker)) {
+ return;
+ }
+ if (failed.kind() == Failure.Kind.BAD_INPUT) {
       fail(failed.message());
     } else if (failed.kind() == Failure.Kind.NOT_NOW) {
       obstacle = failed.message();

@@ -28,9 +28,17 @@ public final class Scheduler {
     void runChanged(String run);
   }
 
-  /** A node as the cluster sees it. One that does not compute may still hold partitions. */
+  /** A node as the cluster sees it. One that does not compute may still hold partitions.
+ *
+ * @param heap in bytes
+ */
   public record Node(
-      String id, String name, String boot, int threads, boolean up, boolean computes) {}
+      String id, String name, String boot, int threads, boolean up, boolean computes, long heap) {
+    /** A node among others of the same heap. */
+    public Node(String id, String name, String boot, int threads, boolean up, boolean computes) {
+      this(id, name, boot, threads, up, computes, 1);
+    }
+  }
 
   private record Turn(double load, WorkerState worker) implements Comparable<Turn> {
     @Override

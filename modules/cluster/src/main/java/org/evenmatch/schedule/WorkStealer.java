@@ -121,7 +121,7 @@ final class WorkStealer {
             ? worker.idle() && (needs + REPEAT_NANOS) * (task.inputs.isEmpty() ? 1 : 2) < offer.left
             : needs < offer.left;
     return pays
-        && !offer.victim.equals(thief)
+        && !offer.victim.equals(thief) && worker.heap > task.tooSmallHeap
         && task.attempts.stream().noneMatch(attempt -> attempt.worker.equals(worker))
         && fair(offer, thief, now);
   }

@@ -1,5 +1,8 @@
 package org.evenmatch.schedule;
 
+import java.util.function.Predicate;
+import java.util.Optional;
+import java.util.LinkedHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -20,8 +23,7 @@ final class WorkerQueues {
   private final WorkStealer stealer;
   private final Scheduler scheduler;
 
-  /** By the workers' numbers. */
-  private final List<WorkerQueue> queues = new ArrayList<>();
+  private final Map<WorkerState, WorkerQueue> queues = new LinkedHashMap<>();
 
   private final WorkerQueue pool =
       new WorkerQueue(new WorkerState("", -1, new ThroughputEstimator()));
@@ -34,13 +36,7 @@ final class WorkerQueues {
   }
 
   WorkerQueue of(@Nullable WorkerState worker) {
-    if (worker == null) {
-      return pool;
-    }
-    while (queues.size() <= worker.number) {
-      queues.add(new WorkerQueue(scheduler.workers.all().get(queues.size())));
-    }
-    return queues.get(worker.number);
+    return worker == null ? pool : queues.computeIfAbsent(worker, WorkerQueue::new);
   }
 
   /** Puts a task where it now belongs, and takes back attempts that can be of no use. */
@@ -108,12 +104,7 @@ final class WorkerQueues {
     for (TaskState task : stage.tasks.reversed()) {
       WorkerQueue from = task.home;
       if (task.comparisons > 0 && task.result == null && from.usable() && quota.exceeded(from)) {
-        WorkerQueue to =
-            scheduler.workers.all().stream()
-                .map(this::of)
-                .filter(WorkerQueue::usable)
-                .min(Comparator.comparingLong(queue -> queue.charged))
-                .orElse(from);
+        WorkerQueue to = leastCharged(_ -> true).orElse(from);
         if (to.charged + task.comparisons < from.charged) {
           from.gained -= task.comparisons;
           to.gained += task.comparisons;
@@ -121,6 +112,28 @@ final class WorkerQueues {
         }
       }
     }
+  }
+
+  /**
+   * Moves a task that has run out of memory to a worker with more, if there is one. The plan did
+   * not know the heaps of the nodes that have joined since.
+   */
+  boolean moveToLargerHeap(TaskState task, WorkerState tooSmall) {
+    Optional<WorkerQueue> larger = leastCharged(worker -> worker.heap > tooSmall.heap);
+    larger.ifPresent(
+        queue -> {
+          task.tooSmallHeap = tooSmall.heap;
+          rehome(task, queue);
+        });
+    return larger.isPresent();
+  }
+
+  private Optional<WorkerQueue> leastCharged(Predicate<WorkerState> suitable) {
+    return scheduler.workers.all().stream()
+        .filter(suitable)
+        .map(this::of)
+        .filter(WorkerQueue::usable)
+        .min(Comparator.comparingLong(queue -> queue.charged));
   }
 
   /** Call this when a queue has become usable or has stopped being so. */
@@ -148,7 +161,7 @@ final class WorkerQueues {
   }
 
   Map<String, Double> speeds() {
-    return queues.stream()
+    return queues.values().stream()
         .filter(queue -> queue.doneNanos > 0)
         .collect(Collectors.toMap(queue -> queue.worker.id, WorkerQueue::rate));
   }
@@ -186,7 +199,7 @@ final class WorkerQueues {
   }
 
   void tick(long now) {
-    for (WorkerQueue queue : List.copyOf(queues)) {
+    for (WorkerQueue queue : List.copyOf(queues.values())) {
       if (queue.resting && now >= queue.restUntil) {
         queue.resting = false;
         usabilityChanged(queue);

@@ -1,5 +1,7 @@
 package org.evenmatch.schedule;
 
+import java.util.LinkedHashMap;
+import java.util.Collection;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -9,7 +11,7 @@ import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Every node that the scheduler has known, and which of them can take tasks. */
+/** The cluster's members, and which of them can take tasks. */
 final class WorkerTable {
   private static final long UNRESPONSIVE_NANOS = 30_000_000_000L;
 
@@ -20,10 +22,10 @@ final class WorkerTable {
   private static final double FEW_SHARE = 0.02;
 
   private final Scheduler scheduler;
-  private final Map<String, WorkerState> byId = new HashMap<>();
-  private final List<WorkerState> byNumber = new ArrayList<>();
+  private final Map<String, WorkerState> byId = new LinkedHashMap<>();
   private final ThroughputEstimator throughput = new ThroughputEstimator();
   private int usable;
+ private int nextNumber;
 
   /** When a worker's first message last came. */
   private long arrivedAt;
@@ -33,8 +35,7 @@ final class WorkerTable {
   }
 
   /** In the order of their numbers. */
-  List<WorkerState> all() {
-    return byNumber;
+  Collection<WorkerState> all() { return byId.values();
   }
 
   @Nullable WorkerState find(String id) {
@@ -57,11 +58,10 @@ final class WorkerTable {
       WorkerState worker = byId.computeIfAbsent(node.id(), this::add);
       worker.name = node.name();
       worker.threads = node.threads();
+ worker.heap = node.heap();
       change(worker, node.boot(), node.up(), node.computes(), now);
     }
-    for (WorkerState worker : byNumber) {
-      if (!listed.contains(worker.id)) {
-        change(worker, worker.boot, false, false, now);
+    for (WorkerState worker : List.copyOf(all())) { if (!listed.contains(worker.id)) { change(worker, worker.boot, false, false, now); byId.remove(worker.id);
       }
     }
   }
@@ -80,8 +80,7 @@ final class WorkerTable {
    */
   void noticeSilence(long now) {
     List<WorkerState> missing = new ArrayList<>();
-    for (WorkerState worker : byNumber) {
-      if (worker.up && now - worker.heardAt > UNRESPONSIVE_NANOS) {
+    for (WorkerState worker : all()) { if (worker.up && now - worker.heardAt > UNRESPONSIVE_NANOS) {
         setUnresponsive(worker, true);
       } else if (worker.usable() && worker.sequence == 0) {
         missing.add(worker);
@@ -97,8 +96,7 @@ final class WorkerTable {
   }
 
   private WorkerState add(String id) {
-    byNumber.add(new WorkerState(id, byNumber.size(), throughput));
-    return byNumber.getLast();
+    return new WorkerState(id, nextNumber++, throughput);
   }
 
   private void change(WorkerState worker, String boot, boolean up, boolean computes, long now) {

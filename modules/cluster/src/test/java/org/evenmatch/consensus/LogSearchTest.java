@@ -28,6 +28,19 @@ final class LogSearchTest {
     }
   }
 
+  @Test
+  void aComputeNodeFollowsARecoveryButVouchesForNoLog(@TempDir Path dir) {
+    try (DataFolder folder = DataFolder.open(dir)) {
+      folder.adopt(Hello.of("c"), "the test");
+      node(folder, "compute:1", List.of());
+
+      LogSearch.Found found = node(folder, "v:1", List.of("compute:1")).find(List.of(), true);
+
+      assertThat(found.reports()).extracting(RaftNodeReport::address).containsExactly("v:1");
+      assertThat(found.addresses()).containsExactly("v:1", "compute:1");
+    }
+  }
+
   private LogSearch node(DataFolder folder, String address, List<String> seekers) {
     Rpc rpc = network.node(address);
     return new LogSearch(
@@ -35,7 +48,7 @@ final class LogSearchTest {
         folder,
         () -> seekers,
         hello ->
-            new RaftNodeReport(hello, address, address, 0, 0, false, null, false, false, List.of()),
+            new RaftNodeReport(hello, address, address, 0, 0, false, null, false, false, List.of(), !address.startsWith("compute")),
         address,
         List.of());
   }

@@ -197,7 +197,7 @@ final class RecoveryQuorumTest {
   private static RaftNodeReport report(
       String name, String address, long restored, List<LogSummary> logs) {
     return new RaftNodeReport(
-        Hello.of("1"), name, address, 1, restored, false, null, false, false, logs);
+        Hello.of("1"), name, address, 1, restored, false, null, false, false, logs, true);
   }
 
   private static int count(List<Fate> fates, Fate fate) {

@@ -209,7 +209,15 @@ final class FailureDetectorTest {
   }
 
   @Test
-  void oneComplaintDoesNotCostAGateway() {
+  void computeNodesThatCannotReachAStorageNodeCostNoCopies() {
+    SimulatedMembers cluster = new SimulatedMembers(9, 0, 5);
+    cluster.run(10_000);
+    IntStream.range(5, 9).forEach(compute -> cluster.cut(compute, 3));
+    cluster.run(20_000);
+    assertThat(cluster.everDown).containsExactly(5, 6, 7, 8);
+  }
+
+  @Test void oneComplaintDoesNotCostAGateway() {
     SimulatedMembers cluster = calm(7);
     cluster.cut(6, 5);
     cluster.run(10_000);

@@ -57,9 +57,14 @@ final class SimulatedMembers {
   }
 
   SimulatedMembers(int count, int lastLeader) {
+    this(count, lastLeader, count);
+  }
+
+  /** The members from {@code storage} on are compute nodes. */
+  SimulatedMembers(int count, int lastLeader, int storage) {
     members =
         IntStream.range(0, count)
-            .mapToObj(i -> new Member("" + i, "" + i, i + ":1", "", 1, 1))
+            .mapToObj(i -> new Member("" + i, "" + i, i + ":1", "", 1, 1, i < storage ? Member.Role.STORAGE : Member.Role.COMPUTE))
             .toList();
     nodes = members.stream().map(_ -> new Node()).toList();
     period = HeartbeatRequest.period(count).toMillis();

@@ -1,5 +1,6 @@
 package org.evenmatch.node;
 
+import org.evenmatch.metadata.Member;
 import java.nio.file.Path;
 import java.util.List;
 
@@ -21,6 +22,6 @@ public record NodeConfig(
     String listen,
     String advertise,
     List<String> seeds,
-    String zone,
+    String zone, Member.Role role,
     int threads,
     boolean crowded) {}

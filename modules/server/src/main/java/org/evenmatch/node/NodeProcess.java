@@ -50,13 +50,15 @@ public final class NodeProcess {
     }
   }
 
-  private static Member member(NodeConfig config, DataFolder folder) {
-    return new Member(
+  /** Refuses a role that the folder cannot take, before the cluster hears of it. */
+ private static Member member(NodeConfig config, DataFolder folder) {
+    folder.assume(config.role());
+ return new Member(
         folder.nodeId(),
         config.name(),
         config.advertise(),
         config.zone(),
         config.threads(),
-        Runtime.getRuntime().maxMemory());
+        Runtime.getRuntime().maxMemory(), config.role());
   }
 }

@@ -42,6 +42,12 @@ public final class FaultHarness implements Callable<Integer> {
   @Option(names = "--nodes", description = "Default: 5.")
   private int nodes = 5;
 
+  @Option(names = "--zones", description = "Three or more. Every third episode then takes a zone.")
+  private int zones;
+
+  @Option(names = "--compute", description = "Further compute nodes, which keep being replaced.")
+  private int compute;
+
   @Option(names = "--runners", description = "Clients that run jobs. Default: 3.")
   private int runners = 3;
 
@@ -125,7 +131,7 @@ public final class FaultHarness implements Callable<Integer> {
       drive(commands, history, scratch, Optional.empty());
       return judge(history);
     }
-    var testbed = new Testbed(nodes, disks(), folder, commands, history);
+    var testbed = new Testbed(new Testbed.Layout(nodes, compute, zones), disks(), folder, commands, history);
     Runtime.getRuntime().addShutdownHook(new Thread(testbed::abandon));
     int exit = 1;
     try {
@@ -175,7 +181,8 @@ public final class FaultHarness implements Callable<Integer> {
           kinds.stream()
               .filter(kind -> testbed.get().confined || !kind.needsConfinement())
               .toList();
-      new Nemesis(
+      var spot = new SpotMachines(testbed.get().computeNodes, history);
+ new Nemesis(
               testbed.get(),
               workload,
               reads,
@@ -184,6 +191,7 @@ public final class FaultHarness implements Callable<Integer> {
               possible,
               Duration.ofSeconds(halfCutSeconds))
           .run(History.now() + 1000L * seconds, episodes, recoveries);
+ spot.finish();
     }
     History.say("the faults must stop now; reading everything again");
     refused.finish();

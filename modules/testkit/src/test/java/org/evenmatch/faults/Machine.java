@@ -29,6 +29,8 @@ final class Machine {
   /** Whether it voted when the cluster was last seen healed. */
   boolean votes;
 
+ String zone = "";
+
   private final Path backup;
   private final Path log;
   private final List<String> command = new ArrayList<>();
@@ -55,7 +57,7 @@ final class Machine {
     command.addAll(List.of("ip", "netns", "exec", name));
   }
 
-  void install(Path launcher, Path credentials, String seeds) {
+  void install(Path launcher, Path credentials, String seeds, String role) {
     command.addAll(
         List.of(
             launcher.toString(),
@@ -65,7 +67,7 @@ final class Machine {
             "--listen=" + address,
             "--credentials=" + credentials,
             "--seeds=" + seeds,
-            "--threads=1",
+            "--role=" + role, "--zone=" + zone, "--threads=1",
             "--memory=768m"));
   }
 
@@ -77,6 +79,12 @@ final class Machine {
               .redirectOutput(ProcessBuilder.Redirect.appendTo(log.toFile()))
               .start();
     }
+  }
+
+  /** Starts a node of another name on this machine. */
+  synchronized void startAs(String node) throws IOException {
+    command.replaceAll(word -> word.startsWith("--name=") ? "--name=" + node : word);
+    start();
   }
 
   synchronized boolean isAlive() {

@@ -30,8 +30,9 @@ final class Nemesis {
     /** All machines are killed, and up to two lose their disks. */
     RESTART_ALL,
     /** Three or more machines fail, but keep their disks. */
-    TOO_FEW
-  }
+    TOO_FEW,
+ /** All machines of one zone fail, and may lose their disks. */
+ ZONE }
 
   private record Begun(Injection injection, String phase, long start) {}
 
@@ -71,7 +72,9 @@ final class Nemesis {
     for (int n = 0; leader.isPresent() && (n < leastEpisodes || History.now() < until); n++) {
       if (recoveries) {
         recover(leader.get(), seeds.split());
-      } else if (partial.any() && (kinds.isEmpty() || n % 4 == 3)) {
+      } else if (!leader.get().zone.isEmpty() && n % 3 == 2) {
+ play(Episode.ZONE, leader.get(), seeds.split());
+ } else if (partial.any() && (kinds.isEmpty() || n % 4 == 3)) {
         partial.play(leader.get());
       } else {
         play(whole++, leader.get());
@@ -128,7 +131,7 @@ final class Nemesis {
       throws IOException, InterruptedException {
     boolean together = episode != Episode.SOME || random.nextBoolean();
     boolean cut = injections.stream().anyMatch(injection -> injection.kind == FaultKind.CUT_LINKS);
-    boolean lasting = episode == Episode.SOME && (random.nextInt(3) == 0 || cut);
+    boolean lasting = episode == Episode.ZONE || (episode == Episode.SOME && (random.nextInt(3) == 0 || cut));
     long hold = random.nextInt(500, random.nextBoolean() ? 4000 : 15_000);
     List<Begun> begun = new ArrayList<>();
     String phase = "";
@@ -286,6 +289,12 @@ final class Nemesis {
                 .mapToObj(i -> i < wiped ? FaultKind.WIPE : FaultKind.KILL)
                 .toList();
           }
+          case ZONE -> {
+            String zone = order.getFirst().zone;
+            order.sort(Comparator.comparing(machine -> !machine.zone.equals(zone)));
+            List<FaultKind> outages = possible(FaultKind.KILL, FaultKind.WIPE, FaultKind.PAUSE, FaultKind.ISOLATE);
+            yield Collections.nCopies((int) order.stream().filter(machine -> machine.zone.equals(zone)).count(), Catalog.pick(outages, random));
+          }
           case TOO_FEW -> {
             List<FaultKind> gentle =
                 possible(FaultKind.KILL, FaultKind.PAUSE, FaultKind.ISOLATE, FaultKind.FILL);
@@ -297,7 +306,7 @@ final class Nemesis {
     for (int i = 0; i < chosen.size(); i++) {
       Machine victim = order.get(i);
       List<Machine> others =
-          order.subList(episode == Episode.SOME ? chosen.size() : 0, order.size());
+          order.subList(episode == Episode.SOME || episode == Episode.ZONE ? chosen.size() : 0, order.size());
       injections.add(
           new Injection(
               chosen.get(i),

@@ -1,5 +1,6 @@
 package org.evenmatch.faults;
 
+import java.util.stream.Stream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -22,6 +23,9 @@ import tools.jackson.databind.JsonNode;
 
 /** A cluster of node processes on this machine, set up the way an operator sets up a real one. */
 final class Testbed {
+  /** How many nodes there are of each role, and how many zones, if any. */
+  record Layout(int storage, int compute, int zones) {}
+
   /**
    * The folders of a node that hold users' data and work in progress, as opposed to its metadata.
    */
@@ -30,7 +34,10 @@ final class Testbed {
   /** The bridge that joins confined machines. */
   static final String HUB = "hub";
 
+  /** The storage nodes. */
   final List<Machine> machines = new ArrayList<>();
+
+  final List<Machine> computeNodes = new ArrayList<>();
 
   /** Whether each machine has its own network and disk, which partitions and full disks need. */
   final boolean confined;
@@ -39,7 +46,7 @@ final class Testbed {
   private final History history;
 
   /** Unless disks are folders, this process must be in network and mount namespaces of its own. */
-  Testbed(int nodes, Disk.Kind disks, Path folder, Commands commands, History history)
+  Testbed(Layout layout, Disk.Kind disks, Path folder, Commands commands, History history)
       throws IOException, InterruptedException {
     confined = disks != Disk.Kind.FOLDER;
     this.commands = commands;
@@ -50,27 +57,33 @@ final class Testbed {
       Commands.tool("ip", "address", "add", "10.200.0.254/24", "dev", HUB);
       Commands.tool("ip", "link", "set", HUB, "up");
     }
-    int port = confined ? 7400 : freePorts(2 * nodes);
+    int nodes = layout.storage + layout.compute;
+ int port = confined ? 7400 : freePorts(2 * nodes);
     for (int i = 0; i < nodes; i++) {
       String name = "node" + (i + 1);
-      machines.add(
-          confined
+      Machine machine = confined
               ? new Machine(name, "10.200.0." + (i + 1), port, folder, disks)
-              : new Machine(name, "127.0.0.1", port + 2 * i, folder, disks));
-      machines.getLast().disk.create();
+              : new Machine(name, "127.0.0.1", port + 2 * i, folder, disks);
+ (i < layout.storage ? machines : computeNodes).add(machine);
+ machine.zone = layout.zones == 0 ? "" : "zone" + i % layout.zones;
+      machine.disk.create();
       if (confined) {
-        machines.getLast().confine(HUB);
+        machine.confine(HUB);
       }
     }
   }
 
-  void create() throws IOException, InterruptedException {
+  private List<Machine> all() {
+ return Stream.concat(machines.stream(), computeNodes.stream()).toList();
+ }
+
+ /** Compute nodes are seeds too, so that the clients call them. */
+ void create() throws IOException, InterruptedException {
     Path credentials = commands.cluster.getParent();
     String seeds =
-        machines.stream().map(machine -> machine.address).collect(Collectors.joining(","));
+        all().stream().map(machine -> machine.address).collect(Collectors.joining(","));
     Commands.tool(commands.launcher, "credentials", "create", credentials);
-    for (Machine machine : machines) {
-      machine.install(commands.launcher, credentials, seeds);
+    for (Machine machine : all()) { machine.install(commands.launcher, credentials, seeds, machines.contains(machine) ? "storage" : "compute");
       machine.start();
     }
     Commands.tool(
@@ -254,11 +267,9 @@ final class Testbed {
 
   /** Kills the nodes, and keeps a copy of their data folders if asked. */
   void destroy(Path folder, boolean keep) throws IOException, InterruptedException {
-    for (Machine machine : machines) {
-      machine.kill();
+    for (Machine machine : all()) { machine.kill();
     }
-    for (Machine machine : machines) {
-      if (keep && Files.exists(machine.data)) {
+    for (Machine machine : all()) { if (keep && Files.exists(machine.data)) {
         Commands.tool("cp", "-a", machine.data, folder.resolve(machine.name));
       }
       machine.disk.remove();
@@ -276,12 +287,13 @@ final class Testbed {
         : History.JSON.valueToTree(op.message);
   }
 
-  private static List<String> names(JsonNode status, String flag) {
+  /** Of the storage nodes that have the flag. */
+ private List<String> names(JsonNode status, String flag) {
     return status
         .path("nodes")
         .valueStream()
         .filter(node -> node.path(flag).asBoolean(false))
-        .map(node -> node.get("name").asString())
+        .map(node -> node.get("name").asString()).filter(name -> machines.stream().anyMatch(machine -> machine.name.equals(name)))
         .toList();
   }
 

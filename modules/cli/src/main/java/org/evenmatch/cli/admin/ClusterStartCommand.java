@@ -33,6 +33,12 @@ final class ClusterStartCommand implements Callable<Integer> {
   private @Nullable Integer nodes;
 
   @Option(
+      names = "--compute",
+      paramLabel = "N",
+      description = "Further nodes that hold no copy and no vote. A smaller number stops some.")
+  private @Nullable Integer compute;
+
+  @Option(
       names = "--base-port",
       paramLabel = "P",
       description = "The first of two loopback ports for each node. Default: 7400.")
@@ -62,7 +68,7 @@ final class ClusterStartCommand implements Callable<Integer> {
     LocalCluster cluster =
         LocalCluster.start(
             dir,
-            new LocalSettings.Requested(nodes, basePort, tolerate, threads, bytes),
+            new LocalSettings.Requested(nodes, basePort, tolerate, threads, bytes, compute),
             System.err::println);
     int count = cluster.nodes().size();
     System.err.println(

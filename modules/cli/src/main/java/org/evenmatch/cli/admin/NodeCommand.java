@@ -1,5 +1,6 @@
 package org.evenmatch.cli.admin;
 
+import org.evenmatch.metadata.Member;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.file.Path;
@@ -88,6 +89,12 @@ public final class NodeCommand implements Callable<Integer> {
   private String zone = "";
 
   @Option(
+      names = "--role",
+      paramLabel = "ROLE",
+      description = "storage, the default, or compute: a compute node holds no copy and no vote.")
+  private String role = Member.Role.STORAGE.label();
+
+  @Option(
       names = "--threads",
       paramLabel = "T",
       description = "Compute threads. Default: all cores.")
@@ -157,9 +164,15 @@ public final class NodeCommand implements Callable<Integer> {
         bound.toString(),
         advertised,
         addresses(seeds),
-        zone,
-        threads,
+        zone, role(), threads,
         crowded);
+  }
+
+  private Member.Role role() {
+    return Arrays.stream(Member.Role.values())
+        .filter(known -> known.label().equalsIgnoreCase(role))
+        .findAny()
+        .orElseThrow(() -> Failure.badInput("--role must be storage or compute, not '" + role + "'"));
   }
 
   /** Reads the file's entries as options, followed by those of the command line. */

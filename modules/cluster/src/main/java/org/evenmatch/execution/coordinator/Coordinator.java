@@ -216,8 +216,7 @@ public final class Coordinator {
           LOG.info("runs wait for {}", next.shortage());
         }
         dispatcher.change(
-            scheduler -> {
-              scheduler.setNodes(next.nodes(), dispatcher.now());
+            _ -> { dispatcher.setNodes(next.nodes());
               workerSet = next;
             });
       }

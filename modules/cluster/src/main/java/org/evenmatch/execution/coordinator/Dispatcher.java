@@ -1,5 +1,7 @@
 package org.evenmatch.execution.coordinator;
 
+import java.util.HashSet;
+import java.util.Set;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.HashMap;
@@ -93,6 +95,20 @@ final class Dispatcher implements Scheduler.Listener {
           runNews.signalAll();
           return true;
         });
+  }
+
+  /** Takes the cluster's nodes, under the lock, and hangs up on those that have left. */
+  void setNodes(List<Scheduler.Node> nodes) {
+    Set<String> left = new HashSet<>(lines.keySet());
+    nodes.forEach(node -> left.remove(node.id()));
+    for (String worker : left) {
+      Line line = lines.remove(worker);
+      if (line != null && line.poll != null) {
+        line.poll.answer.complete(Assignments.none(0));
+        line.poll = null;
+      }
+    }
+    scheduler.setNodes(nodes, now());
   }
 
   /** Waits until a condition, tested under the lock, holds. False if the time is up first. */

@@ -1,5 +1,6 @@
 package org.evenmatch.execution.coordinator;
 
+import java.util.function.Predicate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -24,35 +25,45 @@ record WorkerSet(
 
   private static final int SPARE_VOTERS = 200;
 
+  /** Beyond so many threads of compute nodes for each of theirs, storage nodes only serve files. */
+  private static final int SPARE_STORAGE = 10;
+
   static WorkerSet of(List<Cluster.Peer> peers, String leader, int tolerate) {
     List<Scheduler.Node> nodes = new ArrayList<>();
     List<FlowContext.Worker> workers = new ArrayList<>();
-    boolean othersCompute =
-        peers.stream()
-            .anyMatch(
-                p -> p.up() && !p.draining() && !p.voter() && !p.member().id().equals(leader));
+    
+    int size = GatewaySelector.clusterSize(peers);
+    boolean storageIsBusy =
+        threads(peers, Member.Role.COMPUTE) > SPARE_STORAGE * threads(peers, Member.Role.STORAGE);
     Set<Cluster.Peer> gateways = Set.copyOf(GatewaySelector.among(peers));
-    for (Cluster.Peer peer : peers) {
-      Member member = peer.member();
-      boolean spared =
-          (peers.size() >= SPARE_LEADER && member.id().equals(leader))
-              || (peers.size() >= SPARE_VOTERS && (peer.voter() || gateways.contains(peer)));
-      boolean computes = !peer.draining() && !(spared && othersCompute);
+    Predicate<Cluster.Peer> spared = peer -> (size >= SPARE_LEADER && peer.member().id().equals(leader))
+              || (size >= SPARE_VOTERS && (peer.voter() || gateways.contains(peer))) || (storageIsBusy && peer.member().stores());
+    boolean othersCompute = peers.stream().anyMatch(p -> p.up() && !p.draining() && !spared.test(p));
+
+    for (Cluster.Peer peer : peers) { Member member = peer.member();
+      boolean computes = !peer.draining() && !(spared.test(peer) &&  othersCompute);
       nodes.add(
           new Scheduler.Node(
-              member.id(), member.name(), peer.boot(), member.threads(), peer.up(), computes));
+              member.id(), member.name(), peer.boot(), member.threads(), peer.up(), computes, member.memory()));
       if (computes && peer.up()) {
         workers.add(
             new FlowContext.Worker(
                 member.id(), member.name(), member.threads(), Worker.memoryPlan(member).task()));
       }
     }
-    long ready = peers.stream().filter(peer -> peer.up() && !peer.draining()).count();
+    List<Cluster.Peer> storage = Cluster.Peer.storage(peers);
+ long ready = storage.stream().filter(peer -> peer.up() && !peer.draining()).count();
     String shortage =
         ready > tolerate
             ? null
             : "%d live nodes to keep copies on; %d of %d are ready"
-                .formatted(tolerate + 1, ready, peers.size());
-    return new WorkerSet(nodes, List.copyOf(workers), shortage);
+                .formatted(tolerate + 1, ready, storage.size());
+    return new WorkerSet(nodes, List.copyOf(workers), shortage); }
+
+  private static int threads(List<Cluster.Peer> peers, Member.Role role) {
+    return peers.stream()
+        .filter(peer -> peer.up() && !peer.draining() && peer.member().role() == role)
+        .mapToInt(peer -> peer.member().threads())
+        .sum();
   }
 }

@@ -138,7 +138,7 @@ final class RunningTask extends AbstractTaskContext {
       if (TaskMemory.ranOut(e)) {
         LOG.warn("{} ran out of memory", assignment.task(), e);
         return new AttemptResult.Failed(
-            blame(), TaskMemory.complaint(assignment.task().stage()), null);
+            blame(), TaskMemory.complaint(assignment.task().stage()), null, lease.hasAll());
       }
       if (!cancelled) {
         LOG.warn("{} failed", assignment.task(), e);

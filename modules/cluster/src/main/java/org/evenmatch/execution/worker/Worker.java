@@ -67,9 +67,7 @@ public final class Worker implements WorkerAttempts.AttemptExecutor<RunningTask>
             new PartitionStore(member.id(), folder, budget));
     this.resources =
         new WorkerResources(
-            cluster,
-            files,
-            exchange,
+            cluster, member.stores() ? files : new ThrottledFiles(files, cluster::peers), exchange,
             new RunCache(budget),
             new ComputePermits(member.threads()),
             new TaskMemory(budget));

@@ -1,0 +1,51 @@
+package org.evenmatch.execution.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import org.evenmatch.membership.Cluster.Peer;
+import org.evenmatch.metadata.Member;
+import org.junit.jupiter.api.Test;
+
+class WorkerSetTest {
+  @Test
+  void allLiveNodesComputeAmongManyDeadOnes() {
+    assertThat(workerSet(200, 0, node -> node < 10).workers()).hasSize(10);
+    assertThat(workerSet(5, 1000, node -> node < 5).workers()).hasSize(5);
+  }
+
+  @Test
+  void oneLostNodeChangesNoOtherNodesDuty() {
+    assertThat(workerSet(200, 0, _ -> true).workers()).hasSize(192);
+    assertThat(workerSet(200, 0, node -> node != 100).workers()).hasSize(191);
+  }
+
+  @Test
+  void storageNodesOnlyServeFilesToVeryManyComputeNodes() {
+    assertThat(workerSet(8, 20, _ -> true).workers()).hasSize(28);
+    assertThat(workerSet(8, 100, _ -> true).workers())
+        .hasSize(100)
+        .allMatch(worker -> Integer.parseInt(worker.id()) >= 8);
+  }
+
+  @Test
+  void computeNodesDoNotMakeUpForMissingStorageNodes() {
+    assertThat(workerSet(5, 20, node -> node < 2 || node >= 5).shortage()).contains("2 of 5");
+  }
+
+  /** The storage nodes come first. Five of them vote, and node 0 leads. */
+  private static WorkerSet workerSet(int storage, int compute, IntPredicate up) {
+    return WorkerSet.of(
+        IntStream.range(0, storage + compute)
+            .mapToObj(
+                node -> {
+                  Member.Role role = node < storage ? Member.Role.STORAGE : Member.Role.COMPUTE;
+                  Member member = new Member("" + node, "" + node, "", "", 1, 1L << 30, role);
+                  return new Peer(member, "boot", up.test(node), node < 5, false, 0);
+                })
+            .toList(),
+        "0",
+        2);
+  }
+}
