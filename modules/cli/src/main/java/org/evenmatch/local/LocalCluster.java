@@ -1,6 +1,5 @@
 package org.evenmatch.local;
 
-import org.evenmatch.metadata.Member;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.FileLock;
@@ -18,6 +17,7 @@ import org.evenmatch.base.Failure;
 import org.evenmatch.client.ConnectionFile;
 import org.evenmatch.consensus.RestoredFolders;
 import org.evenmatch.membership.DataFolder;
+import org.evenmatch.metadata.Member;
 import org.evenmatch.node.AdminClient;
 import org.evenmatch.security.Credentials;
 import org.evenmatch.security.Issuer;
@@ -66,7 +66,8 @@ public final class LocalCluster {
           do {
             cluster.change(cluster.settings.with(requested, notes));
             cluster.bringUp(cluster.stopped());
-          } while (requested.nodes() != null && cluster.settings.storageNodes() < requested.nodes());
+          } while (requested.nodes() != null
+              && cluster.settings.storageNodes() < requested.nodes());
         });
     return cluster;
   }
@@ -149,7 +150,9 @@ public final class LocalCluster {
 
   /** Stops the compute nodes that the new settings do not want. */
   private void change(LocalSettings next) {
-    nodes().stream().filter(node -> next.resting().contains(node.number())).forEach(LocalNode::stop);
+    nodes().stream()
+        .filter(node -> next.resting().contains(node.number()))
+        .forEach(LocalNode::stop);
     settings = next;
   }
 
@@ -225,7 +228,12 @@ public final class LocalCluster {
   }
 
   /** Of storage nodes, since only those are sure to stay. */
- private List<String> firstAddresses(int count) { return nodes().stream().filter(node -> node.role() == Member.Role.STORAGE).map(LocalNode::address).limit(count).toList();
+  private List<String> firstAddresses(int count) {
+    return nodes().stream()
+        .filter(node -> node.role() == Member.Role.STORAGE)
+        .map(LocalNode::address)
+        .limit(count)
+        .toList();
   }
 
   private Path credentials() {

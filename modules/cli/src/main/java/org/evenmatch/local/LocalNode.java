@@ -1,6 +1,5 @@
 package org.evenmatch.local;
 
-import org.evenmatch.metadata.Member;
 import java.io.File;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -18,6 +17,7 @@ import org.evenmatch.membership.Address;
 import org.evenmatch.membership.DataFolder;
 import org.evenmatch.membership.HeartbeatSender;
 import org.evenmatch.membership.Threads;
+import org.evenmatch.metadata.Member;
 import org.evenmatch.node.NodeJvm;
 
 /** One node of a local cluster, and its detached process. */
@@ -29,9 +29,11 @@ public final class LocalNode {
   private final int number;
   private final Address address;
   private final Path cluster;
- private final Member.Role role;
+  private final Member.Role role;
 
-  LocalNode(Path cluster, int number, Address address, Member.Role role) { this.role = role; this.cluster = cluster;
+  LocalNode(Path cluster, int number, Address address, Member.Role role) {
+    this.role = role;
+    this.cluster = cluster;
     this.number = number;
     this.address = address;
   }
@@ -45,10 +47,10 @@ public final class LocalNode {
   }
 
   public Member.Role role() {
- return role;
- }
+    return role;
+  }
 
- public Path dir() {
+  public Path dir() {
     return cluster.resolve(name());
   }
 
@@ -130,7 +132,8 @@ public final class LocalNode {
                 dataOption(),
                 "--name=" + name(),
                 "--listen=" + address,
-                "--role=" + role.label(), "--threads=" + jvm.threads(),
+                "--role=" + role.label(),
+                "--threads=" + jvm.threads(),
                 "--crowded=" + crowded,
                 "--credentials=" + credentials,
                 "--seeds=" + String.join(",", seeds))));

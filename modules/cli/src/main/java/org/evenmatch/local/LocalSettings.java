@@ -1,6 +1,5 @@
 package org.evenmatch.local;
 
-import org.evenmatch.metadata.Member;
 import java.io.IOException;
 import java.io.Reader;
 import java.nio.charset.StandardCharsets;
@@ -17,6 +16,7 @@ import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.SyncedFiles;
 import org.evenmatch.membership.Address;
+import org.evenmatch.metadata.Member;
 import org.evenmatch.node.NodeJvm;
 import org.jspecify.annotations.Nullable;
 
@@ -29,23 +29,31 @@ import org.jspecify.annotations.Nullable;
  * @param resting those of the compute nodes that are not wanted now
  */
 public record LocalSettings(
-    int nodes, int basePort, int tolerate, NodeJvm jvm, boolean created, List<Integer> removed, List<Integer> compute, List<Integer> resting) {
+    int nodes,
+    int basePort,
+    int tolerate,
+    NodeJvm jvm,
+    boolean created,
+    List<Integer> removed,
+    List<Integer> compute,
+    List<Integer> resting) {
   /** What the operator asked for. Null means as before, or the default for a new cluster. */
   public record Requested(
       @Nullable Integer nodes,
       @Nullable Integer basePort,
       @Nullable Integer tolerate,
       @Nullable Integer threads,
-      @Nullable Long memory, @Nullable Integer compute) {
- public Requested {
- if (compute != null && (compute < 0 || compute > MOST_NODES)) {
- throw Failure.badInput("--compute must be from 0 to 1000, not " + compute);
- }
- }
- }
+      @Nullable Long memory,
+      @Nullable Integer compute) {
+    public Requested {
+      if (compute != null && (compute < 0 || compute > MOST_NODES)) {
+        throw Failure.badInput("--compute must be from 0 to 1000, not " + compute);
+      }
+    }
+  }
 
   private static final int FORMAT = 1;
- private static final int MOST_NODES = 1000;
+  private static final int MOST_NODES = 1000;
   private static final int DEFAULT_NODES = 5;
   private static final int DEFAULT_PORT = 7400;
   private static final int DEFAULT_TOLERATE = 2;
@@ -53,7 +61,8 @@ public record LocalSettings(
   private static final int PORTS_PER_NODE = 2;
 
   public LocalSettings {
-    if (nodes < 1 || nodes - compute.size() > MOST_NODES) { throw Failure.badInput("--nodes must be from 1 to 1000, not " + (nodes - compute.size()));
+    if (nodes < 1 || nodes - compute.size() > MOST_NODES) {
+      throw Failure.badInput("--nodes must be from 1 to 1000, not " + (nodes - compute.size()));
     }
     checkTolerate(tolerate);
     if (nodes < 2 * tolerate + 1) {
@@ -69,7 +78,8 @@ public record LocalSettings(
   }
 
   /** A cluster without compute nodes. */
-  LocalSettings(int nodes, int basePort, int tolerate, NodeJvm jvm, boolean created, List<Integer> removed) {
+  LocalSettings(
+      int nodes, int basePort, int tolerate, NodeJvm jvm, boolean created, List<Integer> removed) {
     this(nodes, basePort, tolerate, jvm, created, removed, List.of(), List.of());
   }
 
@@ -91,11 +101,14 @@ public record LocalSettings(
     long memory =
         Objects.requireNonNullElse(requested.memory(), Math.max(share, 512 * NodeJvm.MIB));
     return new LocalSettings(
-        nodes,
-        Objects.requireNonNullElse(requested.basePort(), DEFAULT_PORT),
-        Objects.requireNonNullElse(requested.tolerate(), DEFAULT_TOLERATE),
-        new NodeJvm(threads, memory),
-        false, List.of()).withComputeNodes(requested.compute()); }
+            nodes,
+            Objects.requireNonNullElse(requested.basePort(), DEFAULT_PORT),
+            Objects.requireNonNullElse(requested.tolerate(), DEFAULT_TOLERATE),
+            new NodeJvm(threads, memory),
+            false,
+            List.of())
+        .withComputeNodes(requested.compute());
+  }
 
   /** A cluster can grow, and its nodes can change size. Its ports and tolerance are fixed. */
   LocalSettings with(Requested requested, Consumer<String> notes) {
@@ -117,7 +130,8 @@ public record LocalSettings(
             Objects.requireNonNullElse(requested.threads(), jvm.threads()),
             Objects.requireNonNullElse(requested.memory(), jvm.memory()));
     int grown = nodes + Math.max(0, wanted - present);
-    return new LocalSettings(grown, basePort, tolerate, resized, created, removed, compute, resting).withComputeNodes(requested.compute());
+    return new LocalSettings(grown, basePort, tolerate, resized, created, removed, compute, resting)
+        .withComputeNodes(requested.compute());
   }
 
   /** Resting compute nodes come back before new ones get numbers. */
@@ -127,8 +141,17 @@ public record LocalSettings(
     }
     List<Integer> known = compute.stream().filter(n -> !removed.contains(n)).toList();
     int grown = nodes + Math.max(0, wanted - known.size());
-    List<Integer> all = Stream.concat(compute.stream(), IntStream.rangeClosed(nodes + 1, grown).boxed()).toList();
-    return new LocalSettings(grown, basePort, tolerate, jvm, created, removed, all, known.stream().skip(wanted).toList());
+    List<Integer> all =
+        Stream.concat(compute.stream(), IntStream.rangeClosed(nodes + 1, grown).boxed()).toList();
+    return new LocalSettings(
+        grown,
+        basePort,
+        tolerate,
+        jvm,
+        created,
+        removed,
+        all,
+        known.stream().skip(wanted).toList());
   }
 
   LocalSettings movedTo(int port) {
@@ -145,13 +168,17 @@ public record LocalSettings(
   }
 
   List<Integer> numbers() {
-    return IntStream.rangeClosed(1, nodes).boxed().filter(n -> !removed.contains(n) && !resting.contains(n)).toList(); }
+    return IntStream.rangeClosed(1, nodes)
+        .boxed()
+        .filter(n -> !removed.contains(n) && !resting.contains(n))
+        .toList();
+  }
 
   int storageNodes() {
- return (int) numbers().stream().filter(n -> !compute.contains(n)).count();
- }
+    return (int) numbers().stream().filter(n -> !compute.contains(n)).count();
+  }
 
- Member.Role role(int number) {
+  Member.Role role(int number) {
     return compute.contains(number) ? Member.Role.COMPUTE : Member.Role.STORAGE;
   }
 
@@ -175,14 +202,19 @@ public record LocalSettings(
               // Earlier releases took less than a node needs.
               Math.max(NodeJvm.LEAST_MEMORY, Long.parseLong(stored.getProperty("memory", "")))),
           !stored.getProperty("created", "").equals("false"),
-          numbersOf(stored, "removed"), numbersOf(stored, "compute"), numbersOf(stored, "resting"));
+          numbersOf(stored, "removed"),
+          numbersOf(stored, "compute"),
+          numbersOf(stored, "resting"));
     } catch (IllegalArgumentException e) {
       throw new Failure(Failure.Kind.DAMAGED, file + " is damaged: " + e.getMessage(), e);
     }
   }
 
   private static List<Integer> numbersOf(Properties stored, String key) {
-    return Arrays.stream(stored.getProperty(key, "").split(",")).filter(number -> !number.isEmpty()).map(Integer::valueOf).toList();
+    return Arrays.stream(stored.getProperty(key, "").split(","))
+        .filter(number -> !number.isEmpty())
+        .map(Integer::valueOf)
+        .toList();
   }
 
   private static String joined(List<Integer> numbers) {
@@ -200,7 +232,9 @@ public record LocalSettings(
             "threads=" + jvm.threads(),
             "memory=" + jvm.memory(),
             "created=" + created,
-            "removed=" + joined(removed), "compute=" + joined(compute), "resting=" + joined(resting));
+            "removed=" + joined(removed),
+            "compute=" + joined(compute),
+            "resting=" + joined(resting));
     SyncedFiles.write(file, (text + "\n").getBytes(StandardCharsets.US_ASCII));
   }
 }

@@ -49,12 +49,21 @@ record ClusterCreator(Rpc rpc, DataFolder folder) {
       throw Failure.notNow("no answer from a node of this release at " + String.join(", ", silent));
     }
     Map<String, RaftNodeReport> byName = new LinkedHashMap<>();
-    reports.values().stream().filter(RaftNodeReport::stores).forEach(report -> byName.putIfAbsent(report.name(), report));
+    reports.values().stream()
+        .filter(RaftNodeReport::stores)
+        .forEach(report -> byName.putIfAbsent(report.name(), report));
     int size = 2 * tolerate + 1;
     if (byName.size() < size) {
       throw Failure.badInput(
           "surviving %d losses takes %d seeds with different names, and there are %d%s"
-              .formatted(tolerate, size, byName.size(), reports.values().stream().allMatch(RaftNodeReport::stores) ? "" : " that are not compute nodes")); }
+              .formatted(
+                  tolerate,
+                  size,
+                  byName.size(),
+                  reports.values().stream().allMatch(RaftNodeReport::stores)
+                      ? ""
+                      : " that are not compute nodes"));
+    }
     return byName.values().stream().limit(size).toList();
   }
 }

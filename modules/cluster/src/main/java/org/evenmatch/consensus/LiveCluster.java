@@ -1,6 +1,5 @@
 package org.evenmatch.consensus;
 
-import org.evenmatch.membership.ComputeNodeExpiry;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -14,6 +13,7 @@ import org.evenmatch.base.Failure;
 import org.evenmatch.membership.Address;
 import org.evenmatch.membership.Cluster;
 import org.evenmatch.membership.Cluster.Peer;
+import org.evenmatch.membership.ComputeNodeExpiry;
 import org.evenmatch.membership.DataFolder;
 import org.evenmatch.membership.DiskMonitor;
 import org.evenmatch.membership.HeartbeatSender;

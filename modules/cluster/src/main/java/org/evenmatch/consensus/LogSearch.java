@@ -74,7 +74,11 @@ final class LogSearch {
     /** A node that cannot write cannot promise, so it counts as absent, whatever its log. */
     Optional<RecoveryQuorum> quorum() {
       return RecoveryQuorum.of(
-          answers.stream().filter(answer -> !answer.diskFails()).map(Answer::report).filter(RaftNodeReport::stores).toList());
+          answers.stream()
+              .filter(answer -> !answer.diskFails())
+              .map(Answer::report)
+              .filter(RaftNodeReport::stores)
+              .toList());
     }
 
     /** The names of the nodes with a log that {@link #quorum} leaves out. */

@@ -287,7 +287,9 @@ final class RaftNodeManager implements AutoCloseable {
         led.getAsBoolean(),
         running == null ? null : running.name(),
         running != null && running.voting(),
-        running != null && running.upToDate(), all, folder.stores());
+        running != null && running.upToDate(),
+        all,
+        folder.stores());
   }
 
   private void seal(Seal seal) throws IOException {

@@ -28,7 +28,8 @@ record RaftNodeReport(
     @Nullable LogName running,
     boolean voting,
     boolean upToDate,
-    List<LogSummary> logs, boolean stores) {
+    List<LogSummary> logs,
+    boolean stores) {
   Optional<LogSummary> bestLog() {
     return logs.stream().filter(LogSummary::readable).max(LogSummary.PROGRESS);
   }

@@ -1,6 +1,5 @@
 package org.evenmatch.membership;
 
-import org.evenmatch.metadata.Member;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -21,6 +20,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.SyncedFiles;
+import org.evenmatch.metadata.Member;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -54,7 +54,7 @@ public final class DataFolder implements AutoCloseable {
   private volatile String cluster = "";
   private volatile String node = Ids.next();
   private volatile Restored restored = Restored.NEVER;
- private volatile boolean stores = true;
+  private volatile boolean stores = true;
 
   private DataFolder(Path path, FileChannel lock) throws IOException {
     this.path = path;
@@ -185,7 +185,7 @@ public final class DataFolder implements AutoCloseable {
       restored = new Restored(stored.group(5), Long.parseLong(stored.group(6)));
     }
     stores = stored.group(7) == null;
- ancestry.load();
+    ancestry.load();
     if (format != Hello.FORMAT) {
       // The older release must refuse the folder before anything new is written there.
       raiseFormat(stored);
@@ -313,7 +313,8 @@ public final class DataFolder implements AutoCloseable {
     if (!stores) {
       text += "role=compute\n";
     }
-    try { SyncedFiles.write(file(), text.getBytes(StandardCharsets.US_ASCII));
+    try {
+      SyncedFiles.write(file(), text.getBytes(StandardCharsets.US_ASCII));
       SyncedFiles.sync(path.resolve(".."));
     } catch (IOException e) {
       throw new Failure(Failure.Kind.NOT_NOW, "cannot write " + file() + ": " + e, e);

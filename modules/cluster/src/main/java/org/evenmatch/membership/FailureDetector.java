@@ -3,7 +3,6 @@ package org.evenmatch.membership;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -244,7 +243,9 @@ final class FailureDetector {
       spare -= worst.stores() ? 1 : 0;
       worst.excluded = true;
       List<DeadLink<Entry>> its =
-          links.stream().filter(link -> link.from().equals(worst) || link.to().equals(worst)).toList();
+          links.stream()
+              .filter(link -> link.from().equals(worst) || link.to().equals(worst))
+              .toList();
       LOG.warn(
           "node {} counts as down while it cannot exchange data with all others: {}",
           worst,
@@ -389,12 +390,12 @@ final class FailureDetector {
     }
 
     @Override
- public boolean stores() {
- return member.stores();
- }
+    public boolean stores() {
+      return member.stores();
+    }
 
- @Override
- public boolean leads() {
+    @Override
+    public boolean leads() {
       return member.address().equals(self);
     }
 

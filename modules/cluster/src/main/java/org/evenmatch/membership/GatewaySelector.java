@@ -36,7 +36,7 @@ public final class GatewaySelector {
   /** The gateways. Voters are left out, so that the log never competes with this traffic. */
   public static List<Peer> among(List<Peer> peers) {
     int size = clusterSize(peers);
- int usual = size < FROM_MEMBERS ? 0 : Math.max(CHOICES, size / MEMBERS_EACH);
+    int usual = size < FROM_MEMBERS ? 0 : Math.max(CHOICES, size / MEMBERS_EACH);
     List<Peer> fit = peers.stream().filter(p -> p.up() && !p.voter() && !p.draining()).toList();
     return first(Integer.getInteger(COUNT, usual), fit, "");
   }

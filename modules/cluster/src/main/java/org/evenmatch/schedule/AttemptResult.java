@@ -11,11 +11,13 @@ public sealed interface AttemptResult {
   record Done(byte[] summary, long digest, List<FileRef> files, long comparisons)
       implements AttemptResult {}
 
-  /** If a stored file could not be read, {@code file} names it.
- *
- * @param outOfMemory whether the heap was too small for this task alone
- */
-  record Failed(Failure.Kind kind, String message, @Nullable String file, boolean outOfMemory) implements AttemptResult {
+  /**
+   * If a stored file could not be read, {@code file} names it.
+   *
+   * @param outOfMemory whether the heap was too small for this task alone
+   */
+  record Failed(Failure.Kind kind, String message, @Nullable String file, boolean outOfMemory)
+      implements AttemptResult {
     public Failed(Failure.Kind kind, String message, @Nullable String file) {
       this(kind, message, file, false);
     }

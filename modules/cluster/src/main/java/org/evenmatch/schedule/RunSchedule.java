@@ -364,9 +364,9 @@ public final class RunSchedule {
     }
     retries.add(task + " on " + worker.name + ": " + failed.message());
     if (failed.outOfMemory() && queues.moveToLargerHeap(task, worker)) {
- return;
- }
- if (failed.kind() == Failure.Kind.BAD_INPUT) {
+      return;
+    }
+    if (failed.kind() == Failure.Kind.BAD_INPUT) {
       fail(failed.message());
     } else if (failed.kind() == Failure.Kind.NOT_NOW) {
       obstacle = failed.message();

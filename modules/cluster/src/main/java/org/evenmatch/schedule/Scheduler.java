@@ -28,10 +28,11 @@ public final class Scheduler {
     void runChanged(String run);
   }
 
-  /** A node as the cluster sees it. One that does not compute may still hold partitions.
- *
- * @param heap in bytes
- */
+  /**
+   * A node as the cluster sees it. One that does not compute may still hold partitions.
+   *
+   * @param heap in bytes
+   */
   public record Node(
       String id, String name, String boot, int threads, boolean up, boolean computes, long heap) {
     /** A node among others of the same heap. */
@@ -418,8 +419,9 @@ public final class Scheduler {
       if (timed && result instanceof AttemptResult.Done) {
         WorkerQueue queue = attempt.run.queues.of(attempt.worker);
         queue.doneCost += attempt.task.cost;
-        queue.doneNanos +=
-            attempt.worker.finished(attempt.task, now, Math.max(1, workers.usable()));
+        double nanos = attempt.worker.finished(attempt.task, now, Math.max(1, workers.usable()));
+        queue.doneNanos += nanos;
+        queue.pace.finished(attempt.task, nanos);
       }
       takeBack(attempt);
       attempt.run.ended(attempt.task, attempt.worker, result, now);

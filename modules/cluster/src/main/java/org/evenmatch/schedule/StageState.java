@@ -21,6 +21,11 @@ final class StageState {
   long comparisonsLogged;
   double cost;
   double costLogged;
+
+  /** The planned cost of the tasks whose times were measured, and those times. */
+  double costTimed;
+
+  double threadNanos;
   boolean hasPartitions;
 
   /** The number of ranges of this stage that a wanted task reads. */

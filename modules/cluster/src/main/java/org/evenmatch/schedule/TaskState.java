@@ -43,8 +43,8 @@ final class TaskState implements Comparable<TaskState> {
   @Nullable WorkerQueue queuedIn;
   int faults;
 
- /** No worker with at most this heap takes the task from another. */
- long tooSmallHeap;
+  /** No worker with at most this heap takes the task from another. */
+  long tooSmallHeap;
 
   TaskState(StageState stage, int index, TaskPlan plan, WorkerQueue home) {
     this.stage = stage;

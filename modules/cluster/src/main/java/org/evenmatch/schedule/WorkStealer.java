@@ -66,6 +66,7 @@ final class WorkStealer {
   void update(WorkerQueue queue, long now) {
     offers.clear();
     lastFirst.remove(queue);
+    queue.straggler = queue.pace.straggles();
     queue.finishAt = queue.worker.freeAt(now) + queue.queuedCost / queue.worker.rate();
     if (candidate(queue, now) != null) {
       lastFirst.add(queue);
@@ -79,7 +80,9 @@ final class WorkStealer {
     }
     WorkerQueue last = thief.lastVictim;
     // Adjacent tasks share their input, so stay with a victim that is nearly as far behind.
-    if (last != null && last.finishAt - now > (lastFirst.first().finishAt - now) / 2) {
+    if (last != null
+        && (last.straggler || !lastFirst.first().straggler)
+        && last.finishAt - now > (lastFirst.first().finishAt - now) / 2) {
       Offer offer = candidate(last, now);
       if (offer != null && suits(offer, thief, wait, now)) {
         return offer;
@@ -120,13 +123,28 @@ final class WorkStealer {
         offer.repeat
             ? worker.idle() && (needs + REPEAT_NANOS) * (task.inputs.isEmpty() ? 1 : 2) < offer.left
             : needs < offer.left;
-    return pays
-        && !offer.victim.equals(thief) && worker.heap > task.tooSmallHeap
+    return (pays || rescues(offer, thief))
+        && !offer.victim.equals(thief)
+        && !(outpaces(offer.victim, thief) && !offer.victim.worker.stuck(now))
+        && worker.heap > task.tooSmallHeap
         && task.attempts.stream().noneMatch(attempt -> attempt.worker.equals(worker))
         && fair(offer, thief, now);
   }
 
+  /** Estimates of a straggler's time come too late, so none is asked for. */
+  private static boolean rescues(Offer offer, WorkerQueue thief) {
+    return outpaces(thief, offer.victim)
+        && (!offer.repeat || (thief.worker.idle() && offer.task.attempts.size() == 1));
+  }
+
+  private static boolean outpaces(WorkerQueue one, WorkerQueue other) {
+    return other.pace.straggles() && !one.pace.straggles();
+  }
+
   private static int byLateness(WorkerQueue a, WorkerQueue b) {
+    if (a.straggler != b.straggler) {
+      return a.straggler ? -1 : 1;
+    }
     int byTime = Double.compare(b.finishAt, a.finishAt);
     return byTime != 0 ? byTime : Integer.compare(a.worker.number, b.worker.number);
   }
@@ -140,7 +158,10 @@ final class WorkStealer {
     if (victim.stuck(now)) {
       return quota.allowsStranded(thief, offer.task, now);
     }
-    return quota.allows(thief, offer.task, offer.repeat || isFaster(thief, offer.victim));
+    return quota.allows(
+        thief,
+        offer.task,
+        offer.repeat || outpaces(thief, offer.victim) || isFaster(thief, offer.victim));
   }
 
   private static boolean isFaster(WorkerQueue thief, WorkerQueue victim) {

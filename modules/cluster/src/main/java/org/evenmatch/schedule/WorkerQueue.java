@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 /** One run's ready tasks for one worker, or those that any worker may take. */
 final class WorkerQueue {
   final WorkerState worker;
+  final Pace pace;
   final TreeSet<TaskState> queue = new TreeSet<>();
 
   /** Tasks whose partitions this worker has held. */
@@ -26,6 +27,9 @@ final class WorkerQueue {
   /** When it should finish. It changes only while the queue is outside the sorted set. */
   double finishAt;
 
+  /** Whether it is helped before all others. It changes together with {@link #finishAt}. */
+  boolean straggler;
+
   /** Whether {@link #finishAt} is out of date. */
   boolean touched;
 
@@ -36,6 +40,7 @@ final class WorkerQueue {
 
   WorkerQueue(WorkerState worker) {
     this.worker = worker;
+    this.pace = new Pace(worker);
   }
 
   /** Its speed over the whole run, which is far steadier than its worker's recent rate. */

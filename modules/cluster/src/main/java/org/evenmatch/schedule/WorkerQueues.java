@@ -1,15 +1,14 @@
 package org.evenmatch.schedule;
 
-import java.util.function.Predicate;
-import java.util.Optional;
-import java.util.LinkedHashMap;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Queue;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -205,6 +204,7 @@ final class WorkerQueues {
         usabilityChanged(queue);
       }
       if (!queue.worker.held.isEmpty()) {
+        queue.pace.review(now);
         touch(queue);
       }
     }

@@ -22,7 +22,7 @@ final class WorkerState {
   String name = "";
   String boot = "";
   int threads = 1;
- long heap;
+  long heap;
   boolean up;
   boolean computes;
 

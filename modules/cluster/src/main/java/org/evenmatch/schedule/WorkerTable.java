@@ -1,10 +1,9 @@
 package org.evenmatch.schedule;
 
-import java.util.LinkedHashMap;
-import java.util.Collection;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.Collection;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -25,7 +24,7 @@ final class WorkerTable {
   private final Map<String, WorkerState> byId = new LinkedHashMap<>();
   private final ThroughputEstimator throughput = new ThroughputEstimator();
   private int usable;
- private int nextNumber;
+  private int nextNumber;
 
   /** When a worker's first message last came. */
   private long arrivedAt;
@@ -35,7 +34,8 @@ final class WorkerTable {
   }
 
   /** In the order of their numbers. */
-  Collection<WorkerState> all() { return byId.values();
+  Collection<WorkerState> all() {
+    return byId.values();
   }
 
   @Nullable WorkerState find(String id) {
@@ -58,10 +58,13 @@ final class WorkerTable {
       WorkerState worker = byId.computeIfAbsent(node.id(), this::add);
       worker.name = node.name();
       worker.threads = node.threads();
- worker.heap = node.heap();
+      worker.heap = node.heap();
       change(worker, node.boot(), node.up(), node.computes(), now);
     }
-    for (WorkerState worker : List.copyOf(all())) { if (!listed.contains(worker.id)) { change(worker, worker.boot, false, false, now); byId.remove(worker.id);
+    for (WorkerState worker : List.copyOf(all())) {
+      if (!listed.contains(worker.id)) {
+        change(worker, worker.boot, false, false, now);
+        byId.remove(worker.id);
       }
     }
   }
@@ -80,7 +83,8 @@ final class WorkerTable {
    */
   void noticeSilence(long now) {
     List<WorkerState> missing = new ArrayList<>();
-    for (WorkerState worker : all()) { if (worker.up && now - worker.heardAt > UNRESPONSIVE_NANOS) {
+    for (WorkerState worker : all()) {
+      if (worker.up && now - worker.heardAt > UNRESPONSIVE_NANOS) {
         setUnresponsive(worker, true);
       } else if (worker.usable() && worker.sequence == 0) {
         missing.add(worker);

@@ -48,7 +48,18 @@ final class LogSearchTest {
         folder,
         () -> seekers,
         hello ->
-            new RaftNodeReport(hello, address, address, 0, 0, false, null, false, false, List.of(), !address.startsWith("compute")),
+            new RaftNodeReport(
+                hello,
+                address,
+                address,
+                0,
+                0,
+                false,
+                null,
+                false,
+                false,
+                List.of(),
+                !address.startsWith("compute")),
         address,
         List.of());
   }

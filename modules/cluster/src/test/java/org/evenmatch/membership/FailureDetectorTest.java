@@ -217,7 +217,8 @@ final class FailureDetectorTest {
     assertThat(cluster.everDown).containsExactly(5, 6, 7, 8);
   }
 
-  @Test void oneComplaintDoesNotCostAGateway() {
+  @Test
+  void oneComplaintDoesNotCostAGateway() {
     SimulatedMembers cluster = calm(7);
     cluster.cut(6, 5);
     cluster.run(10_000);

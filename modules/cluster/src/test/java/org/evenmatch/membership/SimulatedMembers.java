@@ -64,7 +64,16 @@ final class SimulatedMembers {
   SimulatedMembers(int count, int lastLeader, int storage) {
     members =
         IntStream.range(0, count)
-            .mapToObj(i -> new Member("" + i, "" + i, i + ":1", "", 1, 1, i < storage ? Member.Role.STORAGE : Member.Role.COMPUTE))
+            .mapToObj(
+                i ->
+                    new Member(
+                        "" + i,
+                        "" + i,
+                        i + ":1",
+                        "",
+                        1,
+                        1,
+                        i < storage ? Member.Role.STORAGE : Member.Role.COMPUTE))
             .toList();
     nodes = members.stream().map(_ -> new Node()).toList();
     period = HeartbeatRequest.period(count).toMillis();

@@ -25,6 +25,8 @@ final class UniformStage implements Scheduler.Listener {
     double progress;
     double pairs;
     boolean up = true;
+    long heap;
+    boolean outOfMemory;
 
     /** The runs whose tasks find the disk full here. */
     Predicate<String> full = _ -> false;
@@ -52,6 +54,10 @@ final class UniformStage implements Scheduler.Listener {
             attempts.finish(
                 ended.attempt(),
                 new AttemptResult.Failed(Failure.Kind.DISK_FULL, "7 bytes are free", null));
+          } else if (outOfMemory) {
+            attempts.finish(
+                ended.attempt(),
+                new AttemptResult.Failed(Failure.Kind.BAD_INPUT, "too little memory", null, true));
           } else if (!cutOffFrom.isEmpty() && !ended.inputs().isEmpty()) {
             attempts.finish(ended.attempt(), new AttemptResult.InputLost(cutOffFrom, "no route"));
           } else {
@@ -101,17 +107,29 @@ final class UniformStage implements Scheduler.Listener {
   }
 
   final Scheduler scheduler = new Scheduler(1, this);
-  final List<Machine> machines;
+  final List<Machine> machines = new ArrayList<>();
   long now;
 
   UniformStage(int workers) {
-    machines = IntStream.range(0, workers).mapToObj(i -> new Machine("w" + i)).toList();
+    join(workers, 1);
+  }
+
+  List<Machine> join(int workers, long heap) {
+    List<Machine> joiners =
+        IntStream.range(0, workers)
+            .mapToObj(i -> new Machine("w" + (machines.size() + i)))
+            .toList();
+    joiners.forEach(machine -> machine.heap = heap);
+    machines.addAll(joiners);
     announce();
+    return joiners;
   }
 
   void announce() {
     scheduler.setNodes(
-        machines.stream().map(m -> new Scheduler.Node(m.id, m.id, "boot", 1, m.up, true)).toList(),
+        machines.stream()
+            .map(m -> new Scheduler.Node(m.id, m.id, "boot", 1, m.up, true, m.heap))
+            .toList(),
         now);
   }
 

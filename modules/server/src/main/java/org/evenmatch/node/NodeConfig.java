@@ -1,8 +1,8 @@
 package org.evenmatch.node;
 
-import org.evenmatch.metadata.Member;
 import java.nio.file.Path;
 import java.util.List;
+import org.evenmatch.metadata.Member;
 
 /**
  * The settings of one node.
@@ -22,6 +22,7 @@ public record NodeConfig(
     String listen,
     String advertise,
     List<String> seeds,
-    String zone, Member.Role role,
+    String zone,
+    Member.Role role,
     int threads,
     boolean crowded) {}

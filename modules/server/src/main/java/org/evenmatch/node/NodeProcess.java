@@ -51,14 +51,15 @@ public final class NodeProcess {
   }
 
   /** Refuses a role that the folder cannot take, before the cluster hears of it. */
- private static Member member(NodeConfig config, DataFolder folder) {
+  private static Member member(NodeConfig config, DataFolder folder) {
     folder.assume(config.role());
- return new Member(
+    return new Member(
         folder.nodeId(),
         config.name(),
         config.advertise(),
         config.zone(),
         config.threads(),
-        Runtime.getRuntime().maxMemory(), config.role());
+        Runtime.getRuntime().maxMemory(),
+        config.role());
   }
 }

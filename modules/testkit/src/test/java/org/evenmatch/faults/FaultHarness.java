@@ -131,7 +131,8 @@ public final class FaultHarness implements Callable<Integer> {
       drive(commands, history, scratch, Optional.empty());
       return judge(history);
     }
-    var testbed = new Testbed(new Testbed.Layout(nodes, compute, zones), disks(), folder, commands, history);
+    var testbed =
+        new Testbed(new Testbed.Layout(nodes, compute, zones), disks(), folder, commands, history);
     Runtime.getRuntime().addShutdownHook(new Thread(testbed::abandon));
     int exit = 1;
     try {
@@ -182,7 +183,7 @@ public final class FaultHarness implements Callable<Integer> {
               .filter(kind -> testbed.get().confined || !kind.needsConfinement())
               .toList();
       var spot = new SpotMachines(testbed.get().computeNodes, history);
- new Nemesis(
+      new Nemesis(
               testbed.get(),
               workload,
               reads,
@@ -191,7 +192,7 @@ public final class FaultHarness implements Callable<Integer> {
               possible,
               Duration.ofSeconds(halfCutSeconds))
           .run(History.now() + 1000L * seconds, episodes, recoveries);
- spot.finish();
+      spot.finish();
     }
     History.say("the faults must stop now; reading everything again");
     refused.finish();

@@ -29,7 +29,7 @@ final class Machine {
   /** Whether it voted when the cluster was last seen healed. */
   boolean votes;
 
- String zone = "";
+  String zone = "";
 
   private final Path backup;
   private final Path log;
@@ -67,7 +67,9 @@ final class Machine {
             "--listen=" + address,
             "--credentials=" + credentials,
             "--seeds=" + seeds,
-            "--role=" + role, "--zone=" + zone, "--threads=1",
+            "--role=" + role,
+            "--zone=" + zone,
+            "--threads=1",
             "--memory=768m"));
   }
 

@@ -31,8 +31,9 @@ final class Nemesis {
     RESTART_ALL,
     /** Three or more machines fail, but keep their disks. */
     TOO_FEW,
- /** All machines of one zone fail, and may lose their disks. */
- ZONE }
+    /** All machines of one zone fail, and may lose their disks. */
+    ZONE
+  }
 
   private record Begun(Injection injection, String phase, long start) {}
 
@@ -73,8 +74,8 @@ final class Nemesis {
       if (recoveries) {
         recover(leader.get(), seeds.split());
       } else if (!leader.get().zone.isEmpty() && n % 3 == 2) {
- play(Episode.ZONE, leader.get(), seeds.split());
- } else if (partial.any() && (kinds.isEmpty() || n % 4 == 3)) {
+        play(Episode.ZONE, leader.get(), seeds.split());
+      } else if (partial.any() && (kinds.isEmpty() || n % 4 == 3)) {
         partial.play(leader.get());
       } else {
         play(whole++, leader.get());
@@ -131,7 +132,8 @@ final class Nemesis {
       throws IOException, InterruptedException {
     boolean together = episode != Episode.SOME || random.nextBoolean();
     boolean cut = injections.stream().anyMatch(injection -> injection.kind == FaultKind.CUT_LINKS);
-    boolean lasting = episode == Episode.ZONE || (episode == Episode.SOME && (random.nextInt(3) == 0 || cut));
+    boolean lasting =
+        episode == Episode.ZONE || (episode == Episode.SOME && (random.nextInt(3) == 0 || cut));
     long hold = random.nextInt(500, random.nextBoolean() ? 4000 : 15_000);
     List<Begun> begun = new ArrayList<>();
     String phase = "";
@@ -292,8 +294,11 @@ final class Nemesis {
           case ZONE -> {
             String zone = order.getFirst().zone;
             order.sort(Comparator.comparing(machine -> !machine.zone.equals(zone)));
-            List<FaultKind> outages = possible(FaultKind.KILL, FaultKind.WIPE, FaultKind.PAUSE, FaultKind.ISOLATE);
-            yield Collections.nCopies((int) order.stream().filter(machine -> machine.zone.equals(zone)).count(), Catalog.pick(outages, random));
+            List<FaultKind> outages =
+                possible(FaultKind.KILL, FaultKind.WIPE, FaultKind.PAUSE, FaultKind.ISOLATE);
+            yield Collections.nCopies(
+                (int) order.stream().filter(machine -> machine.zone.equals(zone)).count(),
+                Catalog.pick(outages, random));
           }
           case TOO_FEW -> {
             List<FaultKind> gentle =
@@ -306,7 +311,8 @@ final class Nemesis {
     for (int i = 0; i < chosen.size(); i++) {
       Machine victim = order.get(i);
       List<Machine> others =
-          order.subList(episode == Episode.SOME || episode == Episode.ZONE ? chosen.size() : 0, order.size());
+          order.subList(
+              episode == Episode.SOME || episode == Episode.ZONE ? chosen.size() : 0, order.size());
       injections.add(
           new Injection(
               chosen.get(i),

@@ -1,6 +1,5 @@
 package org.evenmatch.faults;
 
-import java.util.stream.Stream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -18,6 +17,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.evenmatch.faults.Violation.Rule;
 import tools.jackson.databind.JsonNode;
 
@@ -58,14 +58,15 @@ final class Testbed {
       Commands.tool("ip", "link", "set", HUB, "up");
     }
     int nodes = layout.storage + layout.compute;
- int port = confined ? 7400 : freePorts(2 * nodes);
+    int port = confined ? 7400 : freePorts(2 * nodes);
     for (int i = 0; i < nodes; i++) {
       String name = "node" + (i + 1);
-      Machine machine = confined
+      Machine machine =
+          confined
               ? new Machine(name, "10.200.0." + (i + 1), port, folder, disks)
               : new Machine(name, "127.0.0.1", port + 2 * i, folder, disks);
- (i < layout.storage ? machines : computeNodes).add(machine);
- machine.zone = layout.zones == 0 ? "" : "zone" + i % layout.zones;
+      (i < layout.storage ? machines : computeNodes).add(machine);
+      machine.zone = layout.zones == 0 ? "" : "zone" + i % layout.zones;
       machine.disk.create();
       if (confined) {
         machine.confine(HUB);
@@ -74,16 +75,20 @@ final class Testbed {
   }
 
   private List<Machine> all() {
- return Stream.concat(machines.stream(), computeNodes.stream()).toList();
- }
+    return Stream.concat(machines.stream(), computeNodes.stream()).toList();
+  }
 
- /** Compute nodes are seeds too, so that the clients call them. */
- void create() throws IOException, InterruptedException {
+  /** Compute nodes are seeds too, so that the clients call them. */
+  void create() throws IOException, InterruptedException {
     Path credentials = commands.cluster.getParent();
-    String seeds =
-        all().stream().map(machine -> machine.address).collect(Collectors.joining(","));
+    String seeds = all().stream().map(machine -> machine.address).collect(Collectors.joining(","));
     Commands.tool(commands.launcher, "credentials", "create", credentials);
-    for (Machine machine : all()) { machine.install(commands.launcher, credentials, seeds, machines.contains(machine) ? "storage" : "compute");
+    for (Machine machine : all()) {
+      machine.install(
+          commands.launcher,
+          credentials,
+          seeds,
+          machines.contains(machine) ? "storage" : "compute");
       machine.start();
     }
     Commands.tool(
@@ -267,9 +272,11 @@ final class Testbed {
 
   /** Kills the nodes, and keeps a copy of their data folders if asked. */
   void destroy(Path folder, boolean keep) throws IOException, InterruptedException {
-    for (Machine machine : all()) { machine.kill();
+    for (Machine machine : all()) {
+      machine.kill();
     }
-    for (Machine machine : all()) { if (keep && Files.exists(machine.data)) {
+    for (Machine machine : all()) {
+      if (keep && Files.exists(machine.data)) {
         Commands.tool("cp", "-a", machine.data, folder.resolve(machine.name));
       }
       machine.disk.remove();
@@ -288,12 +295,13 @@ final class Testbed {
   }
 
   /** Of the storage nodes that have the flag. */
- private List<String> names(JsonNode status, String flag) {
+  private List<String> names(JsonNode status, String flag) {
     return status
         .path("nodes")
         .valueStream()
         .filter(node -> node.path(flag).asBoolean(false))
-        .map(node -> node.get("name").asString()).filter(name -> machines.stream().anyMatch(machine -> machine.name.equals(name)))
+        .map(node -> node.get("name").asString())
+        .filter(name -> machines.stream().anyMatch(machine -> machine.name.equals(name)))
         .toList();
   }
 

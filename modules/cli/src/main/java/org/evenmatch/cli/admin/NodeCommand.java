@@ -1,6 +1,5 @@
 package org.evenmatch.cli.admin;
 
-import org.evenmatch.metadata.Member;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.file.Path;
@@ -14,6 +13,7 @@ import java.util.stream.Collectors;
 import org.evenmatch.base.Failure;
 import org.evenmatch.client.SettingsFiles;
 import org.evenmatch.membership.Address;
+import org.evenmatch.metadata.Member;
 import org.evenmatch.node.NodeConfig;
 import org.evenmatch.node.NodeJvm;
 import org.evenmatch.node.NodeProcess;
@@ -164,7 +164,9 @@ public final class NodeCommand implements Callable<Integer> {
         bound.toString(),
         advertised,
         addresses(seeds),
-        zone, role(), threads,
+        zone,
+        role(),
+        threads,
         crowded);
   }
 
@@ -172,7 +174,8 @@ public final class NodeCommand implements Callable<Integer> {
     return Arrays.stream(Member.Role.values())
         .filter(known -> known.label().equalsIgnoreCase(role))
         .findAny()
-        .orElseThrow(() -> Failure.badInput("--role must be storage or compute, not '" + role + "'"));
+        .orElseThrow(
+            () -> Failure.badInput("--role must be storage or compute, not '" + role + "'"));
   }
 
   /** Reads the file's entries as options, followed by those of the command line. */

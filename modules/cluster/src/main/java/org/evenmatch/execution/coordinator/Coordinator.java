@@ -216,7 +216,8 @@ public final class Coordinator {
           LOG.info("runs wait for {}", next.shortage());
         }
         dispatcher.change(
-            _ -> { dispatcher.setNodes(next.nodes());
+            _ -> {
+              dispatcher.setNodes(next.nodes());
               workerSet = next;
             });
       }

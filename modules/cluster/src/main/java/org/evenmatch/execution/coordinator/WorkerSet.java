@@ -1,9 +1,9 @@
 package org.evenmatch.execution.coordinator;
 
-import java.util.function.Predicate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.evenmatch.execution.worker.Worker;
 import org.evenmatch.membership.Cluster;
 import org.evenmatch.membership.GatewaySelector;
@@ -31,20 +31,31 @@ record WorkerSet(
   static WorkerSet of(List<Cluster.Peer> peers, String leader, int tolerate) {
     List<Scheduler.Node> nodes = new ArrayList<>();
     List<FlowContext.Worker> workers = new ArrayList<>();
-    
+
     int size = GatewaySelector.clusterSize(peers);
     boolean storageIsBusy =
         threads(peers, Member.Role.COMPUTE) > SPARE_STORAGE * threads(peers, Member.Role.STORAGE);
     Set<Cluster.Peer> gateways = Set.copyOf(GatewaySelector.among(peers));
-    Predicate<Cluster.Peer> spared = peer -> (size >= SPARE_LEADER && peer.member().id().equals(leader))
-              || (size >= SPARE_VOTERS && (peer.voter() || gateways.contains(peer))) || (storageIsBusy && peer.member().stores());
-    boolean othersCompute = peers.stream().anyMatch(p -> p.up() && !p.draining() && !spared.test(p));
+    Predicate<Cluster.Peer> spared =
+        peer ->
+            (size >= SPARE_LEADER && peer.member().id().equals(leader))
+                || (size >= SPARE_VOTERS && (peer.voter() || gateways.contains(peer)))
+                || (storageIsBusy && peer.member().stores());
+    boolean othersCompute =
+        peers.stream().anyMatch(p -> p.up() && !p.draining() && !spared.test(p));
 
-    for (Cluster.Peer peer : peers) { Member member = peer.member();
-      boolean computes = !peer.draining() && !(spared.test(peer) &&  othersCompute);
+    for (Cluster.Peer peer : peers) {
+      Member member = peer.member();
+      boolean computes = !peer.draining() && !(spared.test(peer) && othersCompute);
       nodes.add(
           new Scheduler.Node(
-              member.id(), member.name(), peer.boot(), member.threads(), peer.up(), computes, member.memory()));
+              member.id(),
+              member.name(),
+              peer.boot(),
+              member.threads(),
+              peer.up(),
+              computes,
+              member.memory()));
       if (computes && peer.up()) {
         workers.add(
             new FlowContext.Worker(
@@ -52,13 +63,14 @@ record WorkerSet(
       }
     }
     List<Cluster.Peer> storage = Cluster.Peer.storage(peers);
- long ready = storage.stream().filter(peer -> peer.up() && !peer.draining()).count();
+    long ready = storage.stream().filter(peer -> peer.up() && !peer.draining()).count();
     String shortage =
         ready > tolerate
             ? null
             : "%d live nodes to keep copies on; %d of %d are ready"
                 .formatted(tolerate + 1, ready, storage.size());
-    return new WorkerSet(nodes, List.copyOf(workers), shortage); }
+    return new WorkerSet(nodes, List.copyOf(workers), shortage);
+  }
 
   private static int threads(List<Cluster.Peer> peers, Member.Role role) {
     return peers.stream()

@@ -4,10 +4,10 @@ import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 import org.evenmatch.base.Waits;
-import org.evenmatch.membership.Cluster.Peer;
-import org.evenmatch.files.RunFiles;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSink;
+import org.evenmatch.files.RunFiles;
+import org.evenmatch.membership.Cluster.Peer;
 
 /**
  * The store as a compute node's tasks use it. Each transfer takes a connection and buffers on a

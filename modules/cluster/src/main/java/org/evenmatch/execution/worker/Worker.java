@@ -67,7 +67,9 @@ public final class Worker implements WorkerAttempts.AttemptExecutor<RunningTask>
             new PartitionStore(member.id(), folder, budget));
     this.resources =
         new WorkerResources(
-            cluster, member.stores() ? files : new ThrottledFiles(files, cluster::peers), exchange,
+            cluster,
+            member.stores() ? files : new ThrottledFiles(files, cluster::peers),
+            exchange,
             new RunCache(budget),
             new ComputePermits(member.threads()),
             new TaskMemory(budget));

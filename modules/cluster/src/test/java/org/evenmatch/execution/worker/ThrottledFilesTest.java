@@ -1,8 +1,5 @@
 package org.evenmatch.execution.worker;
 
-import org.evenmatch.files.FileSink;
-import org.evenmatch.files.FileRef;
-import org.evenmatch.files.RunFiles;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -10,6 +7,9 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import org.evenmatch.files.FileRef;
+import org.evenmatch.files.FileSink;
+import org.evenmatch.files.RunFiles;
 import org.evenmatch.membership.Cluster.Peer;
 import org.evenmatch.metadata.Member;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -56,7 +56,8 @@ class ThrottledFilesTest {
     List<Peer> peers =
         IntStream.range(0, 5 + compute)
             .mapToObj(node -> node < 5 ? Member.Role.STORAGE : Member.Role.COMPUTE)
-            .map(role -> new Peer(new Member("", "", "", "", 1, 1, role), "", true, false, false, 0))
+            .map(
+                role -> new Peer(new Member("", "", "", "", 1, 1, role), "", true, false, false, 0))
             .toList();
     BusyStore store = new BusyStore();
     RunFiles files = new ThrottledFiles(store, () -> peers);
