@@ -23,8 +23,8 @@ import org.evenmatch.base.Failure;
 import org.evenmatch.base.Json;
 import org.evenmatch.base.Parallel;
 import org.evenmatch.base.Waits;
-import org.evenmatch.cli.output.AtomicOutput;
 import org.evenmatch.cli.output.Display;
+import org.evenmatch.cli.output.ResultFolder;
 import org.evenmatch.embedded.Engine;
 import org.evenmatch.embedded.JobResult;
 import org.evenmatch.format.Format;
@@ -57,15 +57,19 @@ final class DedupeCommand implements Callable<Integer> {
   @Parameters(
       arity = "1..*",
       paramLabel = "FILE",
+      converter = InputPaths.Checked.class,
       description = "Each is a source named after it: north.mrc gives ids such as north:42.")
-  private List<Path> files;
+  private List<String> inputNames;
+
+  private List<Path> files = List.of();
 
   @Option(
       names = "--out",
       required = true,
       paramLabel = "DIR",
-      description = "A new or empty folder.")
-  private Path out;
+      converter = InputPaths.Checked.class,
+      description = "A new or empty folder, here or as s3://BUCKET/PREFIX.")
+  private String out;
 
   @Option(
       names = "--job",
@@ -93,6 +97,7 @@ final class DedupeCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     Thread.ofPlatform().daemon().start(new FutureTask<>(DedupeCommand::linkCompression));
+    files = InputPaths.open(inputNames);
     List<Format> formats = new ArrayList<>();
     for (Path file : files) {
       if (!Files.isReadable(file)) {
@@ -107,8 +112,7 @@ final class DedupeCommand implements Callable<Integer> {
     }
     String yaml = jobText(formats);
     merged.check(sourceNames(files));
-    Files.createDirectories(out.toAbsolutePath().resolve("..").normalize());
-    try (AtomicOutput folder = AtomicOutput.folder(out);
+    try (ResultFolder folder = new ResultFolder(out);
         Engine engine = Engine.open()) {
       // Its tasks would go on writing files until the process ends.
       Runtime.getRuntime().addShutdownHook(new Thread(() -> Uncheck.run(engine::close)));

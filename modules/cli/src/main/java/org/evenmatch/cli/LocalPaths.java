@@ -16,8 +16,12 @@ final class LocalPaths implements ITypeConverter<String> {
   /** Keeps the text, for an option to which a final slash matters. */
   @Override
   public String convert(String text) {
+    return requireNoUrl(text, "give a path on this machine, not a URL");
+  }
+
+  static String requireNoUrl(String text, String advice) {
     if (URL.matcher(text).lookingAt()) {
-      throw new TypeConversionException("give a path on this machine, not a URL");
+      throw new TypeConversionException(advice);
     }
     return text;
   }

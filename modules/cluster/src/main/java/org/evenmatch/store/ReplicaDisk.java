@@ -12,8 +12,11 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.evenmatch.base.DiskSpace;
 import org.evenmatch.base.Failure;
@@ -46,6 +49,9 @@ final class ReplicaDisk {
   private final Sync sync;
   private final StoredBytes.Opener uncached = StoredBytes.uncached();
   private final AtomicLong writes = new AtomicLong();
+
+  /** The names placed since the last {@link #garbageCollector}, each with its lock. */
+  private final Map<String, Boolean> placed = new ConcurrentHashMap<>();
 
   ReplicaDisk(Path folder) {
     this(folder, (channel, _) -> channel.force(true));
@@ -98,6 +104,7 @@ final class ReplicaDisk {
         }
         sync.force(file, draft);
       }
+      placed.put(name, true);
       Files.move(draft, target, StandardCopyOption.ATOMIC_MOVE);
     } catch (IOException e) {
       Failure.Kind kind = DiskSpace.ranOut(e) ? Failure.Kind.DISK_FULL : Failure.Kind.NOT_NOW;
@@ -204,6 +211,21 @@ final class ReplicaDisk {
 
   void delete(String name) {
     delete(path(name));
+  }
+
+  /**
+   * Deletes copies unless they are placed after this call. A restore may bring a name back between
+   * the news that it is garbage and its deletion. One thread calls this.
+   */
+  Consumer<String> garbageCollector() {
+    placed.clear();
+    return name ->
+        placed.computeIfAbsent(
+            name,
+            _ -> {
+              delete(name);
+              return null;
+            });
   }
 
   /** Makes sure of copies that were placed, by this process or by one that died. */

@@ -5,8 +5,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.evenmatch.base.Failure;
+import org.evenmatch.durability.DurabilityPolicy;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSource;
 import org.evenmatch.membership.Cluster;
@@ -56,12 +58,17 @@ final class ReplicaManager {
     return gain(new ReplicaFetcher(disk, reader, gently, FETCH_TIME).fetch(files));
   }
 
-  /** Deletes this node's copies of files, as far as enough other holders verify theirs. */
+  /**
+   * Deletes this node's copies of files, as far as the holders that must stay verify theirs. The
+   * table lets a copy go only while it counts all of those, so two trims cannot empty a zone.
+   */
   List<String> trim(List<FileRef> files) {
     List<FileRef> others = files.stream().map(file -> file.without(self)).toList();
+    DurabilityPolicy policy = new DurabilityPolicy(cluster.tolerate(), cluster.peers());
     return reporter.giveUp(
         inspector.inspect(others, true).files().stream()
-            .filter(file -> file.holders().size() > cluster.tolerate())
+            .map(file -> file.heldBy(policy.successors(self, file.holders())))
+            .filter(file -> !file.holders().isEmpty())
             .toList());
   }
 
@@ -85,6 +92,7 @@ final class ReplicaManager {
 
   /** Brings the disk and the table into line, and deletes garbage. One thread calls this. */
   void audit() {
+    Consumer<String> collector = disk.garbageCollector();
     List<String> onDisk = disk.names();
     long digest = FileLocations.digest(onDisk);
     String boot = cluster.self().boot();
@@ -100,7 +108,7 @@ final class ReplicaManager {
     cluster.requireFolder();
     if (unlisted.deletable()) {
       Set<String> held = Set.copyOf(unlisted.held());
-      unlisted.garbage().stream().filter(name -> !held.contains(name)).forEach(disk::delete);
+      unlisted.garbage().stream().filter(name -> !held.contains(name)).forEach(collector);
     }
     repair(audit.missing());
     // Only the table can tell, as a recovery may take it back to before an earlier vouch.

@@ -3,7 +3,6 @@ package org.evenmatch.dataset;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.evenmatch.base.Packed;
 import org.evenmatch.files.FileSource;
@@ -80,12 +79,13 @@ record StoreVersions(int task, List<DiffPiece> pieces, DiffFields fields, int ke
               }
             });
     for (int piece = 0; piece < pieces.size(); piece++) {
-      if (!done.get(piece) && !(went.rows.get(piece).isEmpty() && came.rows.get(piece).isEmpty())) {
+      BitSet wanted = (BitSet) went.rows.get(piece).clone();
+      wanted.or(came.rows.get(piece));
+      if (!done.get(piece) && !wanted.isEmpty()) {
         context.progress(0);
-        RecordChunk chunk = pieces.get(piece).segment().read(files, fields::has);
-        HashVersions.Rows all =
-            new HashVersions.Rows(piece, IntStream.range(0, chunk.rows()).toArray(), chunk);
-        sides.forEach(side -> side.take(all));
+        RecordChunk chunk = pieces.get(piece).segment().read(files, fields::has, wanted);
+        HashVersions.Rows rows = new HashVersions.Rows(piece, wanted.stream().toArray(), chunk);
+        sides.forEach(side -> side.take(rows));
       }
     }
     sides.forEach(side -> side.joiner.flush());

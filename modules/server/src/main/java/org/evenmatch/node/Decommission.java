@@ -6,11 +6,13 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
+import org.evenmatch.durability.FindMember;
 import org.evenmatch.membership.Cluster.Peer;
 import org.evenmatch.metadata.CountShortFiles;
 import org.evenmatch.metadata.DrainMember;
 import org.evenmatch.metadata.FindStranded;
 import org.evenmatch.metadata.FinishDrain;
+import org.evenmatch.metadata.Member;
 import org.evenmatch.metadata.RemoveDrained;
 import org.evenmatch.metadata.StartDrain;
 import org.evenmatch.metadata.TakesWork;
@@ -31,7 +33,8 @@ public final class Decommission {
   /** Returns the node's id once nothing depends on it any more. */
   public String drain(Duration timeout) {
     ClusterReport report = admin.awaitLeader();
-    String id = find(report).member().id();
+    Member member = member();
+    String id = member.id();
     int needed = 2 * report.leader().orElseThrow().tolerate() + 1;
     List<String> up = List.copyOf(report.boots(_ -> true).keySet());
     String stranded = stranded(report, id);
@@ -39,7 +42,7 @@ public final class Decommission {
       throw Failure.notNow(stranded);
     }
     long left = admin.metadata().submit(new StartDrain(id, up));
-    if (left < needed) {
+    if (left < needed && member.stores()) {
       throw Failure.notNow(
           "without %s only %d nodes would be up, and the cluster needs %d; add a node first"
               .formatted(name, left, needed));
@@ -54,7 +57,7 @@ public final class Decommission {
   }
 
   public void cancel() {
-    admin.metadata().submit(new DrainMember(find(admin.awaitLeader()).member().id(), false));
+    admin.metadata().submit(new DrainMember(member().id(), false));
   }
 
   public void remove(Duration timeout) {
@@ -72,8 +75,7 @@ public final class Decommission {
     if (report.leader().isEmpty()) {
       return report.shortfall(0);
     }
-    Peer node = find(report);
-    if (!node.member().id().equals(id)) {
+    if (!member().id().equals(id)) {
       throw Failure.notNow(name + " has been wiped meanwhile; run this command again");
     }
     if (admin.metadata().query(new TakesWork(id))) {
@@ -85,7 +87,9 @@ public final class Decommission {
       String stranded = stranded(report, id);
       return stranded.isEmpty() ? files + " files still need " + name : stranded;
     }
-    return node.voter() ? name + " is still a voter" : report.shortfall(0);
+    boolean votes =
+        report.members().stream().anyMatch(it -> it.voter() && it.member().id().equals(id));
+    return votes ? name + " is still a voter" : report.shortfall(0);
   }
 
   /** What would be lost with a node that is down, or nothing. Only the operator may give it up. */
@@ -120,10 +124,7 @@ public final class Decommission {
     return !peer.draining() && !peer.member().id().equals(leaving);
   }
 
-  private Peer find(ClusterReport report) {
-    return report.members().stream()
-        .filter(peer -> peer.member().name().equals(name))
-        .findAny()
-        .orElseThrow(() -> Failure.notFound("the cluster has no node named " + name));
+  private Member member() {
+    return admin.metadata().query(new FindMember(name));
   }
 }

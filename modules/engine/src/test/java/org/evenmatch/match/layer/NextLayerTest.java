@@ -1,6 +1,7 @@
 package org.evenmatch.match.layer;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -23,6 +24,7 @@ import org.evenmatch.score.Outcomes;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** A layered result reads as a full job's does. */
@@ -47,6 +49,22 @@ class NextLayerTest {
       assertSame(history);
     }
     assertThat(history.layered().layers()).hasSize(5);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"NARROW", "WHOLE_WEIGHTS"})
+  void aMaskThatTakesTooFewPairsIsRefused(Model model) {
+    LayeredHistory history = new LayeredHistory(files, scratch, 4, 250, model);
+    history.night(10);
+    assertThatThrownBy(() -> history.spoiledNight(10, went -> went.pollFirstEntry()))
+        .hasMessageContaining("the mask leaves");
+  }
+
+  @Test
+  void aMaskThatTakesTooManyPairsIsRefused() {
+    LayeredHistory history = new LayeredHistory(files, scratch, 4, 250, Model.NARROW);
+    assertThatThrownBy(() -> history.spoiledNight(10, history::addUnchangedRecord))
+        .hasMessageContaining("the mask leaves");
   }
 
   @Test
