@@ -363,6 +363,9 @@ public final class RunSchedule {
       unreadable.put(failed.file(), failed.kind());
     }
     retries.add(task + " on " + worker.name + ": " + failed.message());
+    if (failed.outOfMemory() && queues.moveToLargerHeap(task, worker)) {
+      return;
+    }
     if (failed.kind() == Failure.Kind.BAD_INPUT) {
       fail(failed.message());
     } else if (failed.kind() == Failure.Kind.NOT_NOW) {
