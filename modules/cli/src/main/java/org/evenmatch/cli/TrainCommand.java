@@ -38,14 +38,24 @@ final class TrainCommand implements Callable<Integer> {
   @Parameters(index = "0", paramLabel = "JOB.yaml", description = "The job file.")
   private Path jobFile;
 
-  @Parameters(index = "1..*", paramLabel = "FILE", converter = InputPaths.Checked.class, description = "Train on these files without a cluster. They are read as dedupe reads them.")
+  @Parameters(
+      index = "1..*",
+      paramLabel = "FILE",
+      converter = InputPaths.Checked.class,
+      description = "Train on these files without a cluster. They are read as dedupe reads them.")
   private List<String> inputNames = new ArrayList<>();
 
-  @Option(names = "--labels", paramLabel = "FILE", description = "Learn from this table of labels, of any kind that evaluate takes.")
+  @Option(
+      names = "--labels",
+      paramLabel = "FILE",
+      description = "Learn from this table of labels, of any kind that evaluate takes.")
   private @Nullable Path labels;
 
-  @Option(names = "--label-source", paramLabel = "NAME",
-      description = "The source of the labels' ids; given twice, that of each column. Needed only if sources share ids.")
+  @Option(
+      names = "--label-source",
+      paramLabel = "NAME",
+      description =
+          "The source of the labels' ids; given twice, that of each column. Needed only if sources share ids.")
   private List<String> sources = new ArrayList<>();
 
   @Option(names = "--json", description = "Print the job file and the findings as JSON.")
@@ -71,9 +81,10 @@ final class TrainCommand implements Callable<Integer> {
   private JsonNode onCluster() throws IOException {
     try (Client client = connection.client();
         UploadBody both = labels == null ? null : new UploadBody(List.of(jobFile, labels))) {
-      return client.json(both == null
-          ? RunCommand.post("trainings", RunCommand.read(jobFile))
-          : both.in(ApiCall.post("trainings").with("source", sources)));
+      return client.json(
+          both == null
+              ? RunCommand.post("trainings", RunCommand.read(jobFile))
+              : both.in(ApiCall.post("trainings").with("source", sources)));
     }
   }
 
@@ -85,24 +96,39 @@ final class TrainCommand implements Callable<Integer> {
     List<String> names = DedupeCommand.sourceNames(files);
     try (Engine engine = Engine.open()) {
       engine.loadAll(
-          IntStream.range(0, files.size()).mapToObj(i -> new Engine.Input(files.get(i), input.forSource(names.get(i)), false)).toList(),
+          IntStream.range(0, files.size())
+              .mapToObj(i -> new Engine.Input(files.get(i), input.forSource(names.get(i)), false))
+              .toList(),
           (_, _) -> {});
       return Json.builder().build().valueToTree(engine.train(yaml, known));
     }
   }
 
   private void show(JsonNode training) {
-    Display.note("Learned from %s among %s; %s are %s matches.".formatted(
-        Display.count(training.path("pairs"), "pair"), Display.count(training.path("records"), "record"),
-        Display.count(training.path("matches")), labels == null ? "estimated to be" : "labelled as"));
+    Display.note(
+        "Learned from %s among %s; %s are %s matches."
+            .formatted(
+                Display.count(training.path("pairs"), "pair"),
+                Display.count(training.path("records"), "record"),
+                Display.count(training.path("matches")),
+                labels == null ? "estimated to be" : "labelled as"));
     List<List<String>> rows = new ArrayList<>();
     for (JsonNode level : training.path("levels")) {
-      rows.add(List.of(level.path("field").asString(), level.path("level").asString(), percent(level.path("m"), "%.1f%%"), percent(level.path("u"), "%.4f%%"),
-          String.format(Locale.ROOT, "%+.3f", level.path("weight").asDouble()), level.path("fixed").asBoolean() ? "fixed" : ""));
+      rows.add(
+          List.of(
+              level.path("field").asString(),
+              level.path("level").asString(),
+              percent(level.path("m"), "%.1f%%"),
+              percent(level.path("u"), "%.4f%%"),
+              String.format(Locale.ROOT, "%+.2f", level.path("weight").asDouble()),
+              level.path("fixed").asBoolean() ? "fixed" : ""));
     }
-    Display.noteTable(List.of("FIELD", "LEVEL", ">OF MATCHES", ">OF RANDOM PAIRS", ">WEIGHT", ""), rows);
-    Display.note("A pair starts at %s, and is a match from %s. Records that score below %s never share an entity.".formatted(
-        training.path("prior"), training.path("threshold"), training.path("apart_below")));
+    Display.noteTable(
+        List.of("FIELD", "LEVEL", ">OF MATCHES", ">OF RANDOM PAIRS", ">WEIGHT", ""), rows);
+    Display.note(
+        "A pair starts at %s, and is a match from %s. Records that score below %s never share an entity."
+            .formatted(
+                training.path("prior"), training.path("threshold"), training.path("apart_below")));
     if (training.path("one_per_source").asBoolean()) {
       Display.note("An entity holds at most one record of each source.");
     }

@@ -1,5 +1,8 @@
 package org.evenmatch.embedded;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -22,11 +25,10 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 class EngineTrainingTest {
-  private static final String JOB = """
+  private static final String JOB =
+      """
       dataset: people
       blocking: [[last], [street], [born]]
       compare:
@@ -66,7 +68,8 @@ class EngineTrainingTest {
   void aGiantBlockOfLookAlikesIsNoEntity() {
     add(null, people.households(4000, 1, 0.3));
     List<Map<String, String>> office = people.households(1200, 1, 0);
-    office.forEach(record -> record.putAll(Map.of("street", "main", "suburb", "city", "postcode", "1")));
+    office.forEach(
+        record -> record.putAll(Map.of("street", "main", "suburb", "city", "postcode", "1")));
     add(null, office);
     assertThat(f1(engine.train(JOB))).isGreaterThan(0.95);
   }
@@ -84,7 +87,10 @@ class EngineTrainingTest {
   @Test
   void unseenLevelsAndRareAgreementsGetSoundWeights() {
     add(null, people.households(2000, 1, 0.3));
-    Training training = engine.train(JOB + """
+    Training training =
+        engine.train(
+            JOB
+                + """
           - {field: passport, levels: [{exact: true, weight: 0}, {first_words: true, weight: 0}]}
           - {field: absent, levels: [{exact: true, weight: 7}], else: -2}
         optional: [absent]
@@ -100,17 +106,23 @@ class EngineTrainingTest {
   @Test
   void fixedWeightsAndVetoesStay() {
     add(null, people.households(2000, 1, 0.3));
-    Training training = engine.train(JOB
-        .replace("born, levels", "born, else: -100, levels")
-        .replace("street, levels", "street, else: -0.3, fixed_else: true, levels")
-        .replace("suburb, levels", "suburb, fixed: true, levels")
-        .replace("[{exact: true, weight: 0}]", "[{exact: true, weight: 1.1, fixed: true}]"));
+    Training training =
+        engine.train(
+            JOB.replace("born, levels", "born, else: -100, levels")
+                .replace("street, levels", "street, else: -0.3, fixed_else: true, levels")
+                .replace("suburb, levels", "suburb, fixed: true, levels")
+                .replace(
+                    "[{exact: true, weight: 0}]", "[{exact: true, weight: 1.1, fixed: true}]"));
     assertThat(weights(training, "born")).endsWith(-100.0).doesNotContain(0.0);
     assertThat(weights(training, "street")).endsWith(-0.3).doesNotContain(0.0);
     assertThat(weights(training, "suburb")).containsOnly(0.0);
     assertThat(weights(training, "postcode")).startsWith(1.1);
-    double bestVetoed = training.prior() - 100
-        + Stream.of("first", "last", "street", "postcode").mapToDouble(field -> weights(training, field).getFirst()).sum();
+    double bestVetoed =
+        training.prior()
+            - 100
+            + Stream.of("first", "last", "street", "postcode")
+                .mapToDouble(field -> weights(training, field).getFirst())
+                .sum();
     assertThat(training.apartBelow()).isGreaterThan(bestVetoed);
     assertThat(f1(training)).isGreaterThan(0.95);
   }
@@ -129,7 +141,8 @@ class EngineTrainingTest {
   @Test
   void dataWithoutDuplicatesIsRefusedOrWarnedOf() {
     add(null, people.households(2000, 1, 0));
-    assertThatThrownBy(() -> engine.train(JOB.replaceAll(".*suburb.*\n", ""))).hasMessageContaining("too few duplicates");
+    assertThatThrownBy(() -> engine.train(JOB.replaceAll(".*suburb.*\n", "")))
+        .hasMessageContaining("too few duplicates");
     add(null, people.households(500, 4, 0));
     assertThat(engine.train(JOB).warnings()).anyMatch(text -> text.contains("disagree on 'first'"));
   }
@@ -147,17 +160,28 @@ class EngineTrainingTest {
     List<Map<String, String>> records = people.households(1500, 4, 0.3);
     add("lib", records);
     List<String> ids = records.stream().map(EngineTrainingTest::id).toList();
-    List<String> neighbours = IntStream.range(0, 1500)
-        .mapToObj(i -> ids.get(i) + "," + ids.get(i + 1) + "," + ids.get(i).endsWith("-1")).toList();
-    for (Labels labels : List.of(
-        labels("id,entity_id", ids.stream().limit(2000).map(id -> id + "," + InventedPeople.person(id))),
-        labels("id_l,id_r", ids.stream().filter(id -> id.endsWith("-1")).map(id -> id + "," + id.replace("-1", "-0"))),
-        labels("id_l,id_r,label", neighbours.stream()))) {
+    List<String> neighbours =
+        IntStream.range(0, 1500)
+            .mapToObj(i -> ids.get(i) + "," + ids.get(i + 1) + "," + ids.get(i).endsWith("-1"))
+            .toList();
+    for (Labels labels :
+        List.of(
+            labels(
+                "id,entity_id",
+                ids.stream().limit(2000).map(id -> id + "," + InventedPeople.person(id))),
+            labels(
+                "id_l,id_r",
+                ids.stream()
+                    .filter(id -> id.endsWith("-1"))
+                    .map(id -> id + "," + id.replace("-1", "-0"))),
+            labels("id_l,id_r,label", neighbours.stream()))) {
       assertThat(f1(engine.train(JOB, labels))).isGreaterThan(0.95);
     }
     for (String kind : List.of("true", "false")) {
-      Labels oneKind = labels("id_l,id_r,label", neighbours.stream().filter(row -> row.endsWith(kind)));
-      assertThatThrownBy(() -> engine.train(JOB, oneKind)).hasMessageContaining("matches and non-matches");
+      Labels oneKind =
+          labels("id_l,id_r,label", neighbours.stream().filter(row -> row.endsWith(kind)));
+      assertThatThrownBy(() -> engine.train(JOB, oneKind))
+          .hasMessageContaining("matches and non-matches");
     }
     Labels strangers = labels("id_l,id_r", Stream.of("x,y"));
     assertThatThrownBy(() -> engine.train(JOB, strangers)).hasMessageContaining("name no record");
@@ -166,14 +190,22 @@ class EngineTrainingTest {
   @Test
   void aSampleDependsOnlyOnTheLiveRecords() throws IOException {
     List<Map<String, String>> records = people.households(70_000, 2, 1);
-    String job = JOB.replace("[last], [street], [born]", "[last, first], [street], [born, postcode]");
+    String job =
+        JOB.replace("[last], [street], [born]", "[last, first], [street], [born, postcode]");
     add(null, records);
     Training training = engine.train(job);
-    assertThat(training.matches()).as("only some blocks are drawn").isLessThan(records.size() * 2 / 5);
+    assertThat(training.matches())
+        .as("only some blocks are drawn")
+        .isLessThan(records.size() * 2 / 5);
     assertThat(f1(training)).isGreaterThan(0.95);
     Engine.Settings usual = Engine.Settings.defaults();
     try (Engine other = Engine.open(new Engine.Settings(1, usual.memory(), usual.folder()))) {
-      other.add(null, records.stream().limit(500).map(record -> Map.of("id", id(record), "street", "old")).toList());
+      other.add(
+          null,
+          records.stream()
+              .limit(500)
+              .map(record -> Map.of("id", id(record), "street", "old"))
+              .toList());
       other.add(null, records.subList(70_000, records.size()).reversed());
       other.add(null, records.subList(0, 80_000));
       assertThat(other.train(job)).isEqualTo(training);
@@ -185,7 +217,8 @@ class EngineTrainingTest {
   }
 
   private Labels labels(String header, Stream<String> rows) throws IOException {
-    return new Labels(Files.write(labelFile, Stream.concat(Stream.of(header), rows).toList()), List.of());
+    return new Labels(
+        Files.write(labelFile, Stream.concat(Stream.of(header), rows).toList()), List.of());
   }
 
   private static String id(Map<String, String> record) {
@@ -196,7 +229,11 @@ class EngineTrainingTest {
   private static List<Double> weights(Training training, String field) {
     return JobFile.parse(training.jobFile()).model().comparisons().stream()
         .filter(comparison -> comparison.field().equals(field))
-        .flatMap(c -> Stream.concat(c.levels().stream().map(Comparison.Level::weight), Stream.of(c.otherwise()))).toList();
+        .flatMap(
+            c ->
+                Stream.concat(
+                    c.levels().stream().map(Comparison.Level::weight), Stream.of(c.otherwise())))
+        .toList();
   }
 
   /** Of the pairs that share an entity under the trained job. */
@@ -206,11 +243,17 @@ class EngineTrainingTest {
     result.writeEntities(result.threshold(), TableFormat.CSV, table);
     List<String> rows = table.toString(StandardCharsets.UTF_8).lines().skip(1).toList();
     UnaryOperator<String> entity = row -> row.substring(row.indexOf(','));
-    return 2.0 * pairs(rows, row -> InventedPeople.person(row) + entity.apply(row))
+    return 2.0
+        * pairs(rows, row -> InventedPeople.person(row) + entity.apply(row))
         / (pairs(rows, entity) + pairs(rows, InventedPeople::person));
   }
 
   private static long pairs(List<String> rows, UnaryOperator<String> group) {
-    return rows.stream().collect(Collectors.groupingBy(group, Collectors.counting())).values().stream().mapToLong(size -> size * (size - 1) / 2).sum();
+    return rows.stream()
+        .collect(Collectors.groupingBy(group, Collectors.counting()))
+        .values()
+        .stream()
+        .mapToLong(size -> size * (size - 1) / 2)
+        .sum();
   }
 }

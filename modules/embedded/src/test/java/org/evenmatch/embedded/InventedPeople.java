@@ -16,7 +16,16 @@ final class InventedPeople {
     List<Map<String, String>> records = new ArrayList<>();
     for (int home = 0; home < count; home++) {
       int place = skewed(150);
-      Map<String, String> shared = Map.of("last", word(skewed(5000)), "street", word(random.nextInt()), "suburb", word(-place), "postcode", "p" + place);
+      Map<String, String> shared =
+          Map.of(
+              "last",
+              word(skewed(5000)),
+              "street",
+              word(random.nextInt()),
+              "suburb",
+              word(-place),
+              "postcode",
+              "p" + place);
       for (int left = 1 + random.nextInt(mostMembers); left > 0; left--) {
         Map<String, String> person = new TreeMap<>(shared);
         person.put("first", word(10_000 + skewed(1500)));
@@ -40,7 +49,11 @@ final class InventedPeople {
 
   private String corrupt(String value) {
     double luck = random.nextDouble();
-    return luck < 0.02 ? "" : luck < 0.03 ? word(random.nextInt()) : luck < 0.1 ? value + (char) random.nextInt('a', 'z') : value;
+    return luck < 0.02
+        ? ""
+        : luck < 0.03
+            ? word(random.nextInt())
+            : luck < 0.1 ? value + (char) random.nextInt('a', 'z') : value;
   }
 
   private int skewed(int values) {

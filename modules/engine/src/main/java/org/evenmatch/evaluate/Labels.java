@@ -170,7 +170,9 @@ public final class Labels {
     }
   }
 
-  /** Refuses the labels if most of the first ids of a column, or one such as NULL, name no record. */
+  /**
+   * Refuses the labels if most of the first ids of a column, or one such as NULL, name no record.
+   */
   void requireKnown(int first, IntPredicate known) {
     for (int side = 0; side < sides.size(); side++) {
       BitSet checked = sides.get(side).get(0, first);
@@ -308,7 +310,8 @@ public final class Labels {
       memoryLeft -= HEAP_PER_CELL + cell.length();
     }
     if (memoryLeft < 0) {
-      throw bad(line, "the labels do not fit in the node's memory; send only the rows above this one");
+      throw bad(
+          line, "the labels do not fit in the node's memory; send only the rows above this one");
     }
     int first = addId(row, 0, line);
     if (columns.kind() == Kind.ENTITIES) {

@@ -33,7 +33,8 @@ final class Baseline {
   Baseline(JobSpec job, List<LevelPattern> random, long records) {
     this.records = records;
     List<Comparison> comparisons = job.model().comparisons();
-    chance = comparisons.stream().map(c -> new double[c.levels().size() + 1]).toArray(double[][]::new);
+    chance =
+        comparisons.stream().map(c -> new double[c.levels().size() + 1]).toArray(double[][]::new);
     Arrays.stream(chance).forEach(row -> Arrays.fill(row, 0.5));
     random.forEach(pattern -> pattern.count(chance, pattern.weight()));
     Arrays.stream(chance).forEach(Baseline::normalize);
@@ -41,9 +42,12 @@ final class Baseline {
     keyed = new boolean[job.blocking().size()][chance.length];
     for (int c = 0; c < chance.length; c++) {
       Comparison comparison = comparisons.get(c);
-      penalty[c] = comparison.levels().stream().allMatch(level -> level.weight() < comparison.otherwise());
+      penalty[c] =
+          comparison.levels().stream().allMatch(level -> level.weight() < comparison.otherwise());
       for (int rule = 0; rule < keyed.length; rule++) {
-        keyed[rule][c] = !Collections.disjoint(job.loadedFields(job.blocking().get(rule)), job.loadedFields(comparison.fields()));
+        keyed[rule][c] =
+            !Collections.disjoint(
+                job.loadedFields(job.blocking().get(rule)), job.loadedFields(comparison.fields()));
       }
     }
     guess = table((c, level) -> penalty[c] ? chance[c][level] : guessedShare(level, otherwise(c)));
@@ -51,7 +55,10 @@ final class Baseline {
   }
 
   private static double guessedShare(int level, int levels) {
-    double first = (1 - GUESSED_DISAGREEMENT) * (1 - GUESSED_DECAY) / (1 - StrictMath.pow(GUESSED_DECAY, levels));
+    double first =
+        (1 - GUESSED_DISAGREEMENT)
+            * (1 - GUESSED_DECAY)
+            / (1 - StrictMath.pow(GUESSED_DECAY, levels));
     return level == levels ? GUESSED_DISAGREEMENT : first * StrictMath.pow(GUESSED_DECAY, level);
   }
 
@@ -94,7 +101,12 @@ final class Baseline {
 
   double[][] table(ToDoubleBiFunction<Integer, Integer> entry) {
     double[][] table = new double[chance.length][];
-    Arrays.setAll(table, c -> IntStream.range(0, chance[c].length).mapToDouble(level -> entry.applyAsDouble(c, level)).toArray());
+    Arrays.setAll(
+        table,
+        c ->
+            IntStream.range(0, chance[c].length)
+                .mapToDouble(level -> entry.applyAsDouble(c, level))
+                .toArray());
     return table;
   }
 

@@ -37,43 +37,59 @@ final class ComparedPairs {
   ComparedPairs(TrainingSample sample, ScoreModel model, Consumer<SampledBlocks.PairSink> source) {
     this.sample = sample;
     IntList rules = new IntArrayList();
-    source.accept((one, other, rule, weight, whole) -> {
-      left.add(one);
-      right.add(other);
-      rules.add(rule);
-      weights.add(weight);
-      untrimmed.add(whole);
-    });
+    source.accept(
+        (one, other, rule, weight, whole) -> {
+          left.add(one);
+          right.add(other);
+          rules.add(rule);
+          weights.add(weight);
+          untrimmed.add(whole);
+        });
     long[] outcomes = new long[size()];
     int threads = Math.min(4, Runtime.getRuntime().availableProcessors());
-    Parallel.run(IntStream.range(0, threads).<Runnable>mapToObj(thread -> () -> score(model, thread, threads, outcomes)).toList(), threads);
+    Parallel.run(
+        IntStream.range(0, threads)
+            .<Runnable>mapToObj(thread -> () -> score(model, thread, threads, outcomes))
+            .toList(),
+        threads);
 
     Map<Kind, Integer> numbers = new LinkedHashMap<>();
     patternOf = new int[size()];
-    Arrays.setAll(patternOf, pair -> numbers.computeIfAbsent(
-        new Kind(outcomes[pair], rules.getInt(pair), sample.sameSource(left(pair), right(pair))), _ -> numbers.size()));
+    Arrays.setAll(
+        patternOf,
+        pair ->
+            numbers.computeIfAbsent(
+                new Kind(
+                    outcomes[pair], rules.getInt(pair), sample.sameSource(left(pair), right(pair))),
+                _ -> numbers.size()));
     double[] sums = sum(numbers.size(), _ -> 1);
     Outcomes meaning = new Outcomes(model);
-    numbers.forEach((kind, number) -> {
-      int[] levels = new int[model.comparisons().size()];
-      Arrays.setAll(levels, c -> {
-        int level = meaning.level(kind.outcome(), c);
-        return level == Outcomes.ELSE ? model.comparisons().get(c).levels().size() : level;
-      });
-      patterns.add(new LevelPattern(levels, kind.rule(), kind.sameSource(), sums[number]));
-    });
+    numbers.forEach(
+        (kind, number) -> {
+          int[] levels = new int[model.comparisons().size()];
+          Arrays.setAll(
+              levels,
+              c -> {
+                int level = meaning.level(kind.outcome(), c);
+                return level == Outcomes.ELSE ? model.comparisons().get(c).levels().size() : level;
+              });
+          patterns.add(new LevelPattern(levels, kind.rule(), kind.sameSource(), sums[number]));
+        });
   }
 
   /** Pairs of random records, whether or not they share a key. */
   static ComparedPairs atRandom(TrainingSample sample, ScoreModel model) {
     int[] rows = sample.random();
-    return new ComparedPairs(sample, model, pairs -> {
-      for (int a = 0; a < rows.length; a++) {
-        for (int b = a + 1; b < rows.length && b <= a + RANDOM_PAIRS / rows.length; b++) {
-          pairs.accept(rows[a], rows[b], LevelPattern.NO_RULE, 1, 1);
-        }
-      }
-    });
+    return new ComparedPairs(
+        sample,
+        model,
+        pairs -> {
+          for (int a = 0; a < rows.length; a++) {
+            for (int b = a + 1; b < rows.length && b <= a + RANDOM_PAIRS / rows.length; b++) {
+              pairs.accept(rows[a], rows[b], LevelPattern.NO_RULE, 1, 1);
+            }
+          }
+        });
   }
 
   private void score(ScoreModel model, int thread, int threads, long[] outcomes) {
@@ -81,7 +97,12 @@ final class ComparedPairs {
     long[] batch = new long[BATCH];
     for (int from = thread * BATCH; from < size(); from += threads * BATCH) {
       int to = Math.min(size(), from + BATCH);
-      scorer.scorePairs(sample.fields(), Arrays.copyOfRange(left.elements(), from, to), Arrays.copyOfRange(right.elements(), from, to), to - from, batch);
+      scorer.scorePairs(
+          sample.fields(),
+          Arrays.copyOfRange(left.elements(), from, to),
+          Arrays.copyOfRange(right.elements(), from, to),
+          to - from,
+          batch);
       System.arraycopy(batch, 0, outcomes, from, to - from);
     }
   }

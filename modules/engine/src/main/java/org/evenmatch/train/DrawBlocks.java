@@ -44,7 +44,9 @@ record DrawBlocks(int parts) implements Work<Integer> {
     int slices = 0;
     while (slices < SampleDesign.SLICES && drawn.size() < room) {
       context.progress(0);
-      blocks(input, slices++, MOST_MEMBERS).stream().filter(block -> block.size() > 1).forEach(drawn::addAll);
+      blocks(input, slices++, MOST_MEMBERS).stream()
+          .filter(block -> block.size() > 1)
+          .forEach(drawn::addAll);
     }
     blocks(input, SampleDesign.BY_ID, MOST_RECORDS).forEach(drawn::addAll);
 
@@ -58,18 +60,22 @@ record DrawBlocks(int parts) implements Work<Integer> {
     return slices;
   }
 
-  private static Collection<Queue<Member>> blocks(TaskContext.Partitions input, int partition, int mostMembers) {
+  private static Collection<Queue<Member>> blocks(
+      TaskContext.Partitions input, int partition, int mostMembers) {
     Comparator<Member> highestFirst = Comparator.comparingLong(Member::idHash).reversed();
     Map<Long, Queue<Member>> blocks = new LinkedHashMap<>();
-    input.read(partition, in -> {
-      while (in.hasMore()) {
-        Queue<Member> block = blocks.computeIfAbsent(in.readLong(), _ -> new PriorityQueue<>(2, highestFirst));
-        block.add(new Member(in.readLong(), in.readVarInt(), in.readVarInt()));
-        if (block.size() > mostMembers) {
-          block.remove();
-        }
-      }
-    });
+    input.read(
+        partition,
+        in -> {
+          while (in.hasMore()) {
+            Queue<Member> block =
+                blocks.computeIfAbsent(in.readLong(), _ -> new PriorityQueue<>(2, highestFirst));
+            block.add(new Member(in.readLong(), in.readVarInt(), in.readVarInt()));
+            if (block.size() > mostMembers) {
+              block.remove();
+            }
+          }
+        });
     return blocks.values();
   }
 }

@@ -25,22 +25,28 @@ record DrawKeys(SnapshotPart part, int number) implements Work<Long> {
     TaskContext.PartitionWriter output = context.output(SampleDesign.PARTITIONS);
     ByteWriter entry = new ByteWriter();
     PrimitiveIterator.OfInt positions = IntStream.range(0, part.rows()).iterator();
-    BiConsumer<Column, PreparedChunk> send = (ids, prepared) -> {
-      Keys keys = prepared.keys();
-      for (int row = 0; row < ids.rows(); row++) {
-        DrawBlocks.Member member = new DrawBlocks.Member(SampleDesign.hash(ids, row), number, positions.nextInt());
-        if (design.drawsById(ids, row)) {
-          member.send(0, entry, output, SampleDesign.BY_ID);
-        }
-        SampleDesign.forEachKey(keys, row, key -> {
-          int slice = design.slice(keys.high()[key]);
-          if (slice < SampleDesign.SLICES) {
-            member.send(keys.high()[key], entry, output, slice);
+    BiConsumer<Column, PreparedChunk> send =
+        (ids, prepared) -> {
+          Keys keys = prepared.keys();
+          for (int row = 0; row < ids.rows(); row++) {
+            DrawBlocks.Member member =
+                new DrawBlocks.Member(SampleDesign.hash(ids, row), number, positions.nextInt());
+            if (design.drawsById(ids, row)) {
+              member.send(0, entry, output, SampleDesign.BY_ID);
+            }
+            SampleDesign.forEachKey(
+                keys,
+                row,
+                key -> {
+                  int slice = design.slice(keys.high()[key]);
+                  if (slice < SampleDesign.SLICES) {
+                    member.send(keys.high()[key], entry, output, slice);
+                  }
+                });
           }
-        });
-      }
-    };
-    part.read(context, job.loadedFields(), chunk -> ChunkSlicer.prepare(context, preparer, chunk, send));
+        };
+    part.read(
+        context, job.loadedFields(), chunk -> ChunkSlicer.prepare(context, preparer, chunk, send));
     return (long) part.rows();
   }
 }

@@ -23,28 +23,40 @@ record DrawRecords(SnapshotPart part, int number) implements Work<Long> {
   @Override
   public Long run(TaskContext context) {
     BitSet wanted = new BitSet();
-    context.input(0).read(number, in -> {
-      while (in.hasMore()) {
-        wanted.set(in.readVarInt());
-      }
-    });
+    context
+        .input(0)
+        .read(
+            number,
+            in -> {
+              while (in.hasMore()) {
+                wanted.set(in.readVarInt());
+              }
+            });
     JobSpec job = RunJob.of(context);
     SampleDesign design = TrainingFlow.design(context);
     Preparer preparer = new Preparer(job);
     TaskContext.PartitionWriter output = context.output(SampleDesign.PARTITIONS);
     ByteWriter record = new ByteWriter();
-    BiConsumer<Column, PreparedChunk> send = (ids, prepared) -> {
-      Column[] fields = prepared.compared();
-      for (int row = 0; row < ids.rows(); row++) {
-        record.truncate(0);
-        TrainingSample.write(design, ids, fields, prepared.keys(), row, record);
-        if (record.size() <= MOST_BYTES) {
-          int partition = design.drawsById(ids, row) ? SampleDesign.BY_ID : firstSlice(design, prepared.keys(), row);
-          output.write(partition, record.array(), 0, record.size());
-        }
-      }
-    };
-    part.read(context, job.loadedFields(), wanted, chunk -> ChunkSlicer.prepare(context, preparer, chunk, send));
+    BiConsumer<Column, PreparedChunk> send =
+        (ids, prepared) -> {
+          Column[] fields = prepared.compared();
+          for (int row = 0; row < ids.rows(); row++) {
+            record.truncate(0);
+            TrainingSample.write(design, ids, fields, prepared.keys(), row, record);
+            if (record.size() <= MOST_BYTES) {
+              int partition =
+                  design.drawsById(ids, row)
+                      ? SampleDesign.BY_ID
+                      : firstSlice(design, prepared.keys(), row);
+              output.write(partition, record.array(), 0, record.size());
+            }
+          }
+        };
+    part.read(
+        context,
+        job.loadedFields(),
+        wanted,
+        chunk -> ChunkSlicer.prepare(context, preparer, chunk, send));
     return (long) wanted.cardinality();
   }
 

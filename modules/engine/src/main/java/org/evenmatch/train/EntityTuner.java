@@ -41,7 +41,9 @@ final class EntityTuner {
   /** A join is judged by so many members of each side. */
   private static final int MOST_MEMBERS = 24;
 
-  /** Chains find true pairs outside the sampled blocks. The first trial finds at most this share. */
+  /**
+   * Chains find true pairs outside the sampled blocks. The first trial finds at most this share.
+   */
   private static final double MOST_RECALL = 0.95;
 
   private interface JoinedPairs {
@@ -64,7 +66,12 @@ final class EntityTuner {
   private double truePairs;
 
   /** {@code scores} has the model's score of each pattern. */
-  EntityTuner(ComparedPairs pairs, ScoreModel model, double[] scores, @Nullable SampleLabels labels, boolean onePerSource) {
+  EntityTuner(
+      ComparedPairs pairs,
+      ScoreModel model,
+      double[] scores,
+      @Nullable SampleLabels labels,
+      boolean onePerSource) {
     this.pairs = pairs;
     this.scores = scores;
     this.labels = labels;
@@ -91,7 +98,12 @@ final class EntityTuner {
     Choice best = trial(0, Math.max(leastLimit, USUAL_LIMIT));
     for (int round = 0; round < 2; round++) {
       double threshold = best.threshold();
-      best = climb(best, LIMITS, best.apartBelow(), other -> trial(threshold, Math.clamp(other, leastLimit, threshold)));
+      best =
+          climb(
+              best,
+              LIMITS,
+              best.apartBelow(),
+              other -> trial(threshold, Math.clamp(other, leastLimit, threshold)));
       double limit = best.apartBelow();
       best = climb(best, THRESHOLDS, threshold, other -> trial(Math.max(other, limit), limit));
     }
@@ -99,7 +111,8 @@ final class EntityTuner {
   }
 
   /** Tries the steps above and below a setting, until they are clearly worse. */
-  private static Choice climb(Choice start, double[] steps, double from, DoubleFunction<Choice> trial) {
+  private static Choice climb(
+      Choice start, double[] steps, double from, DoubleFunction<Choice> trial) {
     Choice best = start;
     int middle = (int) Arrays.stream(steps).filter(step -> step < from).count();
     for (int direction : new int[] {1, -1}) {
@@ -115,23 +128,31 @@ final class EntityTuner {
   }
 
   private Choice trial(double threshold, double limit) {
-    return trials.computeIfAbsent(List.of(threshold, limit), _ -> {
-      DoubleSummaryStatistics right = new DoubleSummaryStatistics();
-      DoubleSummaryStatistics found = new DoubleSummaryStatistics();
-      DoubleSummaryStatistics trimmed = new DoubleSummaryStatistics();
-      entities(threshold, _ -> limit, (one, other, weight, untrimmed) -> {
-        double match = truth(one, other, score(one, other));
-        if (!Double.isNaN(match)) {
-          right.accept(weight * match);
-          found.accept(weight);
-          trimmed.accept((untrimmed - weight) * (1 - match));
-        }
-      });
-      truePairs = trials.isEmpty() ? Math.max(truePairs, right.getSum() / MOST_RECALL) : truePairs;
-      // Wrong pairs in giant blocks count less and less, as no setting may be able to avoid them.
-      double inGiants = truePairs / 4 * StrictMath.log1p(4 * trimmed.getSum() / truePairs);
-      return new Choice(threshold, limit, 2 * right.getSum() / (found.getSum() + inGiants + truePairs));
-    });
+    return trials.computeIfAbsent(
+        List.of(threshold, limit),
+        _ -> {
+          DoubleSummaryStatistics right = new DoubleSummaryStatistics();
+          DoubleSummaryStatistics found = new DoubleSummaryStatistics();
+          DoubleSummaryStatistics trimmed = new DoubleSummaryStatistics();
+          entities(
+              threshold,
+              _ -> limit,
+              (one, other, weight, untrimmed) -> {
+                double match = truth(one, other, score(one, other));
+                if (!Double.isNaN(match)) {
+                  right.accept(weight * match);
+                  found.accept(weight);
+                  trimmed.accept((untrimmed - weight) * (1 - match));
+                }
+              });
+          truePairs =
+              trials.isEmpty() ? Math.max(truePairs, right.getSum() / MOST_RECALL) : truePairs;
+          // Wrong pairs in giant blocks count less and less, as no setting may be able to avoid
+          // them.
+          double inGiants = truePairs / 4 * StrictMath.log1p(4 * trimmed.getSum() / truePairs);
+          return new Choice(
+              threshold, limit, 2 * right.getSum() / (found.getSum() + inGiants + truePairs));
+        });
   }
 
   /** The members of each record's entity. The limit may depend on the joining match. */
@@ -148,7 +169,11 @@ final class EntityTuner {
       double each = (double) one.length / judged(one) * other.length / judged(other);
       for (int a = 0; a < judged(one); a++) {
         for (int b = 0; b < judged(other); b++) {
-          joinedPairs.accept(one[a], other[b], each * pairs.weight(bestFirst[i]), each * pairs.untrimmed(bestFirst[i]));
+          joinedPairs.accept(
+              one[a],
+              other[b],
+              each * pairs.weight(bestFirst[i]),
+              each * pairs.untrimmed(bestFirst[i]));
         }
       }
       int[] joined = Arrays.copyOf(one, one.length + other.length);
@@ -165,22 +190,33 @@ final class EntityTuner {
     if (labels != null) {
       return labels.judge(left, right);
     }
-    double context = cautious[left][0] == cautious[right][0]
-        ? (cautious[left].length > 2 ? Math.max(0, CONTEXT - score) : unopposed)
-        : opposed(left, right) ? -CONTEXT : unopposed;
+    double context =
+        cautious[left][0] == cautious[right][0]
+            ? (cautious[left].length > 2 ? Math.max(0, CONTEXT - score) : unopposed)
+            : opposed(left, right) ? -CONTEXT : unopposed;
     return Baseline.probability((score + context) * StrictMath.log(2));
   }
 
   /** Whether the records' cautious entities both have other members, or share a clean source. */
   private boolean opposed(int left, int right) {
-    return Math.min(cautious[left].length, cautious[right].length) > 1 || shareSource(cautious[left], cautious[right]);
+    return Math.min(cautious[left].length, cautious[right].length) > 1
+        || shareSource(cautious[left], cautious[right]);
   }
 
-  /** The log2 odds that it gives a pair not to be opposed: the rarer among non-matches, the more. */
+  /**
+   * The log2 odds that it gives a pair not to be opposed: the rarer among non-matches, the more.
+   */
   private double unopposed() {
-    double share = IntStream.range(0, pairs.size())
-        .filter(pair -> score(pair) < 0 && !(onePerSource && pairs.sample.sameSource(pairs.left(pair), pairs.right(pair))))
-        .map(pair -> opposed(pairs.left(pair), pairs.right(pair)) ? 0 : 1).average().orElse(1);
+    double share =
+        IntStream.range(0, pairs.size())
+            .filter(
+                pair ->
+                    score(pair) < 0
+                        && !(onePerSource
+                            && pairs.sample.sameSource(pairs.left(pair), pairs.right(pair))))
+            .map(pair -> opposed(pairs.left(pair), pairs.right(pair)) ? 0 : 1)
+            .average()
+            .orElse(1);
     return Math.min(CONTEXT, -StrictMath.log(share) / StrictMath.log(2));
   }
 

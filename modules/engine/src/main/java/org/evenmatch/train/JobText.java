@@ -38,16 +38,24 @@ final class JobText {
 
   boolean isFixed(int comparison, int level) {
     YamlEditor.Item own = comparisons.get(comparison);
-    return weight(comparison, level) <= VETO || own.flag("fixed")
-        || (isElse(comparison, level) ? own.flag("fixed_else") : own.list("levels").get(level).flag("fixed"));
+    return weight(comparison, level) <= VETO
+        || own.flag("fixed")
+        || (isElse(comparison, level)
+            ? own.flag("fixed_else")
+            : own.list("levels").get(level).flag("fixed"));
   }
 
-  /** Whether a level must not outweigh the one before it, which is a plain test of the same field. */
+  /**
+   * Whether a level must not outweigh the one before it, which is a plain test of the same field.
+   */
   boolean isRanked(int comparison, int level) {
     Set<String> keys = comparisons.get(comparison).list("levels").get(level - 1).entries().keySet();
-    return keys.size() == 2 && weight(comparison, level) <= weight(comparison, level - 1)
-        && !isFixed(comparison, level) && !isFixed(comparison, level - 1)
-        && (isElse(comparison, level) || model.comparisons().get(comparison).levels().get(level).otherField() == null);
+    return keys.size() == 2
+        && weight(comparison, level) <= weight(comparison, level - 1)
+        && !isFixed(comparison, level)
+        && !isFixed(comparison, level - 1)
+        && (isElse(comparison, level)
+            || model.comparisons().get(comparison).levels().get(level).otherField() == null);
   }
 
   boolean isVeto(int comparison, int level) {
@@ -55,7 +63,8 @@ final class JobText {
   }
 
   String condition(int comparison, int level) {
-    return isElse(comparison, level) ? "else"
+    return isElse(comparison, level)
+        ? "else"
         : comparisons.get(comparison).list("levels").get(level).entries().entrySet().stream()
             .filter(entry -> !Set.of("weight", "fixed").contains(entry.getKey()))
             .map(entry -> (entry.getKey() + " " + entry.getValue().inline()).replace(" true", ""))
@@ -93,7 +102,10 @@ final class JobText {
     YamlEditor.Item entities = editor.root().entries().get("entities");
     if (entities == null || entities.entries().isEmpty()) {
       editor.set(editor.root(), "threshold", number(threshold));
-      editor.set(editor.root(), "entities", "{apart_below: %s, one_per_source: %s}".formatted(limit, rules.onePerSource()));
+      editor.set(
+          editor.root(),
+          "entities",
+          "{apart_below: %s, one_per_source: %s}".formatted(limit, rules.onePerSource()));
     } else {
       editor.set(entities, "apart_below", limit);
       editor.set(entities, "one_per_source", String.valueOf(rules.onePerSource()));

@@ -60,10 +60,12 @@ final class KnownMatches {
 
   /** A class's rivals, as a multiple of those that chance would give. */
   private double rivals(double[] shares, double relativeSize) {
-    IntToDoubleFunction amounts = pair -> shares[pairs.pattern(pair)] * Math.min(1, pairs.weight(pair));
+    IntToDoubleFunction amounts =
+        pair -> shares[pairs.pattern(pair)] * Math.min(1, pairs.weight(pair));
     int[] members = pairsAbove(shares, 1e-3);
     IntToDoubleFunction chance = chanceOfMatch(members, amounts);
-    // With few known matches the count says little. A small class then passes, and a large one fails.
+    // With few known matches the count says little. A small class then passes, and a large one
+    // fails.
     double doubt = Math.min(MOST_DOUBT, 1 + 3 * relativeSize);
     double seen = doubt * Math.min(1, 2 * relativeSize);
     double expected = doubt;
@@ -81,7 +83,10 @@ final class KnownMatches {
 
   /** By record, how often those of its source have a match, among a class's unconnected pairs. */
   private IntToDoubleFunction chanceOfMatch(int[] members, IntToDoubleFunction amounts) {
-    int[] sources = Arrays.stream(pairs.sample.sources()).map(source -> source - TrainingSample.NO_SOURCE).toArray();
+    int[] sources =
+        Arrays.stream(pairs.sample.sources())
+            .map(source -> source - TrainingSample.NO_SOURCE)
+            .toArray();
     double[] records = new double[Arrays.stream(sources).max().orElseThrow() + 1];
     double[] withMatch = new double[records.length];
     for (int pair : members) {
@@ -92,7 +97,8 @@ final class KnownMatches {
       }
     }
     double overall = Arrays.stream(withMatch).sum() / (1 + Arrays.stream(records).sum());
-    return row -> (withMatch[sources[row]] + SMOOTHING * overall) / (records[sources[row]] + SMOOTHING);
+    return row ->
+        (withMatch[sources[row]] + SMOOTHING * overall) / (records[sources[row]] + SMOOTHING);
   }
 
   /** How many partners in a class a record of one of its pairs has, on average. */
@@ -117,6 +123,8 @@ final class KnownMatches {
   }
 
   private int[] pairsAbove(double[] byPattern, double least) {
-    return IntStream.range(0, pairs.size()).filter(pair -> byPattern[pairs.pattern(pair)] > least).toArray();
+    return IntStream.range(0, pairs.size())
+        .filter(pair -> byPattern[pairs.pattern(pair)] > least)
+        .toArray();
   }
 }

@@ -34,7 +34,14 @@ final class LatentClasses {
    * @param anchored whether the first class must stay one of pairs that rarely disagree
    * @param start a pattern's first probability of each class
    */
-  LatentClasses(Baseline baseline, List<LevelPattern> patterns, boolean[][] byChance, boolean byRule, boolean anchored, Function<LevelPattern, double[]> start, int rounds) {
+  LatentClasses(
+      Baseline baseline,
+      List<LevelPattern> patterns,
+      boolean[][] byChance,
+      boolean byRule,
+      boolean anchored,
+      Function<LevelPattern, double[]> start,
+      int rounds) {
     this.baseline = baseline;
     this.byChance = byChance;
     this.byRule = byRule;

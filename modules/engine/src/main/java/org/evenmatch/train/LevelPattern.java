@@ -1,7 +1,5 @@
 package org.evenmatch.train;
 
-
-
 /**
  * What training knows of some like pairs.
  *

@@ -7,16 +7,14 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
-import java.util.function.IntToDoubleFunction;
 import java.util.function.Predicate;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import org.evenmatch.base.Parallel;
-import org.evenmatch.entity.UnionFind;
 
 /**
- * Finds each pattern's probability of being a match, without labels.
- * Latent classes sort the pairs into kinds, and {@link KnownMatches} judges the doubtful kinds.
+ * Finds each pattern's probability of being a match, without labels. Latent classes sort the pairs
+ * into kinds, and {@link KnownMatches} judges the doubtful kinds.
  */
 final class MatchFinder {
   private static final int MOST_PATTERNS = 8000;
@@ -38,15 +36,23 @@ final class MatchFinder {
   /** The comparisons that start a class of likely pairs that disagree in them. */
   private final int[] subtypes;
 
-  MatchFinder(Baseline baseline, ComparedPairs pairs, double keyShare, Predicate<LevelPattern> allowed) {
+  MatchFinder(
+      Baseline baseline, ComparedPairs pairs, double keyShare, Predicate<LevelPattern> allowed) {
     this.baseline = baseline;
     this.pairs = pairs;
     this.keyShare = keyShare;
     this.allowed = allowed;
     fitted = thinned(pairs.patterns.stream().filter(allowed).toList());
     double[] disagreeing = new double[baseline.comparisons()];
-    Arrays.setAll(disagreeing, c -> fitted.stream().filter(p -> baseline.disagrees(p, c)).mapToDouble(p -> p.weight() * guess(p)).sum());
-    subtypes = descending(disagreeing).filter(c -> disagreeing[c] > 0).limit(MOST_SUBTYPES).toArray();
+    Arrays.setAll(
+        disagreeing,
+        c ->
+            fitted.stream()
+                .filter(p -> baseline.disagrees(p, c))
+                .mapToDouble(p -> p.weight() * guess(p))
+                .sum());
+    subtypes =
+        descending(disagreeing).filter(c -> disagreeing[c] > 0).limit(MOST_SUBTYPES).toArray();
   }
 
   /**
@@ -54,12 +60,17 @@ final class MatchFinder {
    * whether the matches end as one class. Each alone goes astray on some kind of data.
    */
   double[] probabilities() {
-    List<double[]> fits = Parallel.compute(List.of(false, true), 2, this::fits).stream().flatMap(List::stream).toList();
+    List<double[]> fits =
+        Parallel.compute(List.of(false, true), 2, this::fits).stream()
+            .flatMap(List::stream)
+            .toList();
     double[] median = new double[pairs.patterns.size()];
-    Arrays.setAll(median, p -> {
-      double[] sorted = fits.stream().mapToDouble(fit -> fit[p]).sorted().toArray();
-      return (sorted[(sorted.length - 1) / 2] + sorted[sorted.length / 2]) / 2;
-    });
+    Arrays.setAll(
+        median,
+        p -> {
+          double[] sorted = fits.stream().mapToDouble(fit -> fit[p]).sorted().toArray();
+          return (sorted[(sorted.length - 1) / 2] + sorted[sorted.length / 2]) / 2;
+        });
     return median;
   }
 
@@ -68,7 +79,9 @@ final class MatchFinder {
     BitSet matches = matchClasses(classes);
     List<double[]> fits = new ArrayList<>();
     for (boolean refitByRule : byRule ? List.of(false, true) : List.of(false)) {
-      fits.addAll(Parallel.compute(List.of(false, true), 2, merged -> refit(classes, matches, refitByRule, merged)));
+      fits.addAll(
+          Parallel.compute(
+              List.of(false, true), 2, merged -> refit(classes, matches, refitByRule, merged)));
     }
     return fits;
   }
@@ -80,8 +93,11 @@ final class MatchFinder {
   /** Keeps the frequent and the likely patterns, and a systematic sample of the others. */
   private List<LevelPattern> thinned(List<LevelPattern> all) {
     double[] worth = all.stream().mapToDouble(p -> p.weight() * (guess(p) + 0.1)).toArray();
-    double step = DoubleStream.iterate(1e-9, s -> s * 1.5)
-        .filter(s -> Arrays.stream(worth).map(w -> Math.min(1, w / s)).sum() <= MOST_PATTERNS).findFirst().orElseThrow();
+    double step =
+        DoubleStream.iterate(1e-9, s -> s * 1.5)
+            .filter(s -> Arrays.stream(worth).map(w -> Math.min(1, w / s)).sum() <= MOST_PATTERNS)
+            .findFirst()
+            .orElseThrow();
     List<LevelPattern> kept = new ArrayList<>();
     double due = 0.5;
     for (int p = 0; p < worth.length; p++) {
@@ -102,20 +118,29 @@ final class MatchFinder {
   private LatentClasses explore(boolean byRule) {
     int free = 1 + subtypes.length;
     int count = free + baseline.rules();
-    Function<LevelPattern, double[]> start = pattern -> {
-      double[] posterior = new double[count];
-      double likely = guess(pattern);
-      long disagreements = Arrays.stream(subtypes).filter(c -> baseline.disagrees(pattern, c)).count();
-      posterior[0] = likely * StrictMath.pow(0.1, (double) disagreements);
-      for (int s = 0; s < subtypes.length; s++) {
-        if (baseline.disagrees(pattern, subtypes[s])) {
-          posterior[1 + s] = (likely - posterior[0]) / disagreements;
-        }
-      }
-      posterior[free + pattern.rule()] = 1 - likely;
-      return posterior;
-    };
-    return new LatentClasses(baseline, fitted, flags(count, (k, c) -> k >= free && !baseline.selects(k - free, c)), byRule, true, start, ROUNDS);
+    Function<LevelPattern, double[]> start =
+        pattern -> {
+          double[] posterior = new double[count];
+          double likely = guess(pattern);
+          long disagreements =
+              Arrays.stream(subtypes).filter(c -> baseline.disagrees(pattern, c)).count();
+          posterior[0] = likely * StrictMath.pow(0.1, (double) disagreements);
+          for (int s = 0; s < subtypes.length; s++) {
+            if (baseline.disagrees(pattern, subtypes[s])) {
+              posterior[1 + s] = (likely - posterior[0]) / disagreements;
+            }
+          }
+          posterior[free + pattern.rule()] = 1 - likely;
+          return posterior;
+        };
+    return new LatentClasses(
+        baseline,
+        fitted,
+        flags(count, (k, c) -> k >= free && !baseline.selects(k - free, c)),
+        byRule,
+        true,
+        start,
+        ROUNDS);
   }
 
   /**
@@ -123,16 +148,19 @@ final class MatchFinder {
    * cannot absorb the matches that have a typing error there.
    */
   private double[] refit(LatentClasses classes, BitSet matches, boolean byRule, boolean merged) {
-    Function<LevelPattern, double[]> start = pattern -> {
-      double[] posterior = classes.posterior(pattern);
-      if (merged) {
-        double sum = sum(posterior, matches);
-        matches.stream().forEach(k -> posterior[k] = k == matches.nextSetBit(0) ? sum : 0);
-      }
-      return posterior;
-    };
-    boolean[][] byChance = flags(classes.count(), (k, c) -> !matches.get(k) && classes.agreement(k, c) < LOST);
-    LatentClasses refitted = new LatentClasses(baseline, fitted, byChance, byRule, false, start, ROUNDS / 2);
+    Function<LevelPattern, double[]> start =
+        pattern -> {
+          double[] posterior = classes.posterior(pattern);
+          if (merged) {
+            double sum = sum(posterior, matches);
+            matches.stream().forEach(k -> posterior[k] = k == matches.nextSetBit(0) ? sum : 0);
+          }
+          return posterior;
+        };
+    boolean[][] byChance =
+        flags(classes.count(), (k, c) -> !matches.get(k) && classes.agreement(k, c) < LOST);
+    LatentClasses refitted =
+        new LatentClasses(baseline, fitted, byChance, byRule, false, start, ROUNDS / 2);
     return share(posteriors(refitted), matches);
   }
 
@@ -149,11 +177,15 @@ final class MatchFinder {
       }
     }
     Arrays.setAll(evidence, k -> evidence[k] / sizes[k]);
-    int[] likely = descending(evidence).filter(k -> sizes[k] >= 1 && evidence[k] > LEAST_EVIDENCE).toArray();
+    int[] likely =
+        descending(evidence).filter(k -> sizes[k] >= 1 && evidence[k] > LEAST_EVIDENCE).toArray();
     BitSet matches = new BitSet();
     for (int k : likely) {
-      boolean lostField = IntStream.range(0, baseline.comparisons())
-          .anyMatch(c -> classes.agreement(k, c) < LOST && classes.agreement(likely[0], c) > 2 * LOST);
+      boolean lostField =
+          IntStream.range(0, baseline.comparisons())
+              .anyMatch(
+                  c ->
+                      classes.agreement(k, c) < LOST && classes.agreement(likely[0], c) > 2 * LOST);
       matches.set(k, k == likely[0] || (evidence[k] > 0 && !lostField));
     }
     for (int k : likely) {
@@ -161,15 +193,22 @@ final class MatchFinder {
         double[] own = Arrays.stream(posteriors).mapToDouble(posterior -> posterior[k]).toArray();
         double[] known = share(posteriors, matches);
         // Pairs that beat the best class's mean count too, whichever class they are in.
-        Arrays.setAll(known, p -> baseline.evidence(pairs.patterns.get(p)) > evidence[likely[0]] ? 1 : known[p]);
-        matches.set(k, new KnownMatches(pairs, known, keyShare * baseline.records).admit(own, sizes[k] / sum(sizes, matches)));
+        Arrays.setAll(
+            known,
+            p -> baseline.evidence(pairs.patterns.get(p)) > evidence[likely[0]] ? 1 : known[p]);
+        matches.set(
+            k,
+            new KnownMatches(pairs, known, keyShare * baseline.records)
+                .admit(own, sizes[k] / sum(sizes, matches)));
       }
     }
     return matches;
   }
 
   private double[][] posteriors(LatentClasses classes) {
-    return pairs.patterns.stream().map(p -> allowed.test(p) ? classes.posterior(p) : new double[classes.count()]).toArray(double[][]::new);
+    return pairs.patterns.stream()
+        .map(p -> allowed.test(p) ? classes.posterior(p) : new double[classes.count()])
+        .toArray(double[][]::new);
   }
 
   private boolean[][] flags(int classes, BiPredicate<Integer, Integer> test) {
@@ -191,6 +230,9 @@ final class MatchFinder {
   }
 
   private static IntStream descending(double[] values) {
-    return IntStream.range(0, values.length).boxed().sorted(Comparator.comparingDouble(i -> -values[i])).mapToInt(Integer::intValue);
+    return IntStream.range(0, values.length)
+        .boxed()
+        .sorted(Comparator.comparingDouble(i -> -values[i]))
+        .mapToInt(Integer::intValue);
   }
 }

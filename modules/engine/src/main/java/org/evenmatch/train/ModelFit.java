@@ -10,7 +10,6 @@ import java.util.function.IntToDoubleFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.evenmatch.base.Failure;
-import org.evenmatch.entity.UnionFind;
 import org.evenmatch.job.EntityRules;
 import org.evenmatch.job.JobFile;
 import org.evenmatch.job.JobSpec;
@@ -29,7 +28,9 @@ final class ModelFit {
   /** A pair with this probability is taken for a match when records are counted or connected. */
   private static final double SURE = 0.9;
 
-  /** A source is free of duplicates if at most this share of its matched records match within it. */
+  /**
+   * A source is free of duplicates if at most this share of its matched records match within it.
+   */
   private static final double MOST_OWN_MATCHES = 0.07;
 
   private static final double MOST_LABELLED_OWN_MATCHES = 0.01;
@@ -51,7 +52,13 @@ final class ModelFit {
   private final double matchCount;
   private final boolean onePerSource;
 
-  ModelFit(JobSpec job, JobText text, Baseline baseline, ComparedPairs pairs, double keyShare, @Nullable SampleLabels labels) {
+  ModelFit(
+      JobSpec job,
+      JobText text,
+      Baseline baseline,
+      ComparedPairs pairs,
+      double keyShare,
+      @Nullable SampleLabels labels) {
     this.job = job;
     this.text = text;
     this.baseline = baseline;
@@ -59,8 +66,13 @@ final class ModelFit {
     this.keyShare = keyShare;
     this.labels = labels;
     vetoes = baseline.table((c, level) -> text.isVeto(c, level) ? 1 : 0);
-    matches = labels == null ? new MatchFinder(baseline, pairs, keyShare, pattern -> !vetoed(pattern)).probabilities() : pairs.mean(pair -> labels.judge(pairs.left(pair), pairs.right(pair)));
-    matchCount = IntStream.range(0, pairs.size()).mapToDouble(pair -> matches[pairs.pattern(pair)]).sum();
+    matches =
+        labels == null
+            ? new MatchFinder(baseline, pairs, keyShare, pattern -> !vetoed(pattern))
+                .probabilities()
+            : pairs.mean(pair -> labels.judge(pairs.left(pair), pairs.right(pair)));
+    matchCount =
+        IntStream.range(0, pairs.size()).mapToDouble(pair -> matches[pairs.pattern(pair)]).sum();
     requireBothKinds();
     onePerSource = sourcesAreClean();
   }
@@ -72,11 +84,14 @@ final class ModelFit {
   private void requireBothKinds() {
     if (labels == null && matchCount < LEAST_MATCHES) {
       throw Failure.badInput(
-          "the %d sampled pairs show too few duplicates to learn from; widen the blocking, compare more fields, or give labels".formatted(pairs.size()));
+          "the %d sampled pairs show too few duplicates to learn from; widen the blocking, compare more fields, or give labels"
+              .formatted(pairs.size()));
     }
-    if (labels != null && (matchCount < 0.5 || (labels.listsPairs() && matchCount > pairs.size() - 0.5))) {
+    if (labels != null
+        && (matchCount < 0.5 || (labels.listsPairs() && matchCount > pairs.size() - 0.5))) {
       throw Failure.badInput(
-          "training needs matches and non-matches, but %.0f of the %d labelled pairs that it compared are matches".formatted(matchCount, pairs.size()));
+          "training needs matches and non-matches, but %.0f of the %d labelled pairs that it compared are matches"
+              .formatted(matchCount, pairs.size()));
     }
   }
 
@@ -87,8 +102,13 @@ final class ModelFit {
     }
     // Strangers in one source share its habits, so only strong matches count there.
     double[] evidence = pairs.patterns.stream().mapToDouble(baseline::evidence).toArray();
-    double[] across = IntStream.range(0, pairs.size()).map(pairs::pattern)
-        .filter(p -> matches[p] >= SURE && !pairs.patterns.get(p).sameSource()).mapToDouble(p -> evidence[p]).sorted().toArray();
+    double[] across =
+        IntStream.range(0, pairs.size())
+            .map(pairs::pattern)
+            .filter(p -> matches[p] >= SURE && !pairs.patterns.get(p).sameSource())
+            .mapToDouble(p -> evidence[p])
+            .sorted()
+            .toArray();
     if (across.length == 0) {
       return false;
     }
@@ -106,9 +126,16 @@ final class ModelFit {
       }
     }
     matched.or(within);
-    Map<Integer, Double> shares = matched.stream().boxed().collect(
-        Collectors.groupingBy(row -> pairs.sample.sources()[row], Collectors.averagingInt(row -> within.get(row) ? 1 : 0)));
-    return shares.size() > 1 && Collections.max(shares.values()) <= (labels == null ? MOST_OWN_MATCHES : MOST_LABELLED_OWN_MATCHES);
+    Map<Integer, Double> shares =
+        matched.stream()
+            .boxed()
+            .collect(
+                Collectors.groupingBy(
+                    row -> pairs.sample.sources()[row],
+                    Collectors.averagingInt(row -> within.get(row) ? 1 : 0)));
+    return shares.size() > 1
+        && Collections.max(shares.values())
+            <= (labels == null ? MOST_OWN_MATCHES : MOST_LABELLED_OWN_MATCHES);
   }
 
   Training result() {
@@ -117,7 +144,8 @@ final class ModelFit {
     String weighted = text.withWeights(weights.prior(), weights.levels());
     ScoreModel model = JobFile.parse(weighted).model();
     double[] scores = pairs.patterns.stream().mapToDouble(weights::score).toArray();
-    EntityTuner.Choice choice = new EntityTuner(pairs, model, scores, labels, onePerSource).best(aboveVetoes(weights));
+    EntityTuner.Choice choice =
+        new EntityTuner(pairs, model, scores, labels, onePerSource).best(aboveVetoes(weights));
     EntityRules rules = new EntityRules(choice.apartBelow(), onePerSource);
 
     double[][] shares = count(p -> matches[p]);
@@ -125,11 +153,27 @@ final class ModelFit {
     List<Training.Level> levels = new ArrayList<>();
     for (int c = 0; c < shares.length; c++) {
       for (int level = 0; level < shares[c].length; level++) {
-        levels.add(new Training.Level(field(c), text.condition(c, level), shares[c][level], baseline.chance[c][level], weights.levels()[c][level], kept(seen, c, level)));
+        levels.add(
+            new Training.Level(
+                field(c),
+                text.condition(c, level),
+                shares[c][level],
+                baseline.chance[c][level],
+                weights.levels()[c][level],
+                kept(seen, c, level)));
       }
     }
-    return new Training(JobText.withRules(weighted, choice.threshold(), rules), baseline.records, pairs.size(), Math.round(matchCount),
-        model.prior(), choice.threshold(), rules.apartBelow(), onePerSource, levels, warnings(seen, shares));
+    return new Training(
+        JobText.withRules(weighted, choice.threshold(), rules),
+        baseline.records,
+        pairs.size(),
+        Math.round(matchCount),
+        model.prior(),
+        choice.threshold(),
+        rules.apartBelow(),
+        onePerSource,
+        levels,
+        warnings(seen, shares));
   }
 
   /** By level, the weighted pairs times a share of each pattern. */
@@ -149,26 +193,43 @@ final class ModelFit {
   /** The rounded weights, as log2 odds. Pairs that a veto or a rule parts have no say in them. */
   private WeightRegression.Weights weights(double[][] seen) {
     double[][] independent = baseline.weights(unbiasedShares());
-    double matching = IntStream.range(0, matches.length).mapToDouble(p -> matches[p] * pairs.patterns.get(p).weight()).sum();
-    WeightRegression.Weights centre = new WeightRegression.Weights(
-        StrictMath.log(2 * matching / keyShare / baseline.records / baseline.records),
-        baseline.table((c, level) -> kept(seen, c, level) ? text.weight(c, level) * LN_2 : independent[c][level]));
+    double matching =
+        IntStream.range(0, matches.length)
+            .mapToDouble(p -> matches[p] * pairs.patterns.get(p).weight())
+            .sum();
+    WeightRegression.Weights centre =
+        new WeightRegression.Weights(
+            StrictMath.log(2 * matching / keyShare / baseline.records / baseline.records),
+            baseline.table(
+                (c, level) ->
+                    kept(seen, c, level) ? text.weight(c, level) * LN_2 : independent[c][level]));
     double[] untrimmed = pairs.mean(pair -> pairs.untrimmed(pair) / pairs.weight(pair));
     List<LevelPattern> open = new ArrayList<>();
     double[] shares = new double[matches.length];
     for (int p = 0; p < matches.length; p++) {
       LevelPattern pattern = pairs.patterns.get(p);
       // The weights must reject a giant block's pairs, unless those look just like matches.
-      boolean alike = matches[p] >= SURE && IntStream.range(0, seen.length).noneMatch(c -> baseline.disagrees(pattern, c));
-      double growth = alike ? 1 : Math.min(untrimmed[p], 1 + MOST_FROM_GIANTS * matching / pattern.weight());
+      boolean alike =
+          matches[p] >= SURE
+              && IntStream.range(0, seen.length).noneMatch(c -> baseline.disagrees(pattern, c));
+      double growth =
+          alike ? 1 : Math.min(untrimmed[p], 1 + MOST_FROM_GIANTS * matching / pattern.weight());
       boolean parted = vetoed(pattern) || (onePerSource && pattern.sameSource());
       open.add(pattern.weighing(parted ? 0 : pattern.weight() * growth));
       shares[p] = matches[p] / growth;
     }
-    WeightRegression.Weights fitted = new WeightRegression(open, shares, centre, (c, level) -> kept(seen, c, level))
-.fit((c, level) -> text.isRanked(c, level) && seen[c][level] > 0 && seen[c][level - 1] > 0);
-    return new WeightRegression.Weights(rounded(fitted.prior()),
-        baseline.table((c, level) -> kept(seen, c, level) ? text.weight(c, level) : rounded(interpolated(fitted.levels()[c], seen[c], level))));
+    WeightRegression.Weights fitted =
+        new WeightRegression(open, shares, centre, (c, level) -> kept(seen, c, level))
+            .fit(
+                (c, level) ->
+                    text.isRanked(c, level) && seen[c][level] > 0 && seen[c][level - 1] > 0);
+    return new WeightRegression.Weights(
+        rounded(fitted.prior()),
+        baseline.table(
+            (c, level) ->
+                kept(seen, c, level)
+                    ? text.weight(c, level)
+                    : rounded(interpolated(fitted.levels()[c], seen[c], level))));
   }
 
   /** A level that no pair reaches lies midway between its nearest neighbours that have a weight. */
@@ -181,7 +242,9 @@ final class ModelFit {
     while (before >= 0 && seen[before] == 0) {
       before--;
     }
-    return before < 0 ? Math.max(weights[level], weights[after]) : after == level ? weights[level] : (weights[before] + weights[after]) / 2;
+    return before < 0
+        ? Math.max(weights[level], weights[after])
+        : after == level ? weights[level] : (weights[before] + weights[after]) / 2;
   }
 
   /** The levels' shares among the matches that blocking did not select for that field. */
@@ -205,10 +268,20 @@ final class ModelFit {
 
   /** The least {@code apart_below} that keeps every vetoed pair out of an entity, up to 0. */
   private double aboveVetoes(WeightRegression.Weights weights) {
-    double[] best = Arrays.stream(weights.levels()).mapToDouble(row -> Arrays.stream(row).reduce(0, Math::max)).toArray();
+    double[] best =
+        Arrays.stream(weights.levels())
+            .mapToDouble(row -> Arrays.stream(row).reduce(0, Math::max))
+            .toArray();
     double highest = weights.prior() + Arrays.stream(best).sum();
-    double[][] vetoed = baseline.table((c, level) -> text.isVeto(c, level) ? highest - best[c] + text.weight(c, level) : Double.NEGATIVE_INFINITY);
-    return Math.min(0, Math.floor(Arrays.stream(vetoed).flatMapToDouble(Arrays::stream).max().orElseThrow()) + 1);
+    double[][] vetoed =
+        baseline.table(
+            (c, level) ->
+                text.isVeto(c, level)
+                    ? highest - best[c] + text.weight(c, level)
+                    : Double.NEGATIVE_INFINITY);
+    return Math.min(
+        0,
+        Math.floor(Arrays.stream(vetoed).flatMapToDouble(Arrays::stream).max().orElseThrow()) + 1);
   }
 
   private List<String> warnings(double[][] seen, double[][] shares) {
@@ -216,13 +289,20 @@ final class ModelFit {
     for (int c = 0; c < shares.length; c++) {
       double disagreeing = shares[c][baseline.otherwise(c)];
       if (Arrays.stream(seen[c]).sum() == 0) {
-        warnings.add("no sampled pair has '%s' on both sides, so its weights are unchanged".formatted(field(c)));
-      } else if (labels == null && disagreeing > 0.8 && baseline.guess[c][baseline.otherwise(c)] < baseline.chance[c][baseline.otherwise(c)]) {
-        warnings.add("%.0f%% of the matches disagree on '%s'; check that they are duplicates, and not merely related like a household".formatted(100 * disagreeing, field(c)));
+        warnings.add(
+            "no sampled pair has '%s' on both sides, so its weights are unchanged"
+                .formatted(field(c)));
+      } else if (labels == null
+          && disagreeing > 0.8
+          && baseline.guess[c][baseline.otherwise(c)] < baseline.chance[c][baseline.otherwise(c)]) {
+        warnings.add(
+            "%.0f%% of the matches disagree on '%s'; check that they are duplicates, and not merely related like a household"
+                .formatted(100 * disagreeing, field(c)));
       }
     }
     if (matchCount > 0.95 * pairs.size()) {
-      warnings.add("nearly all sampled pairs match, so the weights say little about non-matches; add a wider blocking rule");
+      warnings.add(
+          "nearly all sampled pairs match, so the weights say little about non-matches; add a wider blocking rule");
     }
     return warnings;
   }

@@ -35,7 +35,9 @@ record SampleDesign(double keyShare, double randomShare, int[] named) {
     return Hashing.xxh3_64().hashCharsToInt(id);
   }
 
-  /** Visits the indexes of a row's keys. Of a long list, only those with the lowest hashes count. */
+  /**
+   * Visits the indexes of a row's keys. Of a long list, only those with the lowest hashes count.
+   */
   static void forEachKey(Keys keys, int row, IntConsumer indexes) {
     int first = keys.rowStarts()[row];
     for (int key = first; key < keys.rowStarts()[row + 1]; key++) {
@@ -58,6 +60,7 @@ record SampleDesign(double keyShare, double randomShare, int[] named) {
   boolean drawsById(Column ids, int row) {
     return drawsAtRandom(hash(ids, row))
         || (named.length > 0
-            && LabelledRecords.spellings(ids.text(row)).stream().anyMatch(id -> Arrays.binarySearch(named, name(id)) >= 0));
+            && LabelledRecords.spellings(ids.text(row)).stream()
+                .anyMatch(id -> Arrays.binarySearch(named, name(id)) >= 0));
   }
 }

@@ -34,10 +34,16 @@ final class SampleLabels {
   void forEachListed(SampledBlocks.PairSink pairs) {
     int[] rows = new int[labels.size()];
     Arrays.fill(rows, -1);
-    IntStream.range(0, numbers.length).filter(row -> numbers[row] != Labels.NONE).forEach(row -> rows[numbers[row]] = row);
-    LongStream.concat(labels.listed(true), labels.listed(false)).sorted()
+    IntStream.range(0, numbers.length)
+        .filter(row -> numbers[row] != Labels.NONE)
+        .forEach(row -> rows[numbers[row]] = row);
+    LongStream.concat(labels.listed(true), labels.listed(false))
+        .sorted()
         .filter(pair -> rows[Labels.left(pair)] >= 0 && rows[Labels.right(pair)] >= 0)
-        .forEach(pair -> pairs.accept(rows[Labels.left(pair)], rows[Labels.right(pair)], LevelPattern.NO_RULE, 1, 1));
+        .forEach(
+            pair ->
+                pairs.accept(
+                    rows[Labels.left(pair)], rows[Labels.right(pair)], LevelPattern.NO_RULE, 1, 1));
   }
 
   /** 1 for a match, 0 for none, and NaN if the labels do not say. */

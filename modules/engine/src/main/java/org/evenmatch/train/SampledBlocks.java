@@ -49,19 +49,27 @@ final class SampledBlocks {
         long key = sample.keys()[row][k];
         int rule = sample.rules()[row][k];
         if (SampleDesign.place(key) < keyShare) {
-          byKey.computeIfAbsent(key, _ -> new Members(key, rule, new IntArrayList(2))).rows().add(row);
+          byKey
+              .computeIfAbsent(key, _ -> new Members(key, rule, new IntArrayList(2)))
+              .rows()
+              .add(row);
         }
       }
     }
-    blocks = byKey.values().stream().filter(block -> block.size() > 1)
-        .sorted(Comparator.comparingInt(Members::size).thenComparingLong(Members::key)).toList();
+    blocks =
+        byKey.values().stream()
+            .filter(block -> block.size() > 1)
+            .sorted(Comparator.comparingInt(Members::size).thenComparingLong(Members::key))
+            .toList();
     while (cut > 2 && mostPairs() > MOST_PAIRS) {
       cut = cut * 9 / 10;
     }
   }
 
   long mostPairs() {
-    return blocks.stream().mapToLong(block -> BlockTotals.pairsOf(Math.min(cut, block.size()))).sum();
+    return blocks.stream()
+        .mapToLong(block -> BlockTotals.pairsOf(Math.min(cut, block.size())))
+        .sum();
   }
 
   void forEachPair(PairSink pairs) {
@@ -72,7 +80,8 @@ final class SampledBlocks {
       int[] rows = block.rows().intStream().limit(cut).toArray();
       int counted = Math.min(block.size(), ceilings.getOrDefault(block.rule(), 0));
       double weight = (double) BlockTotals.pairsOf(counted) / BlockTotals.pairsOf(rows.length);
-      double untrimmed = (double) BlockTotals.pairsOf(block.size()) / BlockTotals.pairsOf(rows.length);
+      double untrimmed =
+          (double) BlockTotals.pairsOf(block.size()) / BlockTotals.pairsOf(rows.length);
       for (int a = 0; a < rows.length; a++) {
         for (int b = a + 1; b < rows.length; b++) {
           if (shared(done[rows[a]], done[rows[b]]) == 0) {
@@ -99,9 +108,16 @@ final class SampledBlocks {
 
   /** By rule, the most members that a block counts for. */
   private Map<Integer, Integer> ceilings() {
-    return blocks.stream().collect(Collectors.groupingBy(Members::rule,
-        Collectors.collectingAndThen(Collectors.toList(),
-            rising -> rising.get(rising.size() - 1 - Math.min(TRIMMED, rising.size() / 2)).size())));
+    return blocks.stream()
+        .collect(
+            Collectors.groupingBy(
+                Members::rule,
+                Collectors.collectingAndThen(
+                    Collectors.toList(),
+                    rising ->
+                        rising
+                            .get(rising.size() - 1 - Math.min(TRIMMED, rising.size() / 2))
+                            .size())));
   }
 
   private static int shared(long[] keys, long[] others) {

@@ -17,14 +17,16 @@ record SaveSample(int slices) implements Work<Integer> {
   public Integer run(TaskContext context) {
     TaskContext.Partitions input = context.input(0);
     ByteWriter sample = new ByteWriter();
-    Consumer<ByteReader> append = in -> {
-      int length = in.end() - in.position();
-      if (sample.size() + length > MOST_BYTES) {
-        throw Failure.badInput("the compared fields are too long to train on; shorten them with {prefix: N}");
-      }
-      context.needs(3L * (sample.size() + length));
-      sample.write(in.array(), in.position(), length);
-    };
+    Consumer<ByteReader> append =
+        in -> {
+          int length = in.end() - in.position();
+          if (sample.size() + length > MOST_BYTES) {
+            throw Failure.badInput(
+                "the compared fields are too long to train on; shorten them with {prefix: N}");
+          }
+          context.needs(3L * (sample.size() + length));
+          sample.write(in.array(), in.position(), length);
+        };
     int taken = 0;
     while (taken < slices && sample.size() < BLOCK_BYTES) {
       input.read(taken++, append);

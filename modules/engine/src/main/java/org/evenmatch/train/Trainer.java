@@ -37,13 +37,22 @@ public final class Trainer {
       throw Failure.badInput("the job file has no comparisons to train; add some under 'compare'");
     }
     text = new JobText(jobFile, job.model());
-    byName = labels != null && !labels.coversAllPairs() && (labels.listsPairs() || labels.size() <= MOST_NAMED);
+    byName =
+        labels != null
+            && !labels.coversAllPairs()
+            && (labels.listsPairs() || labels.size() <= MOST_NAMED);
     named = labels == null ? 0 : Math.min(labels.size(), byName ? MOST_NAMED : CHECKED);
   }
 
   public TrainingFlow.Request request() {
-    int[] names = labels == null ? new int[0]
-        : IntStream.range(0, named).mapToObj(labels::id).mapToInt(SampleDesign::name).sorted().toArray();
+    int[] names =
+        labels == null
+            ? new int[0]
+            : IntStream.range(0, named)
+                .mapToObj(labels::id)
+                .mapToInt(SampleDesign::name)
+                .sorted()
+                .toArray();
     return new TrainingFlow.Request(jobFile, names, !byName);
   }
 
@@ -52,22 +61,29 @@ public final class Trainer {
     byte[] bytes = Compression.decompress(files.read(drawn.file()));
     long held = (long) HEAP_PER_BYTE * bytes.length;
     require(held, memory);
-    TrainingSample sample = TrainingSample.read(bytes, job.model().fields().size(), drawn.sources());
+    TrainingSample sample =
+        TrainingSample.read(bytes, job.model().fields().size(), drawn.sources());
     SampleLabels known = labels == null ? null : new SampleLabels(labels, named, sample);
     double keyShare = byName ? 1 : drawn.keyShare();
-    SampledBlocks blocks = new SampledBlocks(sample, keyShare, row -> known == null || known.judgesBlocksOf(row));
+    SampledBlocks blocks =
+        new SampledBlocks(sample, keyShare, row -> known == null || known.judgesBlocksOf(row));
     require(held + HEAP_PER_PAIR * blocks.mostPairs(), memory);
 
-    ComparedPairs pairs = new ComparedPairs(sample, job.model(),
-        known != null && known.listsPairs() ? known::forEachListed : blocks::forEachPair);
-    Baseline baseline = new Baseline(job, ComparedPairs.atRandom(sample, job.model()).patterns, drawn.records());
+    ComparedPairs pairs =
+        new ComparedPairs(
+            sample,
+            job.model(),
+            known != null && known.listsPairs() ? known::forEachListed : blocks::forEachPair);
+    Baseline baseline =
+        new Baseline(job, ComparedPairs.atRandom(sample, job.model()).patterns, drawn.records());
     return new ModelFit(job, text, baseline, pairs, keyShare, known).result();
   }
 
   private static void require(long bytes, long memory) {
     if (bytes > memory) {
       throw Failure.badInput(
-          "training needs at least %d MiB of heap and may use %d; give the process more memory".formatted(bytes >> 20, memory >> 20));
+          "training needs at least %d MiB of heap and may use %d; give the process more memory"
+              .formatted(bytes >> 20, memory >> 20));
     }
   }
 }

@@ -11,8 +11,16 @@ import java.util.List;
  * @param matches how many of those pairs are labelled as matches, or estimated to be
  */
 public record Training(
-    String jobFile, long records, long pairs, long matches, double prior, double threshold, double apartBelow, boolean onePerSource,
-    List<Level> levels, List<String> warnings) {
+    String jobFile,
+    long records,
+    long pairs,
+    long matches,
+    double prior,
+    double threshold,
+    double apartBelow,
+    boolean onePerSource,
+    List<Level> levels,
+    List<String> warnings) {
   /**
    * A level of a comparison, or its {@code else}. Shares are of the pairs that have the field.
    *
@@ -21,5 +29,6 @@ public record Training(
    * @param u its share among random pairs
    * @param fixed whether it has kept the job file's weight
    */
-  public record Level(String field, String level, double m, double u, double weight, boolean fixed) {}
+  public record Level(
+      String field, String level, double m, double u, double weight, boolean fixed) {}
 }

@@ -58,26 +58,61 @@ public record TrainingFlow(Request request, JobSpec job, Snapshot snapshot) impl
       throw Failure.badInput("there are no records to train on");
     }
     double keyShare = Math.min(1, DRAWN_KEYS / records / job.blocking().size());
-    SampleDesign design = flow.decide(DECISION, SampleDesign.class,
-        () -> new SampleDesign(request.blocks() ? keyShare : 0, RANDOM_RECORDS / records, request.named()));
+    SampleDesign design =
+        flow.decide(
+            DECISION,
+            SampleDesign.class,
+            () ->
+                new SampleDesign(
+                    request.blocks() ? keyShare : 0, RANDOM_RECORDS / records, request.named()));
 
-    Stage<Long> keys = flow.submit("draw-keys", Long.class,
-        atEach(parts, n -> new DrawKeys(parts.get(n).part(), n), _ -> List.of()));
-    Stage<Integer> chosen = flow.submit("draw-blocks", Integer.class, atOne(flow, new DrawBlocks(parts.size()), keys));
+    Stage<Long> keys =
+        flow.submit(
+            "draw-keys",
+            Long.class,
+            atEach(parts, n -> new DrawKeys(parts.get(n).part(), n), _ -> List.of()));
+    Stage<Integer> chosen =
+        flow.submit("draw-blocks", Integer.class, atOne(flow, new DrawBlocks(parts.size()), keys));
     int chosenSlices = chosen.await().getFirst().summary();
-    Stage<Long> fetched = flow.submit("draw-records", Long.class,
-        atEach(parts, n -> new DrawRecords(parts.get(n).part(), n), n -> List.of(chosen.partitions(0, n, n + 1))));
+    Stage<Long> fetched =
+        flow.submit(
+            "draw-records",
+            Long.class,
+            atEach(
+                parts,
+                n -> new DrawRecords(parts.get(n).part(), n),
+                n -> List.of(chosen.partitions(0, n, n + 1))));
     Stage.Accepted<Integer> saved =
-        flow.submit("save-sample", Integer.class, atOne(flow, new SaveSample(chosenSlices), fetched)).await().getFirst();
+        flow.submit(
+                "save-sample", Integer.class, atOne(flow, new SaveSample(chosenSlices), fetched))
+            .await()
+            .getFirst();
 
-    List<String> sources = snapshot.batches().stream().map(Batch::source).filter(Objects::nonNull).distinct().sorted().toList();
+    List<String> sources =
+        snapshot.batches().stream()
+            .map(Batch::source)
+            .filter(Objects::nonNull)
+            .distinct()
+            .sorted()
+            .toList();
     double drawnShare = design.keyShare() * saved.summary() / SampleDesign.SLICES;
-    return new Commit(new Drawn(saved.files().getFirst(), records, drawnShare, sources), saved.files());
+    return new Commit(
+        new Drawn(saved.files().getFirst(), records, drawnShare, sources), saved.files());
   }
 
-  private static List<Task<Long>> atEach(List<SnapshotParts.Placed> parts, IntFunction<Work<Long>> work, IntFunction<List<Input>> inputs) {
+  private static List<Task<Long>> atEach(
+      List<SnapshotParts.Placed> parts,
+      IntFunction<Work<Long>> work,
+      IntFunction<List<Input>> inputs) {
     return IntStream.range(0, parts.size())
-        .mapToObj(n -> new Task<>(work.apply(n), inputs.apply(n), parts.get(n).worker(), 0, 1e3 * parts.get(n).part().rows()))
+        .mapToObj(
+            n ->
+                new Task<>(
+                    work.apply(n),
+                    inputs.apply(n),
+                    parts.get(n).worker(),
+                    0,
+                    1e3 * parts.get(n).part().rows()))
         .toList();
   }
 

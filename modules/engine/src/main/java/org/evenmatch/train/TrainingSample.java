@@ -29,7 +29,8 @@ record TrainingSample(
     Column ids, int[] sources, Column[] fields, long[][] keys, int[][] rules, int[] random) {
   static final int NO_SOURCE = -1;
 
-  static void write(SampleDesign design, Column ids, Column[] fields, Keys keys, int row, ByteWriter out) {
+  static void write(
+      SampleDesign design, Column ids, Column[] fields, Keys keys, int row, ByteWriter out) {
     long hash = SampleDesign.hash(ids, row);
     out.writeInt(0);
     out.writeLong(hash);
@@ -38,10 +39,13 @@ record TrainingSample(
     for (Column field : fields) {
       field.writeRow(row, out);
     }
-    SampleDesign.forEachKey(keys, row, key -> {
-      out.writeVar(keys.rules()[key]);
-      out.writeLong(keys.high()[key]);
-    });
+    SampleDesign.forEachKey(
+        keys,
+        row,
+        key -> {
+          out.writeVar(keys.rules()[key]);
+          out.writeLong(keys.high()[key]);
+        });
     ByteWriter.setInt(out.array(), 0, out.size() - Integer.BYTES);
   }
 
@@ -79,7 +83,13 @@ record TrainingSample(
     Column built = ids.build();
     int[] sources = new int[records.size()];
     Arrays.setAll(sources, row -> source(built.text(row), sourceNames));
-    return new TrainingSample(built, sources, fields.stream().map(ColumnBuilder::build).toArray(Column[]::new), keys, rules, random.toIntArray());
+    return new TrainingSample(
+        built,
+        sources,
+        fields.stream().map(ColumnBuilder::build).toArray(Column[]::new),
+        keys,
+        rules,
+        random.toIntArray());
   }
 
   private static int source(String id, List<String> sortedNames) {

@@ -39,10 +39,17 @@ final class WeightRegression {
   private int unknowns = 1;
 
   /** {@code matches} has the share of matches among the pairs of each pattern. */
-  WeightRegression(List<LevelPattern> patterns, double[] matches, Weights centre, BiPredicate<Integer, Integer> fixed) {
+  WeightRegression(
+      List<LevelPattern> patterns,
+      double[] matches,
+      Weights centre,
+      BiPredicate<Integer, Integer> fixed) {
     this.patterns = patterns;
     this.matches = matches;
-    this.centre = new Weights(centre.prior(), Arrays.stream(centre.levels()).map(double[]::clone).toArray(double[][]::new));
+    this.centre =
+        new Weights(
+            centre.prior(),
+            Arrays.stream(centre.levels()).map(double[]::clone).toArray(double[][]::new));
     unknownOf = new int[centre.levels().length][];
     for (int c = 0; c < unknownOf.length; c++) {
       unknownOf[c] = new int[centre.levels()[c].length];
@@ -79,7 +86,8 @@ final class WeightRegression {
   }
 
   private int[] terms(int[] levels) {
-    IntStream own = IntStream.range(0, levels.length).map(c -> levels[c] < 0 ? -1 : unknownOf[c][levels[c]]);
+    IntStream own =
+        IntStream.range(0, levels.length).map(c -> levels[c] < 0 ? -1 : unknownOf[c][levels[c]]);
     return IntStream.concat(IntStream.of(0), own.filter(unknown -> unknown > 0)).toArray();
   }
 
@@ -126,7 +134,9 @@ final class WeightRegression {
         }
       }
     }
-    return new LUDecomposition(new Array2DRowRealMatrix(hessian, false)).getSolver().solve(new ArrayRealVector(gradient, false));
+    return new LUDecomposition(new Array2DRowRealMatrix(hessian, false))
+        .getSolver()
+        .solve(new ArrayRealVector(gradient, false));
   }
 
   private double loss(double[] shifts) {

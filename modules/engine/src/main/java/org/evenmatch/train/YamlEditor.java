@@ -68,7 +68,9 @@ final class YamlEditor {
     /** The value on one line, without anchors and aliases. */
     String inline() {
       if (event instanceof ScalarEvent scalar) {
-        return scalar.isPlain() && PLAIN.matcher(text()).matches() ? text() : Json.pretty(text()).strip();
+        return scalar.isPlain() && PLAIN.matcher(text()).matches()
+            ? text()
+            : Json.pretty(text()).strip();
       }
       if (event instanceof AliasEvent) {
         return children.getFirst().inline();
@@ -76,7 +78,8 @@ final class YamlEditor {
       boolean mapping = event instanceof MappingStartEvent;
       StringBuilder line = new StringBuilder();
       for (int i = 0; i < children.size(); i++) {
-        line.append(i == 0 ? "" : mapping && i % 2 == 1 ? ": " : ", ").append(children.get(i).inline());
+        line.append(i == 0 ? "" : mapping && i % 2 == 1 ? ": " : ", ")
+            .append(children.get(i).inline());
         if (line.length() > MOST_CHARACTERS) {
           throw Failure.badInput("the job file is too long once its aliases are written out");
         }
@@ -138,7 +141,10 @@ final class YamlEditor {
       for (; !(next instanceof CollectionEndEvent); next = events.next()) {
         children.add(read(next, events));
       }
-      end = collection.isFlow() ? next.getEndMark().orElseThrow().getIndex() : children.getLast().end();
+      end =
+          collection.isFlow()
+              ? next.getEndMark().orElseThrow().getIndex()
+              : children.getLast().end();
     }
     Item item = new Item(event, start, end, children);
     anchor.ifPresent(name -> anchors.put(name, item));
@@ -172,7 +178,12 @@ final class YamlEditor {
   String edited() {
     StringBuilder out = new StringBuilder();
     int done = 0;
-    for (Edit edit : edits.stream().sorted(Comparator.comparingInt(Edit::start).thenComparing(edit -> !edit.text().startsWith(" "))).toList()) {
+    for (Edit edit :
+        edits.stream()
+            .sorted(
+                Comparator.comparingInt(Edit::start)
+                    .thenComparing(edit -> !edit.text().startsWith(" ")))
+            .toList()) {
       out.append(new String(text, done, edit.start() - done)).append(edit.text());
       done = edit.end();
     }

@@ -1,11 +1,12 @@
 package org.evenmatch.train;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.List;
 import org.evenmatch.job.EntityRules;
 import org.evenmatch.job.JobFile;
 import org.evenmatch.job.JobSpec;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class JobTextTest {
   private static final String HEAD = "dataset: d # 🙂\nblocking: [[a]]\n";
@@ -13,7 +14,9 @@ class JobTextTest {
 
   @Test
   void keepsCommentsOrderAndLineEnds() {
-    String before = HEAD + """
+    String before =
+        HEAD
+            + """
         threshold: 3 # by hand
         compare:
           # Names
@@ -23,7 +26,9 @@ class JobTextTest {
                 exact: true # as typed
           - {field: b, levels: [{levenshtein: 1, weight: 0}]}
         """;
-    String after = HEAD + """
+    String after =
+        HEAD
+            + """
         threshold: 1 # by hand
         compare:
           # Names
@@ -45,13 +50,25 @@ class JobTextTest {
   @Test
   void everyLayoutGetsTheSameNumbers() {
     String levels = "levels: [{exact: true, weight: 1}]";
-    List<String> comparisons = List.of(
-        "compare:\n- &one {field: a, " + levels + "}\n- *one\n",
-        "compare:\n- &one\n  field: a\n  else: 7\n  " + levels + "\n- <<: *one\n  field: b\n",
-        "compare:\n- {field: a, levels: &l [{exact: true, weight: &w 1}], else: *w}\n- field: b\n  levels: *l\n",
-        "compare: [{field: a, " + levels + ",},\n  {\"field\": \"b, c\", " + levels + " # end\n  }]\n");
+    List<String> comparisons =
+        List.of(
+            "compare:\n- &one {field: a, " + levels + "}\n- *one\n",
+            "compare:\n- &one\n  field: a\n  else: 7\n  " + levels + "\n- <<: *one\n  field: b\n",
+            "compare:\n- {field: a, levels: &l [{exact: true, weight: &w 1}], else: *w}\n- field: b\n  levels: *l\n",
+            "compare: [{field: a, "
+                + levels
+                + ",},\n  {\"field\": \"b, c\", "
+                + levels
+                + " # end\n  }]\n");
     for (String compare : comparisons) {
-      for (String entities : List.of("", "...\n", "entities:\n", "entities: {}\n", "entities:\n  apart_below: -1\n", "entities: {one_per_source: false}")) {
+      for (String entities :
+          List.of(
+              "",
+              "...\n",
+              "entities:\n",
+              "entities: {}\n",
+              "entities:\n  apart_below: -1\n",
+              "entities: {one_per_source: false}")) {
         JobSpec job = JobFile.parse(trained(HEAD + compare + entities));
         assertThat(job.model().comparisons())
             .map(c -> List.of(c.levels().getFirst().weight(), c.otherwise()))
@@ -65,6 +82,7 @@ class JobTextTest {
 
   private static String trained(String jobFile) {
     JobText text = new JobText(jobFile, JobFile.parse(jobFile).model());
-    return JobText.withRules(text.withWeights(-10, new double[][] {{2.25, -3}, {40, -5}}), 1, RULES);
+    return JobText.withRules(
+        text.withWeights(-10, new double[][] {{2.25, -3}, {40, -5}}), 1, RULES);
   }
 }

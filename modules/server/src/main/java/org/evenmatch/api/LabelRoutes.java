@@ -59,7 +59,9 @@ final class LabelRoutes {
   }
 
   private Training train(ApiRequest request, String jobFile, @Nullable Labels labels) {
-    return services.jobs().train(request.idempotencyKey(), jobFile, labels, memory(), LONGEST_TRAINING)
+    return services
+        .jobs()
+        .train(request.idempotencyKey(), jobFile, labels, memory(), LONGEST_TRAINING)
         .orElseThrow(() -> HttpFailure.conflict("the training has not ended after a day"));
   }
 

@@ -111,32 +111,57 @@ public final class Jobs {
    */
   public Optional<Preview> preview(
       String key, String yaml, boolean withMatrix, Duration wait, Runnable beforeReading) {
-    return collect(PREVIEW, key, yaml, yaml.getBytes(StandardCharsets.UTF_8), wait, run -> {
-      PreviewFlow.Result result = Wire.decode(CommittedJobs.result(run), PreviewFlow.Result.class);
-      beforeReading.run();
-      return Preview.of(
-          result.findings(),
-          withMatrix ? PreviewFlow.Matrix.read(files, result.matrix()) : null,
-          JobFile.parse(yaml),
-          FileWork.Runner.here(files),
-          cluster.metadata().query(new PinnedSnapshot(run.pin())));
-    });
+    return collect(
+        PREVIEW,
+        key,
+        yaml,
+        yaml.getBytes(StandardCharsets.UTF_8),
+        wait,
+        run -> {
+          PreviewFlow.Result result =
+              Wire.decode(CommittedJobs.result(run), PreviewFlow.Result.class);
+          beforeReading.run();
+          return Preview.of(
+              result.findings(),
+              withMatrix ? PreviewFlow.Matrix.read(files, result.matrix()) : null,
+              JobFile.parse(yaml),
+              FileWork.Runner.here(files),
+              cluster.metadata().query(new PinnedSnapshot(run.pin())));
+        });
   }
 
   /** Has the cluster draw a sample, and fits the job to it here, in so many bytes of heap. */
-  public Optional<Training> train(String key, String yaml, @Nullable Labels labels, long memory, Duration wait) {
+  public Optional<Training> train(
+      String key, String yaml, @Nullable Labels labels, long memory, Duration wait) {
     Trainer trainer = new Trainer(yaml, labels);
-    return collect(TRAINING, key, yaml, Wire.encode(trainer.request()), wait,
-        run -> trainer.fit(files, Wire.decode(CommittedJobs.result(run), TrainingFlow.Drawn.class), memory));
+    return collect(
+        TRAINING,
+        key,
+        yaml,
+        Wire.encode(trainer.request()),
+        wait,
+        run ->
+            trainer.fit(
+                files, Wire.decode(CommittedJobs.result(run), TrainingFlow.Drawn.class), memory));
   }
 
   /** Starts a run, reads its result and drops it. Empty if the run outlasts the wait. */
-  private <T> Optional<T> collect(String kind, String key, String yaml, byte[] input, Duration wait, Function<RunInfo, T> reader) {
+  private <T> Optional<T> collect(
+      String kind,
+      String key,
+      String yaml,
+      byte[] input,
+      Duration wait,
+      Function<RunInfo, T> reader) {
     for (int tried = 1; ; tried++) {
       // Its own space of keys, or it would take a job of the same key for itself, and drop it.
       String own = kind + " " + key;
       // The run is dropped with its answer, so a repeat must run it again.
-      String id = start(own, input, () -> FindRun.Answer.of(runs.start(own, kind, check(yaml).dataset(), input)));
+      String id =
+          start(
+              own,
+              input,
+              () -> FindRun.Answer.of(runs.start(own, kind, check(yaml).dataset(), input)));
       try {
         return readAndDrop(runs.await(id, wait), reader);
       } catch (Failure failure) {

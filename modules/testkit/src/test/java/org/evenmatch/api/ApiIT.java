@@ -57,6 +57,8 @@ class ApiIT {
       compare:
         - {field: year, levels: [{exact: true, weight: 2.5}], else: -4}
       """;
+  private static final Map<String, List<String>> PARTS =
+      Map.of("bundles", List.of(BOOKS), "trainings", List.of(JOB, "id_l,id_r\nc,d\n"));
   private static final String CATALOGUE_PATHS =
       ".*/(merged|revert|trim|publi|find|match|changes|entity).*";
   private static final List<String> PAIRS =
@@ -416,11 +418,11 @@ class ApiIT {
       String apart = "{\"action\": \"apart\", \"ids\": [\"s:a\", \"s:c\"]}";
       return call.sending("application/json", apart.getBytes(StandardCharsets.UTF_8));
     }
-    if (path.endsWith("/bundles")) {
+    List<String> files = PARTS.get(path.substring(path.lastIndexOf('/') + 1));
+    if (files != null) {
       String part = "--b\r\nContent-Disposition: form-data; name=s; filename=a.csv\r\n\r\n";
-      return call.sending(
-          "multipart/form-data; boundary=b",
-          (part + BOOKS + "\r\n--b--\r\n").getBytes(StandardCharsets.UTF_8));
+      String all = part + String.join("\r\n" + part, files) + "\r\n--b--\r\n";
+      return call.sending("multipart/form-data; boundary=b", all.getBytes(StandardCharsets.UTF_8));
     }
     String body = operation.body().at("/requestBody/$ref").asString("");
     if (body.endsWith("JobFile")) {

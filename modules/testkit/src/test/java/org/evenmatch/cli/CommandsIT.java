@@ -37,6 +37,48 @@ class CommandsIT {
   }
 
   @Test
+  void trainGivesTheSameJobOnAClusterAndOnFiles() throws IOException {
+    StringBuilder records = new StringBuilder("id,name,town,born\n");
+    StringBuilder entities = new StringBuilder("id,entity_id\n");
+    for (int id = 0; id < 900; id++) {
+      int person = id % 600;
+      records.append("%d,n%d,t%d,%d\n".formatted(id, person % 401, person % 37, person % 211));
+      entities.append("%d,e%d\n".formatted(id, person));
+    }
+    String people = file("people.csv", records.toString());
+    String labels = "--labels=" + file("truth.csv", entities.toString());
+    String job =
+        file(
+            "untrained.yaml",
+            """
+        dataset: people # für alle
+        blocking: [[town]]
+        compare:
+          - {field: name, levels: [{exact: true, weight: 0}]}
+          - {field: born, levels: [{exact: true, weight: 0}]}
+        """);
+    assertThat(cluster.run("train", job).exit()).isEqualTo(2);
+    cluster.run("load", "people", people, "--source", "people").ok();
+
+    TestCluster.Result trained = cluster.run("train", job);
+    assertThat(trained.err()).contains("300 are estimated to be matches", "OF RANDOM PAIRS");
+    assertThat(trained.ok())
+        .contains("# für alle")
+        .isEqualTo(cluster.run("train", job, people).ok());
+    assertThat(cluster.run("train", job, labels).ok())
+        .isEqualTo(cluster.run("train", job, people, labels).ok());
+    assertThat(cluster.run("jobs", "--all").ok()).doesNotContain("training");
+    String run = cluster.run("run", file("trained.yaml", trained.ok())).ok().strip();
+    assertThat(
+            cluster
+                .run("evaluate", run, "truth.csv", "--json")
+                .json()
+                .at("/entities/f1")
+                .asDouble())
+        .isOne();
+  }
+
+  @Test
   void aBundleKeepsEverySourcesName() throws IOException {
     List<String> names =
         List.of("The \"Annex\"", "a\\b", "=?UTF-8?Q?x?=", "100%22", "a+b; c", "e*'", "g", "h");

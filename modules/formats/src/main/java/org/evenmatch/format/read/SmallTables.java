@@ -40,7 +40,8 @@ public final class SmallTables {
     }
   }
 
-  public static void read(String name, InputStream in, ObjLongConsumer<List<String>> rows) throws IOException {
+  public static void read(String name, InputStream in, ObjLongConsumer<List<String>> rows)
+      throws IOException {
     if (Format.find(name).filter(TYPED::contains).isEmpty()) {
       readCsv(name, in, rows);
       return;
