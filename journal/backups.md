@@ -1,0 +1,58 @@
+# Backups of a running cluster
+
+## The problem
+
+A backup meant stopping all nodes and copying all their folders. Folders that were copied while the cluster ran gave a cluster that lacked files.
+The cold backup also stored every file three times, copied everything each night, and needed as many nodes to come back.
+
+## Who carries the bytes
+
+| option | for | against |
+| --- | --- | --- |
+| Each node writes to the target | The speed grows with the cluster | A request names a path or a host to a node, which needs a list of allowed places on every node. Every node needs the mount or the keys. "A folder" would not be the user's folder. |
+| The caller fetches from the holders and writes | No node ever opens a path or a host for a caller. The keys stay on one machine. | One machine's network limits the speed. |
+
+We took the second, and did not build the first. By arithmetic, 10 Gbit/s moves a terabyte in a quarter of an hour, and only the first backup is that large.
+
+## What a backup is
+
+It is the whole replicated state, encoded as for a snapshot, and every live file of a closed owner. There is no list of features, so a later feature is covered if it survives a restart.
+The file table already knows what lives, or the garbage collector would be wrong. A restore builds the record of tables anew, so a new table does not compile until someone has said whose it is.
+
+One log entry encodes the state and refers to all those files. We thought of pausing the garbage collector instead, but garbage is not healed, and a job's working files would pile up.
+The hold lapses by the readers' ticks, so no clock decides. A new hold leaves out files that only other holds keep. Otherwise overlapping backups would hand dropped files on for ever.
+
+The backup stores the state as it was, with its unfinished loads and jobs. The restoring release ends those. So the backing-up node never holds a second decoded state, and a fault in that step can be mended later for old backups.
+
+## No lock at the target
+
+A lock in a bucket needs a lease, and a lease needs clocks. But a file's life is one interval. A writer lists the place before it takes its moment, and deletes only files of that listing which its kept manifests lack.
+No later moment can need such a file. A writer with an earlier moment may lose files, but it then finds the later manifest, which serves its caller too. No conditional write is needed either.
+
+We wanted a restored cluster to go on at its original's place, to save one full copy. But a drill is a restored cluster too, and its backup would become the latest and push out the real ones. So each cluster needs its own place.
+
+A later backup reads every earlier file in a folder again, because a flipped bit changes neither size nor time. In a bucket that would download everything each night, so there the ETag decides, unless the user gives `--verify`.
+
+## Restoring
+
+Files name other files, so restored files must keep their names. That breaks the store's rule that garbage stays garbage, in two ways:
+
+- A file of an unknown owner is never garbage, so a failed restore would leak its files. The restore's first entry therefore closes all the backup's owners, and skips the cluster's own ids past them. No garbage is deleted until the restore ends.
+- A node may learn that a name is garbage, pause, and delete the name after a repeated restore has written it. The audit now deletes only names that were not placed since it began.
+
+Files are logged as they arrive, so they are healed during a long restore, and a repeat skips them. One entry then swaps the tables.
+
+A cluster that has run a job is refused, even after everything was dropped. Nodes cache results by job id, and its `job-1` would meet the backup's `job-1`.
+
+Publication numbers used to skip only if the catalogue named another cluster. A data set that was first published after the backup has no catalogue, and counted from 1 again.
+The state now remembers that it went back. The price is that every new data set of such a cluster starts at a number from the clock.
+
+Credentials of sources are left out by default. The backup cannot know which were revoked later, so the caller has to say that they should return.
+
+## What failed
+
+To swap in the cluster's copies, I made two fields of the file table non-final. Jackson then took them for properties, and overwrote them with empty ones after the constructor had filled them.
+Every decoded state lost its files' locations, and the first restore "succeeded" with no file. The tests that pass each command through a snapshot found it. The fields are final again, and the restore builds a new table.
+
+## Measurements
+
