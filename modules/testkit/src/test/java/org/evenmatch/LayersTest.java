@@ -39,6 +39,7 @@ class LayersTest {
           "security",
           "rpc",
           "membership",
+          "durability",
           "consensus",
           "store",
           "exchange",

@@ -1,10 +1,7 @@
 package org.evenmatch.catalogue;
 
-import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.stream.Stream;
-import org.evenmatch.files.FileRange;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSource;
 import org.evenmatch.job.JobSpec;
@@ -18,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Where a published job's key hashes are, and how they were made.
  *
- * @param analysis the job's {@link StoredAnalysis}, of whose files only the hashes are kept
+ * @param analysis the job's {@link StoredAnalysis}, which is kept without the files that it lists
  * @param complete whether every live row of a hashed segment has hashes. A job that found no change
  *     keeps its parent's, although an undo may have revived equal rows that those lack.
  */
@@ -34,15 +31,6 @@ public record PublishedKeys(
             job.spec().keyHash(),
             job.manifest().revisions(),
             !Objects.equals(job.result().origin().changedRecords(), 0L));
-  }
-
-  /** The files that a publication must keep. */
-  public List<FileRef> files(FileSource files) {
-    Stream<FileRef> hashes =
-        StoredAnalysis.read(files, analysis).stream()
-            .flatMap(stored -> stored.hashes().values().stream())
-            .map(FileRange::file);
-    return Stream.concat(Stream.of(analysis), hashes).distinct().toList();
   }
 
   /** Empty if this release would give the job's records other keys. */

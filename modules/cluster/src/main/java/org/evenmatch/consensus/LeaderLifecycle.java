@@ -9,9 +9,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.consensus.Voters.Voter;
+import org.evenmatch.durability.MemberExpiry;
 import org.evenmatch.membership.Address;
+import org.evenmatch.membership.Cluster;
 import org.evenmatch.membership.DataFolder;
 import org.evenmatch.membership.HeartbeatRequest;
 import org.evenmatch.membership.HeartbeatSender;
@@ -21,6 +24,7 @@ import org.evenmatch.membership.Leadership;
 import org.evenmatch.membership.MembershipTracker;
 import org.evenmatch.membership.Threads;
 import org.evenmatch.metadata.Query;
+import org.evenmatch.rpc.Operation;
 import org.evenmatch.rpc.Rpc;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -32,6 +36,9 @@ final class LeaderLifecycle implements AutoCloseable {
 
   /** Most nodes never vote, and each wake-up costs an idle node time. */
   static final Duration NON_VOTER_CHECK = Duration.ofSeconds(1);
+
+  static final Operation<Rpc.Nothing, Cluster.Votes> VOTES =
+      new Operation<>("leader.votes", Rpc.Nothing.class, Cluster.Votes.class);
 
   private static final Duration CHECK = Duration.ofMillis(100);
   private static final Duration KEEP_VOTERS = Duration.ofMillis(250);
@@ -89,11 +96,19 @@ final class LeaderLifecycle implements AutoCloseable {
                 .filter(replica -> replica.voting() && replica.name().equals(log))
                 .map(RaftReplica::term)
                 .orElse(0L));
+    rpc.serve(VOTES, _ -> votes(activeTerm().replica()));
     rpc.serve(LeadershipTransfer.REACH, LeadershipTransfer.Sample::reached);
   }
 
   boolean leading() {
     return activeTerm != null;
+  }
+
+  private Cluster.Votes votes(RaftReplica replica) {
+    Stream<String> followers = new Followers(replica).caughtUp().stream().map(Voter::name);
+    return new Cluster.Votes(
+        replica.voters().current().size(),
+        Stream.concat(Stream.of(heartbeatSender.self().member().name()), followers).toList());
   }
 
   private ActiveTerm activeTerm() {
@@ -173,6 +188,10 @@ final class LeaderLifecycle implements AutoCloseable {
         "checkpoints",
         KEEP_VOTERS,
         () -> checkpoints.saveIfDue(session, ref.generation(), membership.view().peers()));
+    session.repeat(
+        "expiry",
+        MemberExpiry.GAP,
+        new MemberExpiry(session, membership, address -> link.announce(address, () -> {}))::step);
     duties.forEach((name, duty) -> start(next, name, duty));
   }
 

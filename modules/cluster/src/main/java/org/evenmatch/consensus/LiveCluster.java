@@ -24,6 +24,7 @@ import org.evenmatch.membership.Threads;
 import org.evenmatch.metadata.Member;
 import org.evenmatch.metadata.Metadata;
 import org.evenmatch.rpc.Operation;
+import org.evenmatch.rpc.Rpc;
 import org.evenmatch.rpc.TlsRpc;
 import org.evenmatch.security.Credentials;
 
@@ -206,6 +207,11 @@ public final class LiveCluster implements Cluster, AutoCloseable {
     return peers().stream()
         .filter(peer -> peer.member().address().equals(address))
         .max(Comparator.comparing(Peer::up));
+  }
+
+  @Override
+  public Votes votes() {
+    return callPatiently(LeaderLifecycle.VOTES, new Rpc.Nothing());
   }
 
   @Override

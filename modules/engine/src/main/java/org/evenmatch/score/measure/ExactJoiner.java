@@ -1,5 +1,6 @@
 package org.evenmatch.score.measure;
 
+import org.evenmatch.score.lanes.Lines;
 import org.jspecify.annotations.Nullable;
 
 /** Equality. A value's line is that of the equal right value, so a join keeps none. */
@@ -31,29 +32,34 @@ final class ExactJoiner implements Joiner<FieldLists> {
 
   private static final class Lookup implements ValueLines {
     private final FieldLists right;
-    private final Translation equals;
+
+    /** For each left value, the equal right one or -1. */
+    private final int[] equals;
+
     private final long[] line;
-    private int valueInLine = -1;
 
     @SuppressWarnings("ReferenceEquality")
     Lookup(FieldLists left, FieldLists right) {
       this.right = right;
-      equals =
-          new Translation(left.values.size()) {
-            @Override
-            int find(int value) {
-              if (left != right) {
-                return right.values.find(left.values, value);
-              }
-              return left.rowCount(value) > 1 ? value : -1;
-            }
-          };
+      equals = new int[left.values.size()];
+      for (int value = 0; value < equals.length; value++) {
+        if (left == right) {
+          equals[value] = left.rowCount(value) > 1 ? value : -1;
+        } else {
+          equals[value] = right.values.find(left.values, value);
+        }
+      }
       line = right.newLine();
     }
 
     @Override
+    public boolean mayHit(int value) {
+      return equals[value] >= 0;
+    }
+
+    @Override
     public long @Nullable [] of(int value) {
-      int equal = equals.of(value);
+      int equal = equals[value];
       if (equal < 0) {
         return null;
       }
@@ -61,11 +67,8 @@ final class ExactJoiner implements Joiner<FieldLists> {
       if (whole != null) {
         return whole;
       }
-      if (valueInLine >= 0) {
-        right.rowsOfValue.clear(valueInLine, line);
-      }
-      right.rowsOfValue.set(equal, line);
-      valueInLine = equal;
+      Lines.clear(line);
+      right.addRows(equal, line);
       return line;
     }
   }
