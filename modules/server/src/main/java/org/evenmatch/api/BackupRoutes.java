@@ -19,7 +19,7 @@ final class BackupRoutes {
   private final Restores restores;
 
   BackupRoutes(Api.Services services) {
-    backups = new Backups(services.cluster(), services.store());
+    backups = new Backups(services.cluster(), services.store(), () -> services.stages().isIdle());
     restores = new Restores(services.cluster(), services.store());
   }
 

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
@@ -17,6 +18,7 @@ import org.evenmatch.files.FileRef;
 import org.evenmatch.membership.Cluster;
 import org.evenmatch.membership.Hello;
 import org.evenmatch.membership.Ids;
+import org.evenmatch.membership.Threads;
 import org.evenmatch.metadata.BackupHolds;
 import org.evenmatch.store.FileStore;
 
@@ -45,8 +47,11 @@ public final class Backups {
 
   private final Cluster cluster;
   private final FileStore store;
+  private final BackupPace pace;
 
-  public Backups(Cluster cluster, FileStore store) {
+  /** Sends files at full speed only while the node is {@code idle}. */
+  public Backups(Cluster cluster, FileStore store, BooleanSupplier idle) {
+    pace = new BackupPace(cluster.self().member().threads(), idle, System.nanoTime());
     this.cluster = cluster;
     this.store = store;
   }
@@ -79,7 +84,9 @@ public final class Backups {
   /** Streams a file. Each of its blocks has passed the store's checksum. */
   public void copy(FileRef file, OutputStream out) throws IOException {
     for (int at = 0; at < file.size(); at += READ_BYTES) {
-      out.write(store.read(file, at, Math.min(READ_BYTES, file.size() - at)));
+      int length = Math.min(READ_BYTES, file.size() - at);
+      Threads.sleep(pace.delay(length, System.nanoTime()));
+      out.write(store.read(file, at, length));
     }
   }
 
