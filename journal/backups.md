@@ -56,3 +56,22 @@ Every decoded state lost its files' locations, and the first restore "succeeded"
 
 ## Measurements
 
+All figures are from `benchmarks/backup.py --night "--marc --scale 0.0005"` on a busy machine. The five nodes and the command shared four cores and one disk. Each backup beside a job copied everything, which is the worst case.
+
+| | at full speed | paced |
+| --- | --- | --- |
+| Job alone, s | 14.2, 11.9, 10.0, 9.8, 10.4 | 13.2, 10.3, 10.1, 9.7 |
+| Job beside a first backup, s | 13.9, 14.5, 12.5, 12.1, 15.1 | 13.3, 11.8, 10.9, 9.9 |
+| Ratio of the medians | 1.34 | 1.11 |
+| That backup, s | 8.0 to 10.8 | 12.1 to 16.0 |
+| First backup of an idle cluster | 328 MB in 4.0 s | 356 MB in 3.7 s |
+| Second backup, after 0.1% changed, with its job and publication | 1.3 MB, or 0.41% | 1.4 MB, or 0.38% |
+| Restore into five nodes that had just started | 18.1 s | 16.5 s |
+
+Other changes to the engine lie between the two columns, so compare only the ratios.
+
+I had guessed that copying is too cheap to matter. But the command alone took 3.6 processor seconds for 266 MB, and 1.7 when it only checked them, beside a job of about 40.
+So a node that has a job now sends at most 2 MiB a second for each thread. Healing instead rests for a multiple of its time, but that rule would also multiply the waits for a slow bucket.
+The restore's figure includes the warm-up of its new nodes, and was not profiled.
+
+One run of the fault harness with `--backups` made six backups and killed eight, under pauses and damaged files. The restored backup had the nine jobs that were due.

@@ -33,6 +33,8 @@ class OperationsIT {
         { %1$s } || echo $? > second-night.exit
         %2$s%3$s%5$s
         evenmatch entities "$(evenmatch jobs | awk 'NR == 2 { print $1 }')" --out restored.csv
+        evenmatch load later sample/library1.mrc --source library1
+        evenmatch publish "$(evenmatch preset marc21 --dataset later | evenmatch run -)" > first-number.txt
         sed 's#credentials/client#../leaked/client#' cluster/cluster.yaml > cluster/leaked.yaml
         evenmatch jobs --cluster cluster/leaked.yaml --patience 1 2> leaked.txt || true
         """
@@ -54,6 +56,8 @@ class OperationsIT {
     assertThat(output).containsOnlyOnce("Dropped").contains("Dropped job-1.");
     assertThat(Files.readAllLines(temp.resolve("restored.csv")))
         .containsExactlyInAnyOrderElementsOf(first);
+    // A publication 1 of that data set may have been lost with the restore.
+    assertThat(Files.readString(temp.resolve("first-number.txt"))).matches("[0-9]{12,}\n");
     assertThat(Files.readString(temp.resolve("leaked.txt"))).contains("Received fatal alert");
   }
 }
