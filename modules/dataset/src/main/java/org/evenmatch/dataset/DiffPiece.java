@@ -13,7 +13,7 @@ import org.evenmatch.files.FileSource;
 import org.jspecify.annotations.Nullable;
 
 /** A stored segment with its live rows in two snapshots, of which one may lack it. */
-record DiffPiece(SnapshotPart.@Nullable Piece before, SnapshotPart.@Nullable Piece after) {
+public record DiffPiece(SnapshotPart.@Nullable Piece before, SnapshotPart.@Nullable Piece after) {
   /** Pairs the pieces that are stored in the same place, whatever batches list them. */
   static List<DiffPiece> pair(List<SnapshotPart.Piece> before, List<SnapshotPart.Piece> after) {
     Map<Part, Deque<SnapshotPart.Piece>> unpaired = new LinkedHashMap<>();
@@ -29,7 +29,8 @@ record DiffPiece(SnapshotPart.@Nullable Piece before, SnapshotPart.@Nullable Pie
     return pieces;
   }
 
-  static FileSource open(FileSource files, List<DiffPiece> pieces) {
+  /** A source for the pieces' segments and dead rows. */
+  public static FileSource open(FileSource files, List<DiffPiece> pieces) {
     return new SharedFiles(
         files,
         pieces.stream()
@@ -43,7 +44,7 @@ record DiffPiece(SnapshotPart.@Nullable Piece before, SnapshotPart.@Nullable Pie
                             .map(DeadRows::file))));
   }
 
-  Segment segment() {
+  public Segment segment() {
     return Objects.requireNonNull(after != null ? after : before).segment();
   }
 
@@ -53,7 +54,7 @@ record DiffPiece(SnapshotPart.@Nullable Piece before, SnapshotPart.@Nullable Pie
   }
 
   /** At least so many rows are live on one side only. Mostly it is just so many. */
-  int leastOneSided() {
+  public int leastOneSided() {
     return Math.abs(rows(before) - rows(after));
   }
 
@@ -62,8 +63,11 @@ record DiffPiece(SnapshotPart.@Nullable Piece before, SnapshotPart.@Nullable Pie
     return Math.min(live, 2 * segment().rows() - live);
   }
 
-  BitSet liveBefore(FileSource files) {
-    return live(before, files);
+  /** The rows that are live on one side only. */
+  public BitSet oneSided(FileSource files) {
+    BitSet rows = live(before, files);
+    rows.xor(liveAfter(files));
+    return rows;
   }
 
   BitSet liveAfter(FileSource files) {

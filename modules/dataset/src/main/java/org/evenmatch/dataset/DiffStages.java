@@ -3,11 +3,14 @@ package org.evenmatch.dataset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 import org.evenmatch.base.Packed;
 import org.evenmatch.task.FlowContext;
 import org.evenmatch.task.Input;
 import org.evenmatch.task.Stage;
 import org.evenmatch.task.Task;
+import org.evenmatch.task.Work;
+import org.jspecify.annotations.Nullable;
 
 /** Submits the stages of a {@link SnapshotDiff}: hash, join and store. */
 final class DiffStages {
@@ -84,16 +87,30 @@ final class DiffStages {
   }
 
   private long sampledChanges() {
-    Joined sample = join("sample-", true);
+    Joined sample = join("sample-", true, null);
     sample.release(flow);
     return sample.counts().changed();
   }
 
-  Joined join() {
-    return join("", false);
+  Joined join(@Nullable Function<HashVersions, Work<Long>> excerpting) {
+    return join("", false, excerpting);
   }
 
-  private Joined join(String prefix, boolean sample) {
+  /** Those of a join that was excerpting. */
+  List<Excerpts> excerpts(Joined joined) {
+    List<Excerpts> all = new ArrayList<>();
+    for (Stage.Accepted<Long> task : joined.hashes().await()) {
+      List<Segment> segments =
+          shares.get(all.size()).items().stream().map(DiffPiece::segment).toList();
+      all.add(
+          new Excerpts(
+              joined.hashes(), all.size(), task.worker(), joiners.partitions() + 1, segments));
+    }
+    return all;
+  }
+
+  private Joined join(
+      String prefix, boolean sample, @Nullable Function<HashVersions, Work<Long>> excerpting) {
     List<Task<Long>> hashing = new ArrayList<>();
     for (FileShares.Share<DiffPiece> share : shares) {
       List<DiffPiece> pieces = share.items();
@@ -101,7 +118,12 @@ final class DiffStages {
           new HashVersions(hashing.size(), pieces, fields, joiners.partitions(), sample);
       long nanos = nanos(pieces) / (sample ? SAMPLE_WORTH : 1);
       hashing.add(
-          new Task<>(work, List.of(), share.worker(), 0, (double) nanos)
+          new Task<>(
+                  excerpting == null ? work : excerpting.apply(work),
+                  List.of(),
+                  share.worker(),
+                  0,
+                  (double) nanos)
               .withLocalBytes(pieces.stream().mapToLong(p -> p.segment().part().size()).sum()));
     }
     Stage<Long> hashes = flow.submit(prefix + "hash", Long.class, hashing);

@@ -6,6 +6,7 @@ import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import org.evenmatch.base.ByteReader;
 import org.evenmatch.base.ByteWriter;
@@ -14,6 +15,7 @@ import org.evenmatch.record.Column;
 import org.evenmatch.record.RecordChunk;
 import org.evenmatch.task.TaskContext;
 import org.evenmatch.task.Work;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends the digest of each row that is live on one side only to the partition of its id, and counts
@@ -21,19 +23,28 @@ import org.evenmatch.task.Work;
  *
  * <p>The partition after those keeps the rows themselves for {@link StoreVersions}, where they are
  * too few to be worth decoding their segment again. It has no place for originals, so rows that
- * were read with theirs are not kept.
+ * were read with theirs are not kept. The partitions of the {@link Excerpts} come last.
  *
  * @param sample whether to send only one record in {@link Segment#SAMPLE_RATE}
  */
-record HashVersions(
+public record HashVersions(
     int task, List<DiffPiece> pieces, DiffFields fields, int partitions, boolean sample)
     implements Work<Long> {
   private static final int FEW_ROWS = 256;
-  private static final int FEW_IN = 8;
+  private static final int FEW_IN = 4;
 
   /** Some rows of a piece, with their numbers there. */
   record Rows(int piece, int[] numbers, RecordChunk chunk) {
-    void write(ByteWriter out) {
+    /** Writes them as one record, unless they have originals. */
+    void keep(int partition, TaskContext.PartitionWriter output, ByteWriter scratch) {
+      if (chunk.originals().heldBytes() == 0) {
+        scratch.truncate(0);
+        write(scratch);
+        output.write(partition, scratch.array(), 0, scratch.size());
+      }
+    }
+
+    private void write(ByteWriter out) {
       out.writeVar(piece);
       chunk.ids().writeTo(out);
       Arrays.stream(numbers).forEach(out::writeVar);
@@ -89,20 +100,35 @@ record HashVersions(
 
   @Override
   public Long run(TaskContext context) {
+    return run(context, null);
+  }
+
+  /** The same, and it keeps an excerpt of each segment of whose live rows few are chosen. */
+  public long run(TaskContext context, @Nullable BiFunction<Segment, BitSet, BitSet> choice) {
     FileSource files = DiffPiece.open(context.files(), pieces);
-    TaskContext.PartitionWriter output = context.output(partitions + 1);
+    TaskContext.PartitionWriter output =
+        context.output(partitions + 1 + (choice == null ? 0 : pieces.size()));
     ByteWriter entry = new ByteWriter();
     long sent = 0;
     for (int number = 0; number < pieces.size(); number++) {
       context.progress(0);
       DiffPiece piece = pieces.get(number);
       BitSet after = piece.liveAfter(files);
-      BitSet oneSided = piece.liveBefore(files);
-      oneSided.xor(after);
+      BitSet oneSided = piece.oneSided(files);
       if (oneSided.isEmpty()) {
         continue;
       }
-      Rows rows = read(number, files, oneSided);
+      BitSet chosen =
+          choice == null || after.isEmpty() ? null : choice.apply(piece.segment(), after);
+      Rows rows;
+      if (chosen != null && areFew(chosen.cardinality(), piece)) {
+        chosen.or(oneSided);
+        Rows excerpt = read(number, files, chosen);
+        excerpt.keep(partitions + 1 + number, output, entry);
+        rows = excerpt.among(oneSided);
+      } else {
+        rows = read(number, files, oneSided);
+      }
       Column ids = rows.chunk().ids();
       DiffFields.Digests digests = new DiffFields.Digests(fields, rows.chunk());
       for (int at = 0; at < ids.rows(); at++) {
@@ -116,14 +142,15 @@ record HashVersions(
         output.write(partition, entry.array(), 0, entry.size());
       }
       sent += ids.rows();
-      boolean few = ids.rows() <= Math.max(FEW_ROWS, piece.segment().rows() / FEW_IN);
-      if (!sample && few && rows.chunk().originals().heldBytes() == 0) {
-        entry.truncate(0);
-        rows.write(entry);
-        output.write(partitions, entry.array(), 0, entry.size());
+      if (!sample && areFew(ids.rows(), piece)) {
+        rows.keep(partitions, output, entry);
       }
     }
     return sent;
+  }
+
+  private static boolean areFew(int rows, DiffPiece piece) {
+    return rows <= Math.max(FEW_ROWS, piece.segment().rows() / FEW_IN);
   }
 
   private Rows read(int piece, FileSource files, BitSet wanted) {

@@ -17,7 +17,12 @@ public final class RowReader {
   /** {@code others} names a file once for each piece that the task will read from it. */
   public RowReader(TaskContext context, SnapshotPart part, Stream<FileRef> others) {
     this.context = context;
-    this.files = new SharedFiles(context.files(), Stream.concat(part.files(), others));
+    this.files = sharing(context, Stream.concat(part.files(), others));
+  }
+
+  /** A source like {@link #files} for other files, each named once for each piece of it. */
+  public static FileSource sharing(TaskContext context, Stream<FileRef> planned) {
+    return new SharedFiles(context.files(), planned);
   }
 
   /** Tells a stored segment from all others, whichever batch lists it. */

@@ -146,7 +146,7 @@ public record Segment(
   }
 
   /** The same for a set of rows. */
-  RecordChunk read(FileSource files, Predicate<String> wanted, BitSet some) {
+  public RecordChunk read(FileSource files, Predicate<String> wanted, BitSet some) {
     return some.cardinality() == rows
         ? read(files, wanted)
         : read(files, wanted, some.stream().toArray());

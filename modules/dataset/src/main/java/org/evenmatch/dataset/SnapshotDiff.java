@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.Stream;
 import org.evenmatch.base.ByteWriter;
@@ -15,6 +16,7 @@ import org.evenmatch.record.RecordChunk;
 import org.evenmatch.task.FlowContext;
 import org.evenmatch.task.PrefixedFlowContext;
 import org.evenmatch.task.Stage;
+import org.evenmatch.task.Work;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +28,14 @@ import org.jspecify.annotations.Nullable;
  * compaction need no cases of their own.
  */
 public final class SnapshotDiff {
+  /** Has the tasks that decode segments keep {@link Excerpts} of them. */
+  public interface Excerpter {
+    /**
+     * Returns what takes the place of each such task, or null for no excerpts. It may run stages.
+     */
+    @Nullable Function<HashVersions, Work<Long>> prepare(List<DiffPiece> pieces);
+  }
+
   private final FlowContext flow;
   private final Snapshot after;
   private final Set<String> weighed;
@@ -38,6 +48,7 @@ public final class SnapshotDiff {
 
   private final List<SnapshotPart.Piece> withCame = new ArrayList<>();
   private @Nullable List<SnapshotPart.Piece> unchanged;
+  private List<Excerpts> excerpts = List.of();
   private long changedRecords;
 
   private SnapshotDiff(
@@ -71,6 +82,18 @@ public final class SnapshotDiff {
       Snapshot after,
       @Nullable Set<String> fields,
       long mostRecords) {
+    return upTo(flow, name, before, after, fields, mostRecords, _ -> null);
+  }
+
+  /** The same, with {@link #excerpts}. */
+  public static Optional<SnapshotDiff> upTo(
+      FlowContext flow,
+      String name,
+      Snapshot before,
+      Snapshot after,
+      @Nullable Set<String> fields,
+      long mostRecords,
+      Excerpter excerpter) {
     FlowContext own = new PrefixedFlowContext(flow, name);
     ChangedBatches batches = ChangedBatches.of(before, after);
     List<List<SnapshotPart.Piece>> sides =
@@ -92,7 +115,7 @@ public final class SnapshotDiff {
         pieces.add(piece);
       }
     }
-    if (!pieces.isEmpty() && !diff.compare(pieces, DiffFields.of(fields), mostRecords)) {
+    if (!pieces.isEmpty() && !diff.compare(pieces, DiffFields.of(fields), mostRecords, excerpter)) {
       return Optional.empty();
     }
     requireEqual("growth", growth, diff.cameRecords() - diff.wentRecords());
@@ -162,12 +185,19 @@ public final class SnapshotDiff {
     return List.copyOf(withCame);
   }
 
-  private boolean compare(List<DiffPiece> pieces, DiffFields fields, long mostRecords) {
+  /** Their partitions stay until the run ends. */
+  public List<Excerpts> excerpts() {
+    return excerpts;
+  }
+
+  private boolean compare(
+      List<DiffPiece> pieces, DiffFields fields, long mostRecords, Excerpter excerpter) {
     DiffStages stages = new DiffStages(flow, pieces, fields);
     if (stages.sampleExceeds(mostRecords)) {
       return false;
     }
-    DiffStages.Joined joined = stages.join();
+    Function<HashVersions, Work<Long>> excerpting = excerpter.prepare(pieces);
+    DiffStages.Joined joined = stages.join(excerpting);
     changedRecords = joined.counts().changed();
     if (changedRecords > mostRecords) {
       joined.release(flow);
@@ -178,7 +208,12 @@ public final class SnapshotDiff {
     } else {
       stages.store(joined, this::add);
     }
-    joined.release(flow);
+    if (excerpting != null && changedRecords > 0) {
+      excerpts = stages.excerpts(joined);
+      flow.release(joined.join());
+    } else {
+      joined.release(flow);
+    }
     requireEqual("versions that went", joined.counts().went(), wentRecords());
     requireEqual("versions that came", joined.counts().came(), cameRecords());
     return true;

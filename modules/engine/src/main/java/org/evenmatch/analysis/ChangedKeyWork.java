@@ -1,10 +1,18 @@
 package org.evenmatch.analysis;
 
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
 import java.util.function.BiConsumer;
 import org.evenmatch.analysis.change.FilterWork;
+import org.evenmatch.analysis.change.KeyHashes;
 import org.evenmatch.analysis.change.NumberedKeys;
 import org.evenmatch.base.Packed;
-import org.evenmatch.dataset.SnapshotPart;
+import org.evenmatch.dataset.DiffPiece;
+import org.evenmatch.dataset.RowReader;
+import org.evenmatch.dataset.Segment;
+import org.evenmatch.files.FileRange;
+import org.evenmatch.files.FileSource;
 import org.evenmatch.job.JobSpec;
 import org.evenmatch.job.PreparedChunk;
 import org.evenmatch.job.Preparer;
@@ -13,11 +21,17 @@ import org.evenmatch.task.TaskContext;
 import org.evenmatch.task.Work;
 
 /**
- * Sends the keys of some changed records to the {@link FilterWork}s.
+ * Sends the keys of the rows that are live on one side of some pieces to the {@link FilterWork}s.
  *
+ * @param stored by the name of a segment, the key hashes that spare reading its rows
  * @param big its first keys are the numbered ones
  */
-public record ChangedKeyWork(SnapshotPart part, BigKeys big, NumberedKeys numbered, int slices)
+public record ChangedKeyWork(
+    List<DiffPiece> pieces,
+    Map<String, FileRange> stored,
+    BigKeys big,
+    NumberedKeys numbered,
+    int slices)
     implements Work<ChangedKeyWork.Summary> {
   /** How many keys the records have. */
   public record Summary(long keys) implements Packed {}
@@ -29,17 +43,37 @@ public record ChangedKeyWork(SnapshotPart part, BigKeys big, NumberedKeys number
     BigKeys.Index index = big.new Index();
     TaskContext.PartitionWriter output = context.output(slices);
     long[] count = {0};
-    BiConsumer<Column, PreparedChunk> send =
+    KeyHashes.RowVisitor send =
+        (_, hashes, from, to) -> {
+          FilterWork.send(hashes, from, to, numbered, slices, output);
+          count[0] += to - from;
+        };
+    BiConsumer<Column, PreparedChunk> sendMade =
         (ids, prepared) -> {
           int[] starts = prepared.keys().rowStarts();
           int[] hashes = index.hashes(prepared.keys(), ids.rows(), numbered.size());
           for (int row = 0; row < ids.rows(); row++) {
-            FilterWork.send(hashes, starts[row], starts[row + 1], numbered, slices, output);
+            send.accept(row, hashes, starts[row], starts[row + 1]);
           }
-          count[0] += hashes.length;
         };
-    part.read(
-        context, job.loadedFields(), chunk -> ChunkSlicer.prepare(context, preparer, chunk, send));
+    FileSource files = DiffPiece.open(context.files(), pieces);
+    FileSource hashFiles =
+        RowReader.sharing(context, stored.values().stream().map(FileRange::file));
+    for (DiffPiece piece : pieces) {
+      context.progress(0);
+      Segment segment = piece.segment();
+      BitSet rows = piece.oneSided(files);
+      if (!rows.isEmpty()) {
+        rows =
+            KeyHashes.read(hashFiles, stored.get(RowReader.nameOf(segment)), segment.rows())
+                .visit(rows, send);
+      }
+      if (!rows.isEmpty()) {
+        ChunkSlicer.prepare(
+            context, preparer, segment.read(files, job.loadedFields()::contains, rows), sendMade);
+      }
+    }
+
     return new Summary(count[0]);
   }
 }

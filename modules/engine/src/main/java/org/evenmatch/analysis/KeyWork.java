@@ -25,8 +25,14 @@ public record KeyWork(
    *
    * @param others the segment's other rows, unless it has only those
    * @param hashes the segment's key hashes, if any are stored
+   * @param excerpt the partition of the task's input that may have all wanted rows, or -1
    */
-  public record Unchanged(int rows, @Nullable DeadRows others, @Nullable FileRange hashes) {}
+  public record Unchanged(
+      int rows, @Nullable DeadRows others, @Nullable FileRange hashes, int excerpt) {
+    public Unchanged withExcerpt(int partition) {
+      return new Unchanged(rows, others, hashes, partition);
+    }
+  }
 
   /**
    * What was read and written.

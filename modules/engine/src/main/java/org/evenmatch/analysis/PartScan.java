@@ -9,6 +9,7 @@ import org.evenmatch.analysis.change.KeyFilter;
 import org.evenmatch.analysis.change.KeyHashes;
 import org.evenmatch.analysis.change.NumberedKeys;
 import org.evenmatch.analysis.change.SaveHashesWork;
+import org.evenmatch.dataset.Excerpts;
 import org.evenmatch.dataset.RowReader;
 import org.evenmatch.dataset.Segment;
 import org.evenmatch.dataset.SnapshotPart;
@@ -18,7 +19,9 @@ import org.evenmatch.job.Keys;
 import org.evenmatch.job.PreparedChunk;
 import org.evenmatch.job.Preparer;
 import org.evenmatch.record.Column;
+import org.evenmatch.record.RecordChunk;
 import org.evenmatch.task.TaskContext;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One run of a {@link KeyWork}. It writes the entries of all changed records, which in a full job
@@ -35,6 +38,7 @@ final class PartScan {
   private final Preparer preparer;
   private final BigKeys.Index big;
   private final RowReader reader;
+  private final TaskContext.@Nullable Partitions excerpts;
   private final TaskContext.PartitionWriter output;
   private final EntryWriter writer;
   private final RecordStatistics.Counter statistics;
@@ -57,6 +61,8 @@ final class PartScan {
                 .map(KeyWork.Unchanged::hashes)
                 .filter(Objects::nonNull)
                 .map(FileRange::file));
+    excerpts =
+        work.unchanged().stream().anyMatch(rows -> rows.excerpt() >= 0) ? context.input(0) : null;
     output = context.output(layout.partitions());
     writer =
         new EntryWriter(job, layout, EntryCode.tables(context), work.number(), work.kind(), output);
@@ -103,21 +109,32 @@ final class PartScan {
     if (unchanged.rows() == 0) {
       return;
     }
-    prepare(
-        segment,
-        fields,
-        hashes.passing(filter, reader.rowsExcept(segment, unchanged.others())),
+    BitSet rows = reader.rowsExcept(segment, unchanged.others());
+    BiConsumer<Column, PreparedChunk> write =
         (ids, prepared) ->
-            write(ids, prepared, needless(prepared.keys(), ids.rows(), filter, stored.numbered())));
+            write(ids, prepared, needless(prepared.keys(), ids.rows(), filter, stored.numbered()));
+    RecordChunk excerpt =
+        excerpts == null
+            ? null
+            : Excerpts.read(
+                excerpts,
+                unchanged.excerpt(),
+                kept -> {
+                  kept.and(rows);
+                  return hashes.passingOfFew(filter, kept);
+                });
+    if (excerpt == null) {
+      prepare(segment, fields, hashes.passing(filter, rows), write);
+    } else if (excerpt.rows() > 0) {
+      ChunkSlicer.prepare(context, preparer, excerpt, write);
+    }
   }
 
   /** A segment's stored hashes. If they lack live rows, it adds those and has them stored again. */
   private KeyHashes hashesOf(int piece, Segment segment, BitSet live) {
     FileRange range = work.unchanged().get(piece).hashes();
-    KeyHashes hashes =
-        range == null
-            ? KeyHashes.unknown(segment.rows())
-            : KeyHashes.decode(range.read(reader.files()), segment.rows());
+    KeyHashes hashes = KeyHashes.read(reader.files(), range, segment.rows());
+
     BitSet unknown = hashes.unknownAmong(live);
     if (!unknown.isEmpty()) {
       KeyHashes.Extension added = hashes.new Extension(unknown);

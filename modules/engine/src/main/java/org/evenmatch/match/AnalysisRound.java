@@ -46,7 +46,7 @@ record AnalysisRound(
           new Task<>(
                   new KeyWork(
                       placed.part(), placed.kind(), placed.unchanged(), tasks.size(), decision),
-                  List.of(),
+                  placed.inputs(),
                   placed.worker(),
                   0,
                   placed.part().rows() * nanos)

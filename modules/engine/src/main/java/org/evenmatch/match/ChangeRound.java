@@ -1,6 +1,7 @@
 package org.evenmatch.match;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -8,6 +9,8 @@ import org.evenmatch.analysis.KeyWork;
 import org.evenmatch.analysis.RunJob;
 import org.evenmatch.analysis.change.ChangeKind;
 import org.evenmatch.analysis.change.KeyFilter;
+import org.evenmatch.dataset.DiffPiece;
+import org.evenmatch.dataset.Excerpts;
 import org.evenmatch.dataset.FileShares;
 import org.evenmatch.dataset.RowReader;
 import org.evenmatch.dataset.Snapshot;
@@ -17,7 +20,10 @@ import org.evenmatch.dataset.SnapshotParts;
 import org.evenmatch.files.FileRange;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.job.JobSpec;
+import org.evenmatch.plan.Bundles;
 import org.evenmatch.task.FlowContext;
+import org.evenmatch.task.Input;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Scores only the pairs that have a changed record. Those with a version that came become a new
@@ -29,6 +35,8 @@ import org.evenmatch.task.FlowContext;
  * @param snapshot its records are those that are {@code unchanged} or {@code came}
  * @param unchanged the snapshot's segments with their unchanged rows
  * @param withCame those of its segments that have other live rows too, with all their live rows
+ * @param excerpts what the diff has kept of some segments
+ * @param knownFilter one that all keys of the changed records pass, if there is one already
  */
 public record ChangeRound(
     String yaml,
@@ -39,7 +47,9 @@ public record ChangeRound(
     List<SnapshotPart.Piece> unchanged,
     List<SnapshotPart.Piece> withCame,
     List<SnapshotParts.Placed> came,
-    List<SnapshotParts.Placed> went) {
+    List<SnapshotParts.Placed> went,
+    List<Excerpts> excerpts,
+    KeyFilter.@Nullable Stored knownFilter) {
   private static final double LEAST_NANOS_PER_RECORD = 200;
 
   /** A changed record brings about so many records into the exchange. */
@@ -85,7 +95,14 @@ public record ChangeRound(
         diff.unchangedPieces(),
         diff.piecesWithCame(),
         diff.came(),
-        diff.went());
+        diff.went(),
+        diff.excerpts(),
+        null);
+  }
+
+  ChangeRound knowing(KeyFilter.@Nullable Stored filter) {
+    return new ChangeRound(
+        yaml, job, parent, found, snapshot, unchanged, withCame, came, went, excerpts, filter);
   }
 
   /**
@@ -102,7 +119,16 @@ public record ChangeRound(
     parts.addAll(PassInput.Scan.of(went, ChangeKind.WENT));
     double share =
         parts.stream().mapToDouble(scan -> scan.part().rows()).sum() / Math.max(1, snapshot.rows());
-    KeyFilter.Stored filter = FilterStages.run(flow, resources, parent, parts, snapshot.rows());
+    List<DiffPiece> copies =
+        parts.stream()
+            .flatMap(scan -> scan.part().pieces().stream())
+            .map(piece -> new DiffPiece(null, piece))
+            .toList();
+    KeyFilter.Stored filter =
+        knownFilter != null
+            ? knownFilter
+            : FilterStages.run(
+                flow, PassInput.CHANGE_PREFIX, resources, parent, copies, snapshot.rows());
     parts.addAll(scans(flow));
     PassInput input =
         new PassInput(
@@ -127,32 +153,56 @@ public record ChangeRound(
   private List<PassInput.Scan> scans(FlowContext flow) {
     Map<String, Scanned> all = new LinkedHashMap<>();
     for (SnapshotPart.Piece piece : withCame) {
-      KeyWork.Unchanged none = new KeyWork.Unchanged(0, null, parent.hashesOf(piece.segment()));
+      KeyWork.Unchanged none = new KeyWork.Unchanged(0, null, parent.hashesOf(piece.segment()), -1);
       all.put(RowReader.nameOf(piece.segment()), new Scanned(piece, none));
     }
     for (SnapshotPart.Piece piece : unchanged) {
       KeyWork.Unchanged rows =
-          new KeyWork.Unchanged(piece.rows(), piece.dead(), parent.hashesOf(piece.segment()));
+          new KeyWork.Unchanged(piece.rows(), piece.dead(), parent.hashesOf(piece.segment()), -1);
       all.merge(
           RowReader.nameOf(piece.segment()),
           new Scanned(piece, rows),
           (known, _) -> new Scanned(known.live, rows));
     }
-    return FileShares.plan(
+    List<PassInput.Scan> scans = new ArrayList<>();
+    excerpts.forEach(task -> scans.addAll(takeScans(task, all)));
+    FileShares.plan(
             flow,
             PassInput.CHANGE_PREFIX + "parts",
             List.copyOf(all.values()),
             Scanned::place,
             Scanned::weight,
             PART_WEIGHT)
-        .stream()
-        .map(
-            share ->
-                new PassInput.Scan(
-                    new SnapshotPart(share.items().stream().map(Scanned::live).toList()),
-                    share.worker(),
-                    ChangeKind.UNCHANGED,
-                    share.items().stream().map(Scanned::unchanged).toList()))
-        .toList();
+        .forEach(share -> scans.add(scan(share.items(), share.worker(), List.of())));
+    scans.sort(Comparator.comparing(PassInput.Scan::worker));
+    return scans;
+  }
+
+  /** Takes the segments of one task's excerpts out of {@code left}, to be scanned on its worker. */
+  private static List<PassInput.Scan> takeScans(Excerpts task, Map<String, Scanned> left) {
+    List<Scanned> taken = new ArrayList<>();
+    for (int slot = 0; slot < task.segments().size(); slot++) {
+      Scanned piece = left.remove(RowReader.nameOf(task.segments().get(slot)));
+      if (piece != null) {
+        taken.add(
+            new Scanned(piece.live, piece.unchanged.withExcerpt(task.firstPartition() + slot)));
+      }
+    }
+    List<PassInput.Scan> scans = new ArrayList<>();
+    for (List<Scanned> part : Bundles.of(taken, Scanned::weight, (double) PART_WEIGHT.most())) {
+      Input input =
+          task.input(part.getFirst().unchanged.excerpt(), part.getLast().unchanged.excerpt() + 1);
+      scans.add(scan(part, task.worker(), List.of(input)));
+    }
+    return scans;
+  }
+
+  private static PassInput.Scan scan(List<Scanned> pieces, String worker, List<Input> inputs) {
+    return new PassInput.Scan(
+        new SnapshotPart(pieces.stream().map(Scanned::live).toList()),
+        worker,
+        ChangeKind.UNCHANGED,
+        pieces.stream().map(Scanned::unchanged).toList(),
+        inputs);
   }
 }

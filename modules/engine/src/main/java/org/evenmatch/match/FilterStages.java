@@ -6,6 +6,8 @@ import org.evenmatch.analysis.ChangedKeyWork;
 import org.evenmatch.analysis.change.FilterWork;
 import org.evenmatch.analysis.change.KeyFilter;
 import org.evenmatch.analysis.change.NumberedKeys;
+import org.evenmatch.dataset.DiffPiece;
+import org.evenmatch.dataset.FileShares;
 import org.evenmatch.task.FlowContext;
 import org.evenmatch.task.Input;
 import org.evenmatch.task.Stage;
@@ -14,7 +16,11 @@ import org.evenmatch.task.Task;
 /** The two stages that make a change round's {@link KeyFilter}. */
 final class FilterStages {
   private static final int RECORDS_PER_SLICE = 1 << 17;
-  private static final double NANOS_PER_RECORD = 1000;
+  private static final FileShares.Limits TASK_NANOS =
+      new FileShares.Limits(50_000_000, 500_000_000);
+  private static final long NANOS_PER_PIECE = 100_000;
+  private static final long NANOS_PER_HASHED_ROW = 10;
+  private static final long NANOS_PER_RECORD = 1000;
   private static final double NANOS_PER_KEY = 100;
 
   /** With a word for each key, about one other key in 10,000 passes. More words gain nothing. */
@@ -27,30 +33,38 @@ final class FilterStages {
 
   private FilterStages() {}
 
-  /** For the keys of some changed records, in a snapshot of so many rows. */
+  /** For the keys of some pieces' one-sided rows, in a snapshot of so many rows. */
   static KeyFilter.Stored run(
       FlowContext flow,
+      String prefix,
       PlanResources resources,
       StoredAnalysis parent,
-      List<PassInput.Scan> changed,
+      List<DiffPiece> changed,
       long rows) {
     NumberedKeys numbered = parent.numbered();
     int slices =
-        1
-            + (int)
-                (changed.stream().mapToLong(scan -> scan.part().rows()).sum() / RECORDS_PER_SLICE);
+        1 + (int) (changed.stream().mapToLong(DiffPiece::leastOneSided).sum() / RECORDS_PER_SLICE);
     List<Task<ChangedKeyWork.Summary>> senders = new ArrayList<>();
-    for (PassInput.Scan scan : changed) {
+    for (FileShares.Share<DiffPiece> share :
+        FileShares.plan(
+            flow,
+            prefix + "keyed",
+            changed,
+            piece -> piece.segment().file(),
+            FilterStages::nanos,
+            TASK_NANOS)) {
+      List<DiffPiece> pieces = share.items();
       senders.add(
           new Task<>(
-              new ChangedKeyWork(scan.part(), parent.big(), numbered, slices),
+              new ChangedKeyWork(pieces, parent.hashesOf(pieces), parent.big(), numbered, slices),
               List.of(),
-              scan.worker(),
+              share.worker(),
               0,
-              scan.part().rows() * NANOS_PER_RECORD));
+              pieces.stream().mapToDouble(FilterStages::nanos).sum()));
     }
+
     Stage<ChangedKeyWork.Summary> sent =
-        flow.submit(PassInput.CHANGE_PREFIX + "own-keys", ChangedKeyWork.Summary.class, senders);
+        flow.submit(prefix + "own-keys", ChangedKeyWork.Summary.class, senders);
     long keys = sent.await().stream().mapToLong(task -> task.summary().keys()).sum();
     int words = Math.clamp(words(keys, rows, resources) / slices, 1, MOST_WORDS_PER_SLICE);
     List<Task<FilterWork.Summary>> builders = new ArrayList<>();
@@ -64,10 +78,16 @@ final class FilterStages {
               NANOS_PER_KEY * keys / slices));
     }
     List<Stage.Accepted<FilterWork.Summary>> built =
-        flow.submit(PassInput.CHANGE_PREFIX + "filter", FilterWork.Summary.class, builders).await();
+        flow.submit(prefix + "filter", FilterWork.Summary.class, builders).await();
     flow.release(sent);
     return new KeyFilter.Stored(
         numbered, built.stream().map(task -> task.files().getFirst()).toList());
+  }
+
+  private static long nanos(DiffPiece piece) {
+    return NANOS_PER_PIECE
+        + NANOS_PER_HASHED_ROW * piece.segment().rows()
+        + NANOS_PER_RECORD * piece.leastOneSided();
   }
 
   /**

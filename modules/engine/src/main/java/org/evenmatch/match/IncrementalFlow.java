@@ -66,9 +66,16 @@ public record IncrementalFlow(MatchFlow full, Parent parent, Limits limits) impl
     }
 
     long most = (long) Math.ceil(limits.changed() * found().records());
+    ReadAhead ahead = new ReadAhead(flow, full.yaml(), analysis, full.snapshot().rows());
     SnapshotDiff diff =
         SnapshotDiff.upTo(
-                flow, "diff", parent.snapshot(), full.snapshot(), full.job().loadedFields(), most)
+                flow,
+                "diff",
+                parent.snapshot(),
+                full.snapshot(),
+                full.job().loadedFields(),
+                most,
+                ahead)
             .orElse(null);
     if (diff == null) {
       return full.because(
@@ -85,7 +92,10 @@ public record IncrementalFlow(MatchFlow full, Parent parent, Limits limits) impl
     boolean same = diff.isEmpty() && (diff.hasSameBatches() || found().keyless().count() == 0);
     MatchPass whole;
     try {
-      whole = same ? reuse(flow, manifest, analysis) : applyChanges(flow, manifest, analysis, diff);
+      whole =
+          same
+              ? reuse(flow, manifest, analysis)
+              : applyChanges(flow, manifest, analysis, diff, ahead);
     } catch (BreakEven.Passed _) {
       return full.because(
               "the changes since %s touch most pairs of its largest blocks".formatted(parent.id()))
@@ -129,11 +139,17 @@ public record IncrementalFlow(MatchFlow full, Parent parent, Limits limits) impl
   }
 
   private MatchPass applyChanges(
-      FlowContext flow, Manifest below, StoredAnalysis analysis, SnapshotDiff diff) {
+      FlowContext flow,
+      Manifest below,
+      StoredAnalysis analysis,
+      SnapshotDiff diff,
+      ReadAhead ahead) {
     NextLayer next = NextLayer.start(flow, full.yaml(), below, diff.went(), found().records());
     Stage<Boolean> intact = check(flow, below, analysis, next.readsParts());
     MatchPass round =
-        ChangeRound.of(full.yaml(), full.job(), analysis, found(), full.snapshot(), diff).run(flow);
+        ChangeRound.of(full.yaml(), full.job(), analysis, found(), full.snapshot(), diff)
+            .knowing(ahead.filterFor(diff))
+            .run(flow);
     List<Manifest.Part> added = round.manifest().parts();
     Manifest manifest = next.finish(added.isEmpty() ? null : round.manifest(), round.gone());
     CoverageCheck.requireEqual(

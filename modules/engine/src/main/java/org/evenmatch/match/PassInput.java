@@ -18,6 +18,7 @@ import org.evenmatch.dataset.SnapshotParts;
 import org.evenmatch.job.JobSpec;
 import org.evenmatch.plan.BigKeySelector;
 import org.evenmatch.task.FlowContext;
+import org.evenmatch.task.Input;
 import org.evenmatch.task.Stage;
 import org.evenmatch.task.Task;
 import org.jspecify.annotations.Nullable;
@@ -54,10 +55,14 @@ record PassInput(
 
   /** A part for the keys stage. See {@link KeyWork}. */
   record Scan(
-      SnapshotPart part, String worker, ChangeKind kind, List<KeyWork.Unchanged> unchanged) {
+      SnapshotPart part,
+      String worker,
+      ChangeKind kind,
+      List<KeyWork.Unchanged> unchanged,
+      List<Input> inputs) {
     static List<Scan> of(List<SnapshotParts.Placed> parts, ChangeKind kind) {
       return parts.stream()
-          .map(each -> new Scan(each.part(), each.worker(), kind, List.of()))
+          .map(each -> new Scan(each.part(), each.worker(), kind, List.of(), List.of()))
           .toList();
     }
   }

@@ -17,6 +17,7 @@ import org.evenmatch.analysis.change.NumberedKeys;
 import org.evenmatch.analysis.change.SaveHashesWork;
 import org.evenmatch.base.ByteWriter;
 import org.evenmatch.base.Wire;
+import org.evenmatch.dataset.DiffPiece;
 import org.evenmatch.dataset.RowReader;
 import org.evenmatch.dataset.Segment;
 import org.evenmatch.dataset.SnapshotPart;
@@ -133,6 +134,13 @@ public record StoredAnalysis(
       stored[number] = keys.contains(big.get(number));
     }
     return new NumberedKeys(stored);
+  }
+
+  /** Those of some pieces that have any, by the names of their segments. */
+  Map<String, FileRange> hashesOf(List<DiffPiece> pieces) {
+    Map<String, FileRange> some = new TreeMap<>();
+    pieces.forEach(piece -> some.computeIfAbsent(RowReader.nameOf(piece.segment()), hashes::get));
+    return some;
   }
 
   @Nullable FileRange hashesOf(Segment segment) {

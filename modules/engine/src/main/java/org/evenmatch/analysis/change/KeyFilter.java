@@ -30,7 +30,7 @@ public final class KeyFilter {
     /** A worker's tasks share one. */
     public KeyFilter open(TaskContext context) {
       return context.cached(
-          "key-filter",
+          "key-filter-" + slices.getFirst().name(),
           KeyFilter.class,
           () -> new KeyFilter(this, context.files()),
           filter -> (long) Long.BYTES * filter.words.length + COVER_BYTES * filter.covers.size());

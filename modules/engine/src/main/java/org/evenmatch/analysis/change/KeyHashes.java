@@ -6,6 +6,9 @@ import java.nio.ByteOrder;
 import java.nio.IntBuffer;
 import java.util.Arrays;
 import java.util.BitSet;
+import org.evenmatch.files.FileRange;
+import org.evenmatch.files.FileSource;
+import org.jspecify.annotations.Nullable;
 
 /**
  * 32 bits for each key of a segment's rows. The lowest values are the numbers of big keys, and no
@@ -56,6 +59,11 @@ public final class KeyHashes {
     return new KeyHashes(counts, new int[0]);
   }
 
+  /** Those of a segment of so many rows, which may have none stored. */
+  public static KeyHashes read(FileSource files, @Nullable FileRange stored, int rows) {
+    return stored == null ? unknown(rows) : decode(stored.read(files), rows);
+  }
+
   public static KeyHashes decode(byte[] stored, int rows) {
     int[] hashes = new int[(stored.length - rows) / Integer.BYTES];
     intsOf(stored, rows).get(hashes);
@@ -82,6 +90,38 @@ public final class KeyHashes {
     }
     unknown.and(rows);
     return unknown;
+  }
+
+  /** Takes the hashes of one row. */
+  public interface RowVisitor {
+    void accept(int row, int[] hashes, int from, int to);
+  }
+
+  /** Visits those of some rows whose hashes it has, and returns the others. */
+  public BitSet visit(BitSet rows, RowVisitor visitor) {
+    BitSet others = new BitSet();
+    for (int next = rows.nextSetBit(0), row = 0, from = 0;
+        next >= 0;
+        next = rows.nextSetBit(next + 1)) {
+      for (; row < next; row++) {
+        from += Math.max(0, counts[row]);
+      }
+      if (counts[row] < 0) {
+        others.set(row);
+      } else {
+        visitor.accept(row, hashes, from, from + counts[row]);
+      }
+    }
+    return others;
+  }
+
+  /** Like {@link #passing}, and quicker for few rows. */
+  public BitSet passingOfFew(KeyFilter filter, BitSet rows) {
+    BitSet passing = new BitSet();
+    BitSet unhashed =
+        visit(rows, (row, all, from, to) -> passing.set(row, filter.passesAny(all, from, to)));
+    passing.or(unhashed);
+    return passing;
   }
 
   /** Whether one of some known rows has a key. */

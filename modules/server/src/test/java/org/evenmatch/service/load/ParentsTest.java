@@ -85,6 +85,16 @@ class ParentsTest extends NightsFixture {
   }
 
   @Test
+  void aDeltaOfMostlyUnchangedRecordsGivesAFullJobsAnswers() throws IOException {
+    random.setSeed(1);
+    change(IntStream.range(0, 50));
+    change(IntStream.of(100, 200));
+    String job = run(JOB);
+    assertThat(result(job).origin()).isEqualTo(new Origin(first, 2L, null));
+    assertThat(answers(job)).isEqualTo(expected(job));
+  }
+
+  @Test
   void changesInAGiantMakeAFullJobOnlyIfThatIsCheaper() throws IOException {
     limits = new IncrementalFlow.Limits(1000, 1000, 1000);
     assertThat(afterPutting(GIANT, "giant").parent()).as("only new pairs").isNotNull();
