@@ -18,9 +18,6 @@ record BreakEven(AnalysisReport parent, LightCosts costs) {
   /** The nanoseconds of a pair in a block whose cost is not known. */
   private static final double OTHER_PAIR_NANOS = 1;
 
-  /** A full job spends about so many times as much on a record as a thin tile on a member. */
-  private static final int MEMBERS_PER_RECORD = 2;
-
   /** Ends a change round whose tiles would cost more than a full job. */
   static final class Passed extends RuntimeException {
     private static final long serialVersionUID = 1;
@@ -36,7 +33,8 @@ record BreakEven(AnalysisReport parent, LightCosts costs) {
   }
 
   private boolean isPassed(List<SplitBlock> blocks) {
-    double excess = -MEMBERS_PER_RECORD * costs.thinMemberNanos() * parent.records();
+    // A full job spends at least as much on a record as a thin tile on a member.
+    double excess = -costs.thinMemberNanos() * parent.records();
     double otherPairs = (double) parent.pairs();
     for (SplitBlock block : blocks) {
       long gone = gonePairs(block);
