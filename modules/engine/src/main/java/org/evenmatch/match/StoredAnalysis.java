@@ -52,7 +52,7 @@ public record StoredAnalysis(
         layout.code(),
         layout.big(),
         layout.big().size(),
-        plan.blocks().stream().map(SplitBlock::remaining).filter(StoredBlock::holdsAll).toList(),
+        List.of(),
         allHashes(plan));
   }
 
