@@ -83,11 +83,22 @@ final class PartScan {
   }
 
   private void scanChanged(int piece, Segment segment, BitSet live) {
-    prepare(segment, fields, live, (ids, prepared) -> write(ids, prepared, NO_KEYS));
-    keyedPieces.set(piece);
+    KeyHashes.Extension added = KeyHashes.unknown(segment.rows()).new Extension(live);
+    prepare(
+        segment,
+        fields,
+        live,
+        (ids, prepared) -> {
+          addHashes(ids, prepared, added);
+          write(ids, prepared, NO_KEYS);
+        });
+    KeyHashes hashes = added.finish();
+    keyedPieces.set(piece, hashes.anyKeyed(live));
+    // A change round reads its changed records from copies, which no later job sees.
+    if (layout.withFields() && layout.filter() == null) {
+      save(piece, segment, hashes);
+    }
   }
-
-  
 
   private void scanUnchanged(int piece, Segment segment, BitSet live) {
     KeyFilter.Stored stored = Objects.requireNonNull(layout.filter());

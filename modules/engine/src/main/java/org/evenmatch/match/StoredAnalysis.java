@@ -52,7 +52,7 @@ public record StoredAnalysis(
         layout.code(),
         layout.big(),
         layout.big().size(),
-        List.of(),
+        plan.blocks().stream().map(SplitBlock::remaining).filter(StoredBlock::holdsAll).toList(),
         allHashes(plan));
   }
 
