@@ -49,6 +49,7 @@ of its day, and the [manual](../README.md#documentation) describes today's. The 
 | [splitting-entities-by-rules](splitting-entities-by-rules.md) | Joining best first, and leaving out joins that break a rule | |
 | [marc-preset](marc-preset.md) | How the MARC preset's rules and weights were chosen | Some rules and its figures, by [marc-false-merges](marc-false-merges.md) |
 | [marc-false-merges](marc-false-merges.md) | False merges that MARC 21 tells apart, and what each change costs in recall | |
+| [evaluating-entities](evaluating-entities.md) | Entities are judged by their sizes, and missed pairs by reading every pair | |
 
 ## Reading files
 
@@ -96,6 +97,9 @@ of its day, and the [manual](../README.md#documentation) describes today's. The 
 | [new-weights](new-weights.md) | New weights and an exact histogram without comparing | |
 | [entities-from-changes](entities-from-changes.md) | The usual stages run on dirty components, and patches hold the rows that differ | |
 | [unchanged-records](unchanged-records.md) | A dump lists its unchanged records again, with masks and a patched index | |
+| [checking-the-mask](checking-the-mask.md) | How the commit checks a mask, and why the pairs that went are still scored | |
+| [digests-for-text](digests-for-text.md) | Passing over unchanged records in MARCXML, tables and JSON Lines | |
+| [when-a-full-job-is-cheaper](when-a-full-job-is-cheaper.md) | When a later job gives way to a full one | |
 
 ## The catalogue
 
@@ -109,6 +113,9 @@ of its day, and the [manual](../README.md#documentation) describes today's. The 
 | [searching-publications](searching-publications.md) | `find` and `match` as file tasks, without a run | |
 | [look-ups-without-the-log](look-ups-without-the-log.md) | How look-ups stay fresh without a log entry | |
 | [source-credentials](source-credentials.md) | A client signs a library's certificate, and the cluster registers it | |
+| [search-index](search-index.md) | A publication keeps hash tables from words and keys to segments | |
+| [the-catalogues-readers](the-catalogues-readers.md) | Deletions for a source, the limit on exports, and look-ups on a job | |
+| [cataloguer-page](cataloguer-page.md) | Reasons in a cataloguer's words are found by trial | |
 
 ## Scheduling
 
@@ -123,6 +130,8 @@ of its day, and the [manual](../README.md#documentation) describes today's. The 
 | [secondary-warm-ups](secondary-warm-ups.md) | What each secondary warm-up saves, and why the one for look-ups went | |
 | [the-leaders-core](the-leaders-core.md) | Less work for the leader on each task | In part: the leader's rehearsal and benchmark were removed, see [one-local-runner](one-local-runner.md); Jackson's arrays gave way to a codec of our own |
 | [the-leader-at-1000](the-leader-at-1000.md) | The leader waits less between stages, and workers outlast its loss | |
+| [compute-nodes](compute-nodes.md) | Members with a role, which leave no trace and wait for the storage nodes on their own side | |
+| [stragglers](stragglers.md) | Comparing times stage by stage finds a slow worker early | |
 
 ## The network
 
@@ -159,6 +168,9 @@ of its day, and the [manual](../README.md#documentation) describes today's. The 
 | [full-disks](full-disks.md) | Keeping a reserve, and getting out of a full disk | |
 | [backups-and-credentials](backups-and-credentials.md) | Cold backups, leaked credentials and the nightly script | Its restore, by [one-id-for-each-history](one-id-for-each-history.md) |
 | [one-id-for-each-history](one-id-for-each-history.md) | A forced recovery and a restore draw a new cluster id | |
+| [one-durability-policy](one-durability-policy.md) | What a confirmed file needs in zones, and what healed means | |
+| [balancing-and-expiry](balancing-and-expiry.md) | Four balancers that zones defeated, and why a dead member can expire after ten seconds | |
+| [backups](backups.md) | The caller copies the whole state and its files, and writers need no lock | |
 
 ## Upgrades
 
@@ -180,6 +192,7 @@ of its day, and the [manual](../README.md#documentation) describes today's. The 
 | [broken-tables-over-http](broken-tables-over-http.md) | A broken table must not look whole to any HTTP client | |
 | [web-page](web-page.md) | A proxy with a secret path for the web page | |
 | [idle-cores-of-dedupe](idle-cores-of-dedupe.md) | `dedupe` reads its files side by side, and writes its tables on all cores | |
+| [object-storage](object-storage.md) | A bucket is shown as read-only files, and the SDK's defaults are never used | |
 
 ## Testing and measuring
 
