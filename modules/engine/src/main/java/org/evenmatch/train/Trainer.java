@@ -1,8 +1,11 @@
 package org.evenmatch.train;
 
+import java.util.concurrent.ExecutorService;
 import java.util.stream.IntStream;
 import org.evenmatch.base.Compression;
+import org.evenmatch.base.ComputeThreads;
 import org.evenmatch.base.Failure;
+import org.evenmatch.base.Waits;
 import org.evenmatch.evaluate.Labels;
 import org.evenmatch.files.FileSource;
 import org.evenmatch.job.JobFile;
@@ -58,6 +61,12 @@ public final class Trainer {
 
   /** Refuses a sample that needs more than {@code memory} bytes of heap. */
   public Training fit(FileSource files, TrainingFlow.Drawn drawn, long memory) {
+    try (ExecutorService thread = ComputeThreads.executor()) {
+      return Waits.result(thread.submit(() -> fitHere(files, drawn, memory)));
+    }
+  }
+
+  private Training fitHere(FileSource files, TrainingFlow.Drawn drawn, long memory) {
     byte[] bytes = Compression.decompress(files.read(drawn.file()));
     long held = (long) HEAP_PER_BYTE * bytes.length;
     require(held, memory);

@@ -118,7 +118,7 @@ public final class TestCluster implements AutoCloseable {
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.add("--enable-native-access=ALL-UNNAMED");
     command.add("--sun-misc-unsafe-memory-access=allow");
-    if (arguments.length == 0 || arguments[0].equals("dedupe")) {
+    if (arguments.length == 0 || arguments[0].matches("dedupe|train")) {
       command.add("--add-exports=java.base/jdk.internal.module=ALL-UNNAMED");
     }
     command.add("-XX:+UseSerialGC");
