@@ -48,7 +48,10 @@ final class ReplicationMonitor {
   /** Those searches get a hundredth of the leader's time at most. */
   private static final int SURVEY_REST_FACTOR = 100;
 
-  private record Plan(List<Order> orders, boolean busy) {}
+  /** Listing the crowded files reads the whole table, so a list that has some left lasts so long. */
+ private static final Duration LISTING_GAP = Duration.ofMinutes(1);
+
+ private record Plan(List<Order> orders, boolean busy) {}
 
   private final Cluster cluster;
   private final StoreNodes nodes;
@@ -58,7 +61,8 @@ final class ReplicationMonitor {
   private final Map<String, Long> absentSince = new HashMap<>();
   private final Map<String, String> leaving = new HashMap<>();
   private final Set<String> crowded = new LinkedHashSet<>();
-  private OptionalLong surveyDueAt = OptionalLong.empty();
+  private long listedAt;
+ private OptionalLong surveyDueAt = OptionalLong.empty();
 
   ReplicationMonitor(Cluster cluster, StoreNodes nodes, Rpc rpc) {
     this.cluster = cluster;
@@ -144,7 +148,8 @@ final class ReplicationMonitor {
       ReplicationPlanner planner, Pending usual, boolean balance, long now) {
     long start = System.nanoTime();
     boolean due = now - surveyDueAt.orElse(now) >= 0;
-    if (due) {
+    if (due && (crowded.isEmpty() || now - listedAt > LISTING_GAP.toNanos())) {
+      listedAt = now;
       crowded.addAll(planner.crowded());
     }
     List<Order> orders = planner.spread(crowded, usual);

@@ -80,6 +80,13 @@ class ExpireMembersTest {
   }
 
   @Test
+  void aNewComputeNodeMayTakeAnExpiredName() {
+    fleet.kill("a2");
+    Member spot = new Member("new", "a2", "a2", "a", 1, 1, Member.Role.COMPUTE);
+    assertThat(new AdmitMember(spot).apply(fleet.state)).isEqualTo(Standing.MEMBER);
+  }
+
+  @Test
   void churnDoesNotGrowTheStateForEver() {
     int[] bytes = new int[2];
     for (int round = 0; round < 2; round++) {

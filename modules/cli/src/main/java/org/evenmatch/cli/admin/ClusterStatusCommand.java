@@ -98,7 +98,7 @@ final class ClusterStatusCommand implements Callable<Integer> {
             problem(
                 report,
                 rows,
-                survival.map(Survival::unhealed).orElseGet(() -> report.shortfall(0))));
+                unhealed(report, survival)));
     if (json) {
       System.out.println(JsonMapper.shared().writeValueAsString(status));
     } else {
@@ -120,11 +120,16 @@ final class ClusterStatusCommand implements Callable<Integer> {
       }
     }
     awaited = admin.survival(report);
-    String unhealed = awaited.map(Survival::unhealed).orElse("the leader does not answer");
+    String unhealed = unhealed(report, awaited);
     if (!unhealed.isEmpty()) {
       return unhealed;
     }
     return admin.reportOfAll().shortfallOfStorage();
+  }
+
+  private static String unhealed(ClusterReport report, Optional<Survival> survival) {
+    String unknown = report.shortfall(0).isEmpty() ? "the leader does not answer" : report.shortfall(0);
+    return survival.map(Survival::unhealed).orElse(unknown);
   }
 
   private static Row row(ClusterReport report, LocalNode node) {
