@@ -14,9 +14,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class FastScorer implements Scorer {
   /** The most rows of a strip; a power of two. */
-  static final int STRIP = 4096;
+  static final int STRIP = Tests.MOST_ROWS;
 
-  /** A model with more possible outcomes than this gets factored pages, if its weights allow. */
+  /** A model with more possible outcomes than this gets factored pages. */
   static final long FEW_OUTCOMES = 1 << 16;
 
   /** Strips have a multiple of this many rows. */
@@ -50,16 +50,11 @@ final class FastScorer implements Scorer {
     this.model = model;
     pairBytes = Math.clamp(LEAST_PAIR_BYTES, memory / 8, memory / 2);
     Measures measures = new Measures(memory / 8);
-    Tiler<?> factored =
-        new Outcomes(model).count() > fewOutcomes ? factored(model, measures, memory) : null;
-    tiler =
-        (Tiler<Object>) (factored != null ? factored : new LayeredTiler(model, measures, memory));
-  }
-
-  private static @Nullable Tiler<?> factored(ScoreModel model, Measures measures, long memory) {
-    Tests tests = new Tests(model, measures, memory / 8);
-    Ladders ladders = Ladders.of(model, tests.ofComparisons());
-    return ladders == null ? null : new FactoredTiler(tests, ladders, memory);
+    Tiler<?> chosen =
+        new Outcomes(model).count() > fewOutcomes
+            ? new FactoredTiler(model, measures, memory)
+            : new LayeredTiler(model, measures, memory);
+    tiler = (Tiler<Object>) chosen;
   }
 
   @Override
@@ -71,16 +66,24 @@ final class FastScorer implements Scorer {
   }
 
   @Override
+  public Column[] pack(Column[] fields) {
+    return tiler.pack(fields);
+  }
+
+  @Override
   public Rows prepare(Column[] fields) {
+    Column[] packed = pack(fields);
     int size = fields[0].rows();
     List<Strip> strips = new ArrayList<>();
     long heapBytes = 0;
     long scratchBytes = 0;
     for (int first = 0, most = STRIP; first < size; ) {
       int rows = Math.min(most, size - first);
-      Tiler.Indexed<?> indexed = tiler.index(fields, first, rows);
+      Tiler.Indexed<?> indexed = tiler.index(packed, first, rows);
       if (most > LEAST_STRIP && indexed.tableBytes() > tableBytes) {
-        most /= 2;
+        // Tables grow at most with the square of the rows.
+        double fitting = rows * Math.sqrt((double) tableBytes / indexed.tableBytes());
+        most = Math.max(LEAST_STRIP, Integer.highestOneBit(Math.min(rows - 1, (int) fitting)));
         continue;
       }
       heapBytes += indexed.heapBytes();
@@ -136,6 +139,6 @@ final class FastScorer implements Scorer {
   @Override
   public double cost(Column[] fields) {
     int rows = Math.min(STRIP, fields[0].rows());
-    return tiler.cost(fields, (fields[0].rows() - rows) / 2, rows);
+    return tiler.cost(pack(fields), (fields[0].rows() - rows) / 2, rows);
   }
 }

@@ -35,12 +35,13 @@ public record WarmUpScheduler(
   private static final Logger LOG = LoggerFactory.getLogger(WarmUpScheduler.class);
   private static final int SMALL_BLOCK = 150;
   private static final int LARGE_BLOCK = 2000;
+  static final int MARC_BLOCK = 700;
 
   /** Warm-ups for few and for many workers take turns. */
   private static final int FEW_WORKERS = 4;
 
   /** After so many, the compilers have little left to do. */
-  private static final int ROUNDS = 20;
+  static final int ROUNDS = 20;
 
   private static final int LOAD_ROUNDS = 3;
 
@@ -66,6 +67,10 @@ public record WarmUpScheduler(
       if (awaitJobWarmUp()) {
         Scorers.warmUpLargeTiles(round);
       }
+      if (awaitJobWarmUp()) {
+        int seed = round;
+        attempt(() -> job(seed).onLargeRecords(MARC_BLOCK, seed));
+      }
     }
     try (exchange) {
       for (int round = 1; round <= ROUNDS && awaitJobWarmUp(); round++) {
@@ -73,9 +78,10 @@ public record WarmUpScheduler(
         attempt(() -> exchange.run(seed));
       }
     }
+
     // A node of one core has too little time to spare for more.
     if (threads > 1) {
-      load(Format.PARQUET, Format.MARC);
+      load(Format.PARQUET);
     }
     LOG.info("warmed up");
   }
@@ -103,14 +109,12 @@ public record WarmUpScheduler(
   }
 
   private void warmUp(int largestBlock, int round) {
-    attempt(
-        () ->
-            JobWarmUp.run(
-                stages.partitions(),
-                scratch,
-                WarmUpRecords.make(largestBlock, round),
-                round % 2 == 0 ? JobWarmUp.MANY_WORKERS : FEW_WORKERS,
-                this::isIdle));
+    attempt(() -> job(round).onSmallRecords(largestBlock, round));
+  }
+
+  private JobWarmUp job(int round) {
+    int workers = round % 2 == 0 ? JobWarmUp.MANY_WORKERS : FEW_WORKERS;
+    return new JobWarmUp(stages.partitions(), scratch, workers, this::isIdle);
   }
 
   /** A warm-up may give way or lack room. Any other failure, such as a failed check, is a fault. */
