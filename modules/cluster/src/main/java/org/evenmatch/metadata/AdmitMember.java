@@ -12,7 +12,11 @@ public record AdmitMember(Member member) implements Command<MemberTable.Standing
   public MemberTable.Standing apply(ClusterState state) {
     if (!member.stores()) {
       state.members().known(member.id()).ifPresent(AdmitMember::requireComputeNode);
-      state.members().named(member.name()).filter(holder -> state.members().contains(holder.id())).ifPresent(AdmitMember::requireComputeNode);
+      state
+          .members()
+          .named(member.name())
+          .filter(holder -> state.members().contains(holder.id()))
+          .ifPresent(AdmitMember::requireComputeNode);
     }
     state.members().makeWayFor(member);
     return join(member, state);

@@ -48,10 +48,12 @@ final class ReplicationMonitor {
   /** Those searches get a hundredth of the leader's time at most. */
   private static final int SURVEY_REST_FACTOR = 100;
 
-  /** Listing the crowded files reads the whole table, so a list that has some left lasts so long. */
- private static final Duration LISTING_GAP = Duration.ofMinutes(1);
+  /**
+   * Listing the crowded files reads the whole table, so a list that has some left lasts so long.
+   */
+  private static final Duration LISTING_GAP = Duration.ofMinutes(1);
 
- private record Plan(List<Order> orders, boolean busy) {}
+  private record Plan(List<Order> orders, boolean busy) {}
 
   private final Cluster cluster;
   private final StoreNodes nodes;
@@ -62,7 +64,7 @@ final class ReplicationMonitor {
   private final Map<String, String> leaving = new HashMap<>();
   private final Set<String> crowded = new LinkedHashSet<>();
   private long listedAt;
- private OptionalLong surveyDueAt = OptionalLong.empty();
+  private OptionalLong surveyDueAt = OptionalLong.empty();
 
   ReplicationMonitor(Cluster cluster, StoreNodes nodes, Rpc rpc) {
     this.cluster = cluster;

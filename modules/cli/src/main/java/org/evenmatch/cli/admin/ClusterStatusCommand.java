@@ -95,10 +95,7 @@ final class ClusterStatusCommand implements Callable<Integer> {
             survival.map(Survival::losses).orElse(null),
             survival.filter(Survival::healed).isPresent(),
             survival.map(Survival::expired).orElse(List.of()),
-            problem(
-                report,
-                rows,
-                unhealed(report, survival)));
+            problem(report, rows, unhealed(report, survival)));
     if (json) {
       System.out.println(JsonMapper.shared().writeValueAsString(status));
     } else {
@@ -128,7 +125,8 @@ final class ClusterStatusCommand implements Callable<Integer> {
   }
 
   private static String unhealed(ClusterReport report, Optional<Survival> survival) {
-    String unknown = report.shortfall(0).isEmpty() ? "the leader does not answer" : report.shortfall(0);
+    String unknown =
+        report.shortfall(0).isEmpty() ? "the leader does not answer" : report.shortfall(0);
     return survival.map(Survival::unhealed).orElse(unknown);
   }
 
