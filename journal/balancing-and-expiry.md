@@ -47,3 +47,6 @@ Tasks are still placed by the old names, and so read such files over the network
 For restarts, an expired member is like a node that joined after the log's end. It can have become a voter only through entries that a majority of the log's voters stored, so the rule on rolled-back disks covers it.
 
 The simulation expires members at the first suspicion, with commands that arrive late and twice.
+
+In `benchmarks/fleet.py expiry --scale 0.00003`, three of eight nodes each expired 10 to 11 s after their death. The other five then restarted by themselves,
+the three returned with their old disks, and the results were exact. In another run, 190 joins of nodes that never ran were logged beside ten live nodes. The last of them expired 10 s later.
