@@ -129,13 +129,22 @@ class EngineTrainingTest {
 
   @Test
   void onePerSourceIsChosenOnlyWhileNoSourceHasDuplicates() {
-    List<Map<String, String>> records = people.households(1500, 2, 0.6);
-    for (String copy : List.of("0", "1")) {
-      add("s" + copy, records.stream().filter(record -> id(record).endsWith(copy)).toList());
-    }
+    addAsTwoSources(people.households(1500, 2, 0.6));
     assertThat(JobFile.parse(engine.train(JOB).jobFile()).entities().onePerSource()).isTrue();
     add("dirty", people.households(200, 1, 0.3));
     assertThat(engine.train(JOB).onePerSource()).isFalse();
+  }
+
+  @Test
+  void aFieldThatTwoSourcesMostlySpellDifferentlyDoesNotPartTheirMatches() {
+    List<Map<String, String>> records = people.households(1000, 1, 0.9);
+    for (Map<String, String> record : records) {
+      if (id(record).endsWith("1") && Integer.parseInt(InventedPeople.person(id(record))) > 50) {
+        record.putAll(Map.of("suburb", "elsewhere", "postcode", "none"));
+      }
+    }
+    addAsTwoSources(records);
+    assertThat(f1(engine.train(JOB))).isGreaterThan(0.95);
   }
 
   @Test
@@ -214,6 +223,12 @@ class EngineTrainingTest {
 
   private void add(@Nullable String source, List<Map<String, String>> records) {
     Uncheck.run(() -> engine.add(source, records));
+  }
+
+  private void addAsTwoSources(List<Map<String, String>> records) {
+    for (String copy : List.of("0", "1")) {
+      add("s" + copy, records.stream().filter(record -> id(record).endsWith(copy)).toList());
+    }
   }
 
   private Labels labels(String header, Stream<String> rows) throws IOException {

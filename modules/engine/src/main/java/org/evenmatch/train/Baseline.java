@@ -18,6 +18,9 @@ final class Baseline {
   /** Each level is guessed to be this much rarer among matches than the one before it. */
   private static final double GUESSED_DECAY = 0.4;
 
+  /** A field has few values if this share of random pairs agree on it. */
+  private static final double FEW_VALUES = 0.02;
+
   /** Fellegi and Sunter's u: the levels' shares among random pairs. None is zero. */
   final double[][] chance;
 
@@ -28,7 +31,7 @@ final class Baseline {
 
   private final double[][] guessedWeights;
   private final boolean[][] keyed;
-  private final boolean[] penalty;
+  private final boolean[] neutral;
 
   Baseline(JobSpec job, List<LevelPattern> random, long records) {
     this.records = records;
@@ -38,20 +41,35 @@ final class Baseline {
     Arrays.stream(chance).forEach(row -> Arrays.fill(row, 0.5));
     random.forEach(pattern -> pattern.count(chance, pattern.weight()));
     Arrays.stream(chance).forEach(Baseline::normalize);
-    penalty = new boolean[chance.length];
+    neutral = new boolean[chance.length];
     keyed = new boolean[job.blocking().size()][chance.length];
     for (int c = 0; c < chance.length; c++) {
       Comparison comparison = comparisons.get(c);
-      penalty[c] =
-          comparison.levels().stream().allMatch(level -> level.weight() < comparison.otherwise());
+      neutral[c] =
+          comparison.levels().stream().allMatch(level -> level.weight() < comparison.otherwise()) || dependsOnSource(random, c);
       for (int rule = 0; rule < keyed.length; rule++) {
         keyed[rule][c] =
             !Collections.disjoint(
                 job.loadedFields(job.blocking().get(rule)), job.loadedFields(comparison.fields()));
       }
     }
-    guess = table((c, level) -> penalty[c] ? chance[c][level] : guessedShare(level, otherwise(c)));
+    guess = table((c, level) -> neutral[c] ? chance[c][level] : guessedShare(level, otherwise(c)));
     guessedWeights = weights(guess);
+  }
+
+  /**
+   * Whether sources spell a field's few values differently, as they do journals or languages. Random
+   * pairs then reach its first level within a source, but hardly ever across sources.
+   */
+  private static boolean dependsOnSource(List<LevelPattern> random, int comparison) {
+    double[] pairs = {1, 1};
+    double[] agreeing = {1, 0};
+    for (LevelPattern pattern : random) {
+      int within = pattern.sameSource() ? 1 : 0;
+      pairs[within] += pattern.levels()[comparison] >= 0 ? pattern.weight() : 0;
+      agreeing[within] += pattern.levels()[comparison] == 0 ? pattern.weight() : 0;
+    }
+    return agreeing[1] / pairs[1] > Math.max(FEW_VALUES, 3 * agreeing[0] / pairs[0]);
   }
 
   private static double guessedShare(int level, int levels) {
@@ -80,9 +98,9 @@ final class Baseline {
     return rule != LevelPattern.NO_RULE && keyed[rule][comparison];
   }
 
-  /** False if the job file gives all of a comparison's levels less than its {@code else}. */
+  /** False if the field depends on the source, or if its levels all weigh less than its {@code else}. */
   boolean rewardsAgreement(int comparison) {
-    return !penalty[comparison];
+    return !neutral[comparison];
   }
 
   boolean disagrees(LevelPattern pattern, int comparison) {

@@ -18,10 +18,16 @@ final class KnownMatches {
   /** A class is tested as if it had up to so many more rivals, the larger it is. */
   private static final double MOST_DOUBT = 10;
 
+  /** A class avoids pairs within a source if it has less than this share of those by chance. */
+  private static final double AVOIDED = 0.25;
+
+  /** Chains of known matches connect at least this share of a likely class only if it matches. */
+  private static final double LEAST_CONNECTED = 0.25;
+
   /** Look-alikes have many times the partners that matches have. */
   private static final double MOST_PARTNERS = 5;
 
-  /** A source's share of matched records is drawn towards that of all by so many records. */
+  /** So many imagined records or pairs keep a small count from deciding. */
   private static final double SMOOTHING = 10;
 
   private final ComparedPairs pairs;
@@ -52,10 +58,44 @@ final class KnownMatches {
     matchedShare = Math.min(1, Arrays.stream(matched).sum() / records);
   }
 
-  /** Whether a class holds matches, given its share of each pattern and its size against theirs. */
-  boolean admit(double[] shares, double relativeSize) {
-    return rivals(shares, relativeSize) < MOST_RIVALS
+  /**
+   * Whether a class holds matches.
+   *
+   * @param shares its share of each pattern
+   * @param relativeSize its size against that of the known matches
+   * @param likely whether its levels alone speak for a match
+   */
+  boolean admit(double[] shares, double relativeSize, boolean likely) {
+    // Where nearly every record has a match, entities are large and their parts are often rivals.
+    double mostRivals = MOST_RIVALS + 0.25 * matchedShare * matchedShare;
+    return (rivals(shares, relativeSize) < mostRivals
+            || (likely && mean(shares, pair -> connected(pair) ? 0 : 1) < 1 - LEAST_CONNECTED)
+            || linksSources(shares))
         && partners(shares) < MOST_PARTNERS * (1 + partners(known));
+  }
+
+  /**
+   * Whether a class links sources that spell a field differently, which shows even when the known
+   * matches are too few for rivals. Such a class avoids pairs within a source. It also avoids the
+   * records that have a match, unless it is the first class to cross sources.
+   */
+  private boolean linksSources(double[] shares) {
+    IntToDoubleFunction within = pair -> pairs.sample.sameSource(pairs.left(pair), pairs.right(pair)) ? 1 : 0;
+    IntToDoubleFunction withMatch = pair -> (Math.signum(matched[pairs.left(pair)]) + Math.signum(matched[pairs.right(pair)])) / 2;
+    double byChance = IntStream.range(0, pairs.size()).mapToDouble(within).average().orElseThrow();
+    return mean(shares, within) < AVOIDED * byChance
+        && (mean(known, within) > 1 - AVOIDED || mean(shares, withMatch) < MOST_RIVALS * matchedShare);
+  }
+
+  /** The mean of a value over a class's pairs, drawn towards 1 if they are few. */
+  private double mean(double[] shares, IntToDoubleFunction ofPair) {
+    double sum = 2;
+    double size = 2;
+    for (int pair = 0; pair < pairs.size(); pair++) {
+      sum += shares[pairs.pattern(pair)] * ofPair.applyAsDouble(pair);
+      size += shares[pairs.pattern(pair)];
+    }
+    return sum / size;
   }
 
   /** A class's rivals, as a multiple of those that chance would give. */

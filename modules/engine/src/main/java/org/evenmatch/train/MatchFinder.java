@@ -183,7 +183,7 @@ final class MatchFinder {
     for (int k : likely) {
       boolean lostField =
           IntStream.range(0, baseline.comparisons())
-              .anyMatch(
+              .filter(baseline::rewardsAgreement).anyMatch(
                   c ->
                       classes.agreement(k, c) < LOST && classes.agreement(likely[0], c) > 2 * LOST);
       matches.set(k, k == likely[0] || (evidence[k] > 0 && !lostField));
@@ -199,7 +199,7 @@ final class MatchFinder {
         matches.set(
             k,
             new KnownMatches(pairs, known, keyShare * baseline.records)
-                .admit(own, sizes[k] / sum(sizes, matches)));
+                .admit(own, sizes[k] / sum(sizes, matches), evidence[k] > 0));
       }
     }
     return matches;

@@ -4,9 +4,17 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Semaphore;
+import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
 import org.evenmatch.base.Failure;
+import org.evenmatch.base.MemoryUse;
+import org.evenmatch.evaluate.Evaluator;
+import org.evenmatch.evaluate.JobOutput;
 import org.evenmatch.evaluate.Labels;
+import org.evenmatch.service.CommittedJob;
+import org.evenmatch.service.Results;
 import org.evenmatch.service.load.Datasets;
 import org.evenmatch.train.Training;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +26,9 @@ final class LabelRoutes {
   /** The labels and the sample may each take this part of the node's memory. */
   private static final int MEMORY_PARTS = 5;
 
+  /** What an evaluation holds for each record, if all entities have two. */
+  private static final long HEAP_PER_RECORD = 12;
+
   private final Api.Services services;
   private final Semaphore turn = new Semaphore(1, true);
 
@@ -26,7 +37,10 @@ final class LabelRoutes {
   }
 
   List<Route> routes() {
-    return List.of(Route.post("/v1/trainings", inTurn(this::train)).taking("source"));
+    return List.of(
+        Route.post("/v1/trainings", inTurn(this::train)).taking("source"),
+        Route.post("/v1/jobs/{job}/evaluations", inTurn(this::evaluate))
+            .taking("source", "file", "min_score", "sweep", "reader"));
   }
 
   private Route.Endpoint inTurn(Route.Endpoint endpoint) {
@@ -50,12 +64,77 @@ final class LabelRoutes {
     }
     Iterator<Datasets.File> files = request.files();
     String jobFile = ApiRequest.text(next(files).bytes());
+    return train(request, jobFile, labels(request, files));
+  }
+
+  /** Reads the request's last file. */
+  private Labels labels(ApiRequest request, Iterator<Datasets.File> files) throws IOException {
     Datasets.File file = next(files);
     Labels labels = new Labels(file.name(), file.bytes(), request.all("source"), memory());
     if (files.hasNext()) {
       throw wrongParts();
     }
-    return train(request, jobFile, labels);
+    return labels;
+  }
+
+  private Object evaluate(ApiRequest request) throws IOException {
+    Labels labels = labels(request, request.files());
+    return new JobHolds(services.leases(), JobRoutes::job, false)
+        .during(
+            request,
+            (_, run) -> {
+              CommittedJob job = services.results().open(run);
+              double threshold =
+                  Objects.requireNonNullElse(request.number("min_score"), job.spec().threshold());
+              if (HEAP_PER_RECORD * job.result().findings().records() > memory()) {
+                throw Failure.badInput(
+                    job.id()
+                        + " has too many records to evaluate on a node; use the command evaluate");
+              }
+              JobOutput output = output(job, services.entities().prepare(job.id(), threshold));
+              request.takeShare(MemoryUse.EXPORT);
+              return Evaluator.evaluate(output, labels, threshold, request.flag("sweep"), null);
+            });
+  }
+
+  private JobOutput output(CommittedJob job, int entityParts) {
+    return new JobOutput() {
+      @Override
+      public void forEachPair(double minScore, PairSink pairs) {
+        Results.Filter filter = new Results.Filter(minScore, List.of());
+        for (int part = 0, parts = services.results().parts(job, filter); part < parts; part++) {
+          services
+              .results()
+              .pairs(
+                  job,
+                  filter,
+                  part,
+                  batch ->
+                      IntStream.range(0, batch.size())
+                          .forEach(
+                              i ->
+                                  pairs.accept(
+                                      batch.ids().text(batch.left()[i]),
+                                      batch.ids().text(batch.right()[i]),
+                                      batch.scores()[i])));
+        }
+      }
+
+      @Override
+      public void forEachEntity(double minScore, BiConsumer<String, String> records) {
+        for (int part = 0; part < entityParts; part++) {
+          services
+              .entities()
+              .read(
+                  job.id(),
+                  minScore,
+                  part,
+                  (ids, of) ->
+                      IntStream.range(0, ids.rows())
+                          .forEach(row -> records.accept(ids.text(row), of.text(row))));
+        }
+      }
+    };
   }
 
   private Training train(ApiRequest request, String jobFile, @Nullable Labels labels) {
@@ -77,6 +156,7 @@ final class LabelRoutes {
   }
 
   private static Failure wrongParts() {
-    return Failure.badInput("send two files: the job file, and then the labels");
+    return Failure.badInput(
+        "send the labels as one file; for training, send the job file before them");
   }
 }

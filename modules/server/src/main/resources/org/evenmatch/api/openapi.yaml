@@ -524,6 +524,33 @@ paths:
           description: OK
           content: {application/json: {schema: {$ref: "#/components/schemas/Preview"}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/jobs/{job}/evaluations:
+    post:
+      operationId: evaluate
+      summary: Measure a job's matches and entities against the file of labels in the body
+      x-changes: true
+      parameters:
+        - $ref: "#/components/parameters/job"
+        - $ref: "#/components/parameters/reader"
+        - $ref: "#/components/parameters/min_score"
+        - name: file
+          in: query
+          description: The name of a file that is the whole body. Its ending tells the format.
+          schema: {type: string}
+        - name: source
+          in: query
+          description: The source of the labels' ids; given twice, that of each column.
+          schema: {type: array, items: {type: string}}
+        - name: sweep
+          in: query
+          description: Reads the pairs below the threshold too.
+          schema: {type: boolean}
+      requestBody: {$ref: "#/components/requestBodies/Files"}
+      responses:
+        "200":
+          description: What `evaluate --json` prints.
+          content: {application/json: {schema: {type: object}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/trainings:
     post:
       operationId: train

@@ -15,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -57,8 +58,15 @@ class ApiIT {
       compare:
         - {field: year, levels: [{exact: true, weight: 2.5}], else: -4}
       """;
+  private static final String LABELS = "id_l,id_r\nc,d\n";
   private static final Map<String, List<String>> PARTS =
-      Map.of("bundles", List.of(BOOKS), "trainings", List.of(JOB, "id_l,id_r\nc,d\n"));
+      Map.of(
+          "bundles",
+          List.of(BOOKS),
+          "trainings",
+          List.of(JOB, LABELS),
+          "evaluations",
+          List.of(LABELS));
   private static final String CATALOGUE_PATHS =
       ".*/(merged|revert|trim|publi|find|match|changes|entity).*";
   private static final List<String> PAIRS =
@@ -386,22 +394,8 @@ class ApiIT {
     }
     ApiCall call = new ApiCall(operation.method(), path, List.of(), null, "");
     String position = client.json(ApiCall.get("position")).get("position").asString();
-    Map<String, String> values =
-        Map.of(
-            "record",
-            "a",
-            "id_l",
-            "c",
-            "id_r",
-            "d",
-            "rejects",
-            "true",
-            "position",
-            position,
-            "since",
-            "1",
-            "before",
-            "1");
+    Map<String, String> values = new HashMap<>(Map.of("record", "a", "id_l", "c", "id_r", "d"));
+    values.putAll(Map.of("rejects", "true", "position", position, "since", "1", "before", "1"));
     for (String name : description.parameters(operation, "query")) {
       call = call.with(name, values.get(name));
     }
