@@ -2,6 +2,7 @@ package org.evenmatch.node;
 
 import java.nio.file.Path;
 import java.util.List;
+import org.evenmatch.metadata.Member;
 
 /**
  * The settings of one node.
@@ -22,5 +23,6 @@ public record NodeConfig(
     String advertise,
     List<String> seeds,
     String zone,
+    Member.Role role,
     int threads,
     boolean crowded) {}
