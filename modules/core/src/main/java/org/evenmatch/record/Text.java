@@ -1,9 +1,13 @@
 package org.evenmatch.record;
 
+import java.util.stream.Stream;
+import java.util.regex.Pattern;
 import java.nio.charset.StandardCharsets;
 
 /** What counts as a missing value: nothing but Unicode white space. */
 public final class Text {
+  private static final Pattern SPACES = Pattern.compile("\\p{IsWhite_Space}+");
+
   private Text() {}
 
   /** Whether a code point has the Unicode property White_Space. */
@@ -46,6 +50,11 @@ public final class Text {
       end--;
     }
     return text.substring(start, end);
+  }
+
+  /** The pieces between white space, in order. */
+  public static Stream<String> words(String text) {
+    return SPACES.splitAsStream(text).filter(word -> !word.isEmpty());
   }
 
   /** The start of a text, of at most so many whole characters. */

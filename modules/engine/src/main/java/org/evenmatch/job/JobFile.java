@@ -42,6 +42,7 @@ public final class JobFile {
 
   private final ValidationErrors errors = new ValidationErrors();
   private final YamlTree yaml = new YamlTree(errors);
+  private final StepReader stepReader = new StepReader(yaml, errors);
   private final List<Reference> references = new ArrayList<>();
 
   private JobFile() {}
@@ -155,7 +156,7 @@ public final class JobFile {
       String key = joined ? "join" : "from";
       List<DerivedField.Step> normalizers =
           yaml.list(definition.get("normalize"), "'normalize'", "a list such as [fold]").stream()
-              .flatMap(this::step)
+              .flatMap(stepReader::read)
               .toList();
       List<String> from =
           yaml.oneOrMore(definition.get(key), "'" + key + "'").stream()
@@ -170,50 +171,6 @@ public final class JobFile {
     }
     definitions.forEach((name, node) -> checkCycle(name, node, fields));
     return Collections.unmodifiableMap(fields);
-  }
-
-  private Stream<DerivedField.Step> step(Node node) {
-    if (node instanceof MappingNode mapping) {
-      if (mapping.getValue().size() != 1) {
-        errors.add(
-            node, "a normalizer must be a name, or one name with a count such as {prefix: 24}");
-      }
-      return yaml.mapping(node, "a normalizer", null).entrySet().stream()
-          .map(entry -> step(node, entry.getKey(), entry.getValue()));
-    }
-    String name = yaml.text(node, "a normalizer");
-    return name == null ? Stream.empty() : Stream.of(step(node, name, null));
-  }
-
-  private DerivedField.Step step(Node node, String name, @Nullable Node count) {
-    if (Normalizers.LISTED.containsKey(name)) {
-      if (count == null) {
-        errors.add(node, "'%s' needs values, as in {%s: [unknown]}".formatted(name, name));
-      }
-      List<String> texts =
-          yaml.oneOrMore(count, "'" + name + "'").stream()
-              .map(value -> yaml.text(value, "a value of '" + name + "'"))
-              .filter(Objects::nonNull)
-              .toList();
-      return new DerivedField.Step(name, 0, texts);
-    }
-    if (Normalizers.COUNTED.containsKey(name)) {
-      if (count == null) {
-        errors.add(node, "'%s' needs a count, as in {%s: 24}".formatted(name, name));
-      }
-      return new DerivedField.Step(name, yaml.wholeNumber(count, "'" + name + "'", 1));
-    }
-    if (!Normalizers.PLAIN.containsKey(name)) {
-      List<String> known = Normalizers.names();
-      errors.add(
-          node,
-          "unknown normalizer "
-              + ValidationErrors.quote(name)
-              + ValidationErrors.suggest(name, known));
-    } else if (count != null) {
-      errors.add(node, "'" + name + "' takes no value; write just its name");
-    }
-    return new DerivedField.Step(name, 0);
   }
 
   private void checkCycle(String name, Node node, Map<String, DerivedField> fields) {

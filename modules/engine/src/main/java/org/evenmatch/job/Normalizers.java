@@ -19,6 +19,9 @@ final class Normalizers {
   static final Map<String, Supplier<Normalizer>> PLAIN =
       Map.ofEntries(
           Map.entry("fold", Fold::new),
+          text("lower", TextNormalizers::lower),
+          text("sort_words", TextNormalizers::sortWords),
+          Map.entry("metaphone", TextNormalizers::metaphone),
           Map.entry("present", Normalizers::present),
           Map.entry("together", Normalizers::together),
           Map.entry("letters", SpellingNormalizers::letters),
@@ -72,9 +75,13 @@ final class Normalizers {
           Map.entry("default", Normalizers::orDefault),
           Map.entry("min_length", Normalizers::minLength));
 
-  /** Written as {@code {name: [a, b]}}. */
+  /** Written with texts, as in {@code {name: [a, b]}}, which {@link StepReader} has checked. */
   static final Map<String, Function<List<String>, Normalizer>> LISTED =
-      Map.of("missing", Normalizers::without);
+      Map.ofEntries(
+          Map.entry("missing", Normalizers::without),
+          Map.entry("extract", texts -> TextNormalizers.extract(texts.getFirst())),
+          Map.entry("replace", TextNormalizers::replace),
+          Map.entry("date", DatePattern::normalizer));
 
   private Normalizers() {}
 

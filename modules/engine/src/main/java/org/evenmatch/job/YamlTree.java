@@ -159,12 +159,28 @@ final class YamlTree {
   /** A mapping's values by key. Only the allowed keys may appear, or any if that is null. */
   Map<String, Node> mapping(
       @Nullable Node node, String what, @Nullable List<String> allowed, String... required) {
-    Map<String, Node> values = new LinkedHashMap<>();
     if (!(node instanceof MappingNode mapping)) {
       wrong(node, what, "a mapping of keys to values");
-      return values;
+      return new LinkedHashMap<>();
     }
-    for (NodeTuple entry : limit(mapping, what, mapping.getValue())) {
+    Map<String, Node> values = byKey(limit(mapping, what, mapping.getValue()), what, allowed);
+    for  (String key : required) {
+      if (!values.containsKey(key)) {
+        errors.add(mapping, what + " needs '" + key + "'");
+      }
+    }
+    return values;
+  }
+
+  /** The values by key of a mapping whose size the caller limits. */
+  Map<String, Node> longMapping(MappingNode mapping, String what) {
+    return byKey(mapping.getValue(), what, null);
+  }
+
+  private Map<String, Node> byKey(
+      List<NodeTuple> entries, String what, @Nullable List<String> allowed) {
+    Map<String, Node> values = new LinkedHashMap<>();
+    for (NodeTuple entry : entries) {
       String key = text(entry.getKeyNode(), "a key");
       if (key == null) {
         continue;
@@ -179,11 +195,6 @@ final class YamlTree {
                 + ValidationErrors.suggest(key, allowed));
       } else if (values.putIfAbsent(key, entry.getValueNode()) != null) {
         errors.add(entry.getKeyNode(), ValidationErrors.quote(key) + " appears twice in " + what);
-      }
-    }
-    for (String key : required) {
-      if (!values.containsKey(key)) {
-        errors.add(mapping, what + " needs '" + key + "'");
       }
     }
     return values;

@@ -20,7 +20,6 @@ import org.evenmatch.record.Text;
 public final class ReferenceScorer {
   private static final double SLACK = 1e-9;
   private static final Pattern DECIMAL = Pattern.compile("-?[0-9]+(\\.[0-9]+)?");
-  private static final Pattern WHITE_SPACE = Pattern.compile("\\p{IsWhite_Space}+");
 
   private final List<Comparison> comparisons;
   private final List<String> fields;
@@ -168,6 +167,6 @@ public final class ReferenceScorer {
   }
 
   private static Set<String> words(String text) {
-    return WHITE_SPACE.splitAsStream(text).filter(w -> !w.isEmpty()).collect(Collectors.toSet());
+    return Text.words(text).collect(Collectors.toSet());
   }
 }

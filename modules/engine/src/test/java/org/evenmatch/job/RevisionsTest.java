@@ -124,8 +124,14 @@ class RevisionsTest {
   private static Stream<?> outputs(String name, List<String> values) {
     Column single = column(values, 1);
     if (Normalizers.names().contains(name)) {
+      List<String> texts =
+          switch (name) {
+            case "extract" -> List.of("(?i)[a-z]\\.? ?(\\pN+)");
+            case "date" -> List.of("yyyy-MM-dd", "yyyyMMdd", "ddMMyyyy", "d MMM yy", "MMMM d yyyy");
+            default -> List.of("1", "unknown");
+          };
       return rows(
-          Normalizers.create(new DerivedField.Step(name, 4, List.of("1", "unknown")))
+          Normalizers.create(new DerivedField.Step(name, 4, texts))
               .applyToAll(column(values, 2)));
     }
     PreparedChunk prepared =
