@@ -1,8 +1,8 @@
 package org.evenmatch.record;
 
-import java.util.stream.Stream;
-import java.util.regex.Pattern;
 import java.nio.charset.StandardCharsets;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** What counts as a missing value: nothing but Unicode white space. */
 public final class Text {

@@ -123,7 +123,8 @@ final class StepReader {
   /** Each word and then its replacement, sorted, as their order in the file means nothing. */
   private List<String> replacements(Node node, @Nullable Node argument) {
     if (!(argument instanceof MappingNode mapping) || mapping.getValue().isEmpty()) {
-      errors.add(node, "'replace' needs words and their replacements, as in {replace: {bob: robert}}");
+      errors.add(
+          node, "'replace' needs words and their replacements, as in {replace: {bob: robert}}");
       return List.of();
     }
     replacedWords += mapping.getValue().size();

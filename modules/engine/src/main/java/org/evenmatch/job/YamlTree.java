@@ -164,7 +164,7 @@ final class YamlTree {
       return new LinkedHashMap<>();
     }
     Map<String, Node> values = byKey(limit(mapping, what, mapping.getValue()), what, allowed);
-    for  (String key : required) {
+    for (String key : required) {
       if (!values.containsKey(key)) {
         errors.add(mapping, what + " needs '" + key + "'");
       }

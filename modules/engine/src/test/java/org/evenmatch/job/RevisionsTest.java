@@ -131,8 +131,7 @@ class RevisionsTest {
             default -> List.of("1", "unknown");
           };
       return rows(
-          Normalizers.create(new DerivedField.Step(name, 4, texts))
-              .applyToAll(column(values, 2)));
+          Normalizers.create(new DerivedField.Step(name, 4, texts)).applyToAll(column(values, 2)));
     }
     PreparedChunk prepared =
         new Preparer(

@@ -105,7 +105,9 @@ class TextNormalizersTest {
   @Test
   void takesLongWordListsUpToALimit() {
     String words =
-        IntStream.range(0, 10_000).mapToObj(i -> "w" + i + ": " + i).collect(Collectors.joining(","));
+        IntStream.range(0, 10_000)
+            .mapToObj(i -> "w" + i + ": " + i)
+            .collect(Collectors.joining(","));
     String first = "&words {replace: {" + words + "}}";
 
     assertThat(values(first, "w9999 w0")).containsExactly("9999 0");
