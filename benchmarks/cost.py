@@ -229,7 +229,7 @@ def main():
         try:
             cluster.start("--base-port", options.port, "--threads", options.threads, "--memory", options.memory,
                           "--nodes", options.nodes, "--tolerate", min(2, (options.nodes - 1) // 2))
-            cluster.wait_until_quiet()
+            print(f"start: nodes {cluster.wait_until_quiet()[0]:.1f} s, with their warm-up", flush=True)
             run(cluster, "first", options.warm, job_file, scratch)
             for number, source in enumerate(options.inputs, 1):
                 dataset = f"input{number}"
