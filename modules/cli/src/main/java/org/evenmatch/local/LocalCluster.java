@@ -17,6 +17,7 @@ import org.evenmatch.base.Failure;
 import org.evenmatch.client.ConnectionFile;
 import org.evenmatch.consensus.RestoredFolders;
 import org.evenmatch.membership.DataFolder;
+import org.evenmatch.metadata.Member;
 import org.evenmatch.node.AdminClient;
 import org.evenmatch.security.Credentials;
 import org.evenmatch.security.Issuer;
@@ -63,16 +64,17 @@ public final class LocalCluster {
         () -> {
           // A node that turns out to be removed may leave fewer than were asked for.
           do {
-            cluster.settings = cluster.settings.with(requested, notes);
+            cluster.change(cluster.settings.with(requested, notes));
             cluster.bringUp(cluster.stopped());
-          } while (requested.nodes() != null && cluster.nodes().size() < requested.nodes());
+          } while (requested.nodes() != null
+              && cluster.settings.storageNodes() < requested.nodes());
         });
     return cluster;
   }
 
   public List<LocalNode> nodes() {
     return settings.numbers().stream()
-        .map(n -> new LocalNode(dir, n, settings.address(n)))
+        .map(n -> new LocalNode(dir, n, settings.address(n), settings.role(n)))
         .toList();
   }
 
@@ -146,6 +148,14 @@ public final class LocalCluster {
         });
   }
 
+  /** Stops the compute nodes that the new settings do not want. */
+  private void change(LocalSettings next) {
+    nodes().stream()
+        .filter(node -> next.resting().contains(node.number()))
+        .forEach(LocalNode::stop);
+    settings = next;
+  }
+
   private List<LocalNode> stopped() {
     return nodes().stream().filter(node -> node.process().isEmpty()).toList();
   }
@@ -217,8 +227,13 @@ public final class LocalCluster {
     return nodes().stream().map(LocalNode::address).toList();
   }
 
+  /** Of storage nodes, since only those are sure to stay. */
   private List<String> firstAddresses(int count) {
-    return addresses().stream().limit(count).toList();
+    return nodes().stream()
+        .filter(node -> node.role() == Member.Role.STORAGE)
+        .map(LocalNode::address)
+        .limit(count)
+        .toList();
   }
 
   private Path credentials() {

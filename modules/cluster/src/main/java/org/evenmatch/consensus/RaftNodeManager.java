@@ -288,7 +288,8 @@ final class RaftNodeManager implements AutoCloseable {
         running == null ? null : running.name(),
         running != null && running.voting(),
         running != null && running.upToDate(),
-        all);
+        all,
+        folder.stores());
   }
 
   private void seal(Seal seal) throws IOException {
@@ -365,6 +366,9 @@ final class RaftNodeManager implements AutoCloseable {
 
   /** The promise is the name of an empty file, so it can be made on a full disk too. */
   private void promise(long generation) throws IOException {
+    if (!folder.stores()) {
+      throw Failure.notNow(setup.name() + " is a compute node, and takes no vote");
+    }
     Path old = folder.part(LOGS).resolve("promised-" + promised);
     if (Files.notExists(old)) {
       Files.createFile(old);

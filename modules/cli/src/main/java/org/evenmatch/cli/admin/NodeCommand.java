@@ -13,6 +13,7 @@ import java.util.stream.Collectors;
 import org.evenmatch.base.Failure;
 import org.evenmatch.client.SettingsFiles;
 import org.evenmatch.membership.Address;
+import org.evenmatch.metadata.Member;
 import org.evenmatch.node.NodeConfig;
 import org.evenmatch.node.NodeJvm;
 import org.evenmatch.node.NodeProcess;
@@ -88,6 +89,12 @@ public final class NodeCommand implements Callable<Integer> {
   private String zone = "";
 
   @Option(
+      names = "--role",
+      paramLabel = "ROLE",
+      description = "storage, the default, or compute: a compute node holds no copy and no vote.")
+  private String role = Member.Role.STORAGE.label();
+
+  @Option(
       names = "--threads",
       paramLabel = "T",
       description = "Compute threads. Default: all cores.")
@@ -158,8 +165,17 @@ public final class NodeCommand implements Callable<Integer> {
         advertised,
         addresses(seeds),
         zone,
+        role(),
         threads,
         crowded);
+  }
+
+  private Member.Role role() {
+    return Arrays.stream(Member.Role.values())
+        .filter(known -> known.label().equalsIgnoreCase(role))
+        .findAny()
+        .orElseThrow(
+            () -> Failure.badInput("--role must be storage or compute, not '" + role + "'"));
   }
 
   /** Reads the file's entries as options, followed by those of the command line. */
