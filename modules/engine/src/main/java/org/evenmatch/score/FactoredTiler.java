@@ -26,9 +26,6 @@ final class FactoredTiler implements Tiler<Tests.Strip> {
   /** What each byte of a row adds to a pair, for indexes and look-ups in strips of usual size. */
   private static final double BYTE_COST = 0.002;
 
-  /** Among fewer rows, few have the shape of another. */
-  private static final int LEAST_SHAPED_ROWS = 512;
-
   private static final int SAMPLED_ROWS = 256;
   private static final long SAMPLED_BYTES = 256 << 10;
 
@@ -94,12 +91,7 @@ final class FactoredTiler implements Tiler<Tests.Strip> {
 
   @Override
   public int[] order(Column[] fields) {
-    int[] order = sort(fields, new int[] {0});
-    if (order.length >= LEAST_SHAPED_ROWS) {
-      long[] shapes = RowShapes.of(fields);
-      IntArrays.mergeSort(order, (a, b) -> Long.compareUnsigned(shapes[a], shapes[b]));
-    }
-    return order;
+    return sort(fields, new int[] {0});
   }
 
   @Override

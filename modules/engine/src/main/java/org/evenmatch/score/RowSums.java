@@ -52,7 +52,6 @@ final class RowSums {
   private long[] open;
   private final long[] nothing;
   private final int[] listed;
-  private final int[] mixed;
 
   /** For each comparison, a line of presence that has every column. Such lines never change. */
   private final long[] @Nullable [] everywhere;
@@ -70,7 +69,6 @@ final class RowSums {
     sets = new long[Arrays.stream(ladders.tests()).mapToInt(own -> own.length + 1).sum()][words];
     sizes = new int[sets.length];
     weights = new long[sets.length];
-    mixed = new int[sets.length];
     nothing = new long[words];
     listed = new int[columns + SetBits.PADDING];
     everywhere = new long[ladders.tests().length][];
@@ -91,7 +89,7 @@ final class RowSums {
         compare(c, row, pairs == columns);
       }
       int dense = denseFirst();
-      Lines.sum(base, sets, weights, dense, firstWord, endWord, mixed, sums);
+      Lines.sum(base, sets, weights, dense, firstWord, endWord, sums);
       for (int set = dense; set < setCount; set++) {
         addSparse(sets[set], (short) weights[set]);
       }

@@ -129,50 +129,18 @@ public final class Lines {
     }
   }
 
-  /**
-   * Gives each column {@code base}, plus the change of each line that has its bit, in 16 bits.
-   * Within a vector, many lines have all bits or none.
-   *
-   * @param mixed room for the numbers of the other lines
-   */
+  /** Gives each column {@code base}, plus the change of each line that has its bit, in 16 bits. */
   public static void sum(
-      long base,
-      long[][] lines,
-      long[] changes,
-      int count,
-      int from,
-      int to,
-      int[] mixed,
-      short[] sums) {
+      long base, long[][] lines, long[] changes, int count, int from, int to, short[] sums) {
     for (int word = from; word < to; word += STEP) {
-      long common = base;
-      int mixedCount = 0;
-      for (int line = 0; line < count; line++) {
-        long any = 0;
-        long all = -1;
-        for (int i = 0; i < STEP; i++) {
-          any |= lines[line][word + i];
-          all &= lines[line][word + i];
-        }
-        common += changes[line] & ((all & ~(all + 1)) >> 63);
-        mixed[mixedCount] = line;
-        mixedCount += (int) (((any | -any) & (~all | (all + 1))) >>> 63);
-      }
-      sumEight(common, lines, changes, mixed, mixedCount, word, 0, sums);
-      sumEight(common, lines, changes, mixed, mixedCount, word, 8, sums);
+      sumEight(base, lines, changes, count, word, 0, sums);
+      sumEight(base, lines, changes, count, word, 8, sums);
     }
   }
 
   /** Takes eight bits of each 16, each moved into the sign, which a shift then makes a mask. */
   private static void sumEight(
-      long base,
-      long[][] lines,
-      long[] changes,
-      int[] mixed,
-      int count,
-      int word,
-      int skipped,
-      short[] sums) {
+      long base, long[][] lines, long[] changes, int count, int word, int skipped, short[] sums) {
     ShortVector s7 = ShortVector.broadcast(SHORTS, (short) base);
     ShortVector s6 = s7;
     ShortVector s5 = s7;
@@ -182,9 +150,9 @@ public final class Lines {
     ShortVector s1 = s7;
     ShortVector s0 = s7;
     for (int line = 0; line < count; line++) {
-      ShortVector change = ShortVector.broadcast(SHORTS, (short) changes[mixed[line]]);
+      ShortVector change = ShortVector.broadcast(SHORTS, (short) changes[line]);
       ShortVector bits =
-          LongVector.fromArray(LONGS, lines[mixed[line]], word)
+          LongVector.fromArray(LONGS, lines[line], word)
               .lanewise(LSHL, skipped)
               .reinterpretAsShorts();
       s7 = s7.add(bits.lanewise(ASHR, 15).and(change));
