@@ -10,8 +10,17 @@ import org.evenmatch.files.FileSource;
 
 /** What a {@link Flow} may do. Calls throw a {@code Failure} once the run or the lead has ended. */
 public interface FlowContext {
-  /** A node that computes. {@code memory} is the heap that one task may use, in bytes. */
-  record Worker(String id, String name, int threads, long memory) {}
+  /**
+   * A node that computes.
+   *
+   * @param memory the heap that one task may use, in bytes
+   * @param memoryAlone what a task gets if it waits to be the only one
+   */
+  record Worker(String id, String name, int threads, long memory, long memoryAlone) {
+    public Worker(String id, String name, int threads, long memory) {
+      this(id, name, threads, memory, memory);
+    }
+  }
 
   /** Where one consumer of an exchange reads, and the worker that it is best run on. */
   record Route(Input input, String worker) {}

@@ -36,7 +36,17 @@ record PlanResources(List<FlowContext.Worker> workers) {
     int[] sizes = rows.stream().mapToInt(BlockDistributionMatrix.Row::size).toArray();
     long[] weights = rows.stream().mapToLong(BlockDistributionMatrix.Row::weight).toArray();
     return Granularity.of(pairs, sizes, workers.size(), threads(), taskMemory())
-        .forWeights(weights, taskMemory());
+        .forWeights(weights, taskMemory())
+        .forTiles(tileMemory());
+  }
+
+  /** A node with one thread loses little if a task of tiles has it alone. */
+  private long tileMemory() {
+    return workers.stream()
+        .mapToLong(
+            worker -> Math.max(worker.memory(), worker.threads() == 1 ? worker.memoryAlone() : 0))
+        .min()
+        .orElseThrow();
   }
 
   int threads() {

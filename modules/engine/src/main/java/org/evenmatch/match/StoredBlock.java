@@ -105,7 +105,7 @@ record StoredBlock(
       long fitting =
           Math.min(
               limits.subBlockSize() / group.stream().mapToInt(SubBlock::size).reduce(1, Math::max),
-              limits.subBlockBytes() / Math.max(1, bytesOfGroup.getOrDefault(first, 0L)));
+              limits.joinedBytes() / Math.max(1, bytesOfGroup.getOrDefault(first, 0L)));
       int[] ends = shares(group.size(), (int) Math.ceilDiv(group.size(), Math.max(1, fitting)));
       for (; next < cut.runs.size() && cut.runs.get(next).firstSubBlock() == first; next++) {
         Manifest.Run run = cut.runs.get(next);

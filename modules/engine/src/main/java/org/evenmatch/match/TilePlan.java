@@ -55,7 +55,8 @@ record TilePlan(
           new Task<>(
               ofChanges
                   ? ChangeTileWork.of(bundle, blocks)
-                  : TileWork.of(first.tiles(), blocks.get(first.block()).subBlocks()),
+                  : TileWork.of(first.tiles(), blocks.get(first.block()).subBlocks())
+                      .withMemory(granularity.memoryFor(toPlan.get(first.block()).storedBytes())),
               List.of(),
               workers.idOf(first.worker()),
               pairs(bundle),

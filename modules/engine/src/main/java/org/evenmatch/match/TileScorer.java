@@ -44,10 +44,15 @@ final class TileScorer {
 
   /** With a scorer and a result for the run's job. */
   static TileScorer into(FileSink sink, TaskContext context) {
+    return into(sink, context, context.memory());
+  }
+
+  /** The same for a task that has got so much memory. */
+  static TileScorer into(FileSink sink, TaskContext context, long memory) {
     JobSpec job = RunJob.of(context);
     return new TileScorer(
         context,
-        Scorers.create(job.model(), context.memory()),
+        Scorers.create(job.model(), memory),
         new ResultWriter(sink, new Outcomes(job.model()), job.threshold(), context.memory()));
   }
 

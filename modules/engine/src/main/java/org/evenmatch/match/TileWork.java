@@ -13,9 +13,11 @@ import org.evenmatch.task.Work;
 
 /**
  * Scores adjacent tiles of one heavy block. A worker's cache keeps prepared sub-blocks between
- * tasks. A small node's cache may have no room at all, so the task holds some too.
+ * tasks. A small node's cache has room for few, so the task holds some too.
+ *
+ * @param memory what it asks for, if that is more than a task's share
  */
-public record TileWork(SubBlockFiles subBlocks, List<Planner.Tile> tiles)
+public record TileWork(SubBlockFiles subBlocks, List<Planner.Tile> tiles, long memory)
     implements Work<MatchSummary> {
   /** The share of a task's memory for the sub-blocks that it will need again. */
   private static final double HELD_SHARE = 0.42;
@@ -32,7 +34,12 @@ public record TileWork(SubBlockFiles subBlocks, List<Planner.Tile> tiles)
                         Arrays.binarySearch(used, tile.row()),
                         Arrays.binarySearch(used, tile.column()),
                         tile.pairs()))
-            .toList());
+            .toList(),
+        0);
+  }
+
+  TileWork withMemory(long bytes) {
+    return new TileWork(subBlocks, tiles, bytes);
   }
 
   static int[] usedSubBlocks(List<Planner.Tile> tiles) {
@@ -45,7 +52,9 @@ public record TileWork(SubBlockFiles subBlocks, List<Planner.Tile> tiles)
 
   @Override
   public MatchSummary run(TaskContext context) {
-    TileScorer tileScorer = TileScorer.into(context.sink(), context);
+    long bytes = Math.max(memory, context.memory());
+    context.needs(bytes);
+    TileScorer tileScorer = TileScorer.into(context.sink(), context, bytes);
     Scorer scorer = tileScorer.scorer();
     // Tiles come column by column, and a result lists the ids of a page's rows only once.
     HeldValues<TileScorer.Side> sides =
@@ -53,7 +62,7 @@ public record TileWork(SubBlockFiles subBlocks, List<Planner.Tile> tiles)
             tiles.stream()
                 .flatMapToInt(tile -> IntStream.of(tile.column(), tile.row()).distinct())
                 .toArray(),
-            (long) (HELD_SHARE * context.memory()),
+            (long) (HELD_SHARE * bytes),
             subBlock -> side(context, scorer, subBlock),
             TileScorer.Side::heapBytes);
     for (Planner.Tile tile : tiles) {

@@ -12,6 +12,7 @@ import org.evenmatch.analysis.SizeClass;
  * @param taskPairs a task of tiles ends once it has this many pairs
  * @param taskNanos or once it is expected to take this long
  * @param briefNanos a task that would take less may have a few times {@code taskPairs}
+ * @param joinedBytes takes the place of {@code subBlockBytes} when gathered slices are joined
  */
 public record Granularity(
     int subBlockSize,
@@ -19,7 +20,8 @@ public record Granularity(
     long runWeight,
     long taskPairs,
     double taskNanos,
-    double briefNanos) {
+    double briefNanos,
+    long joinedBytes) {
   /** Sub-blocks are smaller only where a worker would have too few tiles for an even share. */
   private static final int MIN_SUB_BLOCK = 32;
 
@@ -66,6 +68,41 @@ public record Granularity(
 
   private static final int BRIEF_GROWTH = 3;
 
+  /** With more, a task of tiles gains too little from running alone. */
+  private static final long AMPLE_MEMORY = 128 << 20;
+
+  public Granularity(
+      int subBlockSize,
+      long subBlockBytes,
+      long runWeight,
+      long taskPairs,
+      double taskNanos,
+      double briefNanos) {
+    this(subBlockSize, subBlockBytes, runWeight, taskPairs, taskNanos, briefNanos, subBlockBytes);
+  }
+
+  /** For tasks of tiles that can get so much memory if they ask. */
+  public Granularity forTiles(long memory) {
+    long bytes = Math.max(joinedBytes, Math.min(memory, AMPLE_MEMORY) / SUB_BLOCKS_PER_TASK);
+    return new Granularity(
+        subBlockSize, subBlockBytes, runWeight, taskPairs, taskNanos, briefNanos, bytes);
+  }
+
+  /** The memory that a task should ask for if its sub-blocks are stored in so many bytes, or 0. */
+  public long memoryFor(long storedBytes) {
+    return subBlockBytes < 2 * storedBytes * Planner.LEAST_BAND
+        ? joinedBytes * SUB_BLOCKS_PER_TASK
+        : 0;
+  }
+
+  /**
+   * How many such sub-blocks a task holds: six times their most bytes, of which a twelfth is
+   * stored.
+   */
+  long heldSubBlocks(long storedBytes) {
+    return (memoryFor(storedBytes) > 0 ? joinedBytes : subBlockBytes) / (1 + 2 * storedBytes);
+  }
+
   /** The pairs at which a task ends, if each takes {@code cost} nanoseconds. */
   double pairsOfTask(double cost) {
     double pairs =
@@ -86,7 +123,13 @@ public record Granularity(
     double area = Arrays.stream(weights).mapToDouble(weight -> (double) weight * weight / 2).sum();
     long bytes = Math.min((long) Math.sqrt(area / MOST_TILES), taskMemory / SUB_BLOCKS_PER_TASK);
     return new Granularity(
-        subBlockSize, Math.max(subBlockBytes, bytes), runWeight, taskPairs, taskNanos, briefNanos);
+        subBlockSize,
+        Math.max(subBlockBytes, bytes),
+        runWeight,
+        taskPairs,
+        taskNanos,
+        briefNanos,
+        Math.max(joinedBytes, bytes));
   }
 
   /** The same with sub-blocks of at most so many members. */
@@ -97,7 +140,8 @@ public record Granularity(
         runWeight,
         taskPairs,
         taskNanos,
-        briefNanos);
+        briefNanos,
+        joinedBytes);
   }
 
   /** A member that is no larger than this takes one place of a sub-block. */

@@ -26,7 +26,7 @@ public final class Planner {
   /** Blocks whose costs differ by less than this factor are not worth mixing. */
   private static final double COST_GAP = 1.5;
 
-  private static final int LEAST_BAND = 3;
+  static final int LEAST_BAND = 3;
 
   /** Where fewer sub-blocks fit, each task is likely to prepare its band anew. */
   private static final int SMALL_BAND = 8;
@@ -260,8 +260,7 @@ public final class Planner {
 
     /** Gives a worker a patch of tiles, cut into tasks. */
     private void give(int block, List<Tile> tiles, int worker) {
-      // A task holds about six times the most bytes of a sub-block, which is stored in a twelfth.
-      long cached = granularity.subBlockBytes() / (1 + 2 * blocks.get(block).storedBytes());
+      long cached = granularity.heldSubBlocks(blocks.get(block).storedBytes());
       List<Tile> patch =
           Patches.inBands(tiles, Math.clamp(cached - 1, LEAST_BAND, Integer.MAX_VALUE));
       double cost = blocks.get(block).cost();

@@ -100,11 +100,7 @@ final class LineCode {
       int size = lines.size();
       columns[bits] = Long.SIZE * words;
       for (int i = bits; i > 0; i--) {
-        int gap = columns[i] - columns[i - 1] - 1;
-        int more = (127 - gap) >>> 31;
-        out[size] = (byte) (gap | more << 7);
-        out[size + 1] = (byte) (gap >> 7);
-        size += 1 + more;
+        size = putShortVar(columns[i] - columns[i - 1] - 1, out, size);
       }
       lines.truncate(size);
     }
@@ -119,17 +115,31 @@ final class LineCode {
 
     void writeTo(int rows, ByteWriter rowCodes, ByteWriter allLines) {
       rowCodes.writeVar(count);
+      byte[] out = rowCodes.room(2 * rows);
+      int size = rowCodes.size();
       for (int row = 0, known = 0, before = EMPTY; row < rows && count > 0; row++) {
         int line = lineOfRow[row];
-        rowCodes.writeVar(
+        int code =
             line == EMPTY
                 ? NO_LINE
-                : line > known ? NEXT_LINE : line == before ? SAME_LINE : line + SAME_LINE);
+                : line > known ? NEXT_LINE : line == before ? SAME_LINE : line + SAME_LINE;
+        size = putShortVar(code, out, size);
         known = Math.max(known, line);
         before = line == EMPTY ? before : line;
       }
+      rowCodes.truncate(size);
       allLines.write(lines.array(), 0, lines.size());
     }
+  }
+
+  /**
+   * Writes a varint below 2^14 without a branch, and returns its end. It needs two bytes of room.
+   */
+  private static int putShortVar(int number, byte[] out, int at) {
+    int more = (127 - number) >>> 31;
+    out[at] = (byte) (number | more << 7);
+    out[at + 1] = (byte) (number >> 7);
+    return at + 1 + more;
   }
 
   /**

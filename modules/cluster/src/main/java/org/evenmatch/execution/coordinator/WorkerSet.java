@@ -44,7 +44,11 @@ record WorkerSet(
       if (computes && peer.up()) {
         workers.add(
             new FlowContext.Worker(
-                member.id(), member.name(), member.threads(), Worker.memoryPlan(member).task()));
+                member.id(),
+                member.name(),
+                member.threads(),
+                Worker.memoryPlan(member).task(),
+                Worker.memoryPlan(member).tasks()));
       }
     }
     long ready = peers.stream().filter(peer -> peer.up() && !peer.draining()).count();
