@@ -154,7 +154,7 @@ record WordHashes(
     final IntArrayList probes;
     final CharArrayList seconds;
 
-    /** At least how many lists have a hash, by its low bits. */
+    /** A count-min sketch of how many lists have each hash. */
     byte[] counts = {0};
 
     private final Dictionary lists;
@@ -193,7 +193,10 @@ record WordHashes(
     }
 
     void count(int hash) {
-      counts[hash & (counts.length - 1)] = (byte) Math.min(Byte.MAX_VALUE, countOf(hash) + 1);
+      int count = Math.min(Byte.MAX_VALUE, countOf(hash) + 1);
+      int slot = hash & (counts.length - 1);
+      counts[slot] = (byte) Math.max(count, counts[slot]);
+      counts[otherSlot(hash)] = (byte) Math.max(count, counts[otherSlot(hash)]);
     }
 
     /** Chooses a list's probes again if the counts show that one is common. */
@@ -211,7 +214,12 @@ record WordHashes(
     }
 
     private int countOf(int hash) {
-      return counts[hash & (counts.length - 1)];
+      return Math.min(counts[hash & (counts.length - 1)], counts[otherSlot(hash)]);
+    }
+
+    /** It lies near the first, so that both take one miss of the cache. */
+    private int otherSlot(int hash) {
+      return (hash ^ (hash >>> 27 | 32)) & (counts.length - 1);
     }
 
     private long addTail(byte[] text, int from, int to) {
