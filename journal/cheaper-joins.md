@@ -15,7 +15,14 @@ The machine was busy, and equal runs differ by up to a third. Each figure is the
 | Less for each row, a second word (928ec7dd) | 5.9 to 6.5 | 5.0 to 5.5 | 7.1 to 7.6 | 8.0 | 1.7 to 2.0 | **16.6 to 17.2** |
 | The earlier estimate of the limit, doubled where it counts vectors | 3.1 | 3.1 | 6.5 | 6.5 | 1.5 | |
 
-The last runs had a quieter machine than the first: stems cannot change one title, which still fell by a fifth. Shares of the profile separate the changes of the second row, for generated varied titles:
+The last runs had a quieter machine than the first: stems cannot change one title, which still fell by a fifth. So the first and the final version also ran side by side, once:
+
+| version | varied, real words | maps, real | one title | real reports |
+| --- | --- | --- | --- | --- |
+| First: ns a pair; µs to prepare a row | 11.0; 4.5 | 19.3; 20.0 | 2.45; 1.9 | 14.9; 2.9 |
+| Final | 5.6; 3.5 | 8.4; 10.7 | 1.86; 1.5 | 13.9; 2.2 |
+
+Shares of the profile separate the changes of the second row, for generated varied titles:
 
 | join | ns before | after |
 | --- | --- | --- |
@@ -25,7 +32,7 @@ The last runs had a quieter machine than the first: stems cannot change one titl
 ## The ideas
 
 **Lanes hold values by length, not rows.** A text meets only the groups within the limit of its length. For one difference in length, only k + 1 diagonals can matter, not 2k + 1.
-The price is that each hit must be moved to its row. Where most pairs are hits, as in the last column, **tiles became slower**, by 10 to 30%. Giants of the other kinds have far more pairs.
+The price is that each hit must be moved to its row. Where most pairs are hits, as in the last column, that eats nearly all other gains. Those tiles were slower than before until hits between single rows got a loop of their own.
 
 **Stems.** I expected maps to gain threefold from lengths, and they gained nothing. A sheet has two titles, and the second continues the first by a word. The alphabetical order had shared that prefix, and the order by length lost it.
 All four distances between two such rows are cells of one matrix, so now one pass does the work of four.
@@ -38,6 +45,8 @@ All four distances between two such rows are cells of one matrix, so now one pas
 
 **Ordering rows by the fields that they lack** makes many lines all ones or all zeros within a vector, which the sum can skip (f46dc894, reverted in 5a0d543c).
 One title took 1.60 to 1.65 ns against 1.66 to 1.69, and the other kinds moved both ways. Testing the vectors cost what skipping saved. Pages were a fifth smaller for one title and a tenth larger for maps, without the ids.
+
+Turning off the Vector API's checks of bounds gained nothing.
 
 I counted the operations of a bit-sliced sum with a final transposition, and of sums in bytes. Each would save about a quarter of the sum, or 6% of a tile. Neither was built.
 

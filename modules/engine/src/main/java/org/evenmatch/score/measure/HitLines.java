@@ -12,6 +12,9 @@ final class HitLines implements Joiner.ValueLines {
   /** A value with more rows is asked for too often to make its line each time. */
   private static final int MOST_ROWS = 2;
 
+  /** With more nodes than this for each left value, further hits go to lines. */
+  private static final int NODES_PER_VALUE = 6;
+
   // A node has the node before it, its right value, and the length of its list.
   private static final int NODE = 3;
 
@@ -92,14 +95,21 @@ final class HitLines implements Joiner.ValueLines {
 
   /** Values are numbered by their first rows, so a sole row comes before all of a higher value. */
   private void addBothWays(int value, int[] others, short[] soleRows, int first, long bits) {
+    int ownRow = left.firstRow(value);
     boolean isSole = left.rowCount(value) == 1;
     for (long rest = bits; rest != 0; rest &= rest - 1) {
       int place = first + Long.numberOfTrailingZeros(rest);
       int lower = Math.min(value, others[place]);
       int higher = value + others[place] - lower;
-      add(lower, higher);
+      long[] line = lines.length == 0 ? null : lines[left.keeperOfValue[lower]];
       if (!isSole || soleRows[place] < 0) {
+        add(lower, higher);
         add(higher, lower);
+      } else if (line == null) {
+        add(lower, higher);
+      } else {
+        int row = Math.max(ownRow, soleRows[place]);
+        line[row >> 6] |= 1L << row;
       }
     }
   }
@@ -130,7 +140,9 @@ final class HitLines implements Joiner.ValueLines {
     }
     int keeper = left.keeperOfValue[value];
     if (lastNode[keeper] >= 0) {
-      if (nodes[lastNode[keeper] + 2] + more <= mostListed && left.rowCount(value) <= MOST_ROWS) {
+      if (nodes[lastNode[keeper] + 2] + more <= mostListed
+          && nodesEnd < (long) NODE * NODES_PER_VALUE * lines.length
+          && left.rowCount(value) <= MOST_ROWS) {
         return null;
       }
       lines[keeper] = fill(keeper, right.newLine());
