@@ -17,6 +17,7 @@ import org.evenmatch.membership.Address;
 import org.evenmatch.membership.DataFolder;
 import org.evenmatch.membership.HeartbeatSender;
 import org.evenmatch.membership.Threads;
+import org.evenmatch.metadata.Member;
 import org.evenmatch.node.NodeJvm;
 
 /** One node of a local cluster, and its detached process. */
@@ -28,8 +29,10 @@ public final class LocalNode {
   private final int number;
   private final Address address;
   private final Path cluster;
+  private final Member.Role role;
 
-  LocalNode(Path cluster, int number, Address address) {
+  LocalNode(Path cluster, int number, Address address, Member.Role role) {
+    this.role = role;
     this.cluster = cluster;
     this.number = number;
     this.address = address;
@@ -41,6 +44,10 @@ public final class LocalNode {
 
   public String address() {
     return address.toString();
+  }
+
+  public Member.Role role() {
+    return role;
   }
 
   public Path dir() {
@@ -125,6 +132,7 @@ public final class LocalNode {
                 dataOption(),
                 "--name=" + name(),
                 "--listen=" + address,
+                "--role=" + role.label(),
                 "--threads=" + jvm.threads(),
                 "--crowded=" + crowded,
                 "--credentials=" + credentials,

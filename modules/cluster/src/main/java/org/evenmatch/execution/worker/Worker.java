@@ -68,7 +68,7 @@ public final class Worker implements WorkerAttempts.AttemptExecutor<RunningTask>
     this.resources =
         new WorkerResources(
             cluster,
-            files,
+            member.stores() ? files : new ThrottledFiles(files, cluster::peers),
             exchange,
             new RunCache(budget),
             new ComputePermits(member.threads()),
