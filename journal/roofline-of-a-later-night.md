@@ -1,0 +1,67 @@
+# The roofline of a later night
+
+## The problem
+
+With 0.1% changed, a job cost 10 to 13% of a full one, against aims of 5% for MARC and 10% for five fields. The aims are still missed. This entry says where the time goes, and what each change gained.
+
+## Fixed and growing costs
+
+These are shares of the samples of five nodes on a busy machine, in the third night of 0.1%, before the changes below.
+
+| cost | grows with | five fields, 4.5 million | MARC, 1.35 million |
+| --- | --- | --- | --- |
+| The log, heartbeats, calls, synced copies of small files, and the idle nodes' scrubbing | the job's twenty stages and its wall time | 36% | 29% |
+| Compiling | nothing | 12% | 11% |
+| Decoding segments in the diff and in the scan | records | 18% | 9% |
+| Finding dead rows | records | 5% | 1% |
+| Thin tiles | members of big blocks, so the root of the scale | 10% | 29% |
+| Normalizing, sending and scoring other partners | changes | 7% | 11% |
+| Collecting garbage | all of these | 7% | 6% |
+
+So two fifths or more were fixed at these scales, which I had not expected.
+
+The limit of this design is one decompression of each segment, at 0.12 µs a record with five fields and 0.45 with MARC, and the partners' share of a full job.
+That is about 1% of a full job for decompressing, and 1 to 1.5% for the partners at 0.1%. At 1%, normalizing and scoring MARC partners alone took 14 s beside a full job of about 190.
+
+## What each change gained
+
+Seconds of one thread for the stages concerned, at 0.1%, on a busy machine where equal runs differ by a fifth. Five fields have 9 million records, and MARC 2.7 million.
+
+| change | stages | five fields | MARC |
+| --- | --- | --- | --- |
+| Skim a source's large index up to the next id of a small one | settling | 0.30 to 0.46, then 0.05 | 0.09, then under 0.03 |
+| Take only the wanted rows out of a column, from a buffer that is used again | diff and keys | 4.5 to 5.0, then 3.6 | 5.6 to 6.1, then 4.6 |
+| Share one decoding between the diff and the scan | the same | 3.6, then 2.5 to 2.8 | not timed; at most 1.2 less |
+| [Check the mask](checking-the-mask.md) | new | 1.2 more | 0.7 more |
+
+Taking rows out had [been tried](change-rounds.md#what-failed) and dropped, on totals that were too noisy to show it.
+
+The shared decoding needs the filter before the diff, which the stored key hashes give. But a row that the diff must compare may prove unchanged, as when only a holding was edited, and its partners would be normalized in vain.
+So the early filter serves the round only if four fifths of its rows did change. Otherwise it only chooses what to keep.
+
+Not built:
+
+- **Rows that can be read singly.** One row in 40 to 120 is wanted, so even pages of 64 rows would be touched 40 to 80% of the time. It takes another codec for every segment, to save under 1% of a full job.
+- **Indexing the changed rows, and streaming the giant.** [Swapping the sides](change-rounds.md#thin-tiles) was slower. The cost is hashing each member's values and words, which streaming must do too.
+  Packed lists took the thin MARC tiles from 5.0 to 5.4 s to about 4.5. Only storing the index would remove the rest, and the first job would pay for that.
+
+## Where it stands
+
+The [benchmarks](../docs/benchmarks.md#later-nights) have the quiet machine's figures. They are one run, at a somewhat larger scale than before, with four clusters side by side instead of two.
+
+| µs a record | full job: before; after | 0.1% | 1% |
+| --- | --- | --- | --- |
+| MARC | 80; 53 | 8 to 10; 5.8 to 6.4 | 17 to 19; 13 to 14 |
+| Five fields | 11.2; 11.7 | 1.2 to 1.5; 1.2 to 1.4 | 2.6 to 2.9; 2.7 to 2.8 |
+
+The MARC nights got cheaper, in part by gains that they share with the full job, and so their shares did not fall. With five fields, the check took what the other changes saved.
+A cluster still takes one and a half to two times what one warm thread takes for the same stages. For MARC, 4.3 of 21 s fell into the two late stages, whose tasks take 0.1 s; the compiler is the suspect.
+Fewer stages, and a warm-up that includes a change round, are the next things to try.
+
+## What a first job pays
+
+Commit 13e8755e, since reverted, makes no key hashes and keeps no blocks. Two clusters ran at once on the same four busy cores, with 1.8 million records of five fields.
+Three jobs took 40.6, 25.0 and 24.1 s with keeping, and 40.1, 27.5 and 23.3 without. So the difference is below the noise, which is itself above 3%.
+
+Profiles bound it better. Making and saving the hashes has 0.4 to 0.5% of a first job's samples with five fields, and 0.1% with MARC. Writing the copies of all the job's files, of which the hashes are about a third or a quarter, has 1.6 to 2.8%.
+That makes about 1.4% and 0.6%. On the quiet machine, the stage that stores the hashes had 1.3 to 1.7% of the five-field job.
