@@ -18,7 +18,7 @@ The JVM's log of compilations, in the stand-in. The real records followed 90,000
 | Again, after a branch that had never been taken | 135 | 127 | 39 |
 | A single loop, in the middle of a call | 102 | 44 | 44 |
 
-I had expected new branches to be nearly all of it. They are a third. A method that runs once a record needs 25,000 calls, and each of five nodes had seen 18,000 records.
+I had expected new branches to be nearly all of it. They are a third. Most methods had simply not run often enough. On a cluster that is worse: a method needs 25,000 calls, and each of five nodes has seen 18,000 records.
 The node's own warm-up had five short fields. So it never ran most normalizers, the code of large records or keys first, and its MARC had seven plain fields.
 
 The third row is paid twice. A normalizer loops over 430 rows a call, so its loop is hot long before its calls are many. The JVM compiles the loop, and then the whole method.
@@ -64,21 +64,32 @@ Such a task now waits for a few shares (5c8b99c9). It gives its share back first
 So a task is enlarged only once, and a semaphore bounds all enlarged tasks until they end. Letting a task grow without waiting was not built, as several huge blocks could then fill the heap together.
 
 **Spilled partitions were read two kilobytes at a time.** A sorted block has that much of each bucket, and a task read bucket by bucket. A remote reader always got a shard's range in one piece, so five nodes hid most of it.
-From the page cache those reads took 0.9 µs a record. A task now reads as many buckets at once as a sixteenth of its memory holds (7ab5095d). **A disk without the page cache, where this should matter most, was not measured.**
+From the page cache those reads took 0.9 µs a record. A task now reads as many buckets at once as a sixteenth of its memory holds (7ab5095d). The window matters most on a disk.
+
+Each mend was switched off by itself, on a node of eight threads and 1,500 MiB with 540,000 records. These are single runs of a warm job, one after another.
+For the last column, a script dropped the scratch files from the page cache ten times a second.
+
+| wall-clock seconds, with processor seconds in brackets | from the page cache | from the disk |
+| --- | --- | --- |
+| Both mends | 10.0 (33.9) | 11.3 (34.7) |
+| Without the window | 10.6 (36.4) | 17.6 (42.4) |
+| Without enlarged tasks | 10.2 (34.5) | |
+
+By then the tiles kept their long lists packed, so probably few tasks outgrew their share.
 
 | quiet; before and after | job's seconds | wall | busy cores |
 | --- | --- | --- | --- |
 | 16 threads, 6 GiB, 2.7 million records: the warm-up and the window | 175; 175 | 15.0; 14.8 | 11.6; 11.8 |
 | 12 threads, 3 GiB, 1.8 million records: all changes | 116; 105 | 12.0; 10.8 | 9.7; 9.7 |
 
-The ranges overlap in both rows, so neither mend shows at these sizes. Inside the long stages, 10 to 11.3 of the twelve cores are busy. The wall time also has the client's start, the plans and the commit.
+The ranges overlap in both rows, so neither mend shows there. The page cache held all scratch files. Inside the long stages, 10 to 11.3 of the twelve cores are busy. The wall time also has the client's start, the plans and the commit.
 Collections take about 0.4 s of it. Nodes of 30 threads, and two large nodes, were not timed.
 
 ## Smaller changes
 
 | change | gain by itself |
 | --- | --- |
-| A list's later values leave out the ending that they repeat (a1aa6ae1) | The night's peak disk fell from 3,966 to 3,297 MB (quiet), and the real job's traffic from 164 to 140 MB. The pair code took 0.45 s for 180,000 records instead of 0.75, and turning rows 0.77 instead of 0.58. |
+| A list's later values leave out the ending that they repeat (a1aa6ae1) | The night's peak disk fell from 3,966 to 3,297 MB (quiet). The pair code took 0.45 s for 180,000 records instead of 0.75, and turning rows 0.77 instead of 0.58. |
 | Words of small blocks are hashed, and numbered only if a pair stays open (c03ec632) | 0.26 s of the real job became 0.17 and 0.21. Nothing showed on 180,000 of the night. |
 | Prefixed OCLC numbers, ISBNs from 979 on and scripts without signs skip the patterns (e4f0ab51) | 0.6 µs a record of the night, and nothing on the real records |
 | A batch of one chunk starts no thread (ea3a09cf) | 4,000 sources of 32 records took 27.9 and 22.4 s, beside 27.7 and 23.6 for 0.5.0. They had taken 1.3 to 1.5 times as long. Starting threads had been 1.1 of the reading thread's 9.7 s. |
