@@ -46,7 +46,8 @@ final class Baseline {
     for (int c = 0; c < chance.length; c++) {
       Comparison comparison = comparisons.get(c);
       neutral[c] =
-          comparison.levels().stream().allMatch(level -> level.weight() < comparison.otherwise()) || dependsOnSource(random, c);
+          comparison.levels().stream().allMatch(level -> level.weight() < comparison.otherwise())
+              || dependsOnSource(random, c);
       for (int rule = 0; rule < keyed.length; rule++) {
         keyed[rule][c] =
             !Collections.disjoint(
@@ -58,8 +59,8 @@ final class Baseline {
   }
 
   /**
-   * Whether sources spell a field's few values differently, as they do journals or languages. Random
-   * pairs then reach its first level within a source, but hardly ever across sources.
+   * Whether sources spell a field's few values differently, as they do journals or languages.
+   * Random pairs then reach its first level within a source, but hardly ever across sources.
    */
   private static boolean dependsOnSource(List<LevelPattern> random, int comparison) {
     double[] pairs = {1, 1};
@@ -98,7 +99,10 @@ final class Baseline {
     return rule != LevelPattern.NO_RULE && keyed[rule][comparison];
   }
 
-  /** False if the field depends on the source, or if its levels all weigh less than its {@code else}. */
+  /**
+   * False if the field depends on the source, or if its levels all weigh less than its {@code
+   * else}.
+   */
   boolean rewardsAgreement(int comparison) {
     return !neutral[comparison];
   }

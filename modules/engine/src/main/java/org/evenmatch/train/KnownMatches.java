@@ -80,11 +80,15 @@ final class KnownMatches {
    * records that have a match, unless it is the first class to cross sources.
    */
   private boolean linksSources(double[] shares) {
-    IntToDoubleFunction within = pair -> pairs.sample.sameSource(pairs.left(pair), pairs.right(pair)) ? 1 : 0;
-    IntToDoubleFunction withMatch = pair -> (Math.signum(matched[pairs.left(pair)]) + Math.signum(matched[pairs.right(pair)])) / 2;
+    IntToDoubleFunction within =
+        pair -> pairs.sample.sameSource(pairs.left(pair), pairs.right(pair)) ? 1 : 0;
+    IntToDoubleFunction withMatch =
+        pair ->
+            (Math.signum(matched[pairs.left(pair)]) + Math.signum(matched[pairs.right(pair)])) / 2;
     double byChance = IntStream.range(0, pairs.size()).mapToDouble(within).average().orElseThrow();
     return mean(shares, within) < AVOIDED * byChance
-        && (mean(known, within) > 1 - AVOIDED || mean(shares, withMatch) < MOST_RIVALS * matchedShare);
+        && (mean(known, within) > 1 - AVOIDED
+            || mean(shares, withMatch) < MOST_RIVALS * matchedShare);
   }
 
   /** The mean of a value over a class's pairs, drawn towards 1 if they are few. */

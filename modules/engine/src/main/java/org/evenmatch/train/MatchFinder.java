@@ -183,7 +183,8 @@ final class MatchFinder {
     for (int k : likely) {
       boolean lostField =
           IntStream.range(0, baseline.comparisons())
-              .filter(baseline::rewardsAgreement).anyMatch(
+              .filter(baseline::rewardsAgreement)
+              .anyMatch(
                   c ->
                       classes.agreement(k, c) < LOST && classes.agreement(likely[0], c) > 2 * LOST);
       matches.set(k, k == likely[0] || (evidence[k] > 0 && !lostField));

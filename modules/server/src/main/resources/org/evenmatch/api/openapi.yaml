@@ -549,7 +549,7 @@ paths:
       responses:
         "200":
           description: What `evaluate --json` prints.
-          content: {application/json: {schema: {type: object}}}
+          content: {application/json: {schema: {$ref: "#/components/schemas/Evaluation"}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/trainings:
     post:
@@ -1631,6 +1631,41 @@ components:
         time: {type: integer}
         type: {enum: [phase, stage_started, stage_ended, retry]}
         text: {type: string}
+    Evaluation:
+      type: object
+      properties:
+        precision: {type: number}
+        recall: {type: number}
+        f1: {type: number}
+        true_positives: {type: integer}
+        false_positives: {type: integer}
+        false_negatives: {type: integer}
+        unlabelled_matches: {type: integer}
+        lost_in_blocking: {type: integer, description: Only with `sweep`.}
+        lost_in_scoring: {type: integer, description: Only with `sweep`.}
+        entities:
+          type: object
+          properties:
+            precision: {type: number}
+            recall: {type: number}
+            f1: {type: number}
+            true_positives: {type: integer}
+            false_positives: {type: integer}
+            false_negatives: {type: integer}
+            largest: {type: integer}
+            largest_id: {type: string}
+        best: {$ref: "#/components/schemas/QualityAtThreshold"}
+        sweep: {type: array, items: {$ref: "#/components/schemas/QualityAtThreshold"}}
+    QualityAtThreshold:
+      type: object
+      properties:
+        threshold: {type: number}
+        precision: {type: number}
+        recall: {type: number}
+        f1: {type: number}
+        true_positives: {type: integer}
+        false_positives: {type: integer}
+        false_negatives: {type: integer}
     Training:
       type: object
       properties:

@@ -395,6 +395,7 @@ class ApiIT {
     ApiCall call = new ApiCall(operation.method(), path, List.of(), null, "");
     String position = client.json(ApiCall.get("position")).get("position").asString();
     Map<String, String> values = new HashMap<>(Map.of("record", "a", "id_l", "c", "id_r", "d"));
+    values.put("sweep", "true");
     values.putAll(Map.of("rejects", "true", "position", position, "since", "1", "before", "1"));
     for (String name : description.parameters(operation, "query")) {
       call = call.with(name, values.get(name));
