@@ -33,11 +33,14 @@ of its day, and the [manual](../README.md#documentation) describes today's. The 
 | [reference-rows](reference-rows.md) | Tiles are stored as reference rows and exceptions | Its coding of exceptions and its cutting order by [layers](layers.md) |
 | [layers](layers.md) | Rows with the same value share their exceptions; the roofline of a tile | For wide models, by [factored-tiles](factored-tiles.md) |
 | [cost-of-real-records](cost-of-real-records.md) | The join by the rarest word, and each stage's distance from its limit on real MARC | |
-| [factored-tiles](factored-tiles.md) | Wide models join each test once into lines of bits, and store those lines | |
+| [factored-tiles](factored-tiles.md) | Wide models join each test once into lines of bits, and store those lines | In part, by [cheaper-joins](cheaper-joins.md) and [any-weights-in-factored-pages](any-weights-in-factored-pages.md) |
 | [outcomes-apart-from-weights](outcomes-apart-from-weights.md) | Only a summary depends on the weights, and the pages' headers give it for any others | |
 | [reading-where-the-files-are](reading-where-the-files-are.md) | Look-ups and `verify` run on the nodes that hold the files | |
 | [readers-hold-their-job](readers-hold-their-job.md) | A read that has begun outlives a drop | |
 | [export-speed](export-speed.md) | Where an export's time goes | |
+| [tiles-on-small-nodes](tiles-on-small-nodes.md) | Long lists stay packed, and a task of tiles runs alone on a small node | |
+| [cheaper-joins](cheaper-joins.md) | Edit distances by length, stems, signatures of words, and listed hits | |
+| [any-weights-in-factored-pages](any-weights-in-factored-pages.md) | Factored pages count by outcome where weights do not add up exactly | |
 
 ## Entities and match quality
 
@@ -50,6 +53,7 @@ of its day, and the [manual](../README.md#documentation) describes today's. The 
 | [marc-preset](marc-preset.md) | How the MARC preset's rules and weights were chosen | Some rules and its figures, by [marc-false-merges](marc-false-merges.md) |
 | [marc-false-merges](marc-false-merges.md) | False merges that MARC 21 tells apart, and what each change costs in recall | |
 | [evaluating-entities](evaluating-entities.md) | Entities are judged by their sizes, and missed pairs by reading every pair | |
+| [normalizers-for-people](normalizers-for-people.md) | Dates, patterns, sounds and word lists from libraries | |
 
 ## Reading files
 
@@ -100,6 +104,7 @@ of its day, and the [manual](../README.md#documentation) describes today's. The 
 | [checking-the-mask](checking-the-mask.md) | How the commit checks a mask, and why the pairs that went are still scored | |
 | [digests-for-text](digests-for-text.md) | Passing over unchanged records in MARCXML, tables and JSON Lines | |
 | [when-a-full-job-is-cheaper](when-a-full-job-is-cheaper.md) | When a later job gives way to a full one | |
+| [roofline-of-a-later-night](roofline-of-a-later-night.md) | A later job's fixed and growing costs, and what each change gained | |
 
 ## The catalogue
 
@@ -210,6 +215,7 @@ of its day, and the [manual](../README.md#documentation) describes today's. The 
 | [the-night-with-a-matrix](the-night-with-a-matrix.md) | What each step gave on real machines, and why the night took 31 s | By [the-night-in-20-seconds](the-night-in-20-seconds.md) |
 | [the-night-in-20-seconds](the-night-in-20-seconds.md) | From 31 s to 20, beside the last release on the same machines | |
 | [roofline-of-a-marc-job](roofline-of-a-marc-job.md) | Each stage of a whole job beside its limit, and the JVM options that did not help | |
+| [outside-the-tiles](outside-the-tiles.md) | What a warm job still compiles, and two stalls of nodes with many threads | |
 
 ## The code
 
