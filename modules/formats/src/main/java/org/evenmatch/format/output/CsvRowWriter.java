@@ -1,22 +1,20 @@
 package org.evenmatch.format.output;
 
-import de.siegmar.fastcsv.writer.CsvWriter;
-import de.siegmar.fastcsv.writer.LineDelimiter;
-import java.io.BufferedOutputStream;
 import java.io.CharArrayWriter;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.io.OutputStreamWriter;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.evenmatch.base.ByteWriter;
 import org.evenmatch.record.Column;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.databind.json.JsonMapper;
 
-/** Writes CSV or TSV with a header. */
+/** Writes CSV or TSV with a header. A text that needs no quotes is copied as the bytes it is. */
 final class CsvRowWriter implements RowWriter {
   /**
    * Where a spreadsheet may start a cell that it takes for a formula. Depending on its locale it
@@ -26,9 +24,19 @@ final class CsvRowWriter implements RowWriter {
       Pattern.compile(
           "(?:^|(?<=[;\\t\\r\\n]))(?=[\"\\p{Z}\\p{Cf}\\p{Cc}&&[^\\t\\r\\n]]*+[-=+@\\uFF0B\\uFF0D\\uFF1D\\uFF20])|^(?=[\\t\\r\\n])");
 
-  private final CsvWriter csv;
+  private static final int BUFFER_BYTES = 1 << 16;
+
+  /** The bytes that never call for quotes or for decoding. */
+  private static final boolean[] PLAIN = new boolean[256];
+
+  static {
+    IntStream.rangeClosed(' ', '~').forEach(c -> PLAIN[c] = "\",#".indexOf(c) < 0);
+  }
+
+  private final OutputStream out;
+  private final ByteWriter buffer = new ByteWriter();
+  private final char separator;
   private final boolean forSpreadsheet;
-  private final String[] row;
   private final NumberTexts numbers = new NumberTexts();
   private final CharArrayWriter jsonText = new CharArrayWriter();
   private @Nullable JsonGenerator json;
@@ -36,28 +44,33 @@ final class CsvRowWriter implements RowWriter {
 
   CsvRowWriter(List<String> columns, TableFormat format, OutputStream out) {
     forSpreadsheet = format == TableFormat.SPREADSHEET;
-    row = new String[columns.size()];
-    csv =
-        CsvWriter.builder()
-            .fieldSeparator(format == TableFormat.TSV ? '\t' : ',')
-            .lineDelimiter(forSpreadsheet ? LineDelimiter.CRLF : LineDelimiter.LF)
-            .bufferSize(1 << 16)
-            .build(
-                new OutputStreamWriter(
-                    new BufferedOutputStream(out, 1 << 16), StandardCharsets.UTF_8));
-    // Fields are named by users too.
-    columns.forEach(this::cell);
-    column = 0;
+    separator = format == TableFormat.TSV ? '\t' : ',';
+    this.out = out;
     if (forSpreadsheet) {
       // Without a byte order mark, Excel does not take the file for UTF-8.
-      row[0] = '\uFEFF' + row[0];
+      buffer.write("\uFEFF".getBytes(StandardCharsets.UTF_8));
     }
-    csv.writeRecord(row);
+    // Fields are named by users too.
+    columns.forEach(this::cell);
+    endRow();
   }
 
   @Override
   public void text(byte[] utf8, int offset, int length) {
-    cell(new String(utf8, offset, length, StandardCharsets.UTF_8));
+    if (!forSpreadsheet && isPlain(utf8, offset, length)) {
+      separate();
+      buffer.write(utf8, offset, length);
+    } else {
+      cell(new String(utf8, offset, length, StandardCharsets.UTF_8));
+    }
+  }
+
+  private static boolean isPlain(byte[] utf8, int offset, int length) {
+    boolean plain = true;
+    for (int at = offset; at < offset + length; at++) {
+      plain &= PLAIN[utf8[at] & 0xff];
+    }
+    return plain;
   }
 
   @Override
@@ -86,8 +99,29 @@ final class CsvRowWriter implements RowWriter {
   }
 
   private void cell(String value) {
-    row[column++] =
+    String text =
         forSpreadsheet && mayHoldFormula(value) ? FORMULA.matcher(value).replaceAll("'") : value;
+    append(needsQuotes(text) ? '"' + text.replace("\"", "\"\"") + '"' : text);
+  }
+
+  /** Some readers take a line that starts with a bare # for a comment. */
+  private boolean needsQuotes(String text) {
+    return text.indexOf(separator) >= 0
+        || text.indexOf('"') >= 0
+        || text.indexOf('\n') >= 0
+        || text.indexOf('\r') >= 0
+        || (column == 0 && text.startsWith("#"));
+  }
+
+  private void append(String cell) {
+    separate();
+    buffer.write(cell.getBytes(StandardCharsets.UTF_8));
+  }
+
+  private void separate() {
+    if (column++ > 0) {
+      buffer.writeByte(separator);
+    }
   }
 
   private static boolean mayHoldFormula(String value) {
@@ -97,19 +131,35 @@ final class CsvRowWriter implements RowWriter {
 
   @Override
   public void number(double value) {
-    row[column++] = numbers.of(value);
+    append(numbers.of(value));
   }
 
   @Override
   public void endRow() {
-    csv.writeRecord(row);
+    if (forSpreadsheet) {
+      buffer.writeByte('\r');
+    }
+    buffer.writeByte('\n');
     column = 0;
+    if (buffer.size() >= BUFFER_BYTES) {
+      drain();
+    }
+  }
+
+  private void drain() {
+    try {
+      out.write(buffer.array(), 0, buffer.size());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    buffer.truncate(0);
   }
 
   @Override
   public void finish() {
+    drain();
     try {
-      csv.flush();
+      out.flush();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
