@@ -44,11 +44,21 @@ public final class JobFile {
   private final YamlTree yaml = new YamlTree(errors);
   private final List<Reference> references = new ArrayList<>();
 
+  private record Parsed(String text, JobSpec job) {}
+
+  /** Every run and read of a job needs its file again, and cold code takes 10 ms for a long one. */
+  private static volatile @Nullable Parsed latest;
+
   private JobFile() {}
 
   /** Reads a job without checking that its fields exist. */
   public static JobSpec parse(String text) {
-    return new JobFile().read(text, null);
+    Parsed parsed = latest;
+    if (parsed == null || !parsed.text().equals(text)) {
+      parsed = new Parsed(text, new JobFile().read(text, null));
+      latest = parsed;
+    }
+    return parsed.job();
   }
 
   /** Reads a job for a data set that has these fields. */
