@@ -1,5 +1,8 @@
 package org.evenmatch.result;
 
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.evenmatch.base.ByteReader;
 import org.evenmatch.base.ByteWriter;
@@ -49,16 +52,66 @@ public final class PackedIds {
       rowStarts[row + 1] = row + 1;
       starts[row + 1] = starts[row] + lengths[row];
     }
-    byte[] bytes = new byte[starts[lengths.length]];
-    for (int position = 0; in.hasMore(); position++) {
-      byte[] plane = Compression.decompress(in.readSized());
-      for (int row = 0, next = 0; row < lengths.length; row++) {
-        if (position < lengths[row]) {
-          bytes[starts[row] + position] = plane[next++];
+    List<byte[]> planes = new ArrayList<>();
+    while (in.hasMore()) {
+      planes.add(forEveryRow(Compression.decompress(in.readSized()), planes.size(), lengths));
+    }
+    byte[] bytes = new byte[starts[lengths.length] + Long.BYTES];
+    // A word may reach into the next ids, but only into their first words, which come last.
+    for (int word = Math.ceilDiv(planes.size(), Long.BYTES) - 1; word >= 0; word--) {
+      writeWords(planes, word * Long.BYTES, starts, bytes);
+    }
+    return new Column(lengths.length, rowStarts, starts, bytes);
+  }
+
+  /** A plane with some byte for each shorter id too, padded to whole words. */
+  private static byte[] forEveryRow(byte[] plane, int position, byte[] lengths) {
+    byte[] all = Arrays.copyOf(plane, lengths.length + Long.BYTES);
+    for (int row = lengths.length - 1, next = plane.length; row >= next; row--) {
+      next -= (position - lengths[row]) >>> (Integer.SIZE - 1);
+      all[row] = all[next];
+    }
+    return all;
+  }
+
+  /** Gives each id its eight bytes from a position on, eight ids at a time. */
+  private static void writeWords(List<byte[]> planes, int position, int[] starts, byte[] bytes) {
+    byte[][] own =
+        planes
+            .subList(position, Math.min(planes.size(), position + Long.BYTES))
+            .toArray(byte[][]::new);
+    long[] words = new long[Long.BYTES];
+    int rows = starts.length - 1;
+    for (int first = 0; first < rows; first += Long.BYTES) {
+      for (int i = 0; i < own.length; i++) {
+        words[i] = ByteReader.longAt(own[i], first);
+      }
+      transpose(words);
+      for (int row = first; row < Math.min(rows, first + Long.BYTES); row++) {
+        if (starts[row] + position < starts[row + 1]) {
+          ByteWriter.setLong(bytes, starts[row] + position, words[row - first]);
         }
       }
     }
-    return new Column(lengths.length, rowStarts, starts, bytes);
+  }
+
+  /** Swaps the rows and the columns of eight by eight bytes. */
+  private static void transpose(long[] words) {
+    for (int i = 0; i < 4; i++) {
+      swap(words, 2 * i, 1, 0x00ff00ff00ff00ffL);
+    }
+    for (int i = 0; i < 4; i++) {
+      swap(words, i + (i & 2), 2, 0x0000ffff0000ffffL);
+    }
+    for (int i = 0; i < 4; i++) {
+      swap(words, i, 4, 0x00000000ffffffffL);
+    }
+  }
+
+  private static void swap(long[] words, int first, int distance, long mask) {
+    long differing = ((words[first] >>> (Byte.SIZE * distance)) ^ words[first + distance]) & mask;
+    words[first] ^= differing << (Byte.SIZE * distance);
+    words[first + distance] ^= differing;
   }
 
   private static byte[] whole(Column ids) {
