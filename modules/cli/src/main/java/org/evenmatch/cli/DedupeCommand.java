@@ -127,6 +127,7 @@ final class DedupeCommand implements Callable<Integer> {
       merged.writeAndPublish(result, tableFormat(), folder);
       Report report = result.report();
       report.warnings().forEach(Display::warn);
+      EntitiesCommand.note(result.largestEntities(result.threshold(), EntitiesCommand.NAMED));
       Display.note(
           "%s of %s compared among %s match. The results are in %s."
               .formatted(

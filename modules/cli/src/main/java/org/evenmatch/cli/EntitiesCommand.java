@@ -2,12 +2,14 @@ package org.evenmatch.cli;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import org.evenmatch.base.Failure;
 import org.evenmatch.cli.output.Display;
 import org.evenmatch.client.Client;
 import org.evenmatch.client.JobRead;
+import org.evenmatch.entity.LargestEntities.Sized;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -23,7 +25,7 @@ import tools.jackson.databind.JsonNode;
       "  evenmatch entities job-1 --min-score 8 --format parquet --out entities/"
     })
 final class EntitiesCommand implements Callable<Integer> {
-  private static final int NAMED = 3;
+  static final int NAMED = 3;
   private static final Duration NOTE_PATIENCE = Duration.ofSeconds(3);
 
   @Parameters(paramLabel = "JOB")
@@ -49,29 +51,27 @@ final class EntitiesCommand implements Callable<Integer> {
     return 0;
   }
 
+  static void note(List<Sized> largest) {
+    if (!largest.isEmpty()) {
+      Display.note(
+          largest.stream()
+              .map(each -> each.entityId() + " (" + Display.count(each.size(), "record") + ")")
+              .collect(Collectors.joining(", ", "Largest entities: ", "")));
+    }
+  }
+
   /** A giant entity is the usual sign of a bad rule. The table is whole even if this fails. */
   private void noteLargest(Client client, JobRead read) {
     try {
       JsonNode found =
           client.json(
               read.get("entities", "largest").with("min_score", minScore).with("limit", NAMED));
-      String named =
+      note(
           found
               .path("entities")
               .valueStream()
-              .map(
-                  each ->
-                      each.path("entity_id").asString()
-                          + " ("
-                          + Display.count(each.path("size"), "record")
-                          + ")")
-              .collect(Collectors.joining(", "));
-      if (!named.isEmpty()) {
-        Display.note(
-            "Largest entities"
-                + (found.path("complete").asBoolean() ? ": " : ", from a sample: ")
-                + named);
-      }
+              .map(each -> new Sized(each.path("entity_id").asString(), each.path("size").asLong()))
+              .toList());
     } catch (Failure failure) {
       Display.warn(
           "the table is whole, but its largest entities are unknown: " + failure.getMessage());

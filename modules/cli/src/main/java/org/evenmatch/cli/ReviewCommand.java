@@ -78,7 +78,7 @@ final class ReviewCommand implements Runnable {
     boolean none = list.path(rows).isEmpty();
     Display.line(
         title
-            + (list.path("complete").asBoolean() ? "" : ", from a sample")
+            + (list.path("complete").asBoolean(true) ? "" : ", from a sample")
             + (none ? ": none." : ":"));
     if (!none) {
       Display.table(header, list.path(rows).valueStream().map(row).toList());

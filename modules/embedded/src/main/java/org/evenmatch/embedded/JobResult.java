@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -21,6 +22,7 @@ import org.evenmatch.dataset.override.Decision;
 import org.evenmatch.entity.EntityFlow;
 import org.evenmatch.entity.EntitySet;
 import org.evenmatch.entity.IncrementalEntityFlow;
+import org.evenmatch.entity.LargestEntities;
 import org.evenmatch.evaluate.Evaluation;
 import org.evenmatch.evaluate.Evaluator;
 import org.evenmatch.evaluate.JobOutput;
@@ -158,6 +160,11 @@ public final class JobResult {
           });
       rows.finish();
     }
+  }
+
+  /** The largest of those entities that have several records, largest first. At most 100. */
+  public List<LargestEntities.Sized> largestEntities(double minScore, int limit) {
+    return Objects.requireNonNull(entities(minScore).largest()).first(limit);
   }
 
   private static Column copy(Column column) {

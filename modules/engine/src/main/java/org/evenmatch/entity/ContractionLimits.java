@@ -52,6 +52,12 @@ record ContractionLimits(long vertices, long homeRecords, long rowBytes, long me
         vertices, homeRecords, rowBytes, memory / 2, Placement.threads(workers));
   }
 
+  /** The same as a logged decision. */
+  static ContractionLimits decide(FlowContext flow, Snapshot snapshot, boolean rules) {
+    return flow.decide(
+        "entity-sizes", ContractionLimits.class, () -> of(snapshot, flow.workers(), rules));
+  }
+
   Homes homes(long records) {
     return homes(records, tasks(Math.ceilDiv(records, homeRecords), records / MIN_HOME_RECORDS));
   }

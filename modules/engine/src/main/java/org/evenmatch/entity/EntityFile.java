@@ -1,6 +1,7 @@
 package org.evenmatch.entity;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.evenmatch.base.ByteReader;
@@ -15,6 +16,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * The records whose ids hash to one part. Each {@link Listing} has the same number of pages, and
  * puts a record into the page that the hash of its group's id chooses.
+ *
+ * <p>Since format 6, as many pages of an <i>index</i> follow the listings. A record that is not its
+ * entity's first has an entry in the index page that its own id chooses: the lowest two bytes of
+ * the id's hash, and the number of its entity's page.
  */
 final class EntityFile {
   private static final int VERSION = 1;
@@ -23,7 +28,7 @@ final class EntityFile {
   /** A read fetches so many bytes before its turn. */
   private static final int EARLY_BYTES = 256 << 10;
 
-  /** The lists of a file, in order. Only the first is there unless the rules split a component. */
+  /** The lists of a file, in order. Only the first has rows unless the rules split a component. */
   enum Listing {
     /** Every record with its entity. */
     ENTITIES(0),
@@ -40,6 +45,10 @@ final class EntityFile {
 
     int firstPage(int pages) {
       return position * pages;
+    }
+
+    int pageOf(IdView group, int pages) {
+      return firstPage(pages) + EntityFile.pageOf(group.hash(), pages);
     }
   }
 
@@ -74,20 +83,28 @@ final class EntityFile {
     private final int count;
     private final Tally tally = new Tally();
 
-    Writer(int count, boolean withComponents) {
+    Writer(int count) {
       this.count = count;
       this.pages =
-          IntStream.range(0, withComponents ? Listing.values().length * count : count)
+          IntStream.range(0, firstIndexPage(count) + count)
               .mapToObj(page -> page < count ? new ByteWriter(FIRST_PAGE_BYTES) : new ByteWriter())
               .toList();
     }
 
     @Override
     public void add(Listing listing, IdView id, IdView group) {
-      ByteWriter page = pages.get(listing.firstPage(count) + pageOf(group, count));
+      int number = listing.pageOf(group, count);
+      ByteWriter page = pages.get(number);
       id.write(page);
       group.writeAfter(id, page);
       tally.count(listing, id, group, 1);
+      if (listing == Listing.ENTITIES && !group.same(id)) {
+        long hash = id.hash();
+        ByteWriter index = pages.get(firstIndexPage(count) + pageOf(hash, count));
+        index.writeByte((int) hash >> Byte.SIZE);
+        index.writeByte((int) hash);
+        index.writeVar(number);
+      }
     }
 
     SaveEntities.Counts save(FileSink sink) {
@@ -98,9 +115,28 @@ final class EntityFile {
 
   private EntityFile() {}
 
-  static int pageOf(IdView entity, int pages) {
+  private static int pageOf(long hash, int pages) {
     // The upper bits chose the part of the entity's first record.
-    return IdView.partition(Long.rotateLeft(entity.hash(), Integer.SIZE), pages);
+    return IdView.partition(Long.rotateLeft(hash, Integer.SIZE), pages);
+  }
+
+  private static int firstIndexPage(int pages) {
+    return Listing.values().length * pages;
+  }
+
+  /** The pages of an indexed file that may have a record, other than as its entity's first. */
+  static BitSet pagesWith(FileSource files, FileRef file, int pages, IdView id) {
+    long hash = id.hash();
+    int page = firstIndexPage(pages) + pageOf(hash, pages);
+    BitSet found = new BitSet();
+    for (ByteReader in = new Pages(files, file, page, page + 1).get(page); in.hasMore(); ) {
+      int stored = (in.readByte() & 0xff) << Byte.SIZE | (in.readByte() & 0xff);
+      int number = in.readVarInt();
+      if (stored == (hash & 0xffff)) {
+        found.set(number);
+      }
+    }
+    return found;
   }
 
   /** Stores pages, each compressed by itself. */

@@ -36,6 +36,8 @@ import org.jspecify.annotations.Nullable;
  * @param parts the files of the last full run
  * @param patches what has changed since that run; null if nothing has
  * @param tiles what that run has listed for later ones, if anything
+ * @param indexed whether the parts have an index of their records; null before format 6
+ * @param largest null before format 6, where an {@link EntityRanking} finds them
  */
 public record EntitySet(
     int version,
@@ -45,7 +47,9 @@ public record EntitySet(
     List<FileRef> parts,
     @Nullable Long splitRecords,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Patches patches,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable TileMatches tiles) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable TileMatches tiles,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean indexed,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable LargestEntities largest) {
   static final int VERSION = 1;
 
   /** A lookup stops counting an entity's records once it has passed this many. */
@@ -77,7 +81,16 @@ public record EntitySet(
   static EntitySet of(
       SaveEntities.Counts counts, int pages, List<FileRef> parts, @Nullable TileMatches tiles) {
     return new EntitySet(
-        VERSION, counts.records(), counts.entities(), pages, parts, counts.split(), null, tiles);
+        VERSION,
+        counts.records(),
+        counts.entities(),
+        pages,
+        parts,
+        counts.split(),
+        null,
+        tiles,
+        true,
+        null);
   }
 
   /** The set in which some parts have new patches. */
@@ -92,7 +105,14 @@ public record EntitySet(
         parts,
         counts.split(),
         new Patches(all, counts.patched(), partsListSplit()),
-        tiles);
+        tiles,
+        indexed,
+        null);
+  }
+
+  EntitySet with(LargestEntities ranking) {
+    return new EntitySet(
+        version, records, entities, pages, parts, splitRecords, patches, tiles, indexed, ranking);
   }
 
   SaveEntities.Counts counts() {
@@ -175,11 +195,6 @@ public record EntitySet(
         : groupOf(files, Listing.SPLIT, recordId, limit);
   }
 
-  /** The size of an entity, as {@link Entity} has it. */
-  long size(FileSource files, String entityId) {
-    return describe(files, Listing.ENTITIES, entityId, 1).size();
-  }
-
   /** The first records of a split component that have a source. */
   List<String> membersWithSource(FileSource files, String componentId, int limit) {
     return describe(files, Listing.SPLIT_WITH_SOURCE, componentId, limit).members();
@@ -197,8 +212,14 @@ public record EntitySet(
     PatchedPart part = part(IdView.partition(wanted.hash(), parts.size()));
     int first = listing.firstPage(pages);
     // A group is named after its first record, so that record's page is known.
-    int own = first + EntityFile.pageOf(wanted, pages);
+    int own = listing.pageOf(wanted, pages);
     part.read(files, own, own + 1, seek);
+    if (found.isEmpty() && listing == Listing.ENTITIES && Boolean.TRUE.equals(indexed)) {
+      for (int page : EntityFile.pagesWith(files, part.file(), pages, wanted).stream().toArray()) {
+        part.read(files, page, page + 1, seek);
+      }
+      part = part.added();
+    }
     if (found.isEmpty()) {
       part.read(files, first, first + pages, seek);
     }
@@ -207,7 +228,7 @@ public record EntitySet(
 
   private Entity describe(FileSource files, Listing listing, String entityId, int limit) {
     IdView wanted = IdView.of(entityId);
-    int page = listing.firstPage(pages) + EntityFile.pageOf(wanted, pages);
+    int page = listing.pageOf(wanted, pages);
     AtomicLong size = new AtomicLong();
     FirstIds members = new FirstIds(limit);
     Consumer<PatchedPart.Row> rows =

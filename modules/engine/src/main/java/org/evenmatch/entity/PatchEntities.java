@@ -8,6 +8,7 @@ import java.util.stream.Stream;
 import org.evenmatch.base.ByteReader;
 import org.evenmatch.base.ByteWriter;
 import org.evenmatch.entity.EntityFile.Listing;
+import org.evenmatch.entity.LargestEntities.Sized;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.score.measure.Dictionary;
 import org.evenmatch.task.TaskContext;
@@ -15,29 +16,36 @@ import org.evenmatch.task.Work;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Compares the new rows of one home's dirty records with their earlier rows, and stores the part's
- * next patch if any differ. Its last input is what {@link FindDirtyRecords} kept.
+ * Compares the new rows of one part's dirty records with their earlier rows, and stores the part's
+ * next patch if any differ. Its inputs are from {@link FindDirtyRecords} and {@link SendDirtyRows}.
+ * The second also has records that passed the filter without being dirty.
  *
- * @param rows gives the new rows, also of records that passed the filter without being dirty
+ * @param ranked those of the earlier {@link LargestEntities} whose ids are in this part
+ * @param last where that ranking ended
  */
-record PatchEntities(SaveEntities rows, @Nullable FileRef patch)
-    implements Work<SaveEntities.Counts> {
+record PatchEntities(
+    int part, int pages, @Nullable FileRef patch, List<Sized> ranked, @Nullable Sized last)
+    implements Work<PatchEntities.Patched> {
+  /** {@code largest} are the part's entities that rank no lower than {@code last}. */
+  record Patched(SaveEntities.Counts counts, List<Sized> largest) {}
+
   @Override
-  public SaveEntities.Counts run(TaskContext context) {
-    TaskContext.Partitions kept = context.input(rows.inputs());
+  public Patched run(TaskContext context) {
+    TaskContext.Partitions kept = context.input(0);
     Dictionary dirty = new Dictionary(1024);
     IdView view = new IdView();
     RecordWriter.readEach(kept, FindDirtyRecords.IDS, in -> view.read(in).addTo(dirty));
-    Changes changes = new Changes(rows.pages());
+    Changes changes = new Changes(pages);
     RecordWriter.readEach(kept, FindDirtyRecords.ROWS, in -> changes.addEarlier(in, dirty));
-    rows.forEachRow(
-        context,
-        (listing, id, group) -> {
-          if (id.findIn(dirty) >= 0) {
-            changes.add(listing, id, group);
-          }
-        });
-    return changes.save(context, patch);
+    TaskContext.Partitions sent = context.input(1);
+    RecordWriter.readEach(sent, SendDirtyRows.rowsOf(part), in -> changes.add(in, dirty));
+
+    EntitySizes sizes = new EntitySizes(last);
+    ranked.stream()
+        .filter(entity -> IdView.of(entity.entityId()).findIn(dirty) < 0)
+        .forEach(sizes::offer);
+    sizes.read(sent, SendDirtyRows.sizesOf(part), entity -> entity.findIn(dirty) >= 0);
+    return new Patched(changes.save(context, patch), sizes.largest().entities());
   }
 
   /** The rows that come and go. */
@@ -47,7 +55,6 @@ record PatchEntities(SaveEntities rows, @Nullable FileRef patch)
     private final int pages;
     private final EntityFile.Tally tally = new EntityFile.Tally();
     private final PatchedPart.Row row = new PatchedPart.Row();
-    private final ByteWriter key = new ByteWriter();
 
     /** Each earlier row after its page's number. */
     private final Dictionary earlier = new Dictionary(1024);
@@ -74,19 +81,18 @@ record PatchEntities(SaveEntities rows, @Nullable FileRef patch)
       }
     }
 
-    void add(Listing listing, IdView id, IdView group) {
-      int page = listing.firstPage(pages) + EntityFile.pageOf(group, pages);
-      row.id.set(id);
-      row.group.set(group);
-      key.truncate(0);
-      key.writeVar(page);
-      row.write(key);
-      int found = earlier.find(key.array(), 0, key.size());
+    void add(ByteReader in, Dictionary dirty) {
+      int start = in.position();
+      int page = in.readVarInt();
+      if (row.read(in).id.findIn(dirty) < 0) {
+        return;
+      }
+      int found = earlier.find(in.array(), start, in.position());
       if (found >= 0) {
         staying.set(found);
       } else {
         row.write(added.get(page));
-        tally.count(listing, id, group, 1);
+        tally.count(LISTINGS.get(page / pages), row.id, row.group, 1);
         growth++;
       }
     }

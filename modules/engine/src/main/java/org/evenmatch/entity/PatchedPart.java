@@ -59,6 +59,11 @@ record PatchedPart(FileRef file, int filePages, @Nullable FileRef patch) {
     }
   }
 
+  /** The rows that the patch adds. */
+  PatchedPart added() {
+    return new PatchedPart(file, 0, patch);
+  }
+
   private static void visit(ByteReader stored, ByteReader changes, Row row, Consumer<Row> rows) {
     BitSet dead = readDead(changes);
     int nextDead = dead.nextSetBit(0);

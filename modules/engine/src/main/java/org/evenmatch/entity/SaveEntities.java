@@ -3,7 +3,6 @@ package org.evenmatch.entity;
 import java.util.List;
 import org.evenmatch.base.Failure;
 import org.evenmatch.entity.EntityFile.Listing;
-import org.evenmatch.task.Stage;
 import org.evenmatch.task.TaskContext;
 import org.evenmatch.task.Work;
 
@@ -22,10 +21,9 @@ record SaveEntities(ComponentResolver resolve, int splitInputs, int pages)
    */
   record Counts(long records, long entities, long split, long patched) {
     /** Adds up the parts' counts, which must come to the snapshot's records. */
-    Counts plus(List<Stage.Accepted<Counts>> parts, long expected) {
+    Counts plus(List<Counts> parts, long expected) {
       Counts sum = this;
-      for (Stage.Accepted<Counts> part : parts) {
-        Counts more = part.summary();
+      for (Counts more : parts) {
         sum =
             new Counts(
                 sum.records + more.records,
@@ -44,7 +42,7 @@ record SaveEntities(ComponentResolver resolve, int splitInputs, int pages)
 
   @Override
   public Counts run(TaskContext context) {
-    EntityFile.Writer file = new EntityFile.Writer(pages, splitInputs > 0);
+    EntityFile.Writer file = new EntityFile.Writer(pages);
     forEachRow(context, file);
     return file.save(context.sink());
   }

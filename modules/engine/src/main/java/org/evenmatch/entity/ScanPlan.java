@@ -20,6 +20,9 @@ final class ScanPlan {
   private static final double NANOS_PER_ID = 100;
   private static final double TASK_NANOS_PER_THREAD = 4e6;
 
+  /** A scan for the dirty records decodes and sends little, so its tasks take so much more. */
+  private static final int FILTERED_GROWTH = 8;
+
   private static final class Pack {
     final List<SpreadIds> parts = new ArrayList<>();
     final List<MaskedFile> files = new ArrayList<>();
@@ -48,7 +51,7 @@ final class ScanPlan {
     List<Task<LevelOutput>> tasks = new ArrayList<>();
     byWorker.forEach(
         (worker, items) -> {
-          for (Pack pack : pack(items, sizes.threads())) {
+          for (Pack pack : pack(items, sizes.threads(), only == null ? 1 : FILTERED_GROWTH)) {
             Map<String, FileRange> own =
                 pack.files.stream()
                     .map(file -> file.file().name())
@@ -68,12 +71,12 @@ final class ScanPlan {
     totalCost += item.cost();
   }
 
-  private List<Pack> pack(List<Item> items, int threads) {
+  private List<Pack> pack(List<Item> items, int threads, int growth) {
     double cost = items.stream().mapToDouble(Item::cost).sum();
     long wanted =
         Math.max(
             Math.round(cost * threads / totalCost),
-            (long) Math.ceil(cost / (TASK_NANOS_PER_THREAD * threads)));
+            (long) Math.ceil(cost / (TASK_NANOS_PER_THREAD * threads * growth)));
     List<Pack> packs =
         Stream.generate(Pack::new).limit(Math.clamp(wanted, 1, items.size())).toList();
     for (Item item : items) {

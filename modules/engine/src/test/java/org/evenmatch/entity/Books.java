@@ -252,6 +252,7 @@ record Books(List<Book> books, EntityRules rules, double minScore, List<Decision
     EntityFlow flow = flow(files, scratch, workers);
     EntitySet set = run(files, flow, workers, memory);
     assertThat(rows(files, set).equals(expected)).as("the entities are as defined").isTrue();
+    LargestEntitiesTest.requireExact(files, set);
     if (ComponentMembers.isLarge(books.size())) {
       EntitySet searched = run(files, searching(flow), workers, memory);
       assertThat(rows(files, searched).equals(expected)).as("so are those of a search").isTrue();

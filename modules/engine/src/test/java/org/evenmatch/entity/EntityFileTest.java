@@ -23,7 +23,7 @@ class EntityFileTest {
   void readsThatShareAVisitorFetchAndUnpackLargePagesInTurn() throws InterruptedException {
     MemoryFiles files = new MemoryFiles();
     AtomicReference<FileRef> file = new AtomicReference<>();
-    EntityFile.Writer writer = new EntityFile.Writer(1, false);
+    EntityFile.Writer writer = new EntityFile.Writer(1);
     new Random(1)
         .longs(ROWS)
         .forEach(id -> writer.add(EntityFile.Listing.ENTITIES, IdView.of("" + id), IdView.of("e")));

@@ -122,7 +122,7 @@ class EntityFlowTest {
             new Pairs(ids.get(1), ids.subList(2, 5_000), MATCH));
     assertThat(check(ids, pairs, 3, 64 << 20).entities()).isOne();
     assertThat(mostLinks).isEqualTo(5_000);
-    assertThat(stages).containsExactly("scan", "contract-0", "save");
+    assertThat(stages).containsExactly("scan", "contract-0", "save", "largest");
   }
 
   @Test
@@ -175,6 +175,7 @@ class EntityFlowTest {
     Map<String, String> found = Books.rows(files, set);
     assertThat(found.equals(expected)).as("the entities equal those of a search").isTrue();
     assertThat(set.entities()).isEqualTo(new HashSet<>(expected.values()).size());
+    LargestEntitiesTest.requireExact(files, set);
     assertThat(set.entityOf(files, "unknown", 5)).isEmpty();
     for (String id : ids.subList(0, Math.min(3, ids.size()))) {
       List<String> members =

@@ -164,6 +164,19 @@ class IncrementalEntityFlowTest {
     assertThat(full).isBetween(1, 4);
   }
 
+  @Test
+  void allEntitiesAreCountedAgainOnlyWhenFewOfTheLargestAreLeft() {
+    List<Book> all = IntStream.range(1000, 2000).mapToObj(i -> book("r" + i, i / 2, 1)).toList();
+    Night night = run(new Books(all, EntityRules.NONE, 1), null, null);
+    List<Boolean> counted = new ArrayList<>();
+    for (int gone : List.of(121, 240, 360)) {
+      night = run(new Books(all.subList(gone, all.size()), EntityRules.NONE, 1), night, night);
+      requireEqual(night);
+      counted.add(night.stages().contains("largest"));
+    }
+    assertThat(counted).containsExactly(false, true, false);
+  }
+
   /** A hundred records in pairs, from the one with this number on. */
   private static Books pairs(int first) {
     return new Books(
@@ -235,6 +248,14 @@ class IncrementalEntityFlowTest {
         .usingRecursiveComparison()
         .ignoringFields("patched")
         .isEqualTo(night.full().counts());
+    EntitySet set = set(night);
+    LargestEntitiesTest.requireExact(files, set);
+    Books.rows(files, set).entrySet().stream()
+        .limit(100)
+        .forEach(
+            row ->
+                assertThat(set.entityOf(files, row.getKey(), 1).orElseThrow().id())
+                    .isEqualTo(row.getValue()));
   }
 
   private List<String> allRows(EntitySet set) {

@@ -2,6 +2,7 @@ package org.evenmatch.api;
 
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -9,7 +10,6 @@ import org.evenmatch.base.Failure;
 import org.evenmatch.base.MemoryUse;
 import org.evenmatch.entity.EntityExplainer;
 import org.evenmatch.entity.EntityExplanation;
-import org.evenmatch.entity.EntitySet;
 import org.evenmatch.entity.LargestEntities;
 import org.evenmatch.io.ResultTables;
 import org.evenmatch.metadata.RunInfo;
@@ -115,11 +115,11 @@ final class ResultRoutes {
     return services.entities();
   }
 
-  private LargestEntities largest(ApiRequest request, RunInfo run) {
+  private Object largest(ApiRequest request, RunInfo run) {
     int limit = ReviewRoutes.limit(request);
-    EntitySet set = entitiesFor(request, run.id()).open(run.id(), request.number("min_score"));
-    request.takeShare(MemoryUse.LOOK_UP);
-    return LargestEntities.of(services.store(), set, limit);
+    LargestEntities all =
+        entitiesFor(request, run.id()).largest(run.id(), request.number("min_score"));
+    return Map.of("entities", all.first(limit));
   }
 
   private NearestPairs nearest(ApiRequest request, RunInfo run) {

@@ -1,5 +1,7 @@
 package org.evenmatch.service;
 
+import org.evenmatch.entity.LargestEntities;
+import org.evenmatch.entity.EntityRanking;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import java.util.ArrayList;
@@ -42,11 +44,12 @@ public final class Entities {
    *
    * @param asked every limit from this up to {@code minScore} selects the same pairs; null before
    *     format 6
+   * @param toRank if not null, the run only finds the largest entities of this stored set
    */
-  record Request(double minScore, @Nullable Double asked) {
+  record Request(double minScore, @Nullable Double asked, @Nullable FileRef toRank) {
     static Request of(CommittedJob job, @Nullable Double minScore) {
       return new Request(
-          lowest(job, minScore), minScore == null ? job.spec().threshold() : minScore);
+          lowest(job, minScore), minScore == null ? job.spec().threshold() : minScore, null);
     }
 
     boolean serves(Request later) {
@@ -74,14 +77,14 @@ public final class Entities {
 
   /** The flow of a run of this {@link #KIND}, which has the snapshot of its job. */
   public static Flow flow(CommittedJobs committed, RunInfo run, FlowFactory.Pinned pinned) {
+    Request request = Wire.decode(run.input(), Request.class);
+    if (request.toRank != null) {
+      return new EntityRanking(pinned.get(), request.toRank);
+    }
     CommittedJob job = committed.open(run.pin());
     EntityFlow full =
         new EntityFlow(
-            pinned.get(),
-            job.manifest(),
-            job.yaml(),
-            Wire.decode(run.input(), Request.class).minScore(),
-            pinned.overridesOf(run));
+            pinned.get(), job.manifest(), job.yaml(), request.minScore(), pinned.overridesOf(run));
     if (run.inputRuns().isEmpty()) {
       return full;
     }
@@ -98,6 +101,19 @@ public final class Entities {
             pinned.overridesOf(earlier),
             Wire.decode(CommittedJobs.result(entities), FileRef.class),
             since));
+  }
+
+  /** The largest entities. For a set of an older release, the cluster counts them once. */
+  public LargestEntities largest(String job, @Nullable Double minScore) {
+    Opened opened = find(job, minScore);
+    LargestEntities stored = opened.set().largest();
+    if (stored != null) {
+      return stored;
+    }
+    FileRef directory = Wire.decode(CommittedJobs.result(opened.run()), FileRef.class);
+    byte[] request = Wire.encode(new Request(0, null, directory));
+    RunInfo run = runs.runChild("largest " + directory.name(), KIND, job, request);
+    return Wire.decode(CommittedJobs.result(run), LargestEntities.class);
   }
 
   /**
@@ -157,13 +173,17 @@ public final class Entities {
 
   /** The stored entities, with their counts. */
   public EntitySet open(String job, @Nullable Double minScore) {
+    return find(job, minScore).set();
+  }
+
+  private Opened find(String job, @Nullable Double minScore) {
     Key key = new Key(job, minScore);
     Opened opened = kept.getIfPresent(key);
     if (opened == null || !isCurrent(opened.run())) {
       opened = compute(job, minScore);
       kept.put(key, opened);
     }
-    return opened.set();
+    return opened;
   }
 
   /**

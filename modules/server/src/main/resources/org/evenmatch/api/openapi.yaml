@@ -687,7 +687,7 @@ paths:
     get:
       operationId: largestEntities
       summary: The largest entities with several records
-      description: Above a million records, a sample of that many names the candidates.
+      description: The list is exact. Equally large entities go by their ids.
       parameters:
         - $ref: "#/components/parameters/job"
         - $ref: "#/components/parameters/reader"
@@ -1661,12 +1661,11 @@ components:
       type: object
       properties:
         entities: {type: array, items: {$ref: "#/components/schemas/SizedEntity"}}
-        complete: {type: boolean, description: False if only a sample was searched.}
     SizedEntity:
       type: object
       properties:
         entity_id: {type: string}
-        size: {type: integer, description: Only a lower bound if it is above a million.}
+        size: {type: integer}
     NearestPairs:
       type: object
       properties:

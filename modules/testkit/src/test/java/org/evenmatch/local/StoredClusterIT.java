@@ -81,6 +81,8 @@ final class StoredClusterIT {
           .containsExactlyInAnyOrder("a:1,a:3,-1", "a:1,b:1,2", "a:3,b:1,-1");
       assertThat(rows(cluster, "entities", "job-2"))
           .containsExactlyInAnyOrder("a:1,a:1", "a:3,a:3", "b:1,a:1", "b:2,b:2");
+      assertThat(cluster.run("review", "job-2", "--json").json().at("/largest/entities").toString())
+          .isEqualTo("[{\"entity_id\":\"a:1\",\"size\":2}]");
       assertThat(cluster.run("explain", "job-2", "a:1", "b:1").ok())
           .contains("bjorns mills", "Both are in the entity a:1");
       assertThat(rows(cluster, "pairs", cluster.run("run", "job.yaml").ok().strip()))
