@@ -5,8 +5,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -29,19 +31,24 @@ public final class RecordIndex {
   /** Some records, to be looked for in one run of a split block. */
   private record Search(Manifest.Split split, Manifest.Run run, BitSet members) {}
 
-  /** Two numbers for each member of a run that has one of the hashes: hash and rank. */
-  record Ranks(int[] found) implements Packed {}
+  /** For each list, two numbers for each member that has one of the hashes: hash and rank. */
+  record Ranks(List<int[]> found) implements Packed {}
 
-  record FindRanks(FileRange ranks, int[] sortedHashes) implements FileWork<Ranks> {
+  /** Searches rank lists of one file. */
+  record FindRanks(List<FileRange> lists, int[] sortedHashes) implements FileWork<Ranks> {
     @Override
     public FileRef file() {
-      return ranks.file();
+      return lists.getFirst().file();
     }
 
     @Override
     public Ranks run(FileSource files) {
+      return new Ranks(
+          lists.stream().map(list -> search(new ByteReader(list.read(files)))).toList());
+    }
+
+    private int[] search(ByteReader in) {
       IntArrayList found = new IntArrayList();
-      ByteReader in = new ByteReader(ranks.read(files));
       for (int rank = 0; in.hasMore(); rank++) {
         int hash = in.readInt();
         if (Arrays.binarySearch(sortedHashes, hash) >= 0) {
@@ -49,7 +56,7 @@ public final class RecordIndex {
           found.add(rank);
         }
       }
-      return new Ranks(found.toIntArray());
+      return found.toIntArray();
     }
 
     @Override
@@ -113,18 +120,35 @@ public final class RecordIndex {
         }
       }
     }
-    List<Ranks> ranks = Parallel.map(searches, runner.atOnce(), search -> runner.run(work(search)));
-    for (int i = 0; i < searches.size(); i++) {
-      if (ranks.get(i).found().length > 0) {
-        markTiles(byPart, searches.get(i), ranks.get(i).found());
+    // Every layer names the lists of the earlier ones again, so there are few for many searches.
+    List<FindRanks> works =
+        searches.stream()
+            .collect(Collectors.groupingBy(search -> search.run.ranks().file().name()))
+            .values()
+            .stream()
+            .map(this::work)
+            .toList();
+    List<Ranks> answers = Parallel.map(works, runner.atOnce(), runner::run);
+    Map<FileRange, int[]> found = new HashMap<>();
+    for (int i = 0; i < works.size(); i++) {
+      Iterator<int[]> each = answers.get(i).found().iterator();
+      works.get(i).lists().forEach(list -> found.put(list, each.next()));
+    }
+    for (Search search : searches) {
+      int[] ranks = Objects.requireNonNull(found.get(search.run.ranks()));
+      if (ranks.length > 0) {
+        markTiles(byPart, search, ranks);
       }
     }
     return byPart;
   }
 
-  private FindRanks work(Search search) {
+  private FindRanks work(List<Search> inOneFile) {
+    BitSet members = new BitSet();
+    inOneFile.forEach(search -> members.or(search.members));
     return new FindRanks(
-        search.run.ranks(), search.members.stream().map(idHashes::getInt).sorted().toArray());
+        inOneFile.stream().map(search -> search.run.ranks()).distinct().toList(),
+        members.stream().map(idHashes::getInt).sorted().toArray());
   }
 
   private void markTiles(Map<Integer, BitSet> byPart, Search search, int[] ranks) {
