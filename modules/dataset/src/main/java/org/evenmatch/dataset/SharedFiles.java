@@ -9,7 +9,7 @@ import org.evenmatch.files.FileSource;
 import org.jspecify.annotations.Nullable;
 
 /** Fetches a file only once if a task reads many small pieces of it, as it does of a pack. */
-final class SharedFiles implements FileSource {
+public final class SharedFiles implements FileSource {
   /** A call to another node costs about as much as this many bytes. */
   static final int CALL_BYTES = 32 << 10;
 
@@ -21,7 +21,7 @@ final class SharedFiles implements FileSource {
   private long room = MOST_BYTES;
 
   /** {@code planned} names a file once for each piece that will be read from it. */
-  SharedFiles(FileSource files, Stream<FileRef> planned) {
+  public SharedFiles(FileSource files, Stream<FileRef> planned) {
     this.files = files;
     planned.forEach(file -> uses.merge(file.name(), 1, Integer::sum));
   }

@@ -76,11 +76,27 @@ public record PairScan(MaskedFile file, double minScore, List<String> records, i
 
   /** Asks for {@code outcomes} only if it has to compare scores. */
   public Answer run(FileSource files, Supplier<Outcomes> outcomes) {
+    return run(files, outcomes, MAX_PAIRS);
+  }
+
+  /** Answers several scans, with no more pairs in all than one answer may have. */
+  public static List<Answer> runAll(
+      List<PairScan> scans, FileSource files, Supplier<Outcomes> outcomes) {
+    List<Answer> answers = new ArrayList<>();
+    int room = MAX_PAIRS;
+    for (PairScan scan : scans) {
+      answers.add(room == 0 ? new Answer(List.of(), scan) : scan.run(files, outcomes, room));
+      room -= answers.getLast().sections().stream().mapToInt(Found::count).sum();
+    }
+    return answers;
+  }
+
+  private Answer run(FileSource files, Supplier<Outcomes> outcomes, int most) {
     LongPredicate wanted =
         minScore == Double.NEGATIVE_INFINITY ? _ -> true : highEnough(outcomes.get());
     IdSet asked = records.isEmpty() ? null : new IdSet(records);
     List<Found> found = new ArrayList<>();
-    int room = MAX_PAIRS;
+    int room = most;
     int endPage = 0;
     for (ResultFile.Section section : ResultFile.read(files, file).sections()) {
       int firstPage = endPage;
@@ -88,7 +104,7 @@ public record PairScan(MaskedFile file, double minScore, List<String> records, i
       if (page >= endPage) {
         continue;
       }
-      Collector collector = new Collector(section, asked, room);
+      Collector collector = new Collector(section, asked, !file.mask().isEmpty(), room);
       PairScan next = null;
       for (int number = Math.max(page, firstPage); number < endPage && next == null; number++) {
         int taken =
@@ -137,19 +153,23 @@ public record PairScan(MaskedFile file, double minScore, List<String> records, i
     }
   }
 
-  /** A section's members that are asked for, and the few ids that their pairs name. */
+  /** The few ids of a section that some pairs name. */
   private static final class Excerpt {
-    final BitSet members;
-    private final Column ids;
     private final Int2IntOpenHashMap numbers = new Int2IntOpenHashMap();
     private final IntArrayList named = new IntArrayList();
 
-    Excerpt(Column ids, IdSet asked) {
-      this.ids = ids;
-      this.members = asked.rowsIn(ids);
+    Found of(Column ids, int count, byte[] pairs) {
+      ByteWriter out = new ByteWriter(pairs.length);
+      for (ByteReader in = new ByteReader(pairs); in.hasMore(); ) {
+        out.writeVar(numberOf(in.readVarInt()));
+        out.writeVar(numberOf(in.readVarInt()));
+        out.writeVar(in.readVar());
+      }
+      return new Found(
+          PackedIds.pack(ids.select(named.elements(), 0, named.size())), count, out.toArray());
     }
 
-    int numberOf(int member) {
+    private int numberOf(int member) {
       int number = numbers.getOrDefault(member, named.size());
       if (number == named.size()) {
         numbers.put(member, number);
@@ -157,27 +177,29 @@ public record PairScan(MaskedFile file, double minScore, List<String> records, i
       }
       return number;
     }
-
-    byte[] packedIds() {
-      return PackedIds.pack(ids.select(named.elements(), 0, named.size()));
-    }
   }
 
   /** Gathers the selected pairs of one section, up to a limit. */
   private static final class Collector implements PageShape.PairVisitor {
+    /** With so many ids for each pair, an {@link Excerpt} costs less than decoding all again. */
+    private static final int IDS_PER_PAIR = 8;
+
     int count;
     private final ByteWriter out = new ByteWriter();
     private final ResultFile.Section section;
-    private final @Nullable Excerpt excerpt;
+    private final @Nullable IdSet asked;
+    private final boolean needsIds;
     private final int limit;
+    private @Nullable Column ids;
+    private BitSet members = new BitSet(0);
     private long[] outcomes = new long[0];
     private ResultFile.@Nullable Levels levels;
     private int toSkip;
 
-    Collector(ResultFile.Section section, @Nullable IdSet asked, int limit) {
+    Collector(ResultFile.Section section, @Nullable IdSet asked, boolean masked, int limit) {
       this.section = section;
-      this.excerpt =
-          asked == null ? null : new Excerpt(PackedIds.unpack(section.packedIds()), asked);
+      this.asked = asked;
+      this.needsIds = masked || asked != null;
       this.limit = limit;
     }
 
@@ -185,19 +207,36 @@ public record PairScan(MaskedFile file, double minScore, List<String> records, i
     int collect(ResultFile.Page page, LongPredicate wanted, int skip) {
       int before = count;
       outcomes = page.codes().outcomes();
-      levels = excerpt == null ? null : page.levels();
+      levels = asked == null ? null : page.levels();
       toSkip = skip;
-      if (excerpt == null) {
+      if (needsIds && ids == null) {
+        if (page.select(wanted) == null) {
+          return skip;
+        }
+        decodeIds();
+      }
+      if (asked == null) {
         page.scan(wanted, this);
-      } else if (!excerpt.members.isEmpty()) {
-        page.scan(wanted, excerpt.members, this);
+      } else if (!members.isEmpty()) {
+        page.scan(wanted, members, this);
       }
       return skip + count - before;
     }
 
+    private void decodeIds() {
+      ids = PackedIds.unpack(section.packedIds());
+      if (asked != null) {
+        members = asked.rowsIn(ids);
+      }
+      if (asked == null || !members.isEmpty()) {
+        section.mask(ids);
+      }
+    }
+
     Found found() {
-      return new Found(
-          excerpt == null ? section.packedIds() : excerpt.packedIds(), count, out.toArray());
+      return ids != null && (asked != null || count * IDS_PER_PAIR <= ids.rows())
+          ? new Excerpt().of(ids, count, out.toArray())
+          : new Found(section.packedIds(), count, out.toArray());
     }
 
     @Override
@@ -205,8 +244,8 @@ public record PairScan(MaskedFile file, double minScore, List<String> records, i
       if (count == limit || toSkip-- > 0) {
         return;
       }
-      out.writeVar(excerpt == null ? left : excerpt.numberOf(left));
-      out.writeVar(excerpt == null ? right : excerpt.numberOf(right));
+      out.writeVar(left);
+      out.writeVar(right);
       out.writeVar(
           levels == null ? outcomes[outcomeIndex] : levels.outcome(left, right, outcomeIndex));
       count++;

@@ -45,8 +45,13 @@ public record ResultFile(List<Section> sections) {
     /** Decodes the ids, masked ones too. A member's number is its row. */
     public Column ids() {
       Column ids = PackedIds.unpack(members.packedIds);
-      members.findMasked(() -> ids);
+      mask(ids);
       return ids;
+    }
+
+    /** Takes the decoded ids, so that no scan decodes them again for the mask. */
+    void mask(Column ids) {
+      members.findMasked(() -> ids);
     }
 
     /** Like {@link #ids}, but from now on all members count as masked except some chosen ones. */

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.evenmatch.base.ByteWriter;
@@ -35,15 +37,7 @@ class MaskTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 50_000})
   void aScanGoesOnWhereItsAnswerEndedAndLeavesOutMaskedPairs(int otherIds) {
-    ByteWriter file = new ByteWriter();
-    file.writeVar(ResultFile.VERSION);
-    byte[] members =
-        PackedIds.pack(
-            Column.of(IntStream.range(0, 2 * SIDE).mapToObj(i -> List.of("r" + i)).toList()));
-    file.writeSized(members, 0, members.length);
-    file.writeVar(1);
-    new PageShape.Rectangle(0, SIDE, SIDE).writeTo(file);
-    CodePage.of(new long[SIDE * SIDE], SIDE * SIDE).writeTo(file);
+    ByteWriter file = square(SIDE);
     FileRange mask =
         mask(
             Stream.concat(
@@ -54,6 +48,54 @@ class MaskTest {
     assertThat(pairs.stream().distinct().count()).isEqualTo(399 * 399).isEqualTo(pairs.size());
     assertThat(pairs).noneMatch(pair -> pair.contains("r7 ") || pair.contains("r555 "));
     assertThat(read(new MaskedFile(files.save(file), 0, 2, List.of(mask)))).hasSize(SIDE * SIDE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4, 12})
+  void shortScansShareCallsAndKeepTheirOrder(int atOnce) {
+    Random random = new Random(atOnce);
+    FileRange mask = mask(Stream.of("r0", "r21"));
+    List<String> nodes = new ArrayList<>(List.of("a", "b", "c", "d", "e"));
+    List<MaskedFile> parts = new ArrayList<>();
+    for (int part = 0; part < 40; part++) {
+      int side = part < 8 ? 260 : 1 + random.nextInt(20);
+      Collections.shuffle(nodes, random);
+      FileRef file = files.save(square(side)).heldBy(List.copyOf(nodes.subList(0, 3)));
+      parts.add(new MaskedFile(file, (long) side * side, 1, List.of(mask)));
+    }
+    AtomicInteger fullest = new AtomicInteger();
+    PairScans.Runner runner =
+        new PairScans.Runner() {
+          @Override
+          public PairScan.Answer run(PairScan scan) {
+            return scan.run(files, () -> outcomes);
+          }
+
+          @Override
+          public List<PairScan.Answer> runAll(List<PairScan> scans, List<String> holders) {
+            assertThat(holders).hasSizeGreaterThan(1);
+            assertThat(scans).allMatch(scan -> scan.file().file().holders().containsAll(holders));
+            List<PairScan.Answer> answers = PairScan.runAll(scans, files, () -> outcomes);
+            fullest.accumulateAndGet(
+                answers.stream()
+                    .flatMap(each -> each.sections().stream())
+                    .mapToInt(PairScan.Found::count)
+                    .sum(),
+                Math::max);
+            return answers;
+          }
+        };
+
+    List<String> pairs = new ArrayList<>();
+    PairScans.read(
+        PairScans.ofAll(parts, 0),
+        atOnce,
+        runner,
+        outcomes,
+        batch -> RandomCatalog.describe(batch, pairs));
+
+    assertThat(pairs.equals(parts.stream().flatMap(part -> read(part).stream()).toList())).isTrue();
+    assertThat(fullest).hasValue(1 << 17);
   }
 
   @Test
@@ -99,6 +141,20 @@ class MaskTest {
 
     assertThat(pairs.subtract(gone).byScore()).isEmpty();
     assertThatThrownBy(() -> pairs.subtract(gone)).hasMessageContaining("than the result had");
+  }
+
+  /** A file with the pairs of so many records and as many others. */
+  private static ByteWriter square(int side) {
+    ByteWriter file = new ByteWriter();
+    file.writeVar(ResultFile.VERSION);
+    byte[] members =
+        PackedIds.pack(
+            Column.of(IntStream.range(0, 2 * SIDE).mapToObj(i -> List.of("r" + i)).toList()));
+    file.writeSized(members, 0, members.length);
+    file.writeVar(1);
+    new PageShape.Rectangle(0, SIDE, side).writeTo(file);
+    CodePage.of(new long[side * side], side * side).writeTo(file);
+    return file;
   }
 
   /** Masks ids in the first two layers. */

@@ -1,7 +1,5 @@
 package org.evenmatch.service;
 
-import org.evenmatch.entity.LargestEntities;
-import org.evenmatch.entity.EntityRanking;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import java.util.ArrayList;
@@ -17,8 +15,10 @@ import org.evenmatch.dataset.RecordLookup;
 import org.evenmatch.dataset.override.Decision;
 import org.evenmatch.entity.EntityExplainer;
 import org.evenmatch.entity.EntityFlow;
+import org.evenmatch.entity.EntityRanking;
 import org.evenmatch.entity.EntitySet;
 import org.evenmatch.entity.IncrementalEntityFlow;
+import org.evenmatch.entity.LargestEntities;
 import org.evenmatch.execution.coordinator.FlowFactory;
 import org.evenmatch.execution.coordinator.RunClient;
 import org.evenmatch.files.FileRef;

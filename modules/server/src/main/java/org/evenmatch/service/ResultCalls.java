@@ -14,6 +14,7 @@ import org.evenmatch.files.FileSource;
 import org.evenmatch.files.FileWork;
 import org.evenmatch.membership.Cluster;
 import org.evenmatch.result.PairScan;
+import org.evenmatch.result.PairScans;
 import org.evenmatch.rpc.Operation;
 import org.evenmatch.rpc.Rpc;
 
@@ -73,8 +74,25 @@ public final class ResultCalls implements FileWork.Runner {
     return run(work, SHORT_TIMEOUT);
   }
 
-  PairScan.Answer scan(String yaml, PairScan scan) {
-    return run(new ScanWork(yaml, scan), scan.records().isEmpty() ? LONG_TIMEOUT : SHORT_TIMEOUT);
+  /** Runs the scans of one job's result. */
+  PairScans.Runner scanner(String yaml) {
+    return new PairScans.Runner() {
+      @Override
+      public PairScan.Answer run(PairScan scan) {
+        return ResultCalls.this.run(new ScanWork(yaml, scan), timeout(scan));
+      }
+
+      @Override
+      public List<PairScan.Answer> runAll(List<PairScan> scans, List<String> nodes) {
+        return ResultCalls.this
+            .run(new ScanWork.Several(yaml, scans, nodes), timeout(scans.getFirst()))
+            .each();
+      }
+    };
+  }
+
+  private static Duration timeout(PairScan scan) {
+    return scan.records().isEmpty() ? LONG_TIMEOUT : SHORT_TIMEOUT;
   }
 
   /** Runs work that reads whole files, and so is not late as soon. */

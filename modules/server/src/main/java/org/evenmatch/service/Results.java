@@ -82,7 +82,7 @@ public final class Results {
             PairScans.read(
                 scans,
                 dense ? PairScans.DENSE_AT_ONCE : sparse,
-                scan -> calls.scan(job.yaml(), scan),
+                calls.scanner(job.yaml()),
                 job.outcomes(),
                 found);
     if (ids.isEmpty()) {
