@@ -59,7 +59,11 @@ record WorkerSet(
       if (computes && peer.up()) {
         workers.add(
             new FlowContext.Worker(
-                member.id(), member.name(), member.threads(), Worker.memoryPlan(member).task()));
+                member.id(),
+                member.name(),
+                member.threads(),
+                Worker.memoryPlan(member).task(),
+                Worker.memoryPlan(member).tasks()));
       }
     }
     List<Cluster.Peer> storage = Cluster.Peer.storage(peers);
