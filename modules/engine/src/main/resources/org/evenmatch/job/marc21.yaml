@@ -62,6 +62,11 @@ fields:
   year:          {from: year, normalize: [year]}
   before_1970:   {from: year, normalize: [{prefix: 3}, {missing: [197, 198, 199, 200, 201, 202, 203, 204]}, present]}
 
+  # "[between 1900 and 1999]" is coded as 1900, so the sheets of a whole map series share that year.
+  dates:         {join: [year, date]}
+  century:       {from: dates, normalize: [{extract: '^\d\d00 .*\d\d00 ?(?:and|-) ?\d\d99'}, present]}
+  sheet:         {join: [century, whole_numbers], normalize: [{default: 1}]}
+
   pages:         {from: extent, normalize: [pages]}
   many_pages:    {from: pages, normalize: [{min_length: 3}]}
   full_pages:    {join: [full, pages]}
@@ -167,7 +172,7 @@ blocking:
   - optional: [isbn]
   - optional: [issn_or_barcode]
   - optional: [lccn]
-  - optional: [title_key, year]
+  - optional: [title_key, year, sheet]
   - optional: [title_key, pages]
   - optional: [title_key, surname, no_pages]
   - optional: [name_key, year, length]

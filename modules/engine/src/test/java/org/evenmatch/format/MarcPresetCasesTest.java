@@ -29,6 +29,7 @@ import org.evenmatch.score.ReferenceScorer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.marc4j.marc.Record;
 
@@ -93,6 +94,18 @@ class MarcPresetCasesTest {
             .isTrue();
       }
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"'[between 1900 and 1999]-', false", "'[1900-1999?]', false", "1900., true"})
+  void sheetsShareABlockByAYearButNotByACentury(String date, boolean share) throws IOException {
+    List<List<Long>> keys = new ArrayList<>();
+    for (String sheet : List.of("14", "15")) {
+      String row = "a 008 040506m19009999|-100|245 $aCharts.$nSheet %s|260 $c%s|300 $amaps";
+      byte[] file = MarcSamples.utf8(record(sheet, changed(BOOK, row.formatted(sheet, date))));
+      keys.add(keys(prepare(file, "s", true).keys(), 0));
+    }
+    assertThat(Collections.disjoint(keys.getFirst(), keys.getLast())).isNotEqualTo(share);
   }
 
   @Test
