@@ -54,6 +54,7 @@ of its day, and the [manual](../README.md#documentation) describes today's. The 
 | [marc-false-merges](marc-false-merges.md) | False merges that MARC 21 tells apart, and what each change costs in recall | |
 | [evaluating-entities](evaluating-entities.md) | Entities are judged by their sizes, and missed pairs by reading every pair | |
 | [normalizers-for-people](normalizers-for-people.md) | Dates, patterns, sounds and word lists from libraries | |
+| [training](training.md) | How `train` tells corrupted duplicates from relatives, and its figures beside Splink's | |
 
 ## Reading files
 
