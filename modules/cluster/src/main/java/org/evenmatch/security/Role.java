@@ -28,8 +28,12 @@ public enum Role {
 
   private final String label;
 
+  @SuppressWarnings("ImmutableEnumChecker")
+  private final X500Principal subject;
+
   Role(String label) {
     this.label = label;
+    subject = new X500Principal("CN=" + label + ",O=Evenmatch");
   }
 
   /** The role that a certificate claims. This does not check who signed it. */
@@ -54,7 +58,7 @@ public enum Role {
   }
 
   X500Principal subject() {
-    return new X500Principal("CN=" + label + ",O=Evenmatch");
+    return subject;
   }
 
   @Override

@@ -54,6 +54,11 @@ public final class Api implements AutoCloseable {
     rpc.mount(handler);
   }
 
+  /** How many requests have come so far. */
+  public long requests() {
+    return handler.requests();
+  }
+
   /** The live nodes that follow this one in the list, so that failed nodes' clients spread out. */
   private static List<String> otherNodes(Cluster cluster) {
     String self = cluster.self().member().id();

@@ -15,6 +15,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.eclipse.jetty.http.HttpFields;
@@ -67,6 +68,7 @@ final class ApiHandler extends JsonHandler {
       Executors.newCachedThreadPool(Thread.ofPlatform().name("api-", 0).daemon().factory());
   private final ExecutorService lightThreads = Executors.newVirtualThreadPerTaskExecutor();
   private final Semaphore freeThreads;
+  private final LongAdder requests = new LongAdder();
 
   /** Every answer to a known caller names the cluster, and {@code otherNodes} to turn to. */
   ApiHandler(
@@ -87,17 +89,19 @@ final class ApiHandler extends JsonHandler {
 
   @Override
   public boolean handle(Request request, Response response, Callback callback) {
+    requests.increment();
+    Optional<Match> match = routeOf(request);
     Runnable serving =
         () -> {
           try {
-            serve(request, response);
+            serve(request, response, match);
             callback.succeeded();
           } catch (IOException | RuntimeException | Error e) {
             abort(request, callback, e);
           }
         };
     try {
-      if (!isLight(request)) {
+      if (match.isPresent() && !match.get().route().light()) {
         lightThreads.execute(() -> inTurn(serving, request, callback));
       } else if (Thread.currentThread().isVirtual() && !lightThreads.isShutdown()) {
         serving.run();
@@ -111,12 +115,12 @@ final class ApiHandler extends JsonHandler {
     return true;
   }
 
-  private boolean isLight(Request request) {
+  private Optional<Match> routeOf(Request request) {
     try {
-      return find(request).route().light();
+      return Optional.of(find(request));
     } catch (RuntimeException _) {
-      // It will be refused.
-      return true;
+      // It will be refused, once its caller is known.
+      return Optional.empty();
     }
   }
 
@@ -149,7 +153,7 @@ final class ApiHandler extends JsonHandler {
     callback.failed(new Request.Handler.AbortException(cause));
   }
 
-  private void serve(Request request, Response response) throws IOException {
+  private void serve(Request request, Response response, Optional<Match> found) throws IOException {
     long start = System.nanoTime();
     String template = "unknown";
     InputStream body = Content.Source.asInputStream(request);
@@ -165,7 +169,7 @@ final class ApiHandler extends JsonHandler {
         headers.put("Evenmatch-Nodes", String.join(", ", others));
       }
       requireMeant(request, own);
-      Match match = find(request);
+      Match match = found.orElseGet(() -> find(request));
       template = match.route().template();
       if (match.route().changes() && TlsRpc.role(request) == Role.READ_ONLY) {
         throw new HttpFailure(
@@ -300,6 +304,10 @@ final class ApiHandler extends JsonHandler {
 
   static EndPoint endPoint(Request request) {
     return request.getConnectionMetaData().getConnection().getEndPoint();
+  }
+
+  long requests() {
+    return requests.sum();
   }
 
   void close() {

@@ -16,25 +16,33 @@ final class IdleGc {
   private static final Duration GLANCE = Duration.ofSeconds(1);
   private static final long LEAST_GARBAGE = 128 << 20;
 
+  /** A collection holds every caller up for a few tenths of a second. Monitors ask less often. */
+  private static final long MOST_REQUESTS_A_GLANCE = 20;
+
   private final BooleanSupplier idle;
+  private final LongSupplier requests;
   private final LongSupplier oldBytes;
   private final Runnable collect;
   private boolean wasIdle;
   private long liveBytes;
+  private long requestsSeen;
 
-  IdleGc(BooleanSupplier idle, LongSupplier oldBytes, Runnable collect) {
+  IdleGc(BooleanSupplier idle, LongSupplier requests, LongSupplier oldBytes, Runnable collect) {
     this.idle = idle;
+    this.requests = requests;
     this.oldBytes = oldBytes;
     this.collect = collect;
   }
 
-  static AutoCloseable start(BooleanSupplier idle) {
-    IdleGc idleGc = new IdleGc(idle, IdleGc::oldGeneration, System::gc);
+  static AutoCloseable start(BooleanSupplier idle, LongSupplier requests) {
+    IdleGc idleGc = new IdleGc(idle, requests, IdleGc::oldGeneration, System::gc);
     return Threads.repeat("idle-gc", GLANCE, idleGc::glance)::interrupt;
   }
 
   void glance() {
-    boolean isIdle = idle.getAsBoolean();
+    long before = requestsSeen;
+    requestsSeen = requests.getAsLong();
+    boolean isIdle = idle.getAsBoolean() && requestsSeen - before <= MOST_REQUESTS_A_GLANCE;
     // A collection takes time by what is live, so it waits for at least as much garbage.
     if (wasIdle
         && isIdle

@@ -70,7 +70,7 @@ public final class Node implements AutoCloseable {
     Entities entities = new Entities(runs, store, committed);
     Publications publications = new Publications(cluster, store);
     ResultCalls calls = new ResultCalls(cluster, rpc, store);
-    own(
+    Api api =
         new Api(
             rpc,
             budget,
@@ -87,8 +87,9 @@ public final class Node implements AutoCloseable {
                 entities,
                 new Verifier(store, files -> store.check(files).describeFaults(), committed, calls),
                 new Publisher(cluster, store, runs, committed, entities),
-                publications)));
-    own(IdleGc.start(stages::isIdle));
+                publications));
+    own(api);
+    own(IdleGc.start(stages::isIdle, api::requests));
     ExchangeWarmUp warmUp =
         new ExchangeWarmUp(rpc, stages.partitions(), () -> cluster.peers().size());
     new WarmUpScheduler(

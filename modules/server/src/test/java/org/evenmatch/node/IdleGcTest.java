@@ -8,6 +8,7 @@ class IdleGcTest {
   private static final long MIB = 1 << 20;
 
   private boolean idle;
+  private long requests;
   private long old;
   private int collections;
 
@@ -16,6 +17,7 @@ class IdleGcTest {
     IdleGc idleGc =
         new IdleGc(
             () -> idle,
+            () -> requests,
             () -> old,
             () -> {
               collections++;
@@ -36,5 +38,21 @@ class IdleGcTest {
     old += 200 * MIB;
     idleGc.glance();
     assertThat(collections).isEqualTo(2);
+  }
+
+  @Test
+  void waitsWhileTheNodeServesManyRequests() {
+    IdleGc idleGc = new IdleGc(() -> true, () -> requests, () -> 900 * MIB, () -> collections++);
+    for (int glance = 0; glance < 5; glance++) {
+      requests += 1000;
+      idleGc.glance();
+    }
+    assertThat(collections).isZero();
+
+    for (int glance = 0; glance < 2; glance++) {
+      requests += 3;
+      idleGc.glance();
+    }
+    assertThat(collections).isOne();
   }
 }
