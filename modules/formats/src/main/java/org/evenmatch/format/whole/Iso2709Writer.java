@@ -31,19 +31,27 @@ final class Iso2709Writer {
     }
     // As library systems do, each continuation repeats the leader and the 001.
     List<WholeField> id = fields.stream().filter(f -> f.tag().equals("001")).limit(1).toList();
-    List<WholeField> part = new ArrayList<>();
-    long used = 0;
-    for (WholeField field : descriptionFirst(fields)) {
-      if (used + size(field) > ROOM) {
-        writeOne(record, part, out);
+    List<WholeField> ordered = descriptionFirst(fields);
+    for (int from = 0; from < ordered.size(); ) {
+      List<WholeField> part = new ArrayList<>(from == 0 ? List.of() : id);
+      int full = endOfRoom(ordered, from, ROOM - size(part));
+      List<WholeField> withNext = ordered.subList(from, endOfRoom(ordered, full, ROOM));
+      int count = LinkedFields.cut(withNext, full - from);
+      part.addAll(withNext.subList(0, count));
+      if (from > 0) {
         drain.run();
-        part = new ArrayList<>(id);
-        used = size(id);
       }
-      part.add(field);
-      used += size(field);
+      writeOne(record, part, out);
+      from += count;
     }
-    writeOne(record, part, out);
+  }
+
+  private static int endOfRoom(List<WholeField> fields, int from, long room) {
+    int end = from;
+    for (long left = room; end < fields.size() && size(fields.get(end)) <= left; end++) {
+      left -= size(fields.get(end));
+    }
+    return end;
   }
 
   /** Keeps thousands of 035s from pushing the title out of the first record. */

@@ -66,6 +66,36 @@ class MarcFormatTest {
         .isEqualTo(lines.stream().skip(1).sorted().toList());
   }
 
+  @Test
+  void linkedHoldingsStayInOnePart() {
+    List<String> lines = new ArrayList<>(List.of("001 e7"));
+    for (int i = 10; i < 9000; i++) {
+      lines.add("852   $6880-" + i + "$a" + "x".repeat(i % 37));
+      lines.add("880   $6\u200f852-" + i + "/(2/r$ay");
+      lines.add("853   $8" + i + "$av.");
+      lines.add("856   $ubetween");
+      lines.add("863   $8" + i + ".1$a1");
+    }
+    List<Record> parts = readBack(MarcFormat.MARC, WholeRecords.of(lines));
+    assertThat(parts).hasSizeGreaterThan(10);
+    for (Record part : parts) {
+      assertThat(part.getVariableFields("880")).hasSameSizeAs(part.getVariableFields("852"));
+      assertThat(part.getVariableFields("863")).hasSameSizeAs(part.getVariableFields("853"));
+    }
+  }
+
+  @Test
+  void aGroupThatFitsNoPartIsContinuedToo() {
+    List<String> lines = new ArrayList<>(List.of("001 e7", "245 10$aTitle", "853   $81$av."));
+    for (int i = 1; i < 5000; i++) {
+      lines.add("863   $81." + i + "$a" + i);
+    }
+    List<Record> parts = readBack(MarcFormat.MARC, WholeRecords.of(lines));
+    assertThat(parts).hasSize(3);
+    assertThat(parts.stream().flatMap(part -> lines(part).stream().skip(1)).toList())
+        .isEqualTo(lines.subList(1, lines.size()));
+  }
+
   private static List<String> lines(Record record) {
     return record.getVariableFields().stream().map(Object::toString).toList();
   }
