@@ -55,3 +55,17 @@ I counted the operations of a bit-sliced sum with a final transposition, and of 
 A tile of one title is now flat. Counting is a fifth of it, at one increment in memory for each pair. The sum is a fifth, and finding each row's lines in about a hundred tests over a quarter.
 
 The five-field night's tiles were profiled and left alone. The sliced Jaro kernel is 78% of them, and [is within 1.4 times of its limit](slicing-jaro-by-bits.md).
+
+## Whole jobs on a quiet machine
+
+Commits 140a5c70 and d44ed854 ran in turn under `benchmarks/cost.py`, with 3 GiB and the preset of 0.5.0. The first run of d44ed854 shared the machine with two more clusters.
+
+| processor seconds | before | after | aim |
+| --- | --- | --- | --- |
+| 40,000 varied titles: the job | 27.8, 21.8, 25.3 | 26.4, 20.7, 22.8 | 13 |
+| Its tiles | 10.9, 9.8, 10.2 | 10.2, 8.1, 9.1 | |
+| 120,000 of one title: the job | 40.2, 35.2, 37.0 | 49.7, 35.5, 37.9 | 34 |
+| Its tiles | 32.4, 29.5, 30.4 | 39.0, 27.9, 29.4 | |
+
+**Neither job gained more than its runs differ, and both aims are missed.** I had expected the varied tiles to halve, as they do in a warm loop. That loop would need about 4.5 s for them.
+I put the rest down to compiling on five nodes, code that waits for it, and storing, but did not profile this machine. The job's other stages alone take about 13 s.

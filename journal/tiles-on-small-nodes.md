@@ -48,3 +48,16 @@ Nodes with several threads and little memory keep their shares, and so their sma
 
 From the budget's floors I worked out that a small node's cache had no room at all, and made tasks hold their own band. I had taken the node to have one slot. It has four, so the cache was there and the task had a quarter of what I assumed.
 That change alone gained nothing measurable. It stays because it is how a task uses the larger memory.
+
+## On a quiet machine
+
+Commits 140a5c70 and d44ed854 ran in turn, three times each, under `benchmarks/cost.py`. Five new nodes of 512 MiB had run scale 0.00002, and then ran 0.0002.
+The first run of d44ed854 shared the machine with the two larger clusters below.
+
+| processor seconds | before | after |
+| --- | --- | --- |
+| Tiles | 24.1, 16.8, 24.4 | 9.6, 8.1, 9.3 |
+| The job | 59.7, 56.0, 62.1 | 60.5, 39.9, 45.9 |
+
+At scale 0.005, d44ed854 ran once. Its job took 284 s on 512 MiB and 291 on 4 GiB, with tiles of 62 and 57. An earlier commit had taken 955 and 306 on another day.
+So small nodes no longer cost more. But tiles still take 13 µs a record on both, with compiling, collecting and storing, and **the aim of 6 is missed**.
