@@ -42,7 +42,7 @@ Afterwards, `records` stopped copying all live rows of a segment to pick a few. 
 
 ## What is left
 
-The aims were a third for the generated night and a quarter for MARC. Both are at about half.
+The aims were a third for the generated night and a quarter for MARC. Both are at about half. [A later entry](fixed-costs-of-entities.md) goes on from here.
 
 - The export is a third of a generated night. The CSV writer turns each id into a string and back.
 - Under `apart_below`, the few records that must be scored again lie in nearly every segment, and each segment is decompressed whole.
