@@ -101,8 +101,10 @@ class MarcPresetCasesTest {
   void sheetsShareABlockByAYearButNotByACentury(String date, boolean share) throws IOException {
     List<List<Long>> keys = new ArrayList<>();
     for (String sheet : List.of("14", "15")) {
-      String row = "a 008 040506m19009999|-100|245 $aCharts.$nSheet %s|260 $c%s|300 $amaps";
-      byte[] file = MarcSamples.utf8(record(sheet, changed(BOOK, row.formatted(sheet, date))));
+      String row =
+          "a 008 040506m19009999|-100|245 $aCharts.$nSheet %s|260 $c%s|300 $amaps"
+              .formatted(sheet, date);
+      byte[] file = MarcSamples.utf8(record(sheet, changed(BOOK, row)));
       keys.add(keys(prepare(file, "s", true).keys(), 0));
     }
     assertThat(Collections.disjoint(keys.getFirst(), keys.getLast())).isNotEqualTo(share);
