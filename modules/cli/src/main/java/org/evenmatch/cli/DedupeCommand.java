@@ -1,5 +1,6 @@
 package org.evenmatch.cli;
 
+import java.util.Map;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.charset.CharacterCodingException;
@@ -58,10 +59,10 @@ final class DedupeCommand implements Callable<Integer> {
       arity = "1..*",
       paramLabel = "FILE",
       converter = InputPaths.Checked.class,
-      description = "Each is a source named after it: north.mrc gives ids such as north:42.")
+      description = "By default, each is a source named after it: north.mrc gives ids such as north:42.")
   private List<String> inputNames;
 
-  private List<Path> files = List.of();
+  private Map<String, List<Path>> sources = Map.of();
 
   @Option(
       names = "--out",
@@ -91,13 +92,14 @@ final class DedupeCommand implements Callable<Integer> {
   @Option(names = "--spreadsheet", description = "Write CSV in which no value becomes a formula.")
   private boolean spreadsheet;
 
+  @Mixin private SourceOptions naming;
   @Mixin private InputOptions input;
   @Mixin private MergedFile merged;
 
   @Override
   public Integer call() throws IOException {
     Thread.ofPlatform().daemon().start(new FutureTask<>(DedupeCommand::linkCompression));
-    files = InputPaths.open(inputNames);
+    List<Path> files = InputPaths.open(inputNames);
     List<Format> formats = new ArrayList<>();
     for (Path file : files) {
       if (!Files.isReadable(file)) {
@@ -111,7 +113,8 @@ final class DedupeCommand implements Callable<Integer> {
       }
     }
     String yaml = jobText(formats);
-    merged.check(sourceNames(files));
+    sources = naming.of(files);
+    merged.check(List.copyOf(sources.keySet()));
     try (ResultFolder folder = new ResultFolder(out);
         Engine engine = Engine.open()) {
       // Its tasks would go on writing files until the process ends.
@@ -192,14 +195,9 @@ final class DedupeCommand implements Callable<Integer> {
   }
 
   private void load(Engine engine, Path rejectsFile) throws IOException {
-    List<String> sources = sourceNames(files);
-    List<Engine.Input> inputs = new ArrayList<>();
-    for (int i = 0; i < files.size(); i++) {
-      inputs.add(new Engine.Input(files.get(i), input.forSource(sources.get(i)), skipUnreadable));
-    }
     List<Reject> rejects = new ArrayList<>();
     engine.loadAll(
-        inputs,
+        SourceOptions.inputs(sources, input, skipUnreadable),
         (read, loaded) -> {
           Display.note(
               "%s: Read %s%s.%s"
@@ -251,17 +249,5 @@ final class DedupeCommand implements Callable<Integer> {
           tables, MemoryPlan.streamsAtOnce(Runtime.getRuntime().maxMemory(), tables.size()));
     }
     Files.writeString(folder.resolve("report.json"), Json.pretty(result.report()));
-  }
-
-  /** Each file's name without its extensions, numbered where names are alike. */
-  static List<String> sourceNames(List<Path> files) {
-    Set<String> names = new LinkedHashSet<>();
-    for (Path file : files) {
-      String stem = SourceFiles.stem(file);
-      for (int number = 1; !names.add(number == 1 ? stem : stem + "-" + number); ) {
-        number++;
-      }
-    }
-    return List.copyOf(names);
   }
 }

@@ -61,6 +61,7 @@ final class TrainCommand implements Callable<Integer> {
   @Option(names = "--json", description = "Print the job file and the findings as JSON.")
   private boolean json;
 
+  @Mixin private SourceOptions naming;
   @Mixin private InputOptions input;
   @Mixin private ConnectionOptions connection;
 
@@ -92,14 +93,10 @@ final class TrainCommand implements Callable<Integer> {
     String yaml = DedupeCommand.readJobFile(jobFile);
     var _ = JobFile.parse(yaml);
     Labels known = labels == null ? null : new Labels(labels, sources);
-    List<Path> files = InputPaths.open(inputNames);
-    List<String> names = DedupeCommand.sourceNames(files);
+    List<Engine.Input> inputs = SourceOptions.inputs(naming.of(InputPaths.open(inputNames)), input, false);
     try (Engine engine = Engine.open()) {
       engine.loadAll(
-          IntStream.range(0, files.size())
-              .mapToObj(i -> new Engine.Input(files.get(i), input.forSource(names.get(i)), false))
-              .toList(),
-          (_, _) -> {});
+inputs,          (_, _) -> {});
       return Json.builder().build().valueToTree(engine.train(yaml, known));
     }
   }

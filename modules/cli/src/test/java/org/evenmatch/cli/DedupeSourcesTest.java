@@ -1,5 +1,8 @@
 package org.evenmatch.cli;
 
+import org.junit.jupiter.api.io.TempDir;
+import java.nio.file.Files;
+import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
@@ -7,13 +10,52 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class DedupeSourcesTest {
+  @TempDir Path temp;
+
+  @Test
+  void datedFilesKeepTheirIds() throws IOException {
+    assertThat(dedupe("two", "--source-pattern=([a-z]+)-[0-9]{8}[.]csv")).isZero();
+    assertThat(Files.readAllLines(temp.resolve("two/entities.csv")))
+        .containsExactlyInAnyOrder("id,entity_id", "north:1,north:1", "south:2,north:1");
+
+    assertThat(dedupe("one", "--source=crm")).isZero();
+    assertThat(Files.readAllLines(temp.resolve("one/entities.csv")))
+        .containsExactlyInAnyOrder("id,entity_id", "crm:1,crm:1", "crm:2,crm:1");
+  }
+
+  @Test
+  void badNamesAreRefused() throws IOException {
+    assertThat(dedupe("out", "--source=a", "--source-pattern=(a)")).isEqualTo(2);
+    assertThat(dedupe("out", "--source=a:b")).isEqualTo(2);
+    assertThat(dedupe("out", "--source-pattern=north")).isEqualTo(2);
+    assertThat(dedupe("out", "--source-pattern=(north)")).isEqualTo(2);
+    assertThat(dedupe("out", "--source-pattern=()")).isEqualTo(2);
+    assertThat(temp.resolve("out")).doesNotExist();
+  }
+
+  private int dedupe(String out, String... options) throws IOException {
+    Stream<String> arguments =
+        Stream.of(
+            "dedupe",
+            write("north-20270101.csv", "id,name\n1,bob\n"),
+            write("south-20270101.csv", "id,name\n2,ann\n"),
+            write("north-20270102.csv", "id,name\n1,ann\n"),
+            "--job=" + write("job.yaml", "{dataset: d, blocking: [[name]]}"),
+            "--out=" + temp.resolve(out));
+    return Main.run(Stream.concat(arguments, Stream.of(options)).toArray(String[]::new));
+  }
+
+  private String write(String name, String text) throws IOException {
+    return Files.writeString(temp.resolve(name), text).toString();
+  }
+
   @Test
   void dedupeGivesEachFileASourceOfItsOwn() {
     assertThat(
-            DedupeCommand.sourceNames(
+            SourceOptions.numbered(
                 Stream.of("a/north.mrc", "b/north.xml.gz", "x:y.marc.json", "v1.2.csv")
                     .map(Path::of)
-                    .toList()))
+                    .toList()).keySet())
         .containsExactly("north", "north-2", "x_y", "v1.2");
   }
 }

@@ -1,0 +1,62 @@
+package org.evenmatch.cli;
+
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+import org.evenmatch.base.Failure;
+import org.evenmatch.embedded.Engine;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** How a command that reads files in its own process names their sources. */
+final class SourceOptions {
+  @Option(
+      names = "--source",
+      paramLabel = "NAME",
+      description = "Makes each id NAME:id, in all files. Default: each file's name.")
+  private @Nullable String source;
+
+  @Option(
+      names = "--source-pattern",
+      paramLabel = "REGEX",
+      description = "Names each source by what the group finds in the paths: '([^/]+)-[0-9]{8}'.")
+  private @Nullable Pattern pattern;
+
+  /** The files by source. */
+  Map<String, List<Path>> of(List<Path> files) {
+    if (source != null && pattern != null) {
+      throw Failure.badInput("give only one of --source and --source-pattern");
+    }
+    if (pattern != null) {
+      return SourceFiles.byPattern(files, pattern);
+    }
+    return source != null ? Map.of(source, files) : numbered(files);
+  }
+
+  /** One load for each file. Within a source, later files replace the records of earlier ones. */
+  static List<Engine.Input> inputs(
+      Map<String, List<Path>> sources, InputOptions input, boolean skipUnreadable) {
+    return sources.entrySet().stream()
+        .flatMap(
+            each ->
+                each.getValue().stream()
+                    .map(file -> new Engine.Input(file, input.forSource(each.getKey()), skipUnreadable)))
+        .toList();
+  }
+
+  /** Each file under its name without extensions, numbered where names are alike. */
+  static Map<String, List<Path>> numbered(List<Path> files) {
+    Map<String, List<Path>> sources = new LinkedHashMap<>();
+    for (Path file : files) {
+      String stem = SourceFiles.stem(file);
+      String name = stem;
+      for (int number = 2; sources.containsKey(name); number++) {
+        name = stem + "-" + number;
+      }
+      sources.put(name, List.of(file));
+    }
+    return sources;
+  }
+}
