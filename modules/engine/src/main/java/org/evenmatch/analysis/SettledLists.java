@@ -83,7 +83,7 @@ final class SettledLists {
             condition ->
                 switch (condition) {
                   case Condition.Exact _,
-                      Condition.Levenshtein _,
+                      Condition.Edits _,
                       Condition.JaroWinkler _,
                       Condition.FirstWords _ ->
                       true;

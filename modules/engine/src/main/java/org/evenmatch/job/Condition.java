@@ -9,6 +9,7 @@ public sealed interface Condition {
     return switch (this) {
       case Exact _ -> "exact";
       case Levenshtein _ -> "levenshtein";
+      case DamerauLevenshtein _ -> "damerau_levenshtein";
       case JaroWinkler _ -> "jaro_winkler";
       case TokenJaccard _ -> "token_jaccard";
       case TokenOverlap _ -> "token_overlap";
@@ -20,8 +21,21 @@ public sealed interface Condition {
   /** The values are equal. */
   record Exact() implements Condition {}
 
-  /** The edit distance in code points is at most {@code limit}. */
-  record Levenshtein(int limit) implements Condition {}
+  /** At most {@code limit} edits of code points turn one value into the other. */
+  sealed interface Edits extends Condition {
+    int limit();
+
+    /** Whether swapping two neighbours is one edit. */
+    default boolean swaps() {
+      return this instanceof DamerauLevenshtein;
+    }
+  }
+
+  /** An edit inserts, deletes or substitutes. */
+  record Levenshtein(int limit) implements Edits {}
+
+  /** An edit may also swap two neighbours, which no other edit touches: optimal string alignment. */
+  record DamerauLevenshtein(int limit) implements Edits {}
 
   /** The Jaro-Winkler similarity reaches {@code threshold}. */
   record JaroWinkler(double threshold) implements Condition {}

@@ -27,6 +27,7 @@ public final class JobFile {
       List.of(
           "exact",
           "levenshtein",
+          "damerau_levenshtein",
           "jaro_winkler",
           "token_jaccard",
           "token_overlap",
@@ -266,6 +267,7 @@ public final class JobFile {
     String what = "'" + key + "'";
     return switch (key) {
       case "levenshtein" -> new Condition.Levenshtein(yaml.wholeNumber(value, what, 0));
+      case "damerau_levenshtein" -> new Condition.DamerauLevenshtein(yaml.wholeNumber(value, what, 0));
       case "jaro_winkler" -> new Condition.JaroWinkler(similarity(value, what));
       case "token_jaccard" -> new Condition.TokenJaccard(similarity(value, what));
       case "token_overlap" -> new Condition.TokenOverlap(similarity(value, what));

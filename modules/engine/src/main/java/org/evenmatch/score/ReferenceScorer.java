@@ -77,7 +77,7 @@ public final class ReferenceScorer {
     Waits.checkInterrupt();
     return switch (condition) {
       case Condition.Exact _ -> a.equals(b);
-      case Condition.Levenshtein(int limit) -> levenshtein(a, b) <= limit;
+      case Condition.Edits edits -> editDistance(a, b, edits.swaps()) <= edits.limit();
       case Condition.JaroWinkler(double threshold) -> jaroWinkler(a, b) >= threshold - SLACK;
       case Condition.TokenJaccard(double threshold) -> tokenJaccard(a, b) >= threshold - SLACK;
       case Condition.TokenOverlap(double threshold) -> tokenOverlap(a, b) >= threshold - SLACK;
@@ -92,10 +92,11 @@ public final class ReferenceScorer {
         && new BigDecimal(a).subtract(new BigDecimal(b)).abs().compareTo(distance) <= 0;
   }
 
-  static int levenshtein(String left, String right) {
+  static int editDistance(String left, String right, boolean swaps) {
     int[] a = left.codePoints().toArray();
     int[] b = right.codePoints().toArray();
     int[] above = IntStream.rangeClosed(0, b.length).toArray();
+    int[] twoAbove = above;
     for (int i = 1; i <= a.length; i++) {
       Waits.checkInterrupt();
       int[] row = new int[b.length + 1];
@@ -103,7 +104,11 @@ public final class ReferenceScorer {
       for (int j = 1; j <= b.length; j++) {
         int replace = above[j - 1] + (a[i - 1] == b[j - 1] ? 0 : 1);
         row[j] = Math.min(replace, Math.min(above[j], row[j - 1]) + 1);
+        if (swaps && i > 1 && j > 1 && a[i - 1] == b[j - 2] && a[i - 2] == b[j - 1]) {
+          row[j] = Math.min(row[j], twoAbove[j - 2] + 1);
+        }
       }
+      twoAbove = above;
       above = row;
     }
     return above[b.length];

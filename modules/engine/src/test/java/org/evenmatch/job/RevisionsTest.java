@@ -32,6 +32,8 @@ class RevisionsTest {
           new Condition.Exact(),
           new Condition.Levenshtein(1),
           new Condition.Levenshtein(3),
+          new Condition.DamerauLevenshtein(1),
+          new Condition.DamerauLevenshtein(2),
           new Condition.JaroWinkler(0.7),
           new Condition.JaroWinkler(0.9),
           new Condition.TokenJaccard(0.5),
@@ -71,7 +73,11 @@ class RevisionsTest {
   void everyFunctionIsPinnedUnderANameOfItsOwn() {
     assertThat(functions()).doesNotHaveDuplicates();
     assertThat(CONDITIONS.stream().<Class<?>>map(Condition::getClass))
-        .contains(Condition.class.getPermittedSubclasses());
+        .containsAll(
+            Stream.of(Condition.class, Condition.Edits.class)
+                .flatMap(kind -> Stream.<Class<?>>of(kind.getPermittedSubclasses()))
+                .filter(Class::isRecord)
+                .toList());
   }
 
   @Test

@@ -59,7 +59,7 @@ class CancellationTest {
     TextPair pair = new TextPair();
     pair.load(a, 0, a.length, b, 0, b.length);
     assertStops(() -> pair.jaroWinkler(0));
-    assertStops(() -> pair.levenshtein(1000));
+    assertStops(() -> pair.editDistance(1000, false));
   }
 
   private static void assertStops(Runnable scoring) {

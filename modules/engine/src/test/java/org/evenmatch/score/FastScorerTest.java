@@ -293,7 +293,7 @@ class FastScorerTest {
   }
 
   /** Scores the rows as pairs, as one tile, and as a tile between two parts with exclusions. */
-  private static void check(ScoreModel model, Column[] fields, int seed) {
+  static void check(ScoreModel model, Column[] fields, int seed) {
     check(model, fields, seed, 1 << 28);
   }
 

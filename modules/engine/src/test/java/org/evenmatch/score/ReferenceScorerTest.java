@@ -1,5 +1,6 @@
 package org.evenmatch.score;
 
+import org.apache.commons.text.similarity.DamerauLevenshteinDistance;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
@@ -62,7 +63,9 @@ class ReferenceScorerTest {
       String a = new String(random.ints(12, 'a', 'e').toArray(), 0, random.nextInt(1, 13));
       String b = new String(random.ints(12, 'a', 'e').toArray(), 0, random.nextInt(1, 13));
       assertThat(ReferenceScorer.jaroWinkler(a, b)).isEqualTo(ReferenceScorer.jaroWinkler(b, a));
-      assertThat(ReferenceScorer.levenshtein(a, b))
+      assertThat(ReferenceScorer.editDistance(a, b, true))
+.isEqualTo(new DamerauLevenshteinDistance().apply(a, b));
+ assertThat(ReferenceScorer.editDistance(a, b, false))
           .isEqualTo(LevenshteinDistance.getDefaultInstance().apply(a, b));
     }
   }

@@ -119,7 +119,7 @@ public record Explanation(
     return condition.measure()
         + switch (condition) {
           case Condition.Exact _, Condition.FirstWords _ -> "";
-          case Condition.Levenshtein(int limit) -> ": " + limit;
+          case Condition.Edits edits -> ": " + edits.limit();
           case Condition.JaroWinkler(double threshold) -> ": " + threshold;
           case Condition.TokenJaccard(double threshold) -> ": " + threshold;
           case Condition.TokenOverlap(double threshold) -> ": " + threshold;

@@ -8,11 +8,14 @@ import java.util.Arrays;
  */
 public final class ShortEdits {
   private final TextPair others;
+  private final boolean swaps;
 
   /** By byte; all zero between pairs. */
   private final long[] masks = new long[256];
 
-  public ShortEdits(TextPair others) {
+  /** With {@code swaps}, swapping two neighbours is one edit. */
+  public ShortEdits(TextPair others, boolean swaps) {
+    this.swaps = swaps;
     this.others = others;
   }
 
@@ -32,19 +35,19 @@ public final class ShortEdits {
     int suffix = Utf8.commonSuffix(a, aTo, b, bTo, aTo - aFrom - prefix);
     int rows = aTo - aFrom - prefix - suffix;
     int columns = bTo - bFrom - prefix - suffix;
-    // One edit changes four bytes at most, and the rests differ at both ends.
-    if (limit <= 1 && columns > 4) {
+    // One edit changes four bytes at most, a swap eight, and the rests differ at both ends.
+    if (limit <= 1 && columns > (swaps ? 8 : 4)) {
       return 2;
     }
     // Each code point that reaches into a rest has a byte there.
     if (columns <= close) {
       return columns;
     }
-    if (rows > Long.SIZE
+    if (swaps || rows > Long.SIZE
         || columns > 2 * Long.SIZE
         || !Utf8.areAscii(a, aFrom + prefix, aTo - suffix, b, bFrom + prefix, bTo - suffix)) {
       others.load(a, aFrom, aTo, b, bFrom, bTo);
-      return others.levenshtein(limit);
+      return others.editDistance(limit, swaps);
     }
     if (rows == 0 || columns == 1 || columns - rows > limit) {
       return columns;

@@ -92,7 +92,7 @@ public final class TextPair {
   }
 
   /** The edit distance, or any number above {@code limit} if it is above that. */
-  public int levenshtein(int limit) {
+  public int editDistance(int limit, boolean swaps) {
     int suffix = suffix();
     int columns = longerSize - suffix;
     int rows = shorterSize - suffix;
@@ -109,7 +109,10 @@ public final class TextPair {
       int to = Math.min(columns, base + 64 + band);
       Arrays.fill(carries, seen, to, (byte) 1);
       setMasks(base);
-      distance += edit(Math.max(0, base - band / 2), to, Math.min(64, rows - base));
+      int from = base - band / 2;
+      int height = Math.min(64, rows - base);
+      // A swap that ends in the band's first column begins one column before.
+      distance += swaps ? editWithSwaps(Math.max(0, from - 1), to, height) : edit(Math.max(0, from), to, height);
       clearMasks(base);
       if (distance > 2 * band + columns - to) {
         return Integer.MAX_VALUE;
@@ -240,6 +243,33 @@ public final class TextPair {
       carries[i] = (byte) (rise >>> 63 | fall >>> 63 << 1);
       up = fall << 1 | fallIn | ~(same | risen);
       down = risen & same;
+    }
+    return Long.bitCount(up << -rows) - Long.bitCount(down << -rows);
+  }
+
+  /**
+   * The same with Hyyrö's swaps: a cell counts as a match if its letters cross and the distance
+   * grew in the cell before it on the diagonal. A carry's third bit passes that to the next word.
+   */
+  private int editWithSwaps(int from, int to, int rows) {
+    long up = -1;
+    long down = 0;
+    long grew = 0;
+    long lastMatches = 0;
+    for (int i = from; i < to; i++) {
+      long matches = mask(longer[i]);
+      long crossing = matches & grew;
+      long fallIn = carries[i] >> 1 & 1;
+      long equal = matches | fallIn | ((crossing << 1 | carries[i] >> 2) & lastMatches);
+      long same = (((equal & up) + up) ^ up) | equal | down;
+      long rise = down | ~(same | up);
+      long fall = same & up;
+      long risen = rise << 1 | (carries[i] & 1);
+      carries[i] = (byte) (rise >>> 63 | fall >>> 63 << 1 | crossing >>> 63 << 2);
+      up = fall << 1 | fallIn | ~(same | risen);
+      down = risen & same;
+      grew = ~same;
+      lastMatches = matches;
     }
     return Long.bitCount(up << -rows) - Long.bitCount(down << -rows);
   }

@@ -46,8 +46,15 @@ public final class EditBand {
   /** The digits of each lane's total, and then the lanes that are within the limit. */
   private final long[] totals = new long[CELLS_AT];
 
-  /** It must be {@link #fit} before it reads. */
-  public EditBand(int limit) {
+  /** For swaps: the cells that count as matches of the letter in hand. */
+  private final long[] matches;
+
+  /** For swaps: for each slot, the cells in which its last letter made the distance grow. */
+  private long[] grown = new long[0];
+
+  /** It must be {@link #fit} before it reads. With {@code swaps}, it can {@link #readWithSwaps}. */
+  public EditBand(int limit, boolean swaps) {
+    matches = new long[swaps ? (2 * limit + 1) * STEP : 0];
     this.limit = limit;
     slotSize = CELLS_AT + 2 * (2 * limit + 2) * STEP;
     states = new long[0];
@@ -92,6 +99,7 @@ public final class EditBand {
     int known = states.length / slotSize;
     if (known < slots) {
       states = Arrays.copyOf(states, slots * slotSize);
+      grown = Arrays.copyOf(grown, slots * matches.length);
       for (int slot = known; slot < slots; slot++) {
         setAll((slot + 1) * slotSize - 2 * STEP, -1);
       }
@@ -134,6 +142,46 @@ public final class EditBand {
       stays.and(leftRose).intoArray(state, out + 2 * cell + STEP);
       leftRose = aboveFell.or(stays.or(aboveRose).not());
       leftFell = stays.and(aboveRose);
+    }
+  }
+
+  /**
+   * Reads a letter, and takes a swap with the last letter for one edit. A cell then counts as a
+   * match if the two letters cross there, and the distance grew in the cell before on its diagonal.
+   *
+   * @param lastAt the {@code at} of the last letter, or -1 if this one is the first
+   */
+  public void readWithSwaps(long[] equal, int at, int lastAt, int fromSlot, int toSlot) {
+    if (lastAt < 0) {
+      System.arraycopy(equal, at, matches, 0, cells * STEP);
+    } else {
+      addSwaps(equal, at, lastAt, fromSlot * matches.length);
+    }
+    noteGrowth(fromSlot * slotSize + cellsAt + 2 * STEP, toSlot * matches.length);
+    read(matches, 0, fromSlot, toSlot);
+  }
+
+  private void addSwaps(long[] equal, int at, int lastAt, int grownAt) {
+    for (int cell = 0, end = cells * STEP; cell < end; cell += STEP) {
+      LongVector.fromArray(LONGS, equal, at + cell - STEP)
+          .and(LongVector.fromArray(LONGS, equal, lastAt + cell + STEP))
+          .and(LongVector.fromArray(LONGS, grown, grownAt + cell))
+          .or(LongVector.fromArray(LONGS, equal, at + cell))
+          .intoArray(matches, cell);
+    }
+  }
+
+  /** Keeps the opposite of what {@link #read} calls "stays", which it has no time to store. */
+  private void noteGrowth(int in, int grownAt) {
+    long[] state = states;
+    LongVector leftFell = LongVector.zero(LONGS);
+    for (int cell = 0, end = cells * STEP; cell < end; cell += STEP) {
+      LongVector stays =
+          LongVector.fromArray(LONGS, matches, cell)
+              .or(LongVector.fromArray(LONGS, state, in + 2 * cell + STEP))
+              .or(leftFell);
+      stays.not().intoArray(grown, grownAt + cell);
+      leftFell = stays.and(LongVector.fromArray(LONGS, state, in + 2 * cell));
     }
   }
 

@@ -33,12 +33,15 @@ public final class LevenshteinLanes {
    */
   private int[] carries = new int[0];
 
+  /** For each position of the text, the lanes in which a swap may go on into the next word. */
+  private int[] crossings = new int[0];
+
   public LevenshteinLanes(Lanes lanes) {
     this.lanes = lanes;
   }
 
   /** Returns a bit for each of the first {@code count} lanes within {@code limit} of the text. */
-  public long compare(Texts texts, int text, int count, int limit) {
+  public long compare(Texts texts, int text, int count, int limit, boolean swaps) {
     long alive = -1L >>> -count;
     if (lanes.bound.isPromising()) {
       lanes.bound.lacking(text, 0, 1, distances);
@@ -55,6 +58,9 @@ public final class LevenshteinLanes {
       carries = new int[(rest + 2) * 2 * ROW];
       Arrays.fill(carries, 0, COUNT, 1);
     }
+    if (swaps && crossings.length < carries.length / 2) {
+      crossings = new int[carries.length / 2];
+    }
     Arrays.fill(distances, rest);
     int seen = 0;
     for (int word = 0; word < words && alive != 0; word++) {
@@ -63,8 +69,15 @@ public final class LevenshteinLanes {
       Arrays.fill(vertical, COUNT, 2 * COUNT, 0);
       int from = Math.max(0, WORD * word - band / 2);
       int outStep = word < words - 1 ? ROW : 0;
+      if (swaps) {
+        for (int lane = 0; lane < count; lane += WIDTH) {
+          // A swap that ends in the band's first column begins one column before.
+          advanceWithSwaps(lanes.masks[word], lane, Math.max(0, from - 1), seen, to);
+        }
+      } else {
       advance(lanes.masks[word], from, Math.min(seen, to), ROW, outStep);
       advance(lanes.masks[word], Math.max(from, seen), to, 0, outStep);
+      }
       addVertical(word);
       // A path within the band leaves at most twice the band in this word's last corner.
       alive &= atMost(2 * band + rest - to);
@@ -141,6 +154,40 @@ public final class LevenshteinLanes {
     down2.intoArray(vertical, COUNT + 2 * WIDTH);
     up3.intoArray(vertical, 3 * WIDTH);
     down3.intoArray(vertical, COUNT + 3 * WIDTH);
+  }
+
+  /**
+   * Advances one vector of lanes, with swaps as in the scalar kernel. Columns from {@code seen} on
+   * read the edge's carries.
+   */
+  private void advanceWithSwaps(int[] masks, int lane, int from, int seen, int to) {
+    int[] offsets = lanes.text;
+    IntVector up = IntVector.fromArray(INTS, vertical, lane);
+    IntVector down = IntVector.fromArray(INTS, vertical, COUNT + lane);
+    IntVector grew = down;
+    IntVector lastMatches = down;
+    for (int i = from; i < to; i++) {
+      int in = i < seen ? i + 2 : 0;
+      IntVector matches = IntVector.fromArray(INTS, masks, offsets[i] + lane);
+      IntVector crossing = matches.and(grew).lanewise(LSHL, 1);
+      IntVector swapped =
+          crossing.or(IntVector.fromArray(INTS, crossings, in * COUNT + lane)).and(lastMatches);
+      IntVector fallIn = IntVector.fromArray(INTS, carries, in * ROW + COUNT + lane);
+      IntVector equal = matches.or(fallIn).or(swapped);
+      IntVector same = equal.and(up).add(up).lanewise(XOR, up).or(equal).or(down);
+      IntVector rise = same.or(up).not().or(down).lanewise(LSHL, 1);
+      IntVector fall = same.and(up).lanewise(LSHL, 1);
+      IntVector risen = rise.or(IntVector.fromArray(INTS, carries, in * ROW + lane));
+      rise.lanewise(LSHR, 31).intoArray(carries, (i + 2) * ROW + lane);
+      fall.lanewise(LSHR, 31).intoArray(carries, (i + 2) * ROW + COUNT + lane);
+      crossing.lanewise(LSHR, 31).intoArray(crossings, (i + 2) * COUNT + lane);
+      up = fall.or(fallIn).or(same.or(risen).not());
+      down = risen.and(same);
+      grew = same.not();
+      lastMatches = matches;
+    }
+    IntVector.zero(INTS).or(up).intoArray(vertical, lane);
+    IntVector.zero(INTS).or(down).intoArray(vertical, COUNT + lane);
   }
 
   private void addVertical(int word) {

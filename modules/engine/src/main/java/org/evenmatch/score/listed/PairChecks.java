@@ -30,7 +30,8 @@ public final class PairChecks {
   private final Map<Range, ListSimilarity> similarities = new HashMap<>();
   private final Map<Measured, ThresholdCheck.Measurements> measurements = new HashMap<>();
   private final TextPair texts = new TextPair();
-  private final ShortEdits edits = new ShortEdits(texts);
+  private final ShortEdits edits = new ShortEdits(texts, false);
+  private final ShortEdits editsWithSwaps = new ShortEdits(texts, true);
   private final WordSets words;
   private final LetterCounts letters;
   private final Map<Field, WithinCheck.Naturals> naturals = new HashMap<>();
@@ -67,8 +68,8 @@ public final class PairChecks {
               window,
               naturals.computeIfAbsent(key.field, field -> new WithinCheck.Naturals(window, field)),
               distance);
-      case Condition.Levenshtein _ when isOneEdit(key.condition) ->
-          new OneEditCheck(window, key.field, edits);
+      case Condition.Edits kind when isOneEdit(kind) ->
+          new OneEditCheck(window, key.field, kernel(kind));
       default -> new ThresholdCheck(measurements(key), threshold(key.condition));
     };
   }
@@ -109,8 +110,8 @@ public final class PairChecks {
             .max()
             .orElseThrow();
     return switch (key.condition) {
-      case Condition.Levenshtein _ ->
-          new EditSimilarity(window.lists, least, enough, edits, letters);
+      case Condition.Edits kind ->
+          new EditSimilarity(window.lists, least, enough, kernel(kind), letters);
       case Condition.JaroWinkler _ -> new JaroSimilarity(window.lists, least, enough, texts);
       case Condition.TokenJaccard _ -> new WordSimilarity(words, least, enough, false);
       case Condition.TokenOverlap _ -> new WordSimilarity(words, least, enough, true);
@@ -119,13 +120,17 @@ public final class PairChecks {
     };
   }
 
+  private ShortEdits kernel(Condition.Edits kind) {
+    return kind.swaps() ? editsWithSwaps : edits;
+  }
+
   private static boolean isOneEdit(Condition condition) {
-    return condition.equals(new Condition.Levenshtein(1));
+    return condition instanceof Condition.Edits kind && kind.limit() == 1;
   }
 
   private static double threshold(Condition condition) {
     return switch (condition) {
-      case Condition.Levenshtein(int limit) -> -limit;
+      case Condition.Edits kind -> -kind.limit();
       case Condition.JaroWinkler(double threshold) -> threshold - SLACK;
       case Condition.TokenJaccard(double threshold) -> threshold - SLACK;
       case Condition.TokenOverlap(double threshold) -> threshold - SLACK;

@@ -48,7 +48,7 @@ final class EditJoiner implements Joiner<Spellings> {
     this.masks = masks;
     plain = new MeasureJoiner<>(measure, limits.length);
     limit = limits[limits.length - 1];
-    band = new EditBand(limit);
+    band = new EditBand(limit, measure.swaps);
   }
 
   @Override
@@ -84,6 +84,10 @@ final class EditJoiner implements Joiner<Spellings> {
 
   int limit() {
     return limit;
+  }
+
+  boolean swaps() {
+    return measure.swaps;
   }
 
   int conditions() {
@@ -258,7 +262,7 @@ final class EditJoiner implements Joiner<Spellings> {
                   ? known
                   : 0;
           inset = band.inset();
-          readsTwo = band.cells() > 1;
+          readsTwo = band.cells() > 1 && !measure.swaps;
         }
         compare(place, length);
       }
@@ -313,7 +317,10 @@ final class EditJoiner implements Joiner<Spellings> {
         int fromSlot = Math.min(depth, keep + 1);
         int toSlot = Math.min(end, keep + 1);
         int at = at(text[start + depth], depth);
-        if (end == depth + 1) {
+        if (measure.swaps) {
+          int lastAt = depth == 0 ? -1 : at(text[start + depth - 1], depth - 1);
+          band.readWithSwaps(equal, at, lastAt, fromSlot, toSlot);
+        } else if (end == depth + 1) {
           band.read(equal, at, fromSlot, toSlot);
         } else {
           band.readTwo(equal, at, at(text[start + depth + 1], depth + 1), fromSlot, toSlot);

@@ -10,17 +10,21 @@ final class LevenshteinMeasure extends TextMeasure {
   private final LevenshteinLanes kernel;
   private final int limit;
 
+  /** Whether swapping two neighbours is one edit. */
+  final boolean swaps;
+
   LevenshteinMeasure(
-      ThresholdLevels thresholds, Lanes lanes, TextPair pair, LevenshteinLanes kernel) {
+      ThresholdLevels thresholds, Lanes lanes, TextPair pair, LevenshteinLanes kernel, boolean swaps) {
     super(thresholds, lanes, pair);
     this.kernel = kernel;
+    this.swaps = swaps;
     limit = (int) -thresholds.least();
   }
 
   @Override
   int level(byte[] a, int aFrom, int aTo, byte[] b, int bFrom, int bTo) {
     pair.load(a, aFrom, aTo, b, bFrom, bTo);
-    return thresholds.level(-pair.levenshtein(limit));
+    return thresholds.level(-pair.editDistance(limit, swaps));
   }
 
   @Override
@@ -30,7 +34,7 @@ final class LevenshteinMeasure extends TextMeasure {
 
   @Override
   void compare(Texts texts, int text, int count, LaneHits hits) {
-    long open = kernel.compare(texts, text, count, limit);
+    long open = kernel.compare(texts, text, count, limit, swaps);
     for (int i = 0; i < thresholds.levels().length && open != 0; i++) {
       long found = open & kernel.atMost((int) -thresholds.thresholds()[i]);
       hits.add(found, thresholds.levels()[i]);

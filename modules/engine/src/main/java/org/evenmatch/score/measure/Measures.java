@@ -48,7 +48,7 @@ public final class Measures {
         new ThresholdLevels(levels, own.stream().mapToDouble(Measures::threshold).toArray());
     return switch (own.getFirst()) {
       case Condition.Exact _ -> new ExactMeasure(levels[0]);
-      case Condition.Levenshtein _ -> new LevenshteinMeasure(thresholds, lanes, pair, levenshtein);
+      case Condition.Edits edits -> new LevenshteinMeasure(thresholds, lanes, pair, levenshtein, edits.swaps());
       case Condition.JaroWinkler _ -> new JaroMeasure(thresholds, lanes, pair, jaro);
       case Condition.TokenJaccard _ -> new TokenMeasure(thresholds, false);
       case Condition.TokenOverlap _ -> new TokenMeasure(thresholds, true);
@@ -62,7 +62,7 @@ public final class Measures {
 
   static double threshold(Condition condition) {
     return switch (condition) {
-      case Condition.Levenshtein(int limit) -> -limit;
+      case Condition.Edits edits -> -edits.limit();
       case Condition.JaroWinkler(double threshold) -> threshold - ThresholdLevels.SLACK;
       case Condition.TokenJaccard(double threshold) -> threshold - ThresholdLevels.SLACK;
       case Condition.TokenOverlap(double threshold) -> threshold - ThresholdLevels.SLACK;

@@ -129,7 +129,7 @@ public final class Tests {
     if ((Object) join.joiner instanceof EditJoiner guest && guest.limit() >= LEAST_SHARED_LIMIT) {
       for (int number = 0; number < joins.size(); number++) {
         Join earlier = joins.get(number);
-        if ((Object) earlier.joiner instanceof EditJoiner host && host.limit() >= guest.limit()) {
+        if ((Object) earlier.joiner instanceof EditJoiner host && host.limit() >= guest.limit() && host.swaps() == guest.swaps()) {
           int[] both =
               IntStream.concat(IntStream.of(earlier.tests), IntStream.of(join.tests)).toArray();
           Joiner<Object> shared = erased(new SharedEditJoiner(host, guest));
@@ -145,7 +145,7 @@ public final class Tests {
   private static Object kind(Condition condition) {
     return switch (condition) {
       case Condition.TokenOverlap _ -> condition;
-      case Condition.Levenshtein(int limit) -> limit <= EditBand.MOST_LIMIT;
+      case Condition.Edits edits -> List.of(edits.swaps(), edits.limit() <= EditBand.MOST_LIMIT);
       default -> condition.getClass();
     };
   }
@@ -176,10 +176,10 @@ public final class Tests {
           new MeasureJoiner<>(new ContainmentMeasure((TokenMeasure) measure, maskBytes / 8), 1);
       case Condition.TokenOverlap(double share) when share > ThresholdLevels.SLACK ->
           new OverlapJoiner((TokenMeasure) measure, share);
-      case Condition.Levenshtein(int limit) when limit <= EditBand.MOST_LIMIT ->
+      case Condition.Edits edits when edits.limit() <= EditBand.MOST_LIMIT ->
           new EditJoiner(
               (LevenshteinMeasure) measure,
-              conditions.stream().mapToInt(c -> ((Condition.Levenshtein) c).limit()).toArray(),
+              conditions.stream().mapToInt(c -> ((Condition.Edits) c).limit()).toArray(),
               masks);
       default -> new MeasureJoiner<>(measure, conditions.size());
     };
