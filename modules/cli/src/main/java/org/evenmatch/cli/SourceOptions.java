@@ -24,6 +24,10 @@ final class SourceOptions {
       description = "Names each source by what the group finds in the paths: '([^/]+)-[0-9]{8}'.")
   private @Nullable Pattern pattern;
 
+  boolean anyGiven() {
+    return source != null || pattern != null;
+  }
+
   /** The files by source. */
   Map<String, List<Path>> of(List<Path> files) {
     if (source != null && pattern != null) {

@@ -80,6 +80,9 @@ final class TrainCommand implements Callable<Integer> {
   }
 
   private JsonNode onCluster() throws IOException {
+    if (naming.anyGiven()) {
+      throw Failure.badInput("--source and --source-pattern name the sources of files; for labels, use --label-source");
+    }
     try (Client client = connection.client();
         UploadBody both = labels == null ? null : new UploadBody(List.of(jobFile, labels))) {
       return client.json(

@@ -1,5 +1,6 @@
 package org.evenmatch.analysis;
 
+import org.evenmatch.job.LinkedSources;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.ArrayList;
@@ -39,6 +40,9 @@ final class BlockCounter {
   private static final int[] NO_KEYS = new int[SizeClass.SMALL + 1];
   private static final int END_OF_MEMBER = -1;
 
+  /** Of the keys that {@link KeyCodec} reads, none has this upper half. */
+  private static final long SOURCE_HIGH = 1L << 62;
+
   private final TaskContext.PartitionWriter output;
   private final EntrySorter sorter;
   private final KeyTable earlier = new KeyTable();
@@ -54,6 +58,7 @@ final class BlockCounter {
   private final Checksum.Builder waiting = new Checksum.Builder();
   private final KeyCodec sent = new KeyCodec();
   private final JobSpec job;
+  private final LinkedSources sources;
   private final EntryCode.Tables codes;
   private final BigKeys.Index big;
   private final BitSet checkedBuckets = new BitSet();
@@ -91,6 +96,7 @@ final class BlockCounter {
       List<Key> watched) {
     this.output = output;
     this.job = RunJob.of(context);
+    this.sources = RunJob.sources(context);
     this.codes = EntryCode.tables(context);
     this.sorter = new EntrySorter(codes.bodies(), layout.markBytes());
     this.big = layout.big().new Index();
@@ -298,7 +304,7 @@ final class BlockCounter {
       int entry = sorter.entry(block, member);
       bytes += sorter.lastKey(entry) - sorter.key(entry);
     }
-    if (bytes == 0) {
+    if (bytes == 0 && sources.count() == 0) {
       return new EarlierKeys(size, size < NO_KEYS.length ? NO_KEYS : new int[size + 1], NO_KEYS);
     }
     numberEarlierKeys(block, size, bytes);
@@ -329,8 +335,23 @@ final class BlockCounter {
         at = sent.read(chunk, at);
         earlierNumbers.add(earlier.add(sent.high(), sent.low()));
       }
+      if (sources.count() > 0) {
+        numberSource(entry);
+      }
       earlierNumbers.add(END_OF_MEMBER);
     }
+  }
+
+  /** A source acts as an earlier key of its records, so that no block owns a pair within it. */
+  private void numberSource(int entry) {
+    int source = sources.numberOf(idOf(entry));
+    if (source >= 0) {
+      earlierNumbers.add(earlier.add(SOURCE_HIGH, source));
+    }
+  }
+
+  private String idOf(int entry) {
+    return codes.bodies().id(sorter.chunk(entry),  sorter.body(entry), sorter.end(entry));
   }
 
   /** Writes a block in pieces, so that a large one is never copied whole. */
@@ -398,7 +419,7 @@ final class BlockCounter {
     largest.add(
         new ShardCounts.Large(
             new Block(key.high(), key.low(), sorter.size(number), owned),
-            codes.bodies().id(sorter.chunk(entry), sorter.body(entry), sorter.end(entry))));
+            idOf(entry)));
     largest.sort(ShardCounts.LARGEST_FIRST);
     if (largest.size() > ShardCounts.LARGEST_KEPT) {
       largest.removeLast();

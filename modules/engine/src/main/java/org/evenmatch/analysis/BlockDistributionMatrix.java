@@ -22,7 +22,9 @@ public record BlockDistributionMatrix(List<Row> rows) {
    * @param number see {@link KeyLayout#rowOf}
    * @param weight the sum of {@code weights}
    * @param weights the members' bytes, each at least {@link MatrixColumn#LEAST_WEIGHT}
-   * @param sets its members by their earlier keys, or null if those are too varied
+   * @param sets its members by their earlier keys, or null if those are too varied or
+   *     sources count too
+   * @param ownedAtMost the pairs that it owns, or without sets an upper bound
    */
   public record Row(
       int number,
@@ -32,13 +34,10 @@ public record BlockDistributionMatrix(List<Row> rows) {
       int[] parts,
       int[] members,
       long[] weights,
-      @Nullable EarlierKeySets sets) {
-    /** The pairs that it owns, or all its pairs if only its members can tell. */
-    public long ownedAtMost() {
-      return sets == null ? BlockTotals.pairsOf(size) : sets.pairsWithin();
-    }
+      @Nullable EarlierKeySets sets,
+      long ownedAtMost) {
 
-    /** The same for its members with so many others of their block. */
+    /** The most pairs that its members own with so many others of their block. */
     public long ownedAtMostWith(int others, @Nullable EarlierKeySets theirSets) {
       return sets == null || theirSets == null ? (long) size * others : sets.pairsWith(theirSets);
     }
@@ -51,7 +50,7 @@ public record BlockDistributionMatrix(List<Row> rows) {
       int number = part;
       columns
           .get(part)
-          .forEach((key, members, weight) -> builders.get(key).add(number, members, weight));
+          .forEach((key, members, weight, vote) -> builders.get(key).add(number, members, weight, vote));
     }
     return new BlockDistributionMatrix(
         IntStream.range(0, layout.rows())
@@ -66,8 +65,14 @@ public record BlockDistributionMatrix(List<Row> rows) {
     final IntArrayList members = new IntArrayList();
     final LongArrayList weights = new LongArrayList();
     final EarlierKeySets.Builder sets = new EarlierKeySets.Builder();
+    @Nullable MajoritySource majority;
 
-    EarlierKeySets.Builder add(int part, int count, long weight) {
+    EarlierKeySets.Builder add(int part, int count, long weight, @Nullable MajoritySource vote) {
+      if (majority == null) {
+        majority = vote;
+      } else if (vote != null) {
+        majority.add(vote.source(), vote.lead());
+      }
       parts.add(part);
       members.add(count);
       weights.add(weight);
@@ -81,6 +86,9 @@ public record BlockDistributionMatrix(List<Row> rows) {
             "%d records share one key, and a block can hold %d: use a narrower blocking rule"
                 .formatted(size, Integer.MAX_VALUE));
       }
+      EarlierKeySets byKeys = sets.build();
+      long pairs = BlockTotals.pairsOf((int) size);
+      long inOneSource = majority == null ? 0 : BlockTotals.pairsOf((int) majority.lead());
       return new Row(
           number,
           key,
@@ -89,7 +97,8 @@ public record BlockDistributionMatrix(List<Row> rows) {
           parts.toIntArray(),
           members.toIntArray(),
           weights.toLongArray(),
-          sets.build());
+          majority == null ? byKeys : null,
+          Math.min(pairs - inOneSource, byKeys == null ? pairs : byKeys.pairsWithin()));
     }
   }
 }

@@ -1,5 +1,6 @@
 package org.evenmatch.analysis;
 
+import org.evenmatch.job.LinkedSources;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
@@ -35,6 +36,7 @@ final class EntryWriter {
   private static final int MOST_SIZE_BYTES = 5;
   private static final int WIDE_PIECE_BYTES = 64 << 10;
 
+  private final LinkedSources sources;
   private final KeyLayout layout;
   private final BodyCode code;
   private final BodyCode.Writer bodies;
@@ -64,6 +66,7 @@ final class EntryWriter {
   private final ByteWriter record = new ByteWriter();
 
   private final IntArrayList bigNumbers = new IntArrayList();
+  private int sourceNumber;
   private int body;
   private long bodyHash;
   private int weight;
@@ -76,11 +79,13 @@ final class EntryWriter {
 
   EntryWriter(
       JobSpec job,
+      LinkedSources sources,
       KeyLayout layout,
       EntryCode.Tables codes,
       int part,
       ChangeKind kind,
       TaskContext.PartitionWriter output) {
+    this.sources = sources;
     this.layout = layout;
     this.code = codes.bodies();
     this.bodies = code.writer();
@@ -113,6 +118,9 @@ final class EntryWriter {
 
   private void write(Column ids, Column[] fields, PreparedChunk prepared, int row, int count) {
     Keys keys = prepared.keys();
+    if (sources.count() > 0 && !bigNumbers.isEmpty()) {
+      sourceNumber = sources.numberOf(ids.text(row));
+    }
     takeKeys(prepared, row, hasTooManyKeys(count, count - bigNumbers.size()) ? 0 : count);
     // Members of big blocks and entries of wide records lack the first key.
     leftOut =
@@ -254,6 +262,9 @@ final class EntryWriter {
       makeMember(position);
       output.write(layout.bigPartition(row), entry.array(), 0, entry.size());
       column.add(row, bigNumbers.elements(), position, weight);
+      if (sources.count() > 0) {
+        column.addSource(row, sourceNumber);
+      }
       bigSum.add(EntryFormat.digest(layout.big().low()[number], bodyHash));
       bytes += entry.size() + unsentBytes;
     }

@@ -1,5 +1,6 @@
 package org.evenmatch.analysis;
 
+import java.util.Objects;
 import java.util.Arrays;
 import java.util.stream.Stream;
 import org.evenmatch.base.ByteReader;
@@ -12,8 +13,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * column := cell*
- * cell   := keyGap members extraBytes setCount set*    a setCount of 0 stands for too many
- * set    := members keyCount key*                      only sets that have keys
+ * cell   := keyGap members extraBytes vote? setCount set*    a setCount of 0 stands for too many
+ * vote   := 127 source lead                                 only in a job across sources
+ * set    := members keyCount key*                            only sets that have keys
  * </pre>
  *
  * The stored setCount is one more than the sets.
@@ -24,10 +26,12 @@ public record MatrixColumn(byte[] encoded) {
 
   private static final int[] NO_KEYS = {};
 
+  private static final int VOTE = 127;
+
   /** Receives the cells that have members. */
   interface Cells {
     /** Returns where the cell's members are to be added up by their earlier keys. */
-    EarlierKeySets.Builder accept(int key, int members, long weight);
+    EarlierKeySets.Builder accept(int key, int members, long weight, @Nullable MajoritySource vote);
   }
 
   void forEach(Cells cells) {
@@ -36,12 +40,18 @@ public record MatrixColumn(byte[] encoded) {
       key += in.readVarInt();
       int members = in.readVarInt();
       long weight = (long) members * LEAST_WEIGHT + in.readVar();
-      readSets(in, members, cells.accept(key, members, weight));
+      int count = in.readVarInt();
+      MajoritySource vote = null;
+      if (count == VOTE) {
+        vote = new MajoritySource();
+        vote.add(in.readVarInt(), in.readVar());
+        count = in.readVarInt();
+      }
+      readSets(in, count, members, cells.accept(key, members, weight, vote));
     }
   }
 
-  private static void readSets(ByteReader in, int members, EarlierKeySets.Builder sets) {
-    int count = in.readVarInt();
+  private static void readSets(ByteReader in, int count, int members, EarlierKeySets.Builder sets) {
     if (count == 0) {
       sets.add(null);
       return;
@@ -64,8 +74,10 @@ public record MatrixColumn(byte[] encoded) {
     private final int[] members;
     private final long[] extraBytes;
     private final EarlierKeySets.Builder[] sets;
+    private final @Nullable MajoritySource[] votes;
 
     Builder(int keys) {
+      votes = new MajoritySource[keys];
       members = new int[keys];
       extraBytes = new long[keys];
       sets =
@@ -82,6 +94,13 @@ public record MatrixColumn(byte[] encoded) {
       }
     }
 
+    /** Notes a member's source, or -1, in a job across sources. */
+    void addSource(int key, int source) {
+      MajoritySource vote = Objects.requireNonNullElseGet(votes[key], MajoritySource::new);
+      vote.add(source, 1);
+      votes[key] = vote;
+    }
+
     int members(int key) {
       return members[key];
     }
@@ -93,6 +112,12 @@ public record MatrixColumn(byte[] encoded) {
           out.writeVar(key - last);
           out.writeVar(members[key]);
           out.writeVar(extraBytes[key]);
+          MajoritySource vote = votes[key];
+          if (vote != null) {
+            out.writeVar(VOTE);
+            out.writeVar(vote.source());
+            out.writeVar(vote.lead());
+          }
           write(sets[key].build(), out);
           last = key;
         }

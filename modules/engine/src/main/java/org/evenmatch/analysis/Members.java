@@ -1,5 +1,6 @@
 package org.evenmatch.analysis;
 
+import org.evenmatch.job.LinkedSources;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -33,6 +34,28 @@ public record Members(Column ids, Column[] fields, EarlierKeys earlierKeys) {
   /** See {@link Scorer#pack}. */
   Members withPackedLists(Scorer scorer) {
     return new Members(ids, scorer.pack(fields), earlierKeys);
+  }
+
+  /**
+   * The members of a big block, each with its source as one more earlier key, so that the block
+   * owns no pair within a source. Those keys are not stored, as sources get other numbers later.
+   */
+  public Members withSources(LinkedSources sources) {
+    if (sources.count() == 0) {
+      return this;
+    }
+    EarlierKeysBuilder keys = new EarlierKeysBuilder();
+    for (int row = 0; row < size(); row++) {
+      int source = sources.numberOf(ids.text(row));
+      if (source >= 0) {
+        keys.add(source);
+      }
+      for (int at = earlierKeys.rowStarts()[row]; at < earlierKeys.rowStarts()[row + 1]; at++) {
+        keys.add(sources.count() + earlierKeys.keys()[at]);
+      }
+      keys.endRow();
+    }
+    return new Members(ids, fields, keys.build());
   }
 
   public Members withPlainLists() {

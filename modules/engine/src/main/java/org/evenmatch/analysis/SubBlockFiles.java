@@ -1,5 +1,6 @@
 package org.evenmatch.analysis;
 
+import org.evenmatch.task.TaskContext;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -46,13 +47,13 @@ public record SubBlockFiles(List<FileRef> files, List<int[]> slices, List<byte[]
   }
 
   /** A sub-block's members. It must have slices. */
-  public Members members(int subBlock, FileSource source) {
-    return remaining(subBlock, stored(subBlock, source, true));
+  public Members members(int subBlock, TaskContext context) {
+    return remaining(subBlock, context, true);
   }
 
   /** A sub-block's earlier keys, without any of its fields. */
-  EarlierKeys earlierKeys(int subBlock, FileSource source) {
-    return remaining(subBlock, stored(subBlock, source, false)).earlierKeys();
+  EarlierKeys earlierKeys(int subBlock, TaskContext context) {
+    return remaining(subBlock, context, false).earlierKeys();
   }
 
   /** All members of a sub-block's slices, also those that are gone. */
@@ -65,8 +66,8 @@ public record SubBlockFiles(List<FileRef> files, List<int[]> slices, List<byte[]
     return read.size() == 1 ? read.getFirst() : Members.concatenate(read);
   }
 
-  private Members remaining(int subBlock, Members stored) {
-    return stored.without(BitSet.valueOf(gone.get(subBlock)));
+  private Members remaining(int subBlock, TaskContext context, boolean withFields) {
+    return stored(subBlock, context.files(), withFields).without(BitSet.valueOf(gone.get(subBlock))).withSources(RunJob.sources(context));
   }
 
   private List<byte[]> read(int subBlock, FileSource source, boolean withFields) {

@@ -24,11 +24,11 @@ public record TileCountWork(
   public Summary run(TaskContext context) {
     List<EarlierKeys> left =
         IntStream.range(0, rows.slices().size())
-            .mapToObj(row -> rows.earlierKeys(row, context.files()))
+            .mapToObj(row -> rows.earlierKeys(row, context))
             .toList();
     LongArrayList tiles = new LongArrayList();
     for (int column = firstColumn; column < firstColumn + columns.slices().size(); column++) {
-      EarlierKeys right = columns.earlierKeys(column - firstColumn, context.files());
+      EarlierKeys right = columns.earlierKeys(column - firstColumn, context);
       for (int row = firstRow; row < firstRow + left.size() && row <= column; row++) {
         if (!mix.meet(row, column)) {
           continue;

@@ -43,6 +43,6 @@ public record EntityFlow(
   }
 
   EntityJob.Shared shared(JobSpec job) {
-    return new EntityJob.Shared(jobFile, minScore, !manifest.reproducible(job));
+    return new EntityJob.Shared(jobFile, minScore, EntityJob.goesByFiles(manifest, job));
   }
 }

@@ -27,6 +27,7 @@ public record JobFamily(JobSpec shape, Revisions revisions) {
             job.blocking(),
             Set.of(),
             Set.of(),
+            job.acrossSources(),
             new ScoreModel(0, comparisons),
             0,
             EntityRules.NONE,

@@ -22,7 +22,7 @@ import org.snakeyaml.engine.v2.nodes.Node;
 public final class JobFile {
   private static final List<String> JOB_KEYS =
       List.of(
-          "dataset", "optional", "fields", "blocking", "prior", "threshold", "compare", "entities");
+          "dataset", "optional", "fields", "blocking", "link", "prior", "threshold", "compare", "entities");
   private static final List<String> CONDITIONS =
       List.of(
           "exact",
@@ -81,6 +81,7 @@ public final class JobFile {
       }
       blocking.add(rule(marked == null ? rule : marked));
     }
+    boolean acrossSources = link(job.get("link"));
     ScoreModel model = model(job.get("prior"), YamlTree.unlessEmpty(job.get("compare")));
     double threshold = yaml.number(job.get("threshold"), "'threshold'");
     EntityRules entities = entityRules(YamlTree.unlessEmpty(job.get("entities")));
@@ -103,10 +104,19 @@ public final class JobFile {
         List.copyOf(blocking),
         Set.copyOf(optional),
         Set.copyOf(optionalRules),
+        acrossSources,
         model,
         threshold,
         entities,
         KeyHash.STRONG);
+  }
+
+  private boolean link(@Nullable Node node) {
+    String value = yaml.text(node, "'link'");
+    if (node != null && value != null && !value.equals("across_sources")) {
+      errors.add(node, "'link' can only be across_sources, but is " + ValidationErrors.quote(value));
+    }
+    return node != null;
   }
 
   private EntityRules entityRules(@Nullable Node node) {

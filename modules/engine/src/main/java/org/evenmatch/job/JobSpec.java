@@ -14,6 +14,7 @@ import java.util.stream.Stream;
  * @param blocking the rules, each a list of field names
  * @param optionalFields the loaded fields that records may lack
  * @param optionalRules the indexes of the rules that may well give no record a key
+ * @param acrossSources whether a key counts only between different {@link LinkedSources}
  */
 public record JobSpec(
     String dataset,
@@ -21,6 +22,7 @@ public record JobSpec(
     List<List<String>> blocking,
     Set<String> optionalFields,
     Set<Integer> optionalRules,
+    boolean acrossSources,
     ScoreModel model,
     double threshold,
     EntityRules entities,
@@ -36,6 +38,7 @@ public record JobSpec(
         blocking,
         optionalFields,
         optionalRules,
+        acrossSources,
         new ScoreModel(0, List.of()),
         threshold,
         entities,
@@ -49,6 +52,7 @@ public record JobSpec(
         blocking,
         optionalFields,
         optionalRules,
+        acrossSources,
         model,
         threshold,
         entities,

@@ -81,7 +81,7 @@ public record ChangeTileWork(List<Patch> patches) implements Work<MatchSummary> 
 
   private static ChangeScorer.Group group(TaskContext context, Patch patch, int subBlock) {
     SubBlockFiles files = patch.tiles.subBlocks();
-    Supplier<Members> read = () -> files.members(subBlock, context.files());
+    Supplier<Members> read = () -> files.members(subBlock, context);
     ChangeKind kind = patch.mix.kindOf(subBlock);
     return new ChangeScorer.Group(
         kind,

@@ -1,5 +1,7 @@
 package org.evenmatch.match;
 
+import org.evenmatch.analysis.RunJob;
+import org.evenmatch.job.LinkedSources;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
@@ -65,6 +67,10 @@ public record IncrementalFlow(MatchFlow full, Parent parent, Limits limits) impl
       return full.because("another release ran " + parent.id()).run(flow);
     }
 
+    if (!LinkedSources.agree(full.job(), parent.snapshot(), full.snapshot())) {
+      return full.because("records that were loaded without a source may have changed their source").run(flow);
+    }
+    RunJob.shareSources(flow, full.job(), parent.snapshot(), full.snapshot());
     long most = (long) Math.ceil(limits.changed() * found().records());
     ReadAhead ahead = new ReadAhead(flow, full.yaml(), analysis, full.snapshot().rows());
     SnapshotDiff diff =

@@ -83,6 +83,7 @@ record PassInput(
     flow.phase("analysis");
     flow.expect(snapshot.rows() * LEAST_NANOS_PER_RECORD);
     RunJob.share(flow, yaml);
+    RunJob.shareSources(flow, job, snapshot);
     Stage<SampleWork.Repeats> sample = sample(flow, snapshot);
     List<SnapshotParts.Placed> parts = SnapshotParts.plan(flow, snapshot, job.loadedFields());
     PlanResources resources = PlanResources.decide(flow, "workers");

@@ -96,7 +96,7 @@ public record SizeSampleWork(String layout, int bigKey, int inputs, long groupBy
                 }
               });
     }
-    return builder.build();
+    return builder.build().withSources(RunJob.sources(context));
   }
 
   /** The members with the lowest hashes of ids. They keep their order, as that shortens the ids. */

@@ -78,7 +78,7 @@ public record TileWork(SubBlockFiles subBlocks, List<Planner.Tile> tiles, long m
         subBlocks.name(subBlock),
         TileScorer.Side.class,
         () ->
-            TileScorer.Side.of(subBlocks.members(subBlock, context.files()).ranked(scorer), scorer),
+            TileScorer.Side.of(subBlocks.members(subBlock, context).ranked(scorer), scorer),
         TileScorer.Side::heapBytes);
   }
 }

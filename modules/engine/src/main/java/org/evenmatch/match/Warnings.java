@@ -31,6 +31,10 @@ public final class Warnings {
                   String.join(", ", keyless.names()),
                   unnamed > 0 ? " and " + unnamed + " more" : ""));
     }
+    if (job.acrossSources() && anyKey && found.pairs() == 0) {
+      warnings.add(
+          "No key is shared between sources, so 'link: across_sources' leaves no pairs. Load each side as a source of its own.");
+    }
     if (found.olderMarc() != null) {
       warnings.add(found.olderMarc().warning());
     }

@@ -1,5 +1,6 @@
 package org.evenmatch.train;
 
+import org.evenmatch.job.LinkedSources;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntFunction;
@@ -88,13 +89,7 @@ public record TrainingFlow(Request request, JobSpec job, Snapshot snapshot) impl
             .await()
             .getFirst();
 
-    List<String> sources =
-        snapshot.batches().stream()
-            .map(Batch::source)
-            .filter(Objects::nonNull)
-            .distinct()
-            .sorted()
-            .toList();
+    List<String> sources = LinkedSources.all(snapshot).names();
     double drawnShare = design.keyShare() * saved.summary() / SampleDesign.SLICES;
     return new Commit(
         new Drawn(saved.files().getFirst(), records, drawnShare, sources), saved.files());

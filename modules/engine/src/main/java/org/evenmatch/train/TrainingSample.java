@@ -1,5 +1,6 @@
 package org.evenmatch.train;
 
+import org.evenmatch.job.LinkedSources;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -82,7 +83,8 @@ record TrainingSample(
     }
     Column built = ids.build();
     int[] sources = new int[records.size()];
-    Arrays.setAll(sources, row -> source(built.text(row), sourceNames));
+    LinkedSources known = new LinkedSources(sourceNames);
+    Arrays.setAll(sources, row -> known.numberOf(built.text(row)));
     return new TrainingSample(
         built,
         sources,
@@ -90,11 +92,6 @@ record TrainingSample(
         keys,
         rules,
         random.toIntArray());
-  }
-
-  private static int source(String id, List<String> sortedNames) {
-    String name = id.substring(0, Math.max(0, id.indexOf(':')));
-    return Math.max(NO_SOURCE, Collections.binarySearch(sortedNames, name));
   }
 
   int size() {

@@ -56,12 +56,29 @@ class MatchFlowTest {
   @ParameterizedTest
   @MethodSource("seeds")
   void equalsBruteForce(int seed) {
+    checkAgainstBruteForce(seed, 0);
+  }
+
+  static IntStream someSeeds() {
+    return IntStream.range(0, Integer.getInteger("link.seeds", 13)).map(number -> number * 7 % 90 + number / 90 * 90);
+  }
+
+  @ParameterizedTest
+  @MethodSource("someSeeds")
+  void aJobAcrossSourcesEqualsBruteForce(int seed) {
+    checkAgainstBruteForce(seed, new int[] {2, 1, 40, 3}[seed % 4]);
+  }
+
+  private void checkAgainstBruteForce(int seed, int sources) {
     RandomCatalog catalog = new RandomCatalog(seed, new int[] {3, 40, 300, 900, 1500}[seed % 5]);
     if (seed % 3 == 0) {
       catalog.blockOnTitleStart();
     }
     if (seed >= 60) {
       catalog.addLongNotes();
+    }
+    if (sources > 0) {
+      catalog.linkAcross(sources);
     }
     Snapshot snapshot = catalog.store(files, scratch);
     int workers = new int[] {1, 2, 3, 5, 8, 23}[seed / 5 % 6];

@@ -1,5 +1,7 @@
 package org.evenmatch.match;
 
+import java.util.stream.IntStream;
+import java.util.function.UnaryOperator;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -65,6 +67,7 @@ public final class RandomCatalog {
 
   private String derived = "";
   private String notes = "";
+  private int sources;
 
   public RandomCatalog(long seed, int records) {
     random = new Random(new SplittableRandom(seed).nextLong());
@@ -112,6 +115,22 @@ public final class RandomCatalog {
     return this;
   }
 
+  /** Links across so many sources, of which the first is the largest. Some records have none. */
+  RandomCatalog linkAcross(int count) {
+    sources = count;
+    Map<String, String> renamed = new HashMap<>();
+    UnaryOperator<String> rename =
+        id -> renamed.computeIfAbsent(id, _ -> (random.nextInt(30) == 0 ? "urn" : "s" + skewed(count)) + ":" + id);
+    batches.replaceAll(
+        chunk ->
+            new RecordChunk(
+                Column.of(IntStream.range(0, chunk.rows()).mapToObj(row -> List.of(rename.apply(chunk.ids().text(row)))).toList()),
+                chunk.fields(),
+                chunk.deletions()));
+    List.copyOf(live.keySet()).forEach(id -> live.put(rename.apply(id), live.remove(id)));
+    return this;
+  }
+
   /** A long text that no code can shorten much. One in four is the same. */
   public static List<String> note(Random random) {
     Random letters = random.nextInt(4) == 0 ? new Random(0) : random;
@@ -119,7 +138,7 @@ public final class RandomCatalog {
   }
 
   public String job() {
-    return JOB.formatted(rules) + notes + derived;
+    return JOB.formatted(rules) + notes + derived + (sources > 0 ? "\nlink: across_sources" : "");
   }
 
   public Snapshot store(FileSink sink, Path scratch) {
@@ -128,6 +147,11 @@ public final class RandomCatalog {
       try (BatchWriter writer = new BatchWriter(sink, scratch, 1)) {
         writer.accept(chunk);
         stored.add(writer.finish(null, false));
+      }
+    }
+    for (int source = 0; source < sources; source++) {
+      try (BatchWriter writer = new BatchWriter(sink, scratch, 1)) {
+        stored.add(writer.finish("s" + source, false));
       }
     }
     return new Snapshot(stored);
@@ -149,8 +173,9 @@ public final class RandomCatalog {
             .toArray(Column[]::new);
     List<String> pairs = new ArrayList<>();
     for (int left = 0; left < ids.size(); left++) {
+      String source = ids.get(left).substring(0, ids.get(left).indexOf(':') + 1);
       for (int right = left + 1; right < ids.size(); right++) {
-        if (shareKey(live.get(ids.get(left)), live.get(ids.get(right)))) {
+        if (!(source.startsWith("s") && ids.get(right).startsWith(source)) && shareKey(live.get(ids.get(left)), live.get(ids.get(right)))) {
           pairs.add(
               ids.get(left)
                   + " "

@@ -1,5 +1,6 @@
 package org.evenmatch.plan;
 
+import org.evenmatch.analysis.BlockTotals;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -72,6 +73,7 @@ class BlockCutsTest {
         IntStream.range(0, members.length).toArray(),
         members,
         IntStream.of(members).mapToLong(count -> (long) count * memberWeight).toArray(),
-        null);
+        null,
+        BlockTotals.pairsOf(IntStream.of(members).sum()));
   }
 }

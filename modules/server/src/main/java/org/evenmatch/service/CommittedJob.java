@@ -1,5 +1,6 @@
 package org.evenmatch.service;
 
+import org.evenmatch.job.LinkedSources;
 import org.evenmatch.job.JobSpec;
 import org.evenmatch.match.MatchResult;
 import org.evenmatch.match.StoredResult;
@@ -30,5 +31,10 @@ public record CommittedJob(String id, StoredResult stored, JobSnapshot snapshot)
 
   boolean reproducible() {
     return manifest().reproducible(spec());
+  }
+
+  /** Only a job across sources fetches its whole snapshot for this. */
+  LinkedSources sources() {
+    return spec().acrossSources() ? LinkedSources.all(snapshot.get()) : LinkedSources.NONE;
   }
 }

@@ -62,7 +62,7 @@ public record Explanation(
     KeyList keysL = new KeyList(left, Map.of());
     KeyList keysR = new KeyList(right, Map.of());
     // Keys that contradict the result are not those that an earlier release made.
-    if (job.reproducible() || left.sharesKey(right) == stored.isPresent()) {
+    if (job.reproducible() || left.pairsWith(right, job.sources()) == stored.isPresent()) {
       left.forEachSharedKey(right, shared);
       left.forEachKey(keysL);
       right.forEachKey(keysR);
@@ -89,11 +89,15 @@ public record Explanation(
     }
     double score = job.outcomes().score(outcome);
     boolean compared = stored.isPresent();
+    String reason =
+        job.sources().allowsPair(left.id(), right.id())
+            ? "the records share no blocking key"
+            : "the records are of one source, and the job links across sources";
     return new Explanation(
         left.id(),
         right.id(),
         compared,
-        compared ? null : "the records share no blocking key",
+        compared ? null : reason,
         shared.values(),
         keysL.values(),
         keysR.values(),

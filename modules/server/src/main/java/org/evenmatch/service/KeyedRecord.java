@@ -1,5 +1,6 @@
 package org.evenmatch.service;
 
+import org.evenmatch.job.LinkedSources;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 import java.util.List;
@@ -80,6 +81,11 @@ record KeyedRecord(JobSpec job, RecordChunk loaded, PreparedChunk prepared) {
             }
           }
         });
+  }
+
+  /** Whether a job with these sources compares the two records. */
+  boolean pairsWith(KeyedRecord other, LinkedSources sources) {
+    return sources.allowsPair(id(), other.id()) && sharesKey(other);
   }
 
   boolean sharesKey(KeyedRecord other) {

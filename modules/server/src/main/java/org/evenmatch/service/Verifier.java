@@ -1,5 +1,6 @@
 package org.evenmatch.service;
 
+import org.evenmatch.job.LinkedSources;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -238,6 +239,7 @@ public final class Verifier {
             calls,
             samples.stream().flatMap(pair -> Stream.of(pair.left(), pair.right())).toList());
     List<String> faults = new ArrayList<>();
+    LinkedSources sources = job.sources();
     for (int i = 0; i < samples.size(); i++) {
       FileAudit.Sample pair = samples.get(i);
       KeyedRecord left = records.get(2 * i);
@@ -247,6 +249,8 @@ public final class Verifier {
         faults.add(name + " has a record that is not in the snapshot");
       } else if (pair.left().equals(pair.right()) || !left.sharesKey(right)) {
         faults.add(name + " is not two records that share a key");
+      } else if (!sources.allowsPair(pair.left(), pair.right())) {
+        faults.add(name + " lies within one source");
       } else if (left.referenceOutcome(right) != pair.outcome()) {
         faults.add(name + " differs from the reference scorer");
       }

@@ -1,5 +1,6 @@
 package org.evenmatch.catalogue.review;
 
+import org.evenmatch.job.LinkedSources;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -47,7 +48,7 @@ public final class PairReasons {
   /**
    * What the rules say of two records.
    *
-   * @param compared whether the records share a blocking key
+   * @param compared whether the records are a pair: they share a blocking key that counts between their sources
    * @param reasons the comparisons whose weight is not zero
    */
   public record Judged(
@@ -78,20 +79,21 @@ public final class PairReasons {
         id ->
             Optional.ofNullable(found.get(id))
                 .orElseThrow(() -> Failure.notFound("the latest publication has no record " + id));
-    return of(published.rules().job(), record.apply(one), record.apply(other));
+    JobSpec job = published.rules().job();
+    return of(job, LinkedSources.of(job, published.snapshot()), record.apply(one), record.apply(other));
   }
 
-  static Judged of(JobSpec job, RecordChunk one, RecordChunk other) {
+  static Judged of(JobSpec job, LinkedSources sources, RecordChunk one, RecordChunk other) {
     Map<String, Column> pair = new HashMap<>();
     for (String name : job.loadedFields()) {
       if (one.fields().containsKey(name) || other.fields().containsKey(name)) {
         pair.put(name, Column.concatenate(List.of(one.field(name), other.field(name))));
       }
     }
-    return new PairReasons(job, Column.concatenate(List.of(one.ids(), other.ids()))).judge(pair);
+    return new PairReasons(job, Column.concatenate(List.of(one.ids(), other.ids()))).judge(pair, sources);
   }
 
-  private Judged judge(Map<String, Column> pair) {
+  private Judged judge(Map<String, Column> pair, LinkedSources sources) {
     long outcome = outcome(pair);
     List<Reason> reasons = new ArrayList<>();
     for (int number = 0; number < job.model().comparisons().size(); number++) {
@@ -101,7 +103,7 @@ public final class PairReasons {
     }
     Keys keys = prepare(pair).keys();
     return new Judged(
-        !Collections.disjoint(keysOf(keys, 0), keysOf(keys, 1)),
+        sources.allowsPair(ids.text(0), ids.text(1)) && !Collections.disjoint(keysOf(keys, 0), keysOf(keys, 1)),
         outcomes.score(outcome),
         job.model().prior(),
         job.threshold(),

@@ -1,5 +1,6 @@
 package org.evenmatch.catalogue.search;
 
+import org.evenmatch.job.LinkedSources;
 import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -43,10 +44,11 @@ public final class MatchSearch {
     JobSpec job = published.rules().job();
     List<RecordChunk> chunks = records.live();
     requireFields(job, chunks);
-    NewRecordScorer scorer = new NewRecordScorer(job, chunks);
+    List<String> ids = records.ids();
+    LinkedSources sources = LinkedSources.of(job, published.snapshot());
+    NewRecordScorer scorer = new NewRecordScorer(job, chunks, ids, sources);
     List<Found> matches =
         matches(published, scorer, Objects.requireNonNullElse(minScore, job.threshold()));
-    List<String> ids = records.ids();
     RowWriter rows = format.open(List.of("id", "match_id", "entity_id"), "score", out);
     for (Found match : matches) {
       rows.text(ids.get(match.record()));

@@ -1,5 +1,6 @@
 package org.evenmatch.catalogue.search;
 
+import org.evenmatch.job.LinkedSources;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.ArrayList;
@@ -33,6 +34,8 @@ final class NewRecordScorer {
     void accept(int record, int row, double score);
   }
 
+  private final LinkedSources sources;
+  private final int[] sourceOf;
   private final Preparer preparer;
   private final Scorer scorer;
   private final Outcomes outcomes;
@@ -42,7 +45,9 @@ final class NewRecordScorer {
   private long keyCount;
   private long pairCount;
 
-  NewRecordScorer(JobSpec job, List<RecordChunk> records) {
+  NewRecordScorer(JobSpec job, List<RecordChunk> records, List<String> ids, LinkedSources sources) {
+    this.sources = sources;
+    sourceOf = ids.stream().mapToInt(sources::numberOf).toArray();
     preparer = new Preparer(job);
     scorer = Scorers.create(job.model());
     outcomes = new Outcomes(job.model());
@@ -92,7 +97,8 @@ final class NewRecordScorer {
           IntArrayList records = new IntArrayList();
           IntArrayList rows = new IntArrayList();
           for (int row = 0; row < count; row++) {
-            partners(prepared.keys(), row).stream().forEach(records::add);
+            int source = sources.count() == 0 ? -1 : sources.numberOf(stored.ids().text(first + row));
+            partners(prepared.keys(), row, source).stream().forEach(records::add);
             while (rows.size() < records.size()) {
               rows.add(row);
             }
@@ -109,12 +115,13 @@ final class NewRecordScorer {
         });
   }
 
-  private BitSet partners(Keys keys, int row) {
+  private BitSet partners(Keys keys, int row, int source) {
     BitSet partners = new BitSet();
     for (int key = keys.rowStarts()[row]; key < keys.rowStarts()[row + 1]; key++) {
       IntArrayList block = blocks.get(new Key(keys.high()[key], keys.low()[key]));
       for (int at = 0; block != null && at < block.size(); at++) {
-        partners.set(block.getInt(at));
+        int record = block.getInt(at);
+        partners.set(record, source < 0 || sourceOf[record] != source);
       }
     }
     return partners;

@@ -1,5 +1,6 @@
 package org.evenmatch.catalogue.review;
 
+import org.evenmatch.job.LinkedSources;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.BitSet;
@@ -29,7 +30,7 @@ class PairReasonsTest {
   })
   void namesTheOneFieldThatDiffersWhateverIsDerivedFromIt(String field, String value) {
     PairReasons.Judged judged =
-        PairReasons.of(PRESET, book("a:1", Map.of()), book("b:1", Map.of(field, value)));
+        PairReasons.of(PRESET, LinkedSources.NONE, book("a:1", Map.of()), book("b:1", Map.of(field, value)));
     assertThat(against(judged)).containsOnly(field);
     assertThat(
             judged.prior()
@@ -40,16 +41,16 @@ class PairReasonsTest {
   @Test
   void leavesOutADifferenceThatCostsNothing() {
     RecordChunk online = book("b:1", Map.of("carrier", "online", "description", "partial"));
-    assertThat(against(PairReasons.of(PRESET, book("a:1", Map.of()), online)))
+    assertThat(against(PairReasons.of(PRESET, LinkedSources.NONE, book("a:1", Map.of()), online)))
         .containsOnly("carrier");
   }
 
   @Test
   void tellsWhetherTheJobComparedTheRecords() {
     RecordChunk book = book("a:1", Map.of());
-    assertThat(PairReasons.of(PRESET, book, book("b:1", Map.of())).compared()).isTrue();
+    assertThat(PairReasons.of(PRESET, LinkedSources.NONE, book, book("b:1", Map.of())).compared()).isTrue();
     assertThat(
-            PairReasons.of(PRESET, book, book("b:1", Map.of("title", "Moths", "year", "1950")))
+            PairReasons.of(PRESET, LinkedSources.NONE, book, book("b:1", Map.of("title", "Moths", "year", "1950")))
                 .compared())
         .isFalse();
   }

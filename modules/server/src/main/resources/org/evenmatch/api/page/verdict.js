@@ -14,7 +14,7 @@ function account({ compared, score, threshold }, together, pro, contra) {
     const why = pro.length ? `They match: ${listed(pro)}.` : "They match.";
     return together ? why : `${why} But a decision or a rule forbids joining their entities.`;
   }
-  const why = enough ? "They score enough to match, but the job did not compare them, as they share none of its match keys."
+  const why = enough ? "They score enough to match, but the job did not compare them, as they share none of its match keys that count between their sources."
     : contra.length ? `They do not match: ${listed(contra)}.` : "They do not match, as they have too little in common.";
   return together ? `${why} They are joined through other records, or by a decision.` : why;
 }

@@ -46,6 +46,20 @@ class NightHistoriesTest extends NightsFixture {
   @ParameterizedTest
   @MethodSource("seeds")
   void everyJobEqualsAFullOneAndStaysSo(int seed) throws IOException {
+    play(seed, "");
+  }
+
+  static IntStream halfTheSeeds() {
+    return seeds().filter(seed -> seed % 2 == 0);
+  }
+
+  @ParameterizedTest
+  @MethodSource("halfTheSeeds")
+  void soDoesEveryJobAcrossSources(int seed) throws IOException {
+    play(seed, "\nlink: across_sources\n");
+  }
+
+  private void play(int seed, String link) throws IOException {
     random = new Random(new SplittableRandom(seed).nextLong());
     decisions = new Random(seed);
     records =
@@ -58,14 +72,14 @@ class NightHistoriesTest extends NightsFixture {
       load(source, false, changes(records.size(), false));
     }
     beforeLatest.clear();
-    String yaml = records.job();
+    String yaml = records.job() + link;
     check(run(yaml));
     for (int night = 0; night < NIGHTS; night++) {
       for (int steps = random.nextInt(5); steps > 0; steps--) {
         change(pick(SOURCES));
       }
       IntStream.range(0, decisions.nextInt(6)).forEach(_ -> override());
-      yaml = random.nextInt(4) == 0 ? records.job() : yaml;
+      yaml = random.nextInt(4) == 0 ? records.job() + link : yaml;
       workers = random.nextInt(4) == 0 ? pick(List.of(1, 2, 5, 9)) : workers;
       String job = start(yaml, true);
       // These come too late for the job, and may hit its parent.
