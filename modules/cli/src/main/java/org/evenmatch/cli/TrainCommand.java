@@ -1,5 +1,6 @@
 package org.evenmatch.cli;
 
+import org.evenmatch.base.Failure;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
