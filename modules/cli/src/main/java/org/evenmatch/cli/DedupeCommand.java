@@ -1,17 +1,15 @@
 package org.evenmatch.cli;
 
-import java.util.Map;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
@@ -59,7 +57,8 @@ final class DedupeCommand implements Callable<Integer> {
       arity = "1..*",
       paramLabel = "FILE",
       converter = InputPaths.Checked.class,
-      description = "By default, each is a source named after it: north.mrc gives ids such as north:42.")
+      description =
+          "By default, each is a source named after it: north.mrc gives ids such as north:42.")
   private List<String> inputNames;
 
   private Map<String, List<Path>> sources = Map.of();

@@ -46,7 +46,9 @@ final class SourceOptions {
         .flatMap(
             each ->
                 each.getValue().stream()
-                    .map(file -> new Engine.Input(file, input.forSource(each.getKey()), skipUnreadable)))
+                    .map(
+                        file ->
+                            new Engine.Input(file, input.forSource(each.getKey()), skipUnreadable)))
         .toList();
   }
 

@@ -1,6 +1,5 @@
 package org.evenmatch.cli;
 
-import org.evenmatch.base.Failure;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -8,7 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
-import java.util.stream.IntStream;
+import org.evenmatch.base.Failure;
 import org.evenmatch.base.Json;
 import org.evenmatch.cli.output.Display;
 import org.evenmatch.client.ApiCall;
@@ -82,7 +81,8 @@ final class TrainCommand implements Callable<Integer> {
 
   private JsonNode onCluster() throws IOException {
     if (naming.anyGiven()) {
-      throw Failure.badInput("--source and --source-pattern name the sources of files; for labels, use --label-source");
+      throw Failure.badInput(
+          "--source and --source-pattern name the sources of files; for labels, use --label-source");
     }
     try (Client client = connection.client();
         UploadBody both = labels == null ? null : new UploadBody(List.of(jobFile, labels))) {
@@ -97,10 +97,10 @@ final class TrainCommand implements Callable<Integer> {
     String yaml = DedupeCommand.readJobFile(jobFile);
     var _ = JobFile.parse(yaml);
     Labels known = labels == null ? null : new Labels(labels, sources);
-    List<Engine.Input> inputs = SourceOptions.inputs(naming.of(InputPaths.open(inputNames)), input, false);
+    List<Engine.Input> inputs =
+        SourceOptions.inputs(naming.of(InputPaths.open(inputNames)), input, false);
     try (Engine engine = Engine.open()) {
-      engine.loadAll(
-inputs,          (_, _) -> {});
+      engine.loadAll(inputs, (_, _) -> {});
       return Json.builder().build().valueToTree(engine.train(yaml, known));
     }
   }

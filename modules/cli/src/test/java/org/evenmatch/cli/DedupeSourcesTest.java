@@ -1,13 +1,13 @@
 package org.evenmatch.cli;
 
-import org.junit.jupiter.api.io.TempDir;
-import java.nio.file.Files;
-import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class DedupeSourcesTest {
   @TempDir Path temp;
@@ -53,9 +53,10 @@ class DedupeSourcesTest {
   void dedupeGivesEachFileASourceOfItsOwn() {
     assertThat(
             SourceOptions.numbered(
-                Stream.of("a/north.mrc", "b/north.xml.gz", "x:y.marc.json", "v1.2.csv")
-                    .map(Path::of)
-                    .toList()).keySet())
+                    Stream.of("a/north.mrc", "b/north.xml.gz", "x:y.marc.json", "v1.2.csv")
+                        .map(Path::of)
+                        .toList())
+                .keySet())
         .containsExactly("north", "north-2", "x_y", "v1.2");
   }
 }

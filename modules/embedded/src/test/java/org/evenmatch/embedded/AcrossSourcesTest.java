@@ -17,6 +17,7 @@ import java.util.stream.IntStream;
 import org.evenmatch.format.output.TableFormat;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Pairs and entities across sources, night after night, against a plain model. */
@@ -28,21 +29,23 @@ class AcrossSourcesTest {
       link: across_sources
       threshold: 1
       compare:
-        - {field: n, levels: [{within: 0, weight: 2}, {within: 1, weight: 1}, {within: 3, weight: 0}], else: -9}
+        - {field: n, levels: [{within: 0, weight: 2}, {within: 1, weight: 1}], else: -9}
       """;
 
   /** An id such as {@code urn:1} has no source. */
   private record Row(String id, String source, int a, int b, int n) {
     double score(Row other) {
       int distance = Math.abs(n - other.n);
-      return distance > 3 ? -9 : Math.max(0, 2 - distance);
+      return distance > 1 ? -9 : 2 - distance;
     }
   }
 
   private record Pair(String left, String right, double score) {}
 
   private static final Comparator<Pair> BEST_FIRST =
-      Comparator.comparingDouble((Pair pair) -> -pair.score).thenComparing(Pair::left).thenComparing(Pair::right);
+      Comparator.comparingDouble((Pair pair) -> -pair.score)
+          .thenComparing(Pair::left)
+          .thenComparing(Pair::right);
 
   private final TreeMap<String, Row> live = new TreeMap<>();
 
@@ -74,18 +77,39 @@ class AcrossSourcesTest {
     }
   }
 
+  /** All cross pairs match equally well, and only records of one source conflict. */
+  @ParameterizedTest
+  @CsvSource({"20, 3", "1100, 3", "900, 400"})
+  void apartBelowHoldsWithinASource(int varied, int alike) throws IOException {
+    try (Engine engine = Engine.open()) {
+      for (String source : List.of("varied", "alike")) {
+        List<Map<String, Object>> records = new ArrayList<>();
+        for (int i = 0; i < (source.equals("alike") ? alike : varied); i++) {
+          Row row = new Row(source + ":" + i, source, 0, 0, source.equals("alike") ? 1 : i % 2 * 2);
+          live.put(row.id, row);
+          records.add(fields("" + i, 0, 0, row.n));
+        }
+        engine.add(source, records);
+      }
+      check(engine.run(JOB + "entities: {apart_below: -1}"), true);
+    }
+  }
+
   @Test
   void aNewSourceTakesTheRecordsThatHaveItsName() throws IOException {
     try (Engine engine = Engine.open()) {
-      engine.add(null, IntStream.range(0, 50).mapToObj(id -> fields("urn:" + id, id / 2, id, 0)).toList());
+      engine.add(
+          null, IntStream.range(0, 50).mapToObj(id -> fields("urn:" + id, id / 2, id, 0)).toList());
       assertThat(engine.run(JOB).report().pairs()).isEqualTo(25);
 
       engine.add("urn", List.of(fields("x", -1, -1, 0)));
       JobResult result = engine.run(JOB);
 
       assertThat(result.report().pairs()).isZero();
-      assertThat(result.report().warnings()).anyMatch(warning -> warning.contains("leaves no pairs"));
-      assertThat(engine.run(JOB.replace("link: across_sources", "")).report().pairs()).isEqualTo(25);
+      assertThat(result.report().warnings())
+          .anyMatch(warning -> warning.contains("leaves no pairs"));
+      assertThat(engine.run(JOB.replace("link: across_sources", "")).report().pairs())
+          .isEqualTo(25);
     }
   }
 
@@ -103,17 +127,23 @@ class AcrossSourcesTest {
     }
   }
 
-  private static List<String> matches(Engine engine, String source, List<Map<String, Object>> records) throws IOException {
+  private static List<String> matches(
+      Engine engine, String source, List<Map<String, Object>> records) throws IOException {
     ByteArrayOutputStream out = new ByteArrayOutputStream();
     engine.catalogue().match(source, records, null, TableFormat.CSV, out);
-    return out.toString(StandardCharsets.UTF_8).lines().skip(1).map(line -> line.split(",", -1)[1]).toList();
+    return out.toString(StandardCharsets.UTF_8)
+        .lines()
+        .skip(1)
+        .map(line -> line.split(",", -1)[1])
+        .toList();
   }
 
   private void check(JobResult result, boolean apart) {
     List<Pair> expected = new ArrayList<>();
     for (Row left : live.values()) {
       for (Row right : live.tailMap(left.id, false).values()) {
-        if ((left.a == right.a || left.b == right.b) && (left.source == null || !left.source.equals(right.source))) {
+        if ((left.a == right.a || left.b == right.b)
+            && (left.source == null || !left.source.equals(right.source))) {
           expected.add(new Pair(left.id, right.id, left.score(right)));
         }
       }
@@ -127,7 +157,8 @@ class AcrossSourcesTest {
 
     assertThat(found.equals(expected)).as("pairs").isTrue();
     assertThat(result.report().pairs()).isEqualTo(expected.size());
-    assertThat(result.countPairs(1)).isEqualTo(expected.stream().filter(pair -> pair.score >= 1).count());
+    assertThat(result.countPairs(1))
+        .isEqualTo(expected.stream().filter(pair -> pair.score >= 1).count());
     assertThat(entities.equals(entities(expected, apart))).as("entities").isTrue();
   }
 
@@ -139,7 +170,10 @@ class AcrossSourcesTest {
       TreeSet<String> other = members.get(pair.right);
       if (pair.score >= 1
           && !one.contains(pair.right)
-          && !(apart && one.stream().anyMatch(a -> other.stream().anyMatch(b -> live.get(a).score(live.get(b)) < -1)))) {
+          && !(apart
+              && one.stream()
+                  .anyMatch(
+                      a -> other.stream().anyMatch(b -> live.get(a).score(live.get(b)) < -1)))) {
         one.addAll(other);
         other.forEach(id -> members.put(id, one));
       }
@@ -149,13 +183,16 @@ class AcrossSourcesTest {
     return names;
   }
 
-  private void add(Engine engine, String source, int count, int range, SplittableRandom random) throws IOException {
+  private void add(Engine engine, String source, int count, int range, SplittableRandom random)
+      throws IOException {
     List<Map<String, Object>> records = new ArrayList<>();
     for (int i = 0; i < count; i++) {
-      String own = (source == null ? "urn:" : "") + random.nextInt("large".equals(source) ? 4000 : 60);
+      String own =
+          (source == null ? "urn:" : "") + random.nextInt("large".equals(source) ? 4000 : 60);
       String id = source == null ? own : source + ":" + own;
       int a = random.nextInt(10) > 0 ? 0 : random.nextInt(9);
-      Row row = new Row(id, source, a, random.nextInt(2) * random.nextInt(60), random.nextInt(range));
+      Row row =
+          new Row(id, source, a, random.nextInt(2) * random.nextInt(60), random.nextInt(range));
       live.put(id, row);
       records.add(fields(own, row.a, row.b, row.n));
     }

@@ -1,6 +1,5 @@
 package org.evenmatch.analysis;
 
-import org.evenmatch.job.LinkedSources;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.ArrayList;
@@ -14,6 +13,7 @@ import org.evenmatch.base.ByteReader;
 import org.evenmatch.base.ByteWriter;
 import org.evenmatch.job.JobSpec;
 import org.evenmatch.job.Keys;
+import org.evenmatch.job.LinkedSources;
 import org.evenmatch.task.TaskContext;
 
 /**
@@ -351,7 +351,7 @@ final class BlockCounter {
   }
 
   private String idOf(int entry) {
-    return codes.bodies().id(sorter.chunk(entry),  sorter.body(entry), sorter.end(entry));
+    return codes.bodies().id(sorter.chunk(entry), sorter.body(entry), sorter.end(entry));
   }
 
   /** Writes a block in pieces, so that a large one is never copied whole. */
@@ -418,8 +418,7 @@ final class BlockCounter {
     Key key = keyOf(number);
     largest.add(
         new ShardCounts.Large(
-            new Block(key.high(), key.low(), sorter.size(number), owned),
-            idOf(entry)));
+            new Block(key.high(), key.low(), sorter.size(number), owned), idOf(entry)));
     largest.sort(ShardCounts.LARGEST_FIRST);
     if (largest.size() > ShardCounts.LARGEST_KEPT) {
       largest.removeLast();

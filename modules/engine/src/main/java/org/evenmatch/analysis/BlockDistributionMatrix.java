@@ -22,8 +22,8 @@ public record BlockDistributionMatrix(List<Row> rows) {
    * @param number see {@link KeyLayout#rowOf}
    * @param weight the sum of {@code weights}
    * @param weights the members' bytes, each at least {@link MatrixColumn#LEAST_WEIGHT}
-   * @param sets its members by their earlier keys, or null if those are too varied or
-   *     sources count too
+   * @param sets its members by their earlier keys, or null if those are too varied or sources count
+   *     too
    * @param ownedAtMost the pairs that it owns, or without sets an upper bound
    */
   public record Row(
@@ -50,7 +50,8 @@ public record BlockDistributionMatrix(List<Row> rows) {
       int number = part;
       columns
           .get(part)
-          .forEach((key, members, weight, vote) -> builders.get(key).add(number, members, weight, vote));
+          .forEach(
+              (key, members, weight, vote) -> builders.get(key).add(number, members, weight, vote));
     }
     return new BlockDistributionMatrix(
         IntStream.range(0, layout.rows())

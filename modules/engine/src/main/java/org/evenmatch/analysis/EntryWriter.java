@@ -1,6 +1,5 @@
 package org.evenmatch.analysis;
 
-import org.evenmatch.job.LinkedSources;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
@@ -13,6 +12,7 @@ import org.evenmatch.base.ByteReader;
 import org.evenmatch.base.ByteWriter;
 import org.evenmatch.job.JobSpec;
 import org.evenmatch.job.Keys;
+import org.evenmatch.job.LinkedSources;
 import org.evenmatch.job.PreparedChunk;
 import org.evenmatch.record.Column;
 import org.evenmatch.task.TaskContext;

@@ -1,7 +1,7 @@
 package org.evenmatch.analysis;
 
-import java.util.Objects;
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.evenmatch.base.ByteReader;
 import org.evenmatch.base.ByteWriter;

@@ -1,6 +1,5 @@
 package org.evenmatch.analysis;
 
-import org.evenmatch.job.LinkedSources;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -9,6 +8,7 @@ import java.util.stream.Stream;
 import org.evenmatch.base.ByteReader;
 import org.evenmatch.base.ByteWriter;
 import org.evenmatch.base.Compression;
+import org.evenmatch.job.LinkedSources;
 import org.evenmatch.record.Column;
 import org.evenmatch.score.Scorer;
 import org.evenmatch.score.measure.PackedLists;

@@ -65,7 +65,14 @@ final class PartScan {
         work.unchanged().stream().anyMatch(rows -> rows.excerpt() >= 0) ? context.input(0) : null;
     output = context.output(layout.partitions());
     writer =
-        new EntryWriter(job, RunJob.sources(context), layout, EntryCode.tables(context), work.number(), work.kind(), output);
+        new EntryWriter(
+            job,
+            RunJob.sources(context),
+            layout,
+            EntryCode.tables(context),
+            work.number(),
+            work.kind(),
+            output);
     statistics = new RecordStatistics.Counter(job);
   }
 

@@ -1,9 +1,9 @@
 package org.evenmatch.analysis;
 
 import org.evenmatch.dataset.Snapshot;
-import org.evenmatch.job.LinkedSources;
 import org.evenmatch.job.JobFile;
 import org.evenmatch.job.JobSpec;
+import org.evenmatch.job.LinkedSources;
 import org.evenmatch.task.FlowContext;
 import org.evenmatch.task.TaskContext;
 
@@ -27,8 +27,17 @@ public final class RunJob {
   }
 
   public static LinkedSources sources(TaskContext context) {
-    return of(context).acrossSources()
-        ? context.cached(SOURCES, LinkedSources.class, () -> context.decision(SOURCES, LinkedSources.class), _ -> 0)
+    return sources(context, of(context));
+  }
+
+  /** The same in a run that shares its job in another way. */
+  public static LinkedSources sources(TaskContext context, JobSpec job) {
+    return job.acrossSources()
+        ? context.cached(
+            SOURCES,
+            LinkedSources.class,
+            () -> context.decision(SOURCES, LinkedSources.class),
+            _ -> 0)
         : LinkedSources.NONE;
   }
 

@@ -34,7 +34,11 @@ final class RunWriter {
 
   /** Writes a run as so many slices of equal weight, some of which may be empty. */
   GatherWork.Run write(Members members, int[] sortFields, int count, boolean withSets) {
-    int[] order = members.withSources(RunJob.sources(context)).earlierKeys().group(scorer.sort(members.fields(), sortFields));
+    int[] order =
+        members
+            .withSources(RunJob.sources(context))
+            .earlierKeys()
+            .group(scorer.sort(members.fields(), sortFields));
     int[] bytes = members.bytes();
     long[] weightBefore = new long[order.length + 1];
     for (int rank = 0; rank < order.length; rank++) {

@@ -1,6 +1,5 @@
 package org.evenmatch.analysis;
 
-import org.evenmatch.task.TaskContext;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -9,6 +8,7 @@ import java.util.Map;
 import org.evenmatch.files.FileRange;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSource;
+import org.evenmatch.task.TaskContext;
 
 /**
  * Where the sub-blocks of one task are stored.
@@ -67,7 +67,9 @@ public record SubBlockFiles(List<FileRef> files, List<int[]> slices, List<byte[]
   }
 
   private Members remaining(int subBlock, TaskContext context, boolean withFields) {
-    return stored(subBlock, context.files(), withFields).without(BitSet.valueOf(gone.get(subBlock))).withSources(RunJob.sources(context));
+    return stored(subBlock, context.files(), withFields)
+        .without(BitSet.valueOf(gone.get(subBlock)))
+        .withSources(RunJob.sources(context));
   }
 
   private List<byte[]> read(int subBlock, FileSource source, boolean withFields) {

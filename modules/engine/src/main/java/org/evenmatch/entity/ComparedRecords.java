@@ -21,6 +21,7 @@ final class ComparedRecords {
   private final LongArrayList keys = new LongArrayList();
 
   private final IntArrayList keyStarts = IntArrayList.of(0);
+  private final IntArrayList sources = new IntArrayList();
 
   ComparedRecords(ScoreModel model) {
     fields = new ColumnBuilder[model.fields().size()];
@@ -30,9 +31,17 @@ final class ComparedRecords {
   /**
    * Without keys, the record shares none with any other. Without the salt, keys could be crafted to
    * fold alike.
+   *
+   * @param source the number of the source within which its keys do not count, or -1
    */
   static void write(
-      Column[] fields, @Nullable PreparedChunk keys, long salt, int row, ByteWriter out) {
+      Column[] fields,
+      @Nullable PreparedChunk keys,
+      long salt,
+      int row,
+      int source,
+      ByteWriter out) {
+    out.writeVar(source + 1L);
     for (Column field : fields) {
       field.writeRow(row, out);
     }
@@ -47,6 +56,7 @@ final class ComparedRecords {
 
   /** Adds a record that {@link #write} wrote, as the next row. */
   void add(ByteReader in) {
+    sources.add(in.readVarInt() - 1);
     for (ColumnBuilder field : fields) {
       field.readRow(in);
     }
@@ -83,7 +93,16 @@ final class ComparedRecords {
     return Arrays.copyOfRange(keys.elements(), keyStarts.getInt(row), keyStarts.getInt(row + 1));
   }
 
+  /** Whether keys count between a record and one of the others. */
+  boolean mayPair(int row, ComparedRecords others, int other) {
+    return sources.getInt(row) < 0 || sources.getInt(row) != others.sources.getInt(other);
+  }
+
+  /** Whether two records share a key that counts, so that the result has their pair. */
   boolean shareKey(int one, int other) {
+    if (!mayPair(one, this, other)) {
+      return false;
+    }
     long[] all = keys.elements();
     int a = keyStarts.getInt(one);
     int b = keyStarts.getInt(other);
@@ -102,6 +121,7 @@ final class ComparedRecords {
   void clear() {
     Stream.of(fields).forEach(ColumnBuilder::clear);
     keys.clear();
+    sources.clear();
     keyStarts.size(1);
   }
 }

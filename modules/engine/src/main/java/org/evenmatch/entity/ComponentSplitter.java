@@ -86,7 +86,7 @@ final class ComponentSplitter {
       return List.of();
     }
     sendRecords(sorted, layout);
-    boolean older = EntityJob.goesByFiles(manifest, job);
+    boolean older = !manifest.reproducible(job);
     double travels = older && job.entities().limitsScores() ? Double.NEGATIVE_INFINITY : minScore;
     boolean withStored = older && found.stream().anyMatch(some -> some.small() > 0);
     if (withStored) {

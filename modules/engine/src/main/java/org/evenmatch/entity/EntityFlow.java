@@ -1,6 +1,7 @@
 package org.evenmatch.entity;
 
 import java.util.List;
+import org.evenmatch.analysis.RunJob;
 import org.evenmatch.dataset.Snapshot;
 import org.evenmatch.dataset.override.Decision;
 import org.evenmatch.job.EntityRules;
@@ -37,12 +38,13 @@ public record EntityFlow(
 
   @Override
   public Commit run(FlowContext flow) {
-    return new EntityStages(
-            flow, this, JobFile.parse(jobFile), new ActiveOverrides(flow, snapshot, overrides))
+    JobSpec job = JobFile.parse(jobFile);
+    RunJob.shareSources(flow, job, snapshot);
+    return new EntityStages(flow, this, job, new ActiveOverrides(flow, snapshot, overrides))
         .runAll();
   }
 
   EntityJob.Shared shared(JobSpec job) {
-    return new EntityJob.Shared(jobFile, minScore, EntityJob.goesByFiles(manifest, job));
+    return new EntityJob.Shared(jobFile, minScore, !manifest.reproducible(job));
   }
 }

@@ -1,6 +1,5 @@
 package org.evenmatch.entity;
 
-import org.evenmatch.result.Manifest;
 import java.security.SecureRandom;
 import org.evenmatch.job.EntityRules;
 import org.evenmatch.job.JobFile;
@@ -14,18 +13,13 @@ import org.evenmatch.task.TaskContext;
  * What a run's tasks know of the job, and the lowest score of a match.
  *
  * @param older whether earlier revisions of normalizers or measures made the result. Only its files
- *     then tell which records are a pair, and what that scores. A result across sources counts as one too, as a shared key does not make a pair there.
+ *     then tell which records are a pair, and what that scores.
  */
 record EntityJob(JobSpec spec, Outcomes outcomes, double minScore, boolean older) {
   private static final String DECISION = "entity-job";
   private static final String SALT = "entity-salt";
 
   record Shared(String jobFile, double minScore, boolean older) {}
-
-  /** Whether a result counts as {@code older}. */
-  static boolean goesByFiles(Manifest manifest, JobSpec job) {
-    return job.acrossSources() || !manifest.reproducible(job);
-  }
 
   /** Lets tasks that do not carry the job ask for it. */
   static void share(FlowContext flow, Shared job) {

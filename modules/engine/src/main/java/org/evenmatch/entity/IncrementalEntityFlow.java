@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.evenmatch.analysis.RunJob;
 import org.evenmatch.dataset.FileShares;
 import org.evenmatch.dataset.Placement;
 import org.evenmatch.dataset.Snapshot;
@@ -94,6 +95,7 @@ public record IncrementalEntityFlow(EntityFlow full, Earlier earlier, Limits lim
   public Commit run(FlowContext flow) {
     flow.phase("changes");
     JobSpec job = JobFile.parse(full.jobFile());
+    RunJob.shareSources(flow, job, full.snapshot());
     EntitySet set = EntitySet.read(flow.files(), earlier.entities());
     if (!agree(job, JobFile.parse(earlier.job().yaml()))
         || (job.entities().onePerSource() && sourcesMayDiffer())

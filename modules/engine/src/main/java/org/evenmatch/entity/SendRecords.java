@@ -3,10 +3,12 @@ package org.evenmatch.entity;
 import java.util.BitSet;
 import java.util.PrimitiveIterator;
 import java.util.function.Consumer;
+import org.evenmatch.analysis.RunJob;
 import org.evenmatch.base.ByteReader;
 import org.evenmatch.base.ByteWriter;
 import org.evenmatch.dataset.SnapshotPart;
 import org.evenmatch.job.JobSpec;
+import org.evenmatch.job.LinkedSources;
 import org.evenmatch.job.PreparedChunk;
 import org.evenmatch.job.Preparer;
 import org.evenmatch.record.Column;
@@ -60,6 +62,7 @@ record SendRecords(SnapshotPart part, int number, int owners) implements Work<Lo
     // Keys that are made today do not tell which pairs an older result has.
     boolean withKeys = !EntityJob.of(context).older();
     long salt = EntityJob.salt(context);
+    LinkedSources sources = RunJob.sources(context, job);
     Preparer preparer = new Preparer(job);
     RecordWriter out = new RecordWriter(context.output(PARTITIONS_EACH * owners));
     ByteWriter record = new ByteWriter();
@@ -71,7 +74,8 @@ record SendRecords(SnapshotPart part, int number, int owners) implements Work<Lo
           for (int i = 0; i < chunk.rows(); i++) {
             int position = positions.nextInt();
             record.truncate(0);
-            ComparedRecords.write(fields, withKeys ? prepared : null, salt, i, record);
+            int source = sources.numberOf(chunk.ids(), i);
+            ComparedRecords.write(fields, withKeys ? prepared : null, salt, i, source, record);
             out.bytes.writeVar(members[position]);
             out.bytes.writeSized(record.array(), 0, record.size());
             out.send(partitions[position]);

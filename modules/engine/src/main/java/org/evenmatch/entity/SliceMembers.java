@@ -64,7 +64,11 @@ record SliceMembers(int owner, SortMembers.Layout layout) implements Work<SliceM
     int[] starts = members.starts();
     LongPredicate isOpen = SplitSparse.isOpen(context);
     ComparedRecords scratch = new ComparedRecords(EntityJob.of(context).spec().model());
-    Long2IntOpenHashMap ranks = commonKeys(context, starts[starts.length - 1], scratch);
+    // Across sources, a common key does not tell that the result has all pairs of two slices.
+    Long2IntOpenHashMap ranks =
+        EntityJob.of(context).spec().acrossSources()
+            ? new Long2IntOpenHashMap()
+            : commonKeys(context, starts[starts.length - 1], scratch);
     ByteWriter numbered = new ByteWriter();
     LongSet groups = new LongOpenHashSet();
     long[] bytes = new long[1];

@@ -162,7 +162,9 @@ record UnkeyedConflicts(int owner, int owners, Band left, Band right) implements
       for (long key : one.keys(row)) {
         IntArrayList rows = rowsOfKey.get(key);
         for (int i = 0; rows != null && i < rows.size(); i++) {
-          columns[rows.getInt(i) >>> 6] |= 1L << rows.getInt(i);
+          if (one.mayPair(row, other, rows.getInt(i))) {
+            columns[rows.getInt(i) >>> 6] |= 1L << rows.getInt(i);
+          }
         }
       }
     };

@@ -34,7 +34,9 @@ public sealed interface Condition {
   /** An edit inserts, deletes or substitutes. */
   record Levenshtein(int limit) implements Edits {}
 
-  /** An edit may also swap two neighbours, which no other edit touches: optimal string alignment. */
+  /**
+   * An edit may also swap two neighbours, which no other edit touches: optimal string alignment.
+   */
   record DamerauLevenshtein(int limit) implements Edits {}
 
   /** The Jaro-Winkler similarity reaches {@code threshold}. */

@@ -14,12 +14,16 @@ public final class Implications {
   }
 
   private static boolean implies(Condition given, Condition wanted) {
-    boolean equal = given instanceof Condition.Exact || (given instanceof Condition.Edits edits && edits.limit() == 0);
+    boolean equal =
+        given instanceof Condition.Exact
+            || (given instanceof Condition.Edits edits && edits.limit() == 0);
     return switch (wanted) {
       case Condition.Exact _ -> equal;
       case Condition.FirstWords _ -> equal || given instanceof Condition.FirstWords;
       case Condition.Edits most ->
-          equal || (given instanceof Condition.Edits own && own.limit() * (own.swaps() && !most.swaps() ? 2 : 1) <= most.limit());
+          equal
+              || (given instanceof Condition.Edits own
+                  && own.limit() * (own.swaps() && !most.swaps() ? 2 : 1) <= most.limit());
       case Condition.JaroWinkler(double least) ->
           equal
               || least <= 0

@@ -22,7 +22,15 @@ import org.snakeyaml.engine.v2.nodes.Node;
 public final class JobFile {
   private static final List<String> JOB_KEYS =
       List.of(
-          "dataset", "optional", "fields", "blocking", "link", "prior", "threshold", "compare", "entities");
+          "dataset",
+          "optional",
+          "fields",
+          "blocking",
+          "link",
+          "prior",
+          "threshold",
+          "compare",
+          "entities");
   private static final List<String> CONDITIONS =
       List.of(
           "exact",
@@ -114,7 +122,8 @@ public final class JobFile {
   private boolean link(@Nullable Node node) {
     String value = yaml.text(node, "'link'");
     if (node != null && value != null && !value.equals("across_sources")) {
-      errors.add(node, "'link' can only be across_sources, but is " + ValidationErrors.quote(value));
+      errors.add(
+          node, "'link' can only be across_sources, but is " + ValidationErrors.quote(value));
     }
     return node != null;
   }
@@ -277,7 +286,8 @@ public final class JobFile {
     String what = "'" + key + "'";
     return switch (key) {
       case "levenshtein" -> new Condition.Levenshtein(yaml.wholeNumber(value, what, 0));
-      case "damerau_levenshtein" -> new Condition.DamerauLevenshtein(yaml.wholeNumber(value, what, 0));
+      case "damerau_levenshtein" ->
+          new Condition.DamerauLevenshtein(yaml.wholeNumber(value, what, 0));
       case "jaro_winkler" -> new Condition.JaroWinkler(similarity(value, what));
       case "token_jaccard" -> new Condition.TokenJaccard(similarity(value, what));
       case "token_overlap" -> new Condition.TokenOverlap(similarity(value, what));

@@ -7,13 +7,15 @@ import java.util.stream.Stream;
 import org.evenmatch.dataset.Batch;
 import org.evenmatch.dataset.IdRange;
 import org.evenmatch.dataset.Snapshot;
+import org.evenmatch.record.Column;
 
 /**
  * The sources within which a job with {@code link: across_sources} has no pairs. Any other job has
  * none.
  *
  * <p>A record belongs to the source whose name and a colon begin its id. So the id tells wherever
- * the record travels, and an id such as {@code urn:7} has no source unless one is named {@code urn}.
+ * the record travels, and an id such as {@code urn:7} has no source unless one is named {@code
+ * urn}.
  *
  * @param names sorted. A name's position is the source's number.
  */
@@ -28,7 +30,12 @@ public record LinkedSources(List<String> names) {
   /** The same, whatever the job. */
   public static LinkedSources all(Snapshot... snapshots) {
     return new LinkedSources(
-            batches(snapshots).map(Batch::source).filter(Objects::nonNull).distinct().sorted().toList());
+        batches(snapshots)
+            .map(Batch::source)
+            .filter(Objects::nonNull)
+            .distinct()
+            .sorted()
+            .toList());
   }
 
   /**
@@ -53,6 +60,10 @@ public record LinkedSources(List<String> names) {
   public int numberOf(String id) {
     int colon = id.indexOf(':');
     return colon < 0 ? -1 : number(id.substring(0, colon));
+  }
+
+  public int numberOf(Column ids, int row) {
+    return names.isEmpty() ? -1 : numberOf(ids.text(row));
   }
 
   /** Whether two records are a pair if they share a key. */

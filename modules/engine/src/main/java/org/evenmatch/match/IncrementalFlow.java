@@ -1,18 +1,18 @@
 package org.evenmatch.match;
 
-import org.evenmatch.analysis.RunJob;
-import org.evenmatch.job.LinkedSources;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
+import org.evenmatch.analysis.RunJob;
 import org.evenmatch.dataset.Snapshot;
 import org.evenmatch.dataset.SnapshotDiff;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.job.JobFamily;
 import org.evenmatch.job.JobFile;
 import org.evenmatch.job.JobSpec;
+import org.evenmatch.job.LinkedSources;
 import org.evenmatch.match.layer.NextLayer;
 import org.evenmatch.match.layer.Reweighing;
 import org.evenmatch.result.Histogram;
@@ -68,7 +68,8 @@ public record IncrementalFlow(MatchFlow full, Parent parent, Limits limits) impl
     }
 
     if (!LinkedSources.agree(full.job(), parent.snapshot(), full.snapshot())) {
-      return full.because("records that were loaded without a source may have changed their source").run(flow);
+      return full.because("records that were loaded without a source may have changed their source")
+          .run(flow);
     }
     RunJob.shareSources(flow, full.job(), parent.snapshot(), full.snapshot());
     long most = (long) Math.ceil(limits.changed() * found().records());

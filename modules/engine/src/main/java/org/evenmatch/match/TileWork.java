@@ -77,8 +77,7 @@ public record TileWork(SubBlockFiles subBlocks, List<Planner.Tile> tiles, long m
     return context.cached(
         subBlocks.name(subBlock),
         TileScorer.Side.class,
-        () ->
-            TileScorer.Side.of(subBlocks.members(subBlock, context).ranked(scorer), scorer),
+        () -> TileScorer.Side.of(subBlocks.members(subBlock, context).ranked(scorer), scorer),
         TileScorer.Side::heapBytes);
   }
 }

@@ -71,7 +71,8 @@ final class EntityTuner {
       ScoreModel model,
       double[] scores,
       @Nullable SampleLabels labels,
-      boolean onePerSource, boolean acrossSources) {
+      boolean onePerSource,
+      boolean acrossSources) {
     this.pairs = pairs;
     this.scores = scores;
     this.labels = labels;
@@ -79,7 +80,13 @@ final class EntityTuner {
     scorer = Scorers.create(model);
     outcomes = new Outcomes(model);
     double lowest = Arrays.stream(THRESHOLDS).min().orElseThrow();
-    bestFirst = IntStream.range(0, pairs.size()).filter(pair -> score(pair) >= lowest).filter(pair -> !acrossSources || !pairs.sample.sameSource(pairs.left(pair), pairs.right(pair))).toArray();
+    bestFirst =
+        IntStream.range(0, pairs.size())
+            .filter(pair -> score(pair) >= lowest)
+            .filter(
+                pair ->
+                    !acrossSources || !pairs.sample.sameSource(pairs.left(pair), pairs.right(pair)))
+            .toArray();
     IntArrays.mergeSort(bestFirst, (a, b) -> Double.compare(score(b), score(a)));
     for (int pair : bestFirst) {
       scored.put(Labels.pair(pairs.left(pair), pairs.right(pair)), score(pair));

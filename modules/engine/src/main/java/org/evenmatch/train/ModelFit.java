@@ -145,7 +145,8 @@ final class ModelFit {
     ScoreModel model = JobFile.parse(weighted).model();
     double[] scores = pairs.patterns.stream().mapToDouble(weights::score).toArray();
     EntityTuner.Choice choice =
-        new EntityTuner(pairs, model, scores, labels, onePerSource, job.acrossSources()).best(aboveVetoes(weights));
+        new EntityTuner(pairs, model, scores, labels, onePerSource, job.acrossSources())
+            .best(aboveVetoes(weights));
     EntityRules rules = new EntityRules(choice.apartBelow(), onePerSource);
 
     double[][] shares = count(p -> matches[p]);
@@ -190,7 +191,10 @@ final class ModelFit {
     return text.isFixed(comparison, level) || Arrays.stream(seen[comparison]).sum() == 0;
   }
 
-  /** The rounded weights, as log2 odds. Pairs that a veto, a rule or the link parts have no say in them. */
+  /**
+   * The rounded weights, as log2 odds. Pairs that a veto, a rule or the link parts have no say in
+   * them.
+   */
   private WeightRegression.Weights weights(double[][] seen) {
     double[][] independent = baseline.weights(unbiasedShares());
     double matching =
@@ -214,7 +218,8 @@ final class ModelFit {
               && IntStream.range(0, seen.length).noneMatch(c -> baseline.disagrees(pattern, c));
       double growth =
           alike ? 1 : Math.min(untrimmed[p], 1 + MOST_FROM_GIANTS * matching / pattern.weight());
-      boolean parted = vetoed(pattern) || ((onePerSource || job.acrossSources()) && pattern.sameSource());
+      boolean parted =
+          vetoed(pattern) || ((onePerSource || job.acrossSources()) && pattern.sameSource());
       open.add(pattern.weighing(parted ? 0 : pattern.weight() * growth));
       shares[p] = matches[p] / growth;
     }

@@ -1,17 +1,15 @@
 package org.evenmatch.train;
 
-import org.evenmatch.job.LinkedSources;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.evenmatch.analysis.RunJob;
 import org.evenmatch.base.Failure;
-import org.evenmatch.dataset.Batch;
 import org.evenmatch.dataset.Snapshot;
 import org.evenmatch.dataset.SnapshotParts;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.job.JobSpec;
+import org.evenmatch.job.LinkedSources;
 import org.evenmatch.task.Flow;
 import org.evenmatch.task.FlowContext;
 import org.evenmatch.task.Input;

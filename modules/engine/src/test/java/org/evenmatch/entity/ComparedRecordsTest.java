@@ -28,7 +28,7 @@ class ComparedRecordsTest {
     ComparedRecords records = new ComparedRecords(job.model());
     for (int row : new int[] {0, 1, 0}) {
       ByteWriter out = new ByteWriter();
-      ComparedRecords.write(prepared.compared(), prepared, 7, row, out);
+      ComparedRecords.write(prepared.compared(), prepared, 7, row, -1, out);
       records.add(new ByteReader(out.toArray()));
     }
 

@@ -145,6 +145,7 @@ class EntityRulesTest {
   @Test
   void theKeysOfAClassCountTowardsTheHeap() {
     ByteWriter record = new ByteWriter();
+    record.writeVar(0);
     record.writeVar(100_000);
     LongStream.range(0, 100_000).forEach(record::writeLong);
     ComparedRecords records =

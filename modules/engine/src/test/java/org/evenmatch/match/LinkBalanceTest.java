@@ -14,15 +14,15 @@ import java.util.stream.IntStream;
 import org.evenmatch.dataset.Batch;
 import org.evenmatch.dataset.BatchWriter;
 import org.evenmatch.dataset.Snapshot;
+import org.evenmatch.files.MemoryFiles;
 import org.evenmatch.job.JobFile;
 import org.evenmatch.record.Column;
 import org.evenmatch.record.RecordChunk;
+import org.evenmatch.runtime.LocalFlows;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.evenmatch.files.MemoryFiles;
-import org.evenmatch.runtime.LocalFlows;
 
 /** A job across sources is even in the pairs that it keeps, however few of a block's they are. */
 class LinkBalanceTest {
@@ -44,10 +44,13 @@ class LinkBalanceTest {
     for (int number = 0; number <= others; number++) {
       String source = "s" + number;
       int rows = number == 0 ? first : each;
-      List<List<String>> ids = IntStream.range(0, rows).mapToObj(row -> List.of(source + ":" + row)).toList();
-      List<List<String>> keys = IntStream.range(0, rows).mapToObj(row -> List.of("k" + row % blocks)).toList();
+      List<List<String>> ids =
+          IntStream.range(0, rows).mapToObj(row -> List.of(source + ":" + row)).toList();
+      List<List<String>> keys =
+          IntStream.range(0, rows).mapToObj(row -> List.of("k" + row % blocks)).toList();
       try (BatchWriter writer = new BatchWriter(files, scratch, 1)) {
-        writer.accept(new RecordChunk(Column.of(ids), Map.of("key", Column.of(keys)), new BitSet()));
+        writer.accept(
+            new RecordChunk(Column.of(ids), Map.of("key", Column.of(keys)), new BitSet()));
         batches.add(writer.finish(source, false));
       }
       pairs += keys.stream().mapToLong(key -> ofEarlierSources.getOrDefault(key, 0L)).sum();

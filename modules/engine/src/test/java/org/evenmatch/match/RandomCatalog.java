@@ -1,7 +1,5 @@
 package org.evenmatch.match;
 
-import java.util.stream.IntStream;
-import java.util.function.UnaryOperator;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -14,7 +12,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.SplittableRandom;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.evenmatch.dataset.Batch;
 import org.evenmatch.dataset.BatchWriter;
@@ -120,11 +120,16 @@ public final class RandomCatalog {
     sources = count;
     Map<String, String> renamed = new HashMap<>();
     UnaryOperator<String> rename =
-        id -> renamed.computeIfAbsent(id, _ -> (random.nextInt(30) == 0 ? "urn" : "s" + skewed(count)) + ":" + id);
+        id ->
+            renamed.computeIfAbsent(
+                id, _ -> (random.nextInt(30) == 0 ? "urn" : "s" + skewed(count)) + ":" + id);
     batches.replaceAll(
         chunk ->
             new RecordChunk(
-                Column.of(IntStream.range(0, chunk.rows()).mapToObj(row -> List.of(rename.apply(chunk.ids().text(row)))).toList()),
+                Column.of(
+                    IntStream.range(0, chunk.rows())
+                        .mapToObj(row -> List.of(rename.apply(chunk.ids().text(row))))
+                        .toList()),
                 chunk.fields(),
                 chunk.deletions()));
     List.copyOf(live.keySet()).forEach(id -> live.put(rename.apply(id), live.remove(id)));
@@ -175,7 +180,8 @@ public final class RandomCatalog {
     for (int left = 0; left < ids.size(); left++) {
       String source = ids.get(left).substring(0, ids.get(left).indexOf(':') + 1);
       for (int right = left + 1; right < ids.size(); right++) {
-        if (!(source.startsWith("s") && ids.get(right).startsWith(source)) && shareKey(live.get(ids.get(left)), live.get(ids.get(right)))) {
+        if (!(source.startsWith("s") && ids.get(right).startsWith(source))
+            && shareKey(live.get(ids.get(left)), live.get(ids.get(right)))) {
           pairs.add(
               ids.get(left)
                   + " "

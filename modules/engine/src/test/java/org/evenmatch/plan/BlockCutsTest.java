@@ -1,6 +1,5 @@
 package org.evenmatch.plan;
 
-import org.evenmatch.analysis.BlockTotals;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -8,6 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.evenmatch.analysis.BlockDistributionMatrix;
+import org.evenmatch.analysis.BlockTotals;
 import org.evenmatch.analysis.Key;
 import org.evenmatch.base.Failure;
 import org.junit.jupiter.api.Test;

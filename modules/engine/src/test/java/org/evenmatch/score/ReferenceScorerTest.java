@@ -1,6 +1,5 @@
 package org.evenmatch.score;
 
-import org.apache.commons.text.similarity.DamerauLevenshteinDistance;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
@@ -10,6 +9,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
+import org.apache.commons.text.similarity.DamerauLevenshteinDistance;
 import org.apache.commons.text.similarity.LevenshteinDistance;
 import org.evenmatch.job.Comparison;
 import org.evenmatch.job.Condition;
@@ -64,8 +64,8 @@ class ReferenceScorerTest {
       String b = new String(random.ints(12, 'a', 'e').toArray(), 0, random.nextInt(1, 13));
       assertThat(ReferenceScorer.jaroWinkler(a, b)).isEqualTo(ReferenceScorer.jaroWinkler(b, a));
       assertThat(ReferenceScorer.editDistance(a, b, true))
-.isEqualTo(new DamerauLevenshteinDistance().apply(a, b));
- assertThat(ReferenceScorer.editDistance(a, b, false))
+          .isEqualTo(new DamerauLevenshteinDistance().apply(a, b));
+      assertThat(ReferenceScorer.editDistance(a, b, false))
           .isEqualTo(LevenshteinDistance.getDefaultInstance().apply(a, b));
     }
   }

@@ -50,7 +50,11 @@ class SwappedLettersTest {
       Stream<String> swapped =
           IntStream.range(0, 71)
               .mapToObj(
-                  at -> moved.substring(0, at) + moved.charAt(at + 1) + moved.charAt(at) + moved.substring(at + 2));
+                  at ->
+                      moved.substring(0, at)
+                          + moved.charAt(at + 1)
+                          + moved.charAt(at)
+                          + moved.substring(at + 2));
       List<List<String>> rows = Stream.concat(Stream.of(text), swapped).map(List::of).toList();
       ScoreModel model = new ScoreModel(0, List.of(comparison("text", true, 2 * shift + 1)));
       FastScorerTest.check(model, new Column[] {Column.of(rows)}, shift);
@@ -97,7 +101,10 @@ class SwappedLettersTest {
             .mapToObj(
                 limit ->
                     new Comparison.Level(
-                        swaps ? new Condition.DamerauLevenshtein(limit) : new Condition.Levenshtein(limit), 50 - limit))
+                        swaps
+                            ? new Condition.DamerauLevenshtein(limit)
+                            : new Condition.Levenshtein(limit),
+                        50 - limit))
             .toList(),
         -1);
   }
@@ -111,7 +118,9 @@ class SwappedLettersTest {
         Stream.generate(
                 () -> {
                   IntArrayList letters = new IntArrayList(original);
-                  for (int left = random.nextInt(edits + 1); left > 0 && letters.size() > 1; left--) {
+                  for (int left = random.nextInt(edits + 1);
+                      left > 0 && letters.size() > 1;
+                      left--) {
                     int at = random.nextInt(letters.size() - 1);
                     switch (random.nextInt(4)) {
                       case 0 -> letters.removeInt(at);

@@ -1,7 +1,7 @@
 package org.evenmatch.service;
 
-import org.evenmatch.job.LinkedSources;
 import org.evenmatch.job.JobSpec;
+import org.evenmatch.job.LinkedSources;
 import org.evenmatch.match.MatchResult;
 import org.evenmatch.match.StoredResult;
 import org.evenmatch.result.Manifest;

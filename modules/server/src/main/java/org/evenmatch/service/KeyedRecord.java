@@ -1,6 +1,5 @@
 package org.evenmatch.service;
 
-import org.evenmatch.job.LinkedSources;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 import java.util.List;
@@ -10,6 +9,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.evenmatch.job.JobSpec;
 import org.evenmatch.job.KeyMaker;
+import org.evenmatch.job.LinkedSources;
 import org.evenmatch.job.PreparedChunk;
 import org.evenmatch.job.Preparer;
 import org.evenmatch.record.Column;

@@ -131,7 +131,9 @@ final class StoredPairs {
   static OptionalLong outcome(
       CommittedJob job, FileWork.Runner runner, KeyedRecord left, KeyedRecord right) {
     if (job.reproducible()) {
-      return left.pairsWith(right, job.sources()) ? OptionalLong.of(left.outcome(right)) : OptionalLong.empty();
+      return left.pairsWith(right, job.sources())
+          ? OptionalLong.of(left.outcome(right))
+          : OptionalLong.empty();
     }
     String other = right.id();
     return Parallel.map(

@@ -22,7 +22,10 @@ class PeopleExampleIT {
             + "evenmatch evaluate linked truth.csv --json > quality.json");
 
     JsonNode entities =
-        Json.builder().build().readTree(Files.readString(temp.resolve("quality.json"))).path("entities");
+        Json.builder()
+            .build()
+            .readTree(Files.readString(temp.resolve("quality.json")))
+            .path("entities");
     assertThat(entities.path("precision").asDouble()).isGreaterThan(0.97);
     assertThat(entities.path("recall").asDouble()).isGreaterThan(0.97);
     assertThat(Files.readAllLines(temp.resolve("linked/matches.csv")).stream().skip(1))

@@ -1,6 +1,5 @@
 package org.evenmatch.catalogue.review;
 
-import org.evenmatch.job.LinkedSources;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -22,6 +21,7 @@ import org.evenmatch.dataset.RecordLookup;
 import org.evenmatch.job.Comparison;
 import org.evenmatch.job.JobSpec;
 import org.evenmatch.job.Keys;
+import org.evenmatch.job.LinkedSources;
 import org.evenmatch.job.PreparedChunk;
 import org.evenmatch.job.Preparer;
 import org.evenmatch.record.Column;
@@ -48,7 +48,8 @@ public final class PairReasons {
   /**
    * What the rules say of two records.
    *
-   * @param compared whether the records are a pair: they share a blocking key that counts between their sources
+   * @param compared whether the records are a pair: they share a blocking key that counts between
+   *     their sources
    * @param reasons the comparisons whose weight is not zero
    */
   public record Judged(
@@ -80,7 +81,8 @@ public final class PairReasons {
             Optional.ofNullable(found.get(id))
                 .orElseThrow(() -> Failure.notFound("the latest publication has no record " + id));
     JobSpec job = published.rules().job();
-    return of(job, LinkedSources.of(job, published.snapshot()), record.apply(one), record.apply(other));
+    return of(
+        job, LinkedSources.of(job, published.snapshot()), record.apply(one), record.apply(other));
   }
 
   static Judged of(JobSpec job, LinkedSources sources, RecordChunk one, RecordChunk other) {
@@ -90,7 +92,8 @@ public final class PairReasons {
         pair.put(name, Column.concatenate(List.of(one.field(name), other.field(name))));
       }
     }
-    return new PairReasons(job, Column.concatenate(List.of(one.ids(), other.ids()))).judge(pair, sources);
+    return new PairReasons(job, Column.concatenate(List.of(one.ids(), other.ids())))
+        .judge(pair, sources);
   }
 
   private Judged judge(Map<String, Column> pair, LinkedSources sources) {
@@ -103,7 +106,8 @@ public final class PairReasons {
     }
     Keys keys = prepare(pair).keys();
     return new Judged(
-        sources.allowsPair(ids.text(0), ids.text(1)) && !Collections.disjoint(keysOf(keys, 0), keysOf(keys, 1)),
+        sources.allowsPair(ids.text(0), ids.text(1))
+            && !Collections.disjoint(keysOf(keys, 0), keysOf(keys, 1)),
         outcomes.score(outcome),
         job.model().prior(),
         job.threshold(),

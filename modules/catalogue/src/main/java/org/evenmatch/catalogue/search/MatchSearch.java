@@ -1,6 +1,5 @@
 package org.evenmatch.catalogue.search;
 
-import org.evenmatch.job.LinkedSources;
 import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -18,6 +17,7 @@ import org.evenmatch.dataset.Segment;
 import org.evenmatch.format.output.RowWriter;
 import org.evenmatch.format.output.TableFormat;
 import org.evenmatch.job.JobSpec;
+import org.evenmatch.job.LinkedSources;
 import org.evenmatch.record.RecordChunk;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,5 @@
 package org.evenmatch.catalogue.search;
 
-import org.evenmatch.job.LinkedSources;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.ArrayList;
@@ -15,6 +14,7 @@ import org.evenmatch.analysis.ChunkSlicer;
 import org.evenmatch.analysis.Key;
 import org.evenmatch.job.JobSpec;
 import org.evenmatch.job.Keys;
+import org.evenmatch.job.LinkedSources;
 import org.evenmatch.job.PreparedChunk;
 import org.evenmatch.job.Preparer;
 import org.evenmatch.record.Column;
@@ -97,7 +97,7 @@ final class NewRecordScorer {
           IntArrayList records = new IntArrayList();
           IntArrayList rows = new IntArrayList();
           for (int row = 0; row < count; row++) {
-            int source = sources.count() == 0 ? -1 : sources.numberOf(stored.ids().text(first + row));
+            int source = sources.numberOf(stored.ids(), first + row);
             partners(prepared.keys(), row, source).stream().forEach(records::add);
             while (rows.size() < records.size()) {
               rows.add(row);

@@ -1,6 +1,5 @@
 package org.evenmatch.catalogue.review;
 
-import org.evenmatch.job.LinkedSources;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.BitSet;
@@ -9,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import org.evenmatch.job.JobFile;
 import org.evenmatch.job.JobSpec;
+import org.evenmatch.job.LinkedSources;
 import org.evenmatch.job.Presets;
 import org.evenmatch.record.Column;
 import org.evenmatch.record.RecordChunk;
@@ -30,7 +30,8 @@ class PairReasonsTest {
   })
   void namesTheOneFieldThatDiffersWhateverIsDerivedFromIt(String field, String value) {
     PairReasons.Judged judged =
-        PairReasons.of(PRESET, LinkedSources.NONE, book("a:1", Map.of()), book("b:1", Map.of(field, value)));
+        PairReasons.of(
+            PRESET, LinkedSources.NONE, book("a:1", Map.of()), book("b:1", Map.of(field, value)));
     assertThat(against(judged)).containsOnly(field);
     assertThat(
             judged.prior()
@@ -48,9 +49,14 @@ class PairReasonsTest {
   @Test
   void tellsWhetherTheJobComparedTheRecords() {
     RecordChunk book = book("a:1", Map.of());
-    assertThat(PairReasons.of(PRESET, LinkedSources.NONE, book, book("b:1", Map.of())).compared()).isTrue();
+    assertThat(PairReasons.of(PRESET, LinkedSources.NONE, book, book("b:1", Map.of())).compared())
+        .isTrue();
     assertThat(
-            PairReasons.of(PRESET, LinkedSources.NONE, book, book("b:1", Map.of("title", "Moths", "year", "1950")))
+            PairReasons.of(
+                    PRESET,
+                    LinkedSources.NONE,
+                    book,
+                    book("b:1", Map.of("title", "Moths", "year", "1950")))
                 .compared())
         .isFalse();
   }

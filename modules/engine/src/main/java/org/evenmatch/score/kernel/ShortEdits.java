@@ -43,7 +43,8 @@ public final class ShortEdits {
     if (columns <= close) {
       return columns;
     }
-    if (swaps || rows > Long.SIZE
+    if (swaps
+        || rows > Long.SIZE
         || columns > 2 * Long.SIZE
         || !Utf8.areAscii(a, aFrom + prefix, aTo - suffix, b, bFrom + prefix, bTo - suffix)) {
       others.load(a, aFrom, aTo, b, bFrom, bTo);

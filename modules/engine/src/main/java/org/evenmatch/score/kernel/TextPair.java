@@ -112,7 +112,10 @@ public final class TextPair {
       int from = base - band / 2;
       int height = Math.min(64, rows - base);
       // A swap that ends in the band's first column begins one column before.
-      distance += swaps ? editWithSwaps(Math.max(0, from - 1), to, height) : edit(Math.max(0, from), to, height);
+      distance +=
+          swaps
+              ? editWithSwaps(Math.max(0, from - 1), to, height)
+              : edit(Math.max(0, from), to, height);
       clearMasks(base);
       if (distance > 2 * band + columns - to) {
         return Integer.MAX_VALUE;

@@ -75,8 +75,8 @@ public final class LevenshteinLanes {
           advanceWithSwaps(lanes.masks[word], lane, Math.max(0, from - 1), seen, to);
         }
       } else {
-      advance(lanes.masks[word], from, Math.min(seen, to), ROW, outStep);
-      advance(lanes.masks[word], Math.max(from, seen), to, 0, outStep);
+        advance(lanes.masks[word], from, Math.min(seen, to), ROW, outStep);
+        advance(lanes.masks[word], Math.max(from, seen), to, 0, outStep);
       }
       addVertical(word);
       // A path within the band leaves at most twice the band in this word's last corner.

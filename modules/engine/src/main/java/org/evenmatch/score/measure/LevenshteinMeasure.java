@@ -14,7 +14,11 @@ final class LevenshteinMeasure extends TextMeasure {
   final boolean swaps;
 
   LevenshteinMeasure(
-      ThresholdLevels thresholds, Lanes lanes, TextPair pair, LevenshteinLanes kernel, boolean swaps) {
+      ThresholdLevels thresholds,
+      Lanes lanes,
+      TextPair pair,
+      LevenshteinLanes kernel,
+      boolean swaps) {
     super(thresholds, lanes, pair);
     this.kernel = kernel;
     this.swaps = swaps;

@@ -48,7 +48,8 @@ public final class Measures {
         new ThresholdLevels(levels, own.stream().mapToDouble(Measures::threshold).toArray());
     return switch (own.getFirst()) {
       case Condition.Exact _ -> new ExactMeasure(levels[0]);
-      case Condition.Edits edits -> new LevenshteinMeasure(thresholds, lanes, pair, levenshtein, edits.swaps());
+      case Condition.Edits edits ->
+          new LevenshteinMeasure(thresholds, lanes, pair, levenshtein, edits.swaps());
       case Condition.JaroWinkler _ -> new JaroMeasure(thresholds, lanes, pair, jaro);
       case Condition.TokenJaccard _ -> new TokenMeasure(thresholds, false);
       case Condition.TokenOverlap _ -> new TokenMeasure(thresholds, true);

@@ -129,7 +129,9 @@ public final class Tests {
     if ((Object) join.joiner instanceof EditJoiner guest && guest.limit() >= LEAST_SHARED_LIMIT) {
       for (int number = 0; number < joins.size(); number++) {
         Join earlier = joins.get(number);
-        if ((Object) earlier.joiner instanceof EditJoiner host && host.limit() >= guest.limit() && host.swaps() == guest.swaps()) {
+        if ((Object) earlier.joiner instanceof EditJoiner host
+            && host.limit() >= guest.limit()
+            && host.swaps() == guest.swaps()) {
           int[] both =
               IntStream.concat(IntStream.of(earlier.tests), IntStream.of(join.tests)).toArray();
           Joiner<Object> shared = erased(new SharedEditJoiner(host, guest));
