@@ -30,7 +30,7 @@ class LinkBalanceTest {
   @CsvSource({
     // The first source's records, the other sources, the records of each, blocks, workers
     "30000, 1, 3, 1, 12",
-    "30000, 30, 2, 1, 40",
+    "30000, 30, 2, 1, 100",
     "30000, 1, 15, 15, 12",
     "20000, 2, 400, 7, 23",
     "3000, 1, 3000, 1, 7"
