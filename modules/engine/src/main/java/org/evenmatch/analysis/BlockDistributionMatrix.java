@@ -88,8 +88,8 @@ public record BlockDistributionMatrix(List<Row> rows) {
                 .formatted(size, Integer.MAX_VALUE));
       }
       EarlierKeySets byKeys = sets.build();
-      long pairs = BlockTotals.pairsOf((int) size);
-      long inOneSource = majority == null ? 0 : BlockTotals.pairsOf((int) majority.lead());
+      long pairs = BlockTotals.pairsOf(size);
+      long inOneSource = majority == null ? 0 : BlockTotals.pairsOf(majority.lead());
       return new Row(
           number,
           key,
