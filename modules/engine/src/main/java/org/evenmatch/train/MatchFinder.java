@@ -183,6 +183,7 @@ final class MatchFinder {
     for (int k : likely) {
       boolean lostField =
           IntStream.range(0, baseline.comparisons())
+              .filter(baseline::rewardsAgreement)
               .anyMatch(
                   c ->
                       classes.agreement(k, c) < LOST && classes.agreement(likely[0], c) > 2 * LOST);
@@ -199,7 +200,7 @@ final class MatchFinder {
         matches.set(
             k,
             new KnownMatches(pairs, known, keyShare * baseline.records)
-                .admit(own, sizes[k] / sum(sizes, matches)));
+                .admit(own, sizes[k] / sum(sizes, matches), evidence[k] > 0));
       }
     }
     return matches;

@@ -524,6 +524,33 @@ paths:
           description: OK
           content: {application/json: {schema: {$ref: "#/components/schemas/Preview"}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/jobs/{job}/evaluations:
+    post:
+      operationId: evaluate
+      summary: Measure a job's matches and entities against the file of labels in the body
+      x-changes: true
+      parameters:
+        - $ref: "#/components/parameters/job"
+        - $ref: "#/components/parameters/reader"
+        - $ref: "#/components/parameters/min_score"
+        - name: file
+          in: query
+          description: The name of a file that is the whole body. Its ending tells the format.
+          schema: {type: string}
+        - name: source
+          in: query
+          description: The source of the labels' ids; given twice, that of each column.
+          schema: {type: array, items: {type: string}}
+        - name: sweep
+          in: query
+          description: Reads the pairs below the threshold too.
+          schema: {type: boolean}
+      requestBody: {$ref: "#/components/requestBodies/Files"}
+      responses:
+        "200":
+          description: What `evaluate --json` prints.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Evaluation"}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/trainings:
     post:
       operationId: train
@@ -714,7 +741,7 @@ paths:
     get:
       operationId: largestEntities
       summary: The largest entities with several records
-      description: Above a million records, a sample of that many names the candidates.
+      description: The list is exact. Equally large entities go by their ids.
       parameters:
         - $ref: "#/components/parameters/job"
         - $ref: "#/components/parameters/reader"
@@ -1604,6 +1631,41 @@ components:
         time: {type: integer}
         type: {enum: [phase, stage_started, stage_ended, retry]}
         text: {type: string}
+    Evaluation:
+      type: object
+      properties:
+        precision: {type: number}
+        recall: {type: number}
+        f1: {type: number}
+        true_positives: {type: integer}
+        false_positives: {type: integer}
+        false_negatives: {type: integer}
+        unlabelled_matches: {type: integer}
+        lost_in_blocking: {type: integer, description: Only with `sweep`.}
+        lost_in_scoring: {type: integer, description: Only with `sweep`.}
+        entities:
+          type: object
+          properties:
+            precision: {type: number}
+            recall: {type: number}
+            f1: {type: number}
+            true_positives: {type: integer}
+            false_positives: {type: integer}
+            false_negatives: {type: integer}
+            largest: {type: integer}
+            largest_id: {type: string}
+        best: {$ref: "#/components/schemas/QualityAtThreshold"}
+        sweep: {type: array, items: {$ref: "#/components/schemas/QualityAtThreshold"}}
+    QualityAtThreshold:
+      type: object
+      properties:
+        threshold: {type: number}
+        precision: {type: number}
+        recall: {type: number}
+        f1: {type: number}
+        true_positives: {type: integer}
+        false_positives: {type: integer}
+        false_negatives: {type: integer}
     Training:
       type: object
       properties:
@@ -1711,12 +1773,11 @@ components:
       type: object
       properties:
         entities: {type: array, items: {$ref: "#/components/schemas/SizedEntity"}}
-        complete: {type: boolean, description: False if only a sample was searched.}
     SizedEntity:
       type: object
       properties:
         entity_id: {type: string}
-        size: {type: integer, description: Only a lower bound if it is above a million.}
+        size: {type: integer}
     NearestPairs:
       type: object
       properties:
