@@ -41,6 +41,7 @@ of its day, and the [manual](../README.md#documentation) describes today's. The 
 | [tiles-on-small-nodes](tiles-on-small-nodes.md) | Long lists stay packed, and a task of tiles runs alone on a small node | |
 | [cheaper-joins](cheaper-joins.md) | Edit distances by length, stems, signatures of words, and listed hits | |
 | [any-weights-in-factored-pages](any-weights-in-factored-pages.md) | Factored pages count by outcome where weights do not add up exactly | |
+| [swapped-letters](swapped-letters.md) | A variant of each edit kernel, at up to 1.9 times the cost | |
 
 ## Entities and match quality
 
@@ -55,6 +56,7 @@ of its day, and the [manual](../README.md#documentation) describes today's. The 
 | [evaluating-entities](evaluating-entities.md) | Entities are judged by their sizes, and missed pairs by reading every pair | |
 | [normalizers-for-people](normalizers-for-people.md) | Dates, patterns, sounds and word lists from libraries | |
 | [training](training.md) | How `train` tells corrupted duplicates from relatives, and its figures beside Splink's | |
+| [linking-across-sources](linking-across-sources.md) | The source is one more earlier key, and a majority vote keeps the balance | |
 
 ## Reading files
 
@@ -106,6 +108,7 @@ of its day, and the [manual](../README.md#documentation) describes today's. The 
 | [digests-for-text](digests-for-text.md) | Passing over unchanged records in MARCXML, tables and JSON Lines | |
 | [when-a-full-job-is-cheaper](when-a-full-job-is-cheaper.md) | When a later job gives way to a full one | |
 | [roofline-of-a-later-night](roofline-of-a-later-night.md) | A later job's fixed and growing costs, and what each change gained | |
+| [fixed-costs-of-entities](fixed-costs-of-entities.md) | Fixed costs outweigh the passes over all ids | |
 
 ## The catalogue
 
