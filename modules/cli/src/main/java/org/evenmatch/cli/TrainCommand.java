@@ -7,7 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
-import java.util.stream.IntStream;
+import org.evenmatch.base.Failure;
 import org.evenmatch.base.Json;
 import org.evenmatch.cli.output.Display;
 import org.evenmatch.client.ApiCall;
@@ -61,6 +61,7 @@ final class TrainCommand implements Callable<Integer> {
   @Option(names = "--json", description = "Print the job file and the findings as JSON.")
   private boolean json;
 
+  @Mixin private SourceOptions naming;
   @Mixin private InputOptions input;
   @Mixin private ConnectionOptions connection;
 
@@ -79,6 +80,10 @@ final class TrainCommand implements Callable<Integer> {
   }
 
   private JsonNode onCluster() throws IOException {
+    if (naming.anyGiven()) {
+      throw Failure.badInput(
+          "--source and --source-pattern name the sources of files; for labels, use --label-source");
+    }
     try (Client client = connection.client();
         UploadBody both = labels == null ? null : new UploadBody(List.of(jobFile, labels))) {
       return client.json(
@@ -92,14 +97,10 @@ final class TrainCommand implements Callable<Integer> {
     String yaml = DedupeCommand.readJobFile(jobFile);
     var _ = JobFile.parse(yaml);
     Labels known = labels == null ? null : new Labels(labels, sources);
-    List<Path> files = InputPaths.open(inputNames);
-    List<String> names = DedupeCommand.sourceNames(files);
+    List<Engine.Input> inputs =
+        SourceOptions.inputs(naming.of(InputPaths.open(inputNames)), input, false);
     try (Engine engine = Engine.open()) {
-      engine.loadAll(
-          IntStream.range(0, files.size())
-              .mapToObj(i -> new Engine.Input(files.get(i), input.forSource(names.get(i)), false))
-              .toList(),
-          (_, _) -> {});
+      engine.loadAll(inputs, (_, _) -> {});
       return Json.builder().build().valueToTree(engine.train(yaml, known));
     }
   }

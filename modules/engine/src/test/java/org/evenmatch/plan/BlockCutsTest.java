@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.evenmatch.analysis.BlockDistributionMatrix;
+import org.evenmatch.analysis.BlockTotals;
 import org.evenmatch.analysis.Key;
 import org.evenmatch.base.Failure;
 import org.junit.jupiter.api.Test;
@@ -72,6 +73,7 @@ class BlockCutsTest {
         IntStream.range(0, members.length).toArray(),
         members,
         IntStream.of(members).mapToLong(count -> (long) count * memberWeight).toArray(),
-        null);
+        null,
+        BlockTotals.pairsOf(IntStream.of(members).sum()));
   }
 }

@@ -9,6 +9,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.evenmatch.job.JobSpec;
 import org.evenmatch.job.KeyMaker;
+import org.evenmatch.job.LinkedSources;
 import org.evenmatch.job.PreparedChunk;
 import org.evenmatch.job.Preparer;
 import org.evenmatch.record.Column;
@@ -80,6 +81,11 @@ record KeyedRecord(JobSpec job, RecordChunk loaded, PreparedChunk prepared) {
             }
           }
         });
+  }
+
+  /** Whether a job with these sources compares the two records. */
+  boolean pairsWith(KeyedRecord other, LinkedSources sources) {
+    return sources.allowsPair(id(), other.id()) && sharesKey(other);
   }
 
   boolean sharesKey(KeyedRecord other) {

@@ -16,6 +16,7 @@ import org.evenmatch.base.Parallel;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSource;
 import org.evenmatch.files.FileWork;
+import org.evenmatch.job.LinkedSources;
 import org.evenmatch.result.FileAudit;
 import org.evenmatch.result.Histogram;
 import org.evenmatch.result.Manifest;
@@ -238,6 +239,7 @@ public final class Verifier {
             calls,
             samples.stream().flatMap(pair -> Stream.of(pair.left(), pair.right())).toList());
     List<String> faults = new ArrayList<>();
+    LinkedSources sources = job.sources();
     for (int i = 0; i < samples.size(); i++) {
       FileAudit.Sample pair = samples.get(i);
       KeyedRecord left = records.get(2 * i);
@@ -247,6 +249,8 @@ public final class Verifier {
         faults.add(name + " has a record that is not in the snapshot");
       } else if (pair.left().equals(pair.right()) || !left.sharesKey(right)) {
         faults.add(name + " is not two records that share a key");
+      } else if (!sources.allowsPair(pair.left(), pair.right())) {
+        faults.add(name + " lies within one source");
       } else if (left.referenceOutcome(right) != pair.outcome()) {
         faults.add(name + " differs from the reference scorer");
       }
