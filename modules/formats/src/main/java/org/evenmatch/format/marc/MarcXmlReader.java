@@ -109,10 +109,12 @@ public final class MarcXmlReader extends DefaultHandler {
     depth++;
     afterStartTag = true;
     Frame frame = frames.isEmpty() ? null : frames.getLast();
+    if (name.equals("record")) {
+      noteNesting();
+    }
     if (inField != null) {
       inField.start(name, attributes);
     } else if (name.equals("record")) {
-      frames.forEach(outer -> outer.holdsFrame = true);
       frames.add(new Frame(uri, depth, line()));
     } else if (frame == null) {
       startOutside(uri, name, attributes);
@@ -127,6 +129,7 @@ public final class MarcXmlReader extends DefaultHandler {
           && frame.marc.hasLeader()
           && depth > frame.depth + 1) {
         // The element around it is a record under another name, such as holdings.
+        noteNesting();
         frame = new Frame(uri, depth - 1, line());
         frames.add(frame);
       }
@@ -142,6 +145,11 @@ public final class MarcXmlReader extends DefaultHandler {
     } else if (name.equals("identifier") && inHeader) {
       identifier = new StringBuilder();
     }
+  }
+
+  /** A digest stands for one row and for all its text, so a record around another gets none. */
+  private void noteNesting() {
+    frames.forEach(outer -> outer.holdsFrame = true);
   }
 
   private void startOutside(String uri, String name, Attributes attributes) {
