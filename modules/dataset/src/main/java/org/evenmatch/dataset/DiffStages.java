@@ -21,7 +21,7 @@ final class DiffStages {
   private static final long VERSION_NANOS = 500;
 
   /** Each task stores files, so there is about one for a thread. */
-  private static final long LEAST_TASK_NANOS = 500_000_000;
+  private static final long LEAST_TASK_NANOS = 50_000_000;
 
   private static final long MOST_TASK_NANOS = 2_000_000_000;
   private static final long LEAST_JOINED_ENTRIES = 200_000;

@@ -58,9 +58,6 @@ public record ChangeRound(
   /** A row without key hashes weighs as much as so many others. */
   private static final int UNHASHED_WEIGHT = 4;
 
-  /** With fewer bytes of the exchange, a thread's tasks and synced files outweigh its work. */
-  private static final long BYTES_PER_THREAD = 16 << 20;
-
   private static final int SEGMENT_WEIGHT = 256;
   private static final FileShares.Limits PART_WEIGHT = new FileShares.Limits(1 << 15, 1 << 20);
 
@@ -133,14 +130,13 @@ public record ChangeRound(
             : FilterStages.run(
                 flow, PassInput.CHANGE_PREFIX, resources, parent, copies, snapshot.rows());
     parts.addAll(scans(flow));
-    long bytes = (long) (Math.min(1, NEIGHBOURS * share) * PassInput.entryBytes(job, snapshot));
     PassInput input =
         new PassInput(
             parts,
-            resources.withThreads(bytes / BYTES_PER_THREAD),
+            resources,
             parent.bigKeys(),
             parent.code().share(flow),
-            bytes,
+            (long) (Math.min(1, NEIGHBOURS * share) * PassInput.entryBytes(job, snapshot)),
             0,
             filter,
             parent.blocksByKey(),

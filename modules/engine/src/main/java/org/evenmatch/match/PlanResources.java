@@ -49,20 +49,6 @@ record PlanResources(List<FlowContext.Worker> workers) {
         .orElseThrow();
   }
 
-  /** The same workers, each with no more threads than its part of so many, and at least one. */
-  PlanResources withThreads(long wanted) {
-    long each = Math.max(1, Math.ceilDiv(wanted, workers.size()));
-    return new PlanResources(
-        workers.stream()
-            .map(
-                worker ->
-                    worker.threads() <= each
-                        ? worker
-                        : new FlowContext.Worker(
-                            worker.id(), worker.name(), (int) each, worker.memory()))
-            .toList());
-  }
-
   int threads() {
     return workers.stream().mapToInt(FlowContext.Worker::threads).sum();
   }
