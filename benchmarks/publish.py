@@ -6,7 +6,6 @@ The figures are processor seconds, measured as by cost.py. The job's entities ar
 """
 import argparse
 import collections
-import contextlib
 import itertools
 import json
 import os
@@ -17,8 +16,6 @@ import signal
 import subprocess
 import sys
 import tempfile
-import threading
-import time
 from pathlib import Path
 
 import latency
@@ -27,8 +24,8 @@ from cost import OWN_LAUNCHER, SOURCE_PATTERN, Cluster, call, record_files
 CHANGES = 0.001
 SAMPLED = 0.0005
 # Of ten seconds each. The nodes take about a minute to compile the path of a look-up.
-QUIET_WINDOWS = 6
-BUSY_WINDOWS = 4
+QUIET_WINDOWS = 7
+BUSY_WINDOWS = 2
 
 
 def source_of(file):
@@ -87,17 +84,6 @@ def play(cluster, dataset, source, nights, scratch):
     return job_file, job, sample
 
 
-def lower_tasks(pids):
-    """An experiment: in the last two windows, the threads of tasks have a lower priority."""
-    time.sleep(19)
-    while True:
-        for thread in (thread for pid in pids for thread in Path(f"/proc/{pid}").glob("task/*")):
-            with contextlib.suppress(OSError):
-                if (thread / "comm").read_text().startswith("task-"):
-                    os.setpriority(os.PRIO_PROCESS, int(thread.name), 10)
-        time.sleep(1)
-
-
 def serve(cluster, dataset, job_file, options, scratch):
     """Looks up entities for a time, and goes on while full jobs run."""
     table = scratch / "published.tsv"
@@ -111,7 +97,6 @@ def serve(cluster, dataset, job_file, options, scratch):
         for _ in range(QUIET_WINDOWS):
             before = cluster.seconds()
             print(client.stdout.readline().strip(), f"(nodes {cluster.seconds() - before:.0f} s)", flush=True)
-        threading.Thread(target=lower_tasks, args=[cluster.pids], daemon=True).start()
         while client.poll() is None:
             cluster("drop", "job", cluster("run", "--full", "-", input=job_file).strip())
         print("during jobs:", client.stdout.read(), sep="\n", end="", flush=True)
