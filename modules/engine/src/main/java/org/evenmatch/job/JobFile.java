@@ -22,11 +22,20 @@ import org.snakeyaml.engine.v2.nodes.Node;
 public final class JobFile {
   private static final List<String> JOB_KEYS =
       List.of(
-          "dataset", "optional", "fields", "blocking", "prior", "threshold", "compare", "entities");
+          "dataset",
+          "optional",
+          "fields",
+          "blocking",
+          "link",
+          "prior",
+          "threshold",
+          "compare",
+          "entities");
   private static final List<String> CONDITIONS =
       List.of(
           "exact",
           "levenshtein",
+          "damerau_levenshtein",
           "jaro_winkler",
           "token_jaccard",
           "token_overlap",
@@ -90,6 +99,7 @@ public final class JobFile {
       }
       blocking.add(rule(marked == null ? rule : marked));
     }
+    boolean acrossSources = link(job.get("link"));
     ScoreModel model = model(job.get("prior"), YamlTree.unlessEmpty(job.get("compare")));
     double threshold = yaml.number(job.get("threshold"), "'threshold'");
     EntityRules entities = entityRules(YamlTree.unlessEmpty(job.get("entities")));
@@ -112,10 +122,20 @@ public final class JobFile {
         List.copyOf(blocking),
         Set.copyOf(optional),
         Set.copyOf(optionalRules),
+        acrossSources,
         model,
         threshold,
         entities,
         KeyHash.STRONG);
+  }
+
+  private boolean link(@Nullable Node node) {
+    String value = yaml.text(node, "'link'");
+    if (node != null && value != null && !value.equals("across_sources")) {
+      errors.add(
+          node, "'link' can only be across_sources, but is " + ValidationErrors.quote(value));
+    }
+    return node != null;
   }
 
   private EntityRules entityRules(@Nullable Node node) {
@@ -276,6 +296,8 @@ public final class JobFile {
     String what = "'" + key + "'";
     return switch (key) {
       case "levenshtein" -> new Condition.Levenshtein(yaml.wholeNumber(value, what, 0));
+      case "damerau_levenshtein" ->
+          new Condition.DamerauLevenshtein(yaml.wholeNumber(value, what, 0));
       case "jaro_winkler" -> new Condition.JaroWinkler(similarity(value, what));
       case "token_jaccard" -> new Condition.TokenJaccard(similarity(value, what));
       case "token_overlap" -> new Condition.TokenOverlap(similarity(value, what));
