@@ -12,7 +12,7 @@ and the counts, the coverage check and the balance would describe pairs that the
 | Add the source to a member's earlier keys where those are read | Chosen |
 
 A block already leaves out the pairs that share an earlier key, and everything that counts or scores goes through that rule. Every member carries its id, and the id tells the source.
-So two places add the key: `BlockCounter` for small blocks, and `Members.withSources` for big ones. The scorers, the planner, the result files and the change round are unchanged.
+So two places add the key: `BlockCounter` for small blocks, and `Members.withSources` for big ones. The scorers, the planner and the result files are unchanged.
 A job without the link only tests that its list of sources is empty.
 
 ## What a record's source is
@@ -31,6 +31,9 @@ With one dominant source, "all pairs" is thousands of times too high, and too fe
 | 30 sources of 2 records | 100 | 1.76 | under 1.07 |
 
 We had expected the vote to matter on any cluster. The first test, with 12 and 40 workers, passed without it: the tiles with pairs number about the root of 32 times the workers. So the test now has 100 workers.
+
+A later night on five nodes then showed the same fault again: 1,000 new records of the large source had 100,000 pairs, all on one worker. The matrix of a change round lacks the stored members, so no vote can help.
+The round now scales its bound by the share of the blocks' pairs that the parent had, and cuts the changed members finer, up to four sub-blocks for each worker.
 
 ## Entities
 

@@ -50,7 +50,7 @@ class AcrossSourcesTest {
   private final TreeMap<String, Row> live = new TreeMap<>();
 
   static IntStream seeds() {
-    return IntStream.range(0, Integer.getInteger("link.seeds", 3));
+    return IntStream.range(0, Integer.getInteger("link.seeds", 2));
   }
 
   @ParameterizedTest

@@ -7,11 +7,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.evenmatch.analysis.BlockDistributionMatrix;
+import org.evenmatch.analysis.BlockTotals;
 import org.evenmatch.analysis.EarlierKeySets;
 import org.evenmatch.analysis.Key;
 import org.evenmatch.analysis.SubBlock;
 import org.evenmatch.analysis.change.ChangeKind;
 import org.evenmatch.analysis.change.Mix;
+import org.evenmatch.job.JobSpec;
 import org.evenmatch.plan.BlockCuts;
 import org.evenmatch.plan.Granularity;
 import org.evenmatch.task.FlowContext;
@@ -67,6 +69,7 @@ final class ChangedBlocks implements BlockSplitter {
   private final Map<Key, Touched> touched = new LinkedHashMap<>();
   private final Granularity granularity;
   private final long thinSide;
+  private final int mostSubBlocks;
   private final Gathering gathering;
 
   /** Starts gathering. */
@@ -74,7 +77,9 @@ final class ChangedBlocks implements BlockSplitter {
       FlowContext flow,
       AnalysisRound round,
       PlanResources resources,
-      Map<Key, StoredBlock> stored) {
+      JobSpec job,
+      PassInput input) {
+    Map<Key, StoredBlock> stored = input.stored();
     this.flow = flow;
     this.round = round;
     this.resources = resources;
@@ -95,7 +100,16 @@ final class ChangedBlocks implements BlockSplitter {
             .flatMap(block -> block.subBlocks().stream())
             .mapToInt(SubBlock::size)
             .reduce(granularity.subBlockSize(), Math::max);
+    if (job.acrossSources()) {
+      long ofParent = Objects.requireNonNull(input.breakEven()).parent().pairs();
+      pairs = (long) (pairs * shareAcrossSources(ofParent));
+    }
     thinSide = pairs / resources.workers().size() / TILES_PER_WORKER / wideSide;
+    // That share is far too low if a new source meets the one that filled the blocks.
+    mostSubBlocks =
+        job.acrossSources()
+            ? Math.min(MOST_SUB_BLOCKS, TILES_PER_WORKER * resources.workers().size())
+            : MOST_SUB_BLOCKS;
     gathering =
         new Gathering(
             flow,
@@ -142,6 +156,21 @@ final class ChangedBlocks implements BlockSplitter {
     return Map.of();
   }
 
+  /**
+   * About the share of the touched blocks' pairs that are between sources, by the parent's count.
+   * The matrix cannot tell, as it lacks the stored members. It is halved, as too many tiles do less
+   * harm than too few.
+   */
+  private double shareAcrossSources(long parentPairs) {
+    double all = 1;
+    for (Touched block : touched.values()) {
+      all +=
+          BlockTotals.pairsOf(
+              block.stored != null ? block.stored.size() : block.size(ChangeKind.UNCHANGED));
+    }
+    return Math.min(1, parentPairs / all) / 2;
+  }
+
   /** A stored block must learn of its changed members, even if they have no pair in it. */
   private boolean needsRuns(BlockDistributionMatrix.Row row) {
     return round.layout().kindOf(row.number()) != ChangeKind.UNCHANGED
@@ -152,7 +181,7 @@ final class ChangedBlocks implements BlockSplitter {
     long members =
         round.layout().kindOf(row.number()) == ChangeKind.UNCHANGED
             ? row.size()
-            : Math.max(thinSide, row.size() / MOST_SUB_BLOCKS);
+            : Math.max(thinSide, row.size() / mostSubBlocks);
     return BlockCuts.cut(row, granularity.upTo(members), needsRuns(row));
   }
 

@@ -89,7 +89,7 @@ record JobPlan(
       }
       bigs.add(
           input.isOfChanges()
-              ? new ChangedBlocks(flow, round, resources, input.stored())
+              ? new ChangedBlocks(flow, round, resources, job, input)
               : new BigBlocks(flow, round, resources));
       double[] speeds = resources.speeds(flow, round.name("speeds"));
       // Behind the exchange, gathering would take as long as all of it.

@@ -41,6 +41,7 @@ class FastScorerTest {
     test.aDozenFields();
     test.blocksThatFillSeveralVectorsOfBits();
     test.textsTooLargeForTheLanes();
+    new SwappedLettersTest().aSwapAtEveryPlaceOnTheEdgeOfTheBand();
   }
 
   @Test

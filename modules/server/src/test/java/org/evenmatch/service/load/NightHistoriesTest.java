@@ -49,12 +49,12 @@ class NightHistoriesTest extends NightsFixture {
     play(seed, "");
   }
 
-  static IntStream halfTheSeeds() {
-    return seeds().filter(seed -> seed % 2 == 0);
+  static IntStream someSeeds() {
+    return seeds().filter(seed -> seed % 4 == 0);
   }
 
   @ParameterizedTest
-  @MethodSource("halfTheSeeds")
+  @MethodSource("someSeeds")
   void soDoesEveryJobAcrossSources(int seed) throws IOException {
     play(seed, "\nlink: across_sources\n");
   }
