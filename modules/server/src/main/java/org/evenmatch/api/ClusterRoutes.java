@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 final class ClusterRoutes {
   private record Health(String node, String status) {}
 
-  private record NodeView(
+  record NodeView(
       String name,
       String address,
       String zone,
@@ -28,7 +28,7 @@ final class ClusterRoutes {
       long freeBytes) {}
 
   /** Only a leader can tell what the cluster survives. */
-  private record ClusterView(
+  record ClusterView(
       String servedBy,
       int tolerate,
       @Nullable Long underReplicated,

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import org.assertj.core.api.Assertions;
+import org.evenmatch.durability.Survival;
 import org.evenmatch.client.Client;
 import org.evenmatch.client.PageProxy;
 import org.evenmatch.metadata.RunInfo;
@@ -53,6 +54,7 @@ class LargePageIT {
       browser.find("a[href='#/job/job-7']");
       assertThat(browser.count(".grid i")).isEqualTo(NODES);
       assertThat(browser.text()).contains("998 of 1,000", "node333 down", "node833 down", "1,204");
+      assertThat(browser.text()).containsIgnoringWhitespaces("Machines it can lose 1", "Zones it can lose 0", "Expired nodes 1", "Not healed: files are short", "node333 down compute");
       assertThat(browser.count("tr")).isLessThan(30);
       browser.finishPage("cluster-1000");
 
@@ -67,30 +69,21 @@ class LargePageIT {
 
   private static List<Route> routes() {
     Random random = new Random(1);
-    List<Map<String, Object>> nodes = new ArrayList<>();
+    List<ClusterRoutes.NodeView> nodes = new ArrayList<>();
     List<WorkerFigures> workers = new ArrayList<>();
     for (int i = 0; i < NODES; i++) {
       nodes.add(
-          Map.of(
-              "name",
+          new ClusterRoutes.NodeView(
               "node" + i,
-              "address",
               "node" + i + ":7400",
-              "zone",
               "rack" + i / 40,
-              "up",
-              i % 500 != 333,
-              "voter",
-              i % 200 == 0,
-              "leader",
-              i == 200,
-              "draining",
-              i == 77,
-              "threads",
+              i % 2 == 0 ? "storage" : "compute",
+              /* up= */ i % 500 != 333,
+              /* voter= */ i % 200 == 0,
+              /* leader= */ i == 200,
+              /* draining= */ i == 77,
               1,
-              "memory_bytes",
               3L << 30,
-              "free_bytes",
               random.nextLong(20L << 30, 40L << 30)));
       workers.add(
           new WorkerFigures(
@@ -138,7 +131,7 @@ class LargePageIT {
     List<Route> routes = new ArrayList<>(Assets.routes());
     routes.add(
         Route.get(
-            "/v1/cluster", _ -> Map.of("tolerate", 2, "under_replicated", 1204, "nodes", nodes)));
+            "/v1/cluster", _ -> new ClusterRoutes.ClusterView("node0", 2, 1204L, new Survival.Losses(1, 0), false, "files are short", List.of("node1000"), nodes)));
     routes.add(Route.get("/v1/datasets", _ -> Map.of("datasets", List.of())));
     routes.add(Route.get("/v1/jobs", _ -> Map.of("jobs", List.of(job))));
     routes.add(Route.get("/v1/jobs/{job}", _ -> status));

@@ -4,7 +4,8 @@ import { bytes, card, count, duration, el, figures, note, state, sum, table, wid
 const ROWS = 15;
 
 const health = (node) => (!node.up ? "down" : node.draining ? "draining" : "up");
-const role = (node) => (node.leader ? "leader" : node.voter ? "voter" : "");
+const role = (node) => (node.leader ? "leader" : node.voter ? "voter" : node.role);
+const stores = (node) => node.role === "storage";
 
 /** The overview: nodes, jobs and data sets. */
 export function clusterView() {
@@ -12,7 +13,7 @@ export function clusterView() {
   const work = el("div", { class: "cards" });
   const list = el("div", {});
   const filter = el("input", {
-    type: "search", placeholder: "Filter by name, address, zone or state", "aria-label": "Filter nodes", input: showNodes,
+    type: "search", placeholder: "Filter by name, address, zone, role or state", "aria-label": "Filter nodes", input: showNodes,
   });
   let nodes = [];
 
@@ -36,12 +37,13 @@ export function clusterView() {
   return { title: "Cluster", parts: [summary, work, card("Nodes", filter, list)], refresh };
 }
 
-function overview({ nodes, under_replicated: lacking, tolerate }) {
+function overview({ nodes, under_replicated: lacking, tolerate, survives, healed, problem, expired }) {
   const up = nodes.filter((node) => node.up);
   const voters = nodes.filter((node) => node.voter);
   const votersUp = voters.filter((node) => node.up);
   const leader = nodes.find((node) => node.leader);
-  const free = up.map((node) => node.free_bytes);
+  const zones = new Set(nodes.filter(stores).map((node) => node.zone));
+  const free = up.filter(stores).map((node) => node.free_bytes);
   const square = (node) =>
     el("i", { class: `${health(node)} ${node.voter ? "voter" : ""}`, title: `${node.name}: ${health(node)} ${role(node)}` });
   return wide(card("Cluster",
@@ -50,9 +52,13 @@ function overview({ nodes, under_replicated: lacking, tolerate }) {
       ["Voters up", `${votersUp.length} of ${voters.length}`, votersUp.length < voters.length ? "bad" : ""],
       ["Leader", leader?.name ?? "none", leader ? "" : "bad"],
       ["Files short of copies", lacking == null ? "unknown" : count(lacking), lacking === 0 ? "" : "bad"],
+      ["Machines it can lose", String(survives?.machines ?? "unknown"), survives?.machines === tolerate ? "" : "bad"],
+      zones.size > 1 && ["Zones it can lose", String(survives?.zones ?? "unknown"), survives?.zones ? "" : "warn"],
+      expired.length > 0 && ["Expired nodes", count(expired.length), "warn"],
       ["Disk free", bytes(sum(free))],
       free.length > 0 && ["On the fullest node", bytes(Math.min(...free))],
       ["Copies of each file", String(tolerate + 1)]),
+    !healed && note(`Not healed: ${problem}.`, "warn"),
     el("div", { class: "grid" }, nodes.map(square)),
     note("Green is up, red is down, amber is draining. Voters are round.")));
 }
