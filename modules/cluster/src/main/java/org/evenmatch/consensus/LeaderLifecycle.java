@@ -13,6 +13,7 @@ import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.consensus.Voters.Voter;
 import org.evenmatch.durability.MemberExpiry;
+import org.evenmatch.membership.ComputeNodeExpiry;
 import org.evenmatch.membership.Address;
 import org.evenmatch.membership.Cluster;
 import org.evenmatch.membership.DataFolder;
@@ -192,6 +193,8 @@ final class LeaderLifecycle implements AutoCloseable {
         "expiry",
         MemberExpiry.GAP,
         new MemberExpiry(session, membership, address -> link.announce(address, () -> {}))::step);
+    var computeNodes = new ComputeNodeExpiry(session, () -> membership.view().peers(), membership::isSilentFor);
+    session.repeat("compute-nodes", ComputeNodeExpiry.GAP, () -> computeNodes.step(System.nanoTime()));
     duties.forEach((name, duty) -> start(next, name, duty));
   }
 

@@ -13,7 +13,6 @@ import org.evenmatch.base.Failure;
 import org.evenmatch.membership.Address;
 import org.evenmatch.membership.Cluster;
 import org.evenmatch.membership.Cluster.Peer;
-import org.evenmatch.membership.ComputeNodeExpiry;
 import org.evenmatch.membership.DataFolder;
 import org.evenmatch.membership.DiskMonitor;
 import org.evenmatch.membership.HeartbeatSender;
@@ -83,7 +82,6 @@ public final class LiveCluster implements Cluster, AutoCloseable {
         new ClusterCreator(rpc, folder),
         new RecoveryService(rpc, folder, link, bootstrap),
         raftNode);
-    ComputeNodeExpiry.start(this);
     heartbeatSender.start();
     threads.add(folder.disk().start());
     threads.add(Threads.repeat("disk-watch", DISK_WATCH, this::watchDisk));

@@ -6,9 +6,11 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiPredicate;
+import java.util.function.Supplier;
 import org.evenmatch.metadata.ForgetComputeNodes;
 
-/** The leader's duty of forgetting compute nodes that are down or were removed. */
+/** The leader's duty of forgetting compute nodes that are dead or were removed. */
 public final class ComputeNodeExpiry {
   /** Forgetting a node that still runs is safe, and costs it one more admission. */
   static final Duration DOWN_FOR = Duration.ofSeconds(10);
@@ -16,47 +18,48 @@ public final class ComputeNodeExpiry {
   /** A removed node must have heard of its removal by then, or it joins again. */
   static final Duration REMOVED_FOR = Duration.ofMinutes(1);
 
-  private static final Duration PERIOD = Duration.ofSeconds(2);
+  public static final Duration GAP = Duration.ofSeconds(2);
 
-  private final Cluster cluster;
   private final Leadership leadership;
+  private final Supplier<List<Cluster.Peer>> peers;
+  private final BiPredicate<String, Duration> silent;
   private final Map<String, Long> absentSince = new HashMap<>();
 
-  ComputeNodeExpiry(Cluster cluster, Leadership leadership) {
-    this.cluster = cluster;
+  /** The duty for one term. {@code silent} tells whether a node has sent no heartbeat so long. */
+  public ComputeNodeExpiry(Leadership leadership, Supplier<List<Cluster.Peer>> peers, BiPredicate<String, Duration> silent) {
     this.leadership = leadership;
+    this.peers = peers;
+    this.silent = silent;
   }
 
-  /** Has this node do the duty whenever it leads. */
-  public static void start(Cluster cluster) {
-    cluster.whileLeading(
-        "compute-nodes",
-        term -> {
-          ComputeNodeExpiry expiry = new ComputeNodeExpiry(cluster, term);
-          Retry.repeat("forgetting compute nodes", PERIOD, () -> expiry.step(System.nanoTime()));
-        });
-  }
-
-  void step(long now) {
+  /** Forgets all nodes that are due in one entry. */
+  public void step(long now) {
     Set<String> removed = Set.copyOf(leadership.read(state -> state.members().dismissed()));
     Set<String> absent = new HashSet<>(removed);
-    cluster.peers().stream()
-        .filter(peer -> !peer.member().stores() && !peer.up() && peer.diskFault() == null)
+    peers.get().stream()
+        .filter(peer -> !peer.member().stores() && !peer.up())
         .forEach(peer -> absent.add(peer.member().id()));
     absentSince.keySet().retainAll(absent);
     absent.forEach(id -> absentSince.putIfAbsent(id, now));
 
     List<String> due =
         absentSince.entrySet().stream()
-            .filter(
-                node ->
-                    now - node.getValue()
-                        >= (removed.contains(node.getKey()) ? REMOVED_FOR : DOWN_FOR).toNanos())
+.filter(node -> isDue(node.getKey(), removed, now - node.getValue()))
             .map(Map.Entry::getKey)
             .toList();
     if (!due.isEmpty()) {
       Threads.get(leadership.propose(new ForgetComputeNodes(due)));
       due.forEach(absentSince::remove);
     }
+  }
+
+  /**
+   * A node that is down for its links or its disk still sends heartbeats. If it were forgotten, it
+   * would join at once and count as up, and so hold up jobs again and again.
+   */
+  private boolean isDue(String id, Set<String> removed, long absentNanos) {
+    return removed.contains(id)
+        ? absentNanos >= REMOVED_FOR.toNanos()
+        : absentNanos >= DOWN_FOR.toNanos() && silent.test(id, DOWN_FOR);
   }
 }

@@ -16,14 +16,14 @@ class ComputeNodeExpiryTest {
     try (FakeCluster cluster = new FakeCluster(0)) {
       Cluster leader = cluster.add("leader");
       cluster.add("storage");
-      for (String id : List.of("back", "dead", "removed")) {
+      for (String id : List.of("back", "dead", "removed", "unreachable")) {
         cluster.add(new Member(id, id, id, "", 1, 1, Member.Role.COMPUTE), null);
       }
       CompletableFuture<Leadership> term = new CompletableFuture<>();
       leader.whileLeading("test", term::complete);
-      ComputeNodeExpiry expiry = new ComputeNodeExpiry(leader, term.join());
+      ComputeNodeExpiry expiry = new ComputeNodeExpiry(term.join(), leader::peers, (id, _) -> !id.equals("unreachable"));
 
-      List.of("storage", "back", "dead").forEach(id -> cluster.setUp(id, false));
+      List.of("storage", "back", "dead", "unreachable").forEach(id -> cluster.setUp(id, false));
       cluster.submit(new RemoveMember("removed"));
       expiry.step(0);
       cluster.setUp("back", true);
@@ -33,7 +33,7 @@ class ComputeNodeExpiryTest {
 
       assertThat(leader.peers())
           .extracting(peer -> peer.member().id())
-          .containsExactly("back", "leader", "storage");
+          .containsExactly("back", "leader", "storage", "unreachable");
       assertThat(dismissed(cluster)).containsExactly("removed");
       expiry.step(REMOVED_FOR.toNanos());
       assertThat(dismissed(cluster)).isEmpty();
