@@ -60,7 +60,6 @@ public final class FileLocations {
   /** Catches up with a change of members. Every command that adds or removes one calls this. */
   void follow(MemberTable members) {
     requireCopies(members.tolerate() + 1);
-    drained.removeIf(node -> !members.contains(node));
     ledgers.keySet().stream()
         .filter(node -> !members.contains(node))
         .toList()

@@ -70,6 +70,7 @@ class ExpireMembersTest {
     fleet.kill("a2 b2 c2");
     ids("a2 b2").forEach(node -> new DrainMember(node, true).apply(fleet.state));
     new FinishDrain("b2").apply(fleet.state);
+    fleet.join("a3");
     assertThat(new RemoveDrained("b2").apply(fleet.state)).isTrue();
     new AdmitMember(new Member("wiped", "c2", "c2", "c", 1, 1)).apply(fleet.state);
 
