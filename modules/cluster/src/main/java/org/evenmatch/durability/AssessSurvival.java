@@ -44,19 +44,21 @@ public record AssessSurvival(Map<String, String> boots, Cluster.Votes votes)
     int machines = Math.min(members.tolerate(), policy.spareVoters(votes.seats(), voting));
     int zones = policy.spareVoterZones(votes.seats(), voting);
     long shortFiles = 0;
+    long unreadable = 0;
     for (FileLocations.Placement placement : files.placements()) {
       List<String> holders = placement.holdersAmong(live);
       machines = Math.min(machines, holders.size() - 1);
       zones = zones <= 0 ? 0 : Math.min(zones, policy.zonesOf(holders) - 1);
       shortFiles += policy.isHealed(holders) ? 0 : placement.files();
+      unreadable += placement.holdersAmong(boots.keySet()).isEmpty() ? placement.files() : 0;
     }
 
-    String unhealed = policy.votesLack(voting);
+    String unhealed = unreadable > 0 ? filesAre(unreadable) + " on no live node; start the nodes that are down" : policy.votesLack(voting);
     if (unhealed.isEmpty() && votes.seats() > policy.voters()) {
       unhealed = "a vote is moving to another node";
     }
     if (unhealed.isEmpty() && shortFiles > 0) {
-      unhealed = shortFiles + (shortFiles == 1 ? " file is" : " files are") + " short of copies";
+      unhealed = filesAre(shortFiles) + " short of copies";
     }
     if (unhealed.isEmpty() && !policy.liveNodesCanLoseAZone()) {
       unhealed = lostZone(members, peers);
@@ -67,6 +69,10 @@ public record AssessSurvival(Map<String, String> boots, Cluster.Votes votes)
         shortFiles,
         unhealed,
         expired);
+  }
+
+  private static String filesAre(long count) {
+    return count + (count == 1 ? " file is" : " files are");
   }
 
   /** No healing makes up for a zone, so its nodes are missed even after they have expired. */

@@ -39,6 +39,14 @@ class AssessSurvivalTest {
   }
 
   @Test
+  void filesThatNoHealingCanReachComeFirst() {
+    fleet.save(1, ids("a3 b1 c1"));
+    fleet.save(1, ids("a1 b1 c1"));
+    fleet.kill("a3 b1 c1");
+    assertThat(assess(SPREAD).unhealed()).startsWith("1 file is on no live node");
+  }
+
+  @Test
   void aZoneThatTheOperatorHasRemovedIsNotMissed() {
     fleet.kill("c1");
     RemoveDrained.remove("c1", fleet.state);

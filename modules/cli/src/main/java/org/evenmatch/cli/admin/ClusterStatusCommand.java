@@ -60,6 +60,8 @@ final class ClusterStatusCommand implements Callable<Integer> {
       List<String> expired,
       String problem) {}
 
+  private static final int EXPIRED_NAMED = 10;
+
   @Mixin private ClusterOptions target;
 
   @Option(names = "--json", description = "Print JSON.")
@@ -188,9 +190,9 @@ final class ClusterStatusCommand implements Callable<Integer> {
       String state = !row.up() ? "down" : row.draining() ? "draining" : "up";
       String other = Member.Role.COMPUTE.label().equals(row.role()) ? "compute" : "worker";
       String role = row.leader() ? "leader" : row.voter() ? "voter" : other;
-      rows.add(List.of(row.name(), row.address(), state, role, Objects.toString(row.pid(), "-")));
+      rows.add(List.of(row.name(), row.address(), state, role, Objects.toString(row.pid(), "-"), row.zone() == null || row.zone().isEmpty() ? "-" : row.zone()));
     }
-    Display.table(List.of("NODE", "ADDRESS", "STATE", "ROLE", "PID"), rows);
+    Display.table(List.of("NODE", "ADDRESS", "STATE", "ROLE", "PID", "ZONE"), rows);
     if (status.underReplicated() >= 0) {
       System.out.println("Files short of copies: " + status.underReplicated());
     }
@@ -199,7 +201,8 @@ final class ClusterStatusCommand implements Callable<Integer> {
       System.out.println("More zones that it can lose: " + status.survives().zones());
     }
     if (!status.expired().isEmpty()) {
-      System.out.println("Dead members that have expired: " + status.expired().size());
+      int others = status.expired().size() - EXPIRED_NAMED;
+      System.out.println("Dead members that have expired: " + status.expired().stream().limit(EXPIRED_NAMED).collect(Collectors.joining(", ")) + (others > 0 ? " and " + others + " more, which --json names" : ""));
     }
     if (!status.problem().isEmpty()) {
       System.out.println("Problem: " + status.problem());
