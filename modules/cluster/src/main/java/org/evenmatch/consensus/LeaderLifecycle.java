@@ -13,9 +13,9 @@ import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.consensus.Voters.Voter;
 import org.evenmatch.durability.MemberExpiry;
-import org.evenmatch.membership.ComputeNodeExpiry;
 import org.evenmatch.membership.Address;
 import org.evenmatch.membership.Cluster;
+import org.evenmatch.membership.ComputeNodeExpiry;
 import org.evenmatch.membership.DataFolder;
 import org.evenmatch.membership.HeartbeatRequest;
 import org.evenmatch.membership.HeartbeatSender;
@@ -193,8 +193,10 @@ final class LeaderLifecycle implements AutoCloseable {
         "expiry",
         MemberExpiry.GAP,
         new MemberExpiry(session, membership, address -> link.announce(address, () -> {}))::step);
-    var computeNodes = new ComputeNodeExpiry(session, () -> membership.view().peers(), membership::isSilentFor);
-    session.repeat("compute-nodes", ComputeNodeExpiry.GAP, () -> computeNodes.step(System.nanoTime()));
+    var computeNodes =
+        new ComputeNodeExpiry(session, () -> membership.view().peers(), membership::isSilentFor);
+    session.repeat(
+        "compute-nodes", ComputeNodeExpiry.GAP, () -> computeNodes.step(System.nanoTime()));
     duties.forEach((name, duty) -> start(next, name, duty));
   }
 

@@ -53,7 +53,10 @@ public record AssessSurvival(Map<String, String> boots, Cluster.Votes votes)
       unreadable += placement.holdersAmong(boots.keySet()).isEmpty() ? placement.files() : 0;
     }
 
-    String unhealed = unreadable > 0 ? filesAre(unreadable) + " on no live node; start the nodes that are down" : policy.votesLack(voting);
+    String unhealed =
+        unreadable > 0
+            ? filesAre(unreadable) + " on no live node; start the nodes that are down"
+            : policy.votesLack(voting);
     if (unhealed.isEmpty() && votes.seats() > policy.voters()) {
       unhealed = "a vote is moving to another node";
     }

@@ -26,7 +26,10 @@ public final class ComputeNodeExpiry {
   private final Map<String, Long> absentSince = new HashMap<>();
 
   /** The duty for one term. {@code silent} tells whether a node has sent no heartbeat so long. */
-  public ComputeNodeExpiry(Leadership leadership, Supplier<List<Cluster.Peer>> peers, BiPredicate<String, Duration> silent) {
+  public ComputeNodeExpiry(
+      Leadership leadership,
+      Supplier<List<Cluster.Peer>> peers,
+      BiPredicate<String, Duration> silent) {
     this.leadership = leadership;
     this.peers = peers;
     this.silent = silent;
@@ -44,7 +47,7 @@ public final class ComputeNodeExpiry {
 
     List<String> due =
         absentSince.entrySet().stream()
-.filter(node -> isDue(node.getKey(), removed, now - node.getValue()))
+            .filter(node -> isDue(node.getKey(), removed, now - node.getValue()))
             .map(Map.Entry::getKey)
             .toList();
     if (!due.isEmpty()) {

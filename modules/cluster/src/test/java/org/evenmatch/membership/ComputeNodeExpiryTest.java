@@ -21,7 +21,8 @@ class ComputeNodeExpiryTest {
       }
       CompletableFuture<Leadership> term = new CompletableFuture<>();
       leader.whileLeading("test", term::complete);
-      ComputeNodeExpiry expiry = new ComputeNodeExpiry(term.join(), leader::peers, (id, _) -> !id.equals("unreachable"));
+      ComputeNodeExpiry expiry =
+          new ComputeNodeExpiry(term.join(), leader::peers, (id, _) -> !id.equals("unreachable"));
 
       List.of("storage", "back", "dead", "unreachable").forEach(id -> cluster.setUp(id, false));
       cluster.submit(new RemoveMember("removed"));

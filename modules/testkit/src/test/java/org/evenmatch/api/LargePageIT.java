@@ -11,9 +11,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import org.assertj.core.api.Assertions;
-import org.evenmatch.durability.Survival;
 import org.evenmatch.client.Client;
 import org.evenmatch.client.PageProxy;
+import org.evenmatch.durability.Survival;
 import org.evenmatch.metadata.RunInfo;
 import org.evenmatch.rpc.TlsRpc;
 import org.evenmatch.runtime.MemoryPlan;
@@ -54,7 +54,13 @@ class LargePageIT {
       browser.find("a[href='#/job/job-7']");
       assertThat(browser.count(".grid i")).isEqualTo(NODES);
       assertThat(browser.text()).contains("998 of 1,000", "node333 down", "node833 down", "1,204");
-      assertThat(browser.text()).containsIgnoringWhitespaces("Machines it can lose 1", "Zones it can lose 0", "Expired nodes 1", "Not healed: files are short", "node333 down compute");
+      assertThat(browser.text())
+          .containsIgnoringWhitespaces(
+              "Machines it can lose 1",
+              "Zones it can lose 0",
+              "Expired nodes 1",
+              "Not healed: files are short",
+              "node333 down compute");
       assertThat(browser.count("tr")).isLessThan(30);
       browser.finishPage("cluster-1000");
 
@@ -131,7 +137,17 @@ class LargePageIT {
     List<Route> routes = new ArrayList<>(Assets.routes());
     routes.add(
         Route.get(
-            "/v1/cluster", _ -> new ClusterRoutes.ClusterView("node0", 2, 1204L, new Survival.Losses(1, 0), false, "files are short", List.of("node1000"), nodes)));
+            "/v1/cluster",
+            _ ->
+                new ClusterRoutes.ClusterView(
+                    "node0",
+                    2,
+                    1204L,
+                    new Survival.Losses(1, 0),
+                    false,
+                    "files are short",
+                    List.of("node1000"),
+                    nodes)));
     routes.add(Route.get("/v1/datasets", _ -> Map.of("datasets", List.of())));
     routes.add(Route.get("/v1/jobs", _ -> Map.of("jobs", List.of(job))));
     routes.add(Route.get("/v1/jobs/{job}", _ -> status));

@@ -190,7 +190,14 @@ final class ClusterStatusCommand implements Callable<Integer> {
       String state = !row.up() ? "down" : row.draining() ? "draining" : "up";
       String other = Member.Role.COMPUTE.label().equals(row.role()) ? "compute" : "worker";
       String role = row.leader() ? "leader" : row.voter() ? "voter" : other;
-      rows.add(List.of(row.name(), row.address(), state, role, Objects.toString(row.pid(), "-"), row.zone() == null || row.zone().isEmpty() ? "-" : row.zone()));
+      rows.add(
+          List.of(
+              row.name(),
+              row.address(),
+              state,
+              role,
+              Objects.toString(row.pid(), "-"),
+              row.zone() == null || row.zone().isEmpty() ? "-" : row.zone()));
     }
     Display.table(List.of("NODE", "ADDRESS", "STATE", "ROLE", "PID", "ZONE"), rows);
     if (status.underReplicated() >= 0) {
@@ -202,7 +209,10 @@ final class ClusterStatusCommand implements Callable<Integer> {
     }
     if (!status.expired().isEmpty()) {
       int others = status.expired().size() - EXPIRED_NAMED;
-      System.out.println("Dead members that have expired: " + status.expired().stream().limit(EXPIRED_NAMED).collect(Collectors.joining(", ")) + (others > 0 ? " and " + others + " more, which --json names" : ""));
+      System.out.println(
+          "Dead members that have expired: "
+              + status.expired().stream().limit(EXPIRED_NAMED).collect(Collectors.joining(", "))
+              + (others > 0 ? " and " + others + " more, which --json names" : ""));
     }
     if (!status.problem().isEmpty()) {
       System.out.println("Problem: " + status.problem());
