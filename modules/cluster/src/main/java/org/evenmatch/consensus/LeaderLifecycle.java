@@ -15,6 +15,7 @@ import org.evenmatch.consensus.Voters.Voter;
 import org.evenmatch.durability.MemberExpiry;
 import org.evenmatch.membership.Address;
 import org.evenmatch.membership.Cluster;
+import org.evenmatch.membership.ComputeNodeExpiry;
 import org.evenmatch.membership.DataFolder;
 import org.evenmatch.membership.HeartbeatRequest;
 import org.evenmatch.membership.HeartbeatSender;
@@ -192,6 +193,10 @@ final class LeaderLifecycle implements AutoCloseable {
         "expiry",
         MemberExpiry.GAP,
         new MemberExpiry(session, membership, address -> link.announce(address, () -> {}))::step);
+    var computeNodes =
+        new ComputeNodeExpiry(session, () -> membership.view().peers(), membership::isSilentFor);
+    session.repeat(
+        "compute-nodes", ComputeNodeExpiry.GAP, () -> computeNodes.step(System.nanoTime()));
     duties.forEach((name, duty) -> start(next, name, duty));
   }
 
