@@ -50,3 +50,17 @@ The simulation expires members at the first suspicion, with commands that arrive
 
 In `benchmarks/fleet.py expiry --scale 0.00003`, three of eight nodes each expired 10 to 11 s after their death. The other five then restarted by themselves,
 the three returned with their old disks, and the results were exact. In another run, 190 joins of nodes that never ran were logged beside ten live nodes. The last of them expired 10 s later.
+
+## In detail, as of release 0.6.0
+
+### Balancing
+
+The leader evens out the stored bytes by itself, as after a load or when nodes join. Each live node has a *share* of the bytes. The shares are as equal as the zones allow.
+Files move when a node is further from its share than 10% and 128 KiB.
+
+- A move is a fetch and then the deletion of a spare copy. The old copy goes only after the log counts the new copy, and the three that stay have been verified. No move leaves a file in fewer zones.
+- A file moves only if that brings both nodes' bytes closer together, so files never move back and forth. A few large files can therefore leave a small cluster uneven.
+- A round gives a node about 64 MiB at most. No round starts while a job runs or other copies are being made. Beside a load, moves of large files take only a quarter of the time.
+- A node takes no more once its free space is less than both its share and the giving node's free space.
+
+A reader that finds a file gone from the holders that it knew asks the log once, and remembers the answer.

@@ -95,3 +95,27 @@ So a round costs as much as a full job at about a quarter of the records.
 
 `ChangeRoundTest` compares five nights in a row with brute force, and passed 900 seeds. Of six faults planted by hand, its 24 usual seeds found three.
 A cover that ignores the order of owning, and hashes that lack revived rows, now have tests of their own. The sixth fault cannot show, as a stored block lists its newest members first.
+
+## In detail, as of release 0.6.0
+
+### Stages
+
+| stage | does | in the code |
+| --- | --- | --- |
+| own-keys, filter | Put the key hashes of the changed records into a Bloom filter. It takes 13 to 64 bits a key, and at most a quarter of a task's memory. | `match/FilterStages`, `analysis/change/KeyFilter` |
+| keys | Writes the entries of the changed records. Of the unchanged records, it normalizes only those whose hashes pass the filter, and sends them only to those blocks. | `analysis/PartScan` |
+| gather | Stores each kind of a big block's members in sub-blocks of its own. The unchanged members of a stored block do not travel. | `match/ChangedBlocks` |
+| retire | Finds the members that went in the stored blocks, by their ids. Their number must equal the matrix's. | `analysis/RetireWork` |
+| tiles | Scores changed sub-blocks against the others. A task takes tiles of several blocks, so a layer has few files. | `match/ChangeTileWork` |
+| count, light | Count and score the other blocks, without the pairs of two unchanged members. | `analysis/change/Mix`, `match/LightScorer` |
+
+The diff and the round share one decoding of a segment (`match/ReadAhead`). If the diff has few rows to compare, the stages `ahead-own-keys` and `ahead-filter` first make the filter from the stored key hashes of those rows.
+The diff then keeps an *excerpt* of each segment that it decodes, with the rows that pass, and the keys stage reads the excerpt. If over a fifth of the compared rows prove unchanged, the round makes a tighter filter of its own.
+
+Once the tiles are counted, the round estimates their cost against a full job's, and gives way to the full job if that is cheaper (`match/BreakEven`).
+
+A giant's members have many other keys in common. If all changed records with such a key lie in one stored block that owns its pairs first, the key does not pass for that block's members.
+
+A rectangle with fewer than about four pairs for each member is scored pair by pair, since a tile's index would cost more (`match/ChangeScorer`).
+
+A block that has grown too large to stay whole becomes big in a second round, as in a full job. Later rounds split it at once, and the next full job stores it.

@@ -66,3 +66,18 @@ Now a node copies eight files at a time, syncs the folder once a batch, and begi
 20 s. It rests only after files of 1 MiB or more, and not at all if the order holds a last copy.
 Large files still go one by one, because each is held in memory. Two wipes under running jobs
 then healed in 24 s, in one run on the same busy machine.
+
+## In detail, as of release 0.6.0
+
+### Writing
+
+A save returns once every copy and its folder entry are synced. The copies go to a *copyset*, which is a small fixed group of nodes.
+To form the copysets, the nodes are shuffled into four rings with their zones interleaved. A copyset is one node and its next neighbours in one ring,
+so a file's copies are in [as many zones as possible](../docs/durability.md#zones). In a cluster with [gateways](../docs/scheduling.md#gateways), the gateways and voters get a copy only if no other node would do as well.
+
+A task's file has its first copy on the task's own node. The files of loads, compactions and sub-blocks are spread over the cluster instead:
+the writer gives the first copy to each live node in turn, and picks the copyset to which it has sent the fewest bytes.
+
+The writer replaces a target node that fails, or that lags by more than 2 s plus 0.1 s a megabyte. With too few nodes
+or zones, or too little disk, the save is refused. Just before a load or a job is confirmed,
+every holder is asked whether it still has its copies, and missing copies are made again. Copies on draining nodes do not count.

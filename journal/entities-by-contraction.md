@@ -147,3 +147,38 @@ save about 25 MB, or 0.5 s, and cost about as much. Sending a hash for a questio
 A second copy of the rows, partitioned by entity, would cost one more all-to-all and would put a
 giant entity on one machine. Instead each part's pages are chosen by the hash of the entity id. A
 lookup reads one page of every part, which only the web page does.
+
+## In detail, as of release 0.6.0
+
+### How they are computed
+
+Every record has a *home*, the task that the hash of its id picks.
+
+A job stores a *match file* beside each large result file in which matches are rare. It lists that file's pairs at or above the job's `threshold`.
+A file gets none if its matches lie mostly in tiles that are not [factored](../docs/scoring.md), because the job would have to decode those.
+`entities` and `pairs --min-score` read the match file in place of the result file, unless their limit is below the threshold. `verify` compares the two.
+
+| stage | what it does |
+| --- | --- |
+| `scan` | Reduces the matches of each result file or its match file to stars, on a node that holds the file. It sends each star's members and all the snapshot's ids to their homes. |
+| `contract-0` | At the homes: labels each record with one of its stars, and links the stars that share a record. Each star asks once for its component, on behalf of all its members' homes. |
+| `contract-N` | Joins the linked stars, in as few tasks as they repay. Only those that met another go on. The round in which a question ends answers its homes. |
+| `save` | Stores each home's records with their entities. Once at most 32,000 links are left, every home gets them all, and solves them here. |
+| `sizes`, `largest` | Count each entity's records, and keep the 200 largest entities. A small set needs only `largest`. |
+
+Overrides that join are added to `scan` as stars, after `live-overrides` has looked their records up. With rules, or with overrides that part, these stages run before `save`:
+
+| stage | what it does |
+| --- | --- |
+| `find-marks` | Only in a job without rules: finds the components that hold both sides of an override. No other component goes on. |
+| `members`, `sort-members` | Bring each component's ids to its *owner*, the home of its first id, and drop the components that cannot break a rule. The stars count their matches, so a component in which every pair matches is known to keep `apart_below`. |
+| `records` | Sends the compared fields and keys of the rest to their owners. |
+| `list-ids-sparse`, `locate-sparse`, `matches-sparse`, `split-sparse` | Only for components of over 1,000 records with at most 128 matches a record: the owner gets the matches, joins best first, and scores the pairs that each join would bring together. A component stays *open* if that takes over 128 pairs a record, if an entity passes 2,048 records, or if its records do not fit in memory. Any other component of over 1,000 records is open too. |
+| `slice-members`, `unkeyed-conflicts` | Only for open components: all workers score their pairs that share no key. That work grows with the square of a component that is not one block. |
+| `list-ids`, `locate`, `conflicts` | Only for open components, and only if there may be a conflict or a source repeats: search the stored scores where they lie. An owner gets one sum for each member, not the conflicts. |
+| `matches` | Sends the matches of those that break a rule, as lists and bitmaps. |
+| `list-ids-small`, `locate-small`, `matches-small` | Only for a result that used earlier revisions: send the stored pairs of the small components. The large ones then get all their stored pairs from `matches`. |
+| `split` | Joins best first. It scores all pairs of a small component, and streams the matches of an open one from its disk. |
+
+Joining best first is sequential, so one thread splits a component. See the [limits](../docs/limits.md#entities)
+and the [timings](../docs/benchmarks.md#entities).

@@ -50,3 +50,31 @@ The aims were a third for the generated night and a quarter for MARC. Both are a
 
 I considered treating each old component as a star, and scoring dirty ones again from their records, which needs no scan of the result.
 It fails as soon as one large component is dirty, and at full size one always is. It was not built.
+
+## In detail, as of release 0.6.0
+
+### From changes
+
+If a job built on an earlier one whose entities are stored, only the components that have changed are computed again. The rows are exactly those of a full run.
+So read a job's entities, or publish it, before you drop the job that it built on.
+
+A record is *touched* if it was added, changed or deleted, if it has a match in a new layer of the result, or if an override on it has begun or ceased to act.
+The touched records and all members of their earlier components are *dirty*. No match and no override connects a dirty record with a clean one.
+
+| stage | what it does |
+| --- | --- |
+| `touched` | Sends the touched ids to their homes. Each job has kept the versions that went and came. |
+| `dirty-components` | Finds the touched records' components in the earlier entities. A Bloom filter of those goes to every home. |
+| `dirty-records` | Finds the members of those components. A Bloom filter of them goes to `scan`. |
+| `scan` to `split` | Run as above, on the dirty records alone and with only as many homes as those need. The last full run has listed the matches of the tiles that have few, so `scan` does not decode those again. A dirty component is redone whole, because a deletion can free a join that a rule forbade. |
+| `dirty-rows` | Sends the new rows, and the sizes of their entities, to the stored parts. |
+| `save` | Stores one *patch* for each part: the rows that have gone since the last full run, and those that have come. It also updates the list of the largest entities. All entities are counted again only if changes have cut that list below 100. |
+
+A reader needs at most two files for a part. Each job keeps the files that it needs, so any job can be dropped.
+
+The entities are computed in full in these cases:
+
+- The job built on no other, or no kept job that it built on has entities for the same lowest score, weights and rules.
+- Over half of the records are dirty, the patches have a row for every fourth record, or the filter would cost the workers more than it saves.
+- The job has `one_per_source`, and the data set has batches both with and without a source.
+- A file of the earlier entities is lost or damaged.

@@ -87,3 +87,11 @@ were traced, so only tests show that it works. The mesh has a price: keeping 1,0
 when idle, against 8% at 280. A real network would not charge that.
 
 Compression was costed and not built in: 7 ns a byte, to save 31% of about 15.
+
+## In detail, as of release 0.6.0
+
+### The exchange
+
+A task's partitions stay on the node that made them. A reader fetches them with one request for each node,
+[directly or through relays](../docs/network.md). Each thread gets up to four shards, or more if the shards are large. It gets fewer if an answer to a fetch
+would fall under 1 MiB, so the benchmarks' night has one shard a worker from about 160 workers on.

@@ -89,3 +89,29 @@ Before this work, the same layered tiles took 0.36 and 4.5 to 5.5 ns.
 - Maps miss 8 ns. The largest part is no kernel: each pair of strips looks up every sheet's 55 readings in the other strip's words, and each look-up misses the cache. Numbering a block's words once would end that.
 - Every worker indexes the sub-blocks that its tiles need, so five workers index a block up to five times. On the real set, indexing costs as much as the tiles.
 - The cost estimate is within a factor of two for large tiles. It ignores the set-up of small ones.
+
+## In detail, as of release 0.6.0
+
+### Factored pages
+
+A *test* is a field with a condition, such as `title_words` with `levenshtein: 12`. Levels that ask for the same test share it.
+
+1. **Order.** Rows are sorted alphabetically by the first compared field, so that neighbours share prefixes.
+2. **Strips.** Rows are cut into strips of 4,096, or fewer where memory is short. Each field of a strip becomes its distinct lists of distinct values.
+3. **Join.** For two strips, a test gives each left list a *line*, with a bit for each right row with which the test holds.
+4. **Add up.** For each left row, a comparison's levels take their pairs from those that are still open. A test that no open pair reaches is not joined.
+   The weights are added in 16 bits, 32 pairs at a time with AVX-512, and every pair is counted under its score. Outcomes are added up in the same way, 15 bits at a time.
+5. **Pack.** The page stores the lines that were needed, each row's line in each test, the weights, and the count of each score or outcome.
+
+A reader repeats step 4 on the stored lines. It gets each pair's levels and score without a record's text and without comparing anything.
+
+| level | join |
+| --- | --- |
+| `exact` | A hash lookup gives the line of the equal value. |
+| `token_overlap` of 1 | Only the values with a value's rarest word are looked at, and a signature of their words rules out most of those. |
+| Any lower `token_overlap` | Each word has a line, and the shared words are counted for 512 rows at a time. |
+| `levenshtein` and `damerau_levenshtein` up to 31 | Values lie in groups of 512 by length. A text is read against each group within reach, from the prefix that it shares with the text before. One pass serves all limits of a field, a second field that is a filtered copy of the first, and a value that the next value continues by a few letters. |
+| Other levels, long lists, and strips with many very long texts or very many letters | The joins of layered pages |
+
+A long list of like values is *packed* if its field's only condition is a `token_overlap` of 1. Each value then keeps only what differs from an earlier value, both in stored sub-blocks and in strips.
+A join compares hashes of the lists' words, and unpacks only the lists that the hashes leave. A map sheet with 54 readings of its part takes 5 KB in a strip, and a record with a varied title 2.5 KB.

@@ -257,3 +257,128 @@ One reported `STUCK` when no client had started a job, which the harness now doe
 With release 0.3.0, `--seed 421 --seconds 340 --records 10000` on a four-core client against seven one-core AMD EPYC VMs found
 no violation in 188 committed jobs. The faults were three partitions, a pause and a power loss of the leader, two power losses of all
 machines just after a confirmation, and two voters destroyed with their disks. The clients saw a commit at least every 13 s, or 24 s when all lost power.
+
+## In detail, as of release 0.6.0
+
+### Where each failure is tested
+
+| what could go wrong | tests |
+| --- | --- |
+| Shared, repeated or missing keys double or lose a pair | `MatchFlowTest`, `MatcherPitfallsIT`, the harness |
+| Tiles overlap, leave gaps or overflow | `OwnedPairsTest`, `MatchFlowTest` |
+| Keys differ by locale, or merge on part of their hash | `ResultLossIT`, `PreparerTest`, `KeyTableTest` |
+| One worker does over 1.25 times the mean | `ComparisonQuotaTest`, `SkewTest`, and `BalanceIT` on real nodes of unequal threads, as many as `-Dbalance.nodes` says |
+| A snapshot moves, or is dropped under its job | `DatasetsTest`, the harness |
+| A retry partitions or scores differently | `ExchangeServiceTest`, `VectorSizesIT`, `MembershipTrackerTest`, the simulation |
+| A late, doubled or lost message counts twice | The [simulation](../docs/testing.md#the-simulation), `DatasetsTest`, `TransportTest` |
+| A request that was given up undoes a newer load, also one that compaction has merged | `LateRequestIT`, `PlainChangesIT`, `DatasetsTest`, `UploadCleanerTest` |
+| A broken stream or a full disk reads as the end | `ExchangeServiceTest`, `TlsRpcTest`, `RecordFilesTest`, `ExecutionServiceTest` |
+| Part of a result shows, or a time-out undoes a commit | `RunTableTest`, the simulation, the harness |
+| A deposed leader answers, or a voter forgets a promise | `VoterFailureIT`, `RecoveryQuorumTest`, `FollowerTest`, `FollowerSnapshotTest`, `RatisRacesTest`, [`RaftFaultsIT`](../docs/testing.md#raft-under-faults) |
+| A change of voters allows two majorities, stays half done, or is forgotten | `VotersTest`, `RaftReplicaIT`, `StaleVoterIT`, `FollowerTest`, `TwoLeadersIT`, `RaftFaultsIT` |
+| A stage goes wrong when nodes die at its start or end, or a new leader replays it | `MatchFaultsTest`, `EntityFaultsTest`, `CompactionFaultsTest` |
+| Old voters, a damaged log or a restored copy replace newer state | `HistoryIT`, `RecoveredIdIT`, `RestoreIT`, `NodeGateTest`, `ForcedStartTest`, `DamagedSegmentTest` |
+| `cluster recover` uses a log whose batches were compacted since | `RecoveryIT`, `CheckpointsTest` |
+| `cluster recover` under load loses what the survivors hold | `LostVotersIT`, which runs the harness |
+| A disk dies or stalls under a running node | `DiskMonitorTest`, `FailingDiskIT`, `BadDisksIT`, which runs the harness |
+| A new voter cannot write its log | `FailedRecruitTest`, the harness |
+| A replay of the log diverges | `ReplayIT`, the simulation |
+| A file is confirmed before it is synced, or on too few machines | `FileStoreTest`, `ResultLossIT`, the harness with `--power-cuts` |
+| Repair spreads damage, or counts a copy that is gone | `ReplicaManagerTest`, `ReplicationMonitorTest`, `ReplicaDiskTest` |
+| A file stays in one zone, or the status promises too much | `ZonesTest`, `AssessSurvivalTest`, the simulation |
+| Files move for ever, or an expired node's late message counts | `BalancerTest`, `ExpireMembersTest`, `ExpiryIT`, the simulation |
+| Every copy of a file is gone | `FileStoreTest`, `ResultLossIT` |
+| Collection takes a file from a commit or a reader | `ReplicaManagerTest`, `ReadLeasesIT`, the simulation |
+| A dead, half-cut or slow link stalls jobs or elections | `FailureDetectorTest`, `LinkMonitorTest`, `LeadershipTransferTest`, `RaftReplicaIT`, the harness |
+| A relay is lost, silent or slow, or some traffic bypasses the grid | `RelayTest`, `RelayedExchangeTest`, `GridIT`, the harness with `-Devenmatch.directUpTo=0` |
+| A stranger or a client reaches a node's own calls or Raft | `TlsRpcTest`, `PortsIT` |
+| The manual's commands do not work | `TutorialIT` and `OperationsIT`, which run those of their pages |
+| Input passes a limit, or a name leaves the data folder | `TableReaderTest`, `JsonLinesReaderTest`, `RecordFilesTest`, `TransportTest`, `ReplicaDiskTest` |
+
+### Clients
+
+- Two writers load, replace and delete records in one data set after another. Some loads hold back their last row, and some are killed.
+- Three runners start, cancel, read and drop jobs. Jobs are dropped under reads. Data sets are dropped under running jobs, and then loaded again.
+- Half of the jobs may [build on an earlier one](../docs/next-night.md). Such a job must not start again in full, unless an inherited file is out of reach.
+- One client follows each small batch of a further data set with a job that builds on the job before.
+- A quarter of the batches and jobs go to two nodes at once under one `Idempotency-Key`, and once more later.
+- One client has a job refused under its key, at every node at once, and then loads the data set that was missing. No attempt may run.
+- One more writer sends small loads, deletions, replacements and undos for four sources, so that compaction keeps running. Its runner also looks records up in older jobs.
+- One client loads, overrides, runs and publishes night after night, while another reverts. A reader for each node asks that node alone for entities, tables and overrides.
+- With `--backups`, one client makes backup after backup, and kills a quarter of them.
+- A reader asks for pairs by score and by record, entities, reports and `verify`, also before the commit.
+- Tables are read by the command line, from one node with or without `Connection: close`, or with `resume` from several.
+- A prober for each node asks that node alone for job states, so a deposed leader can give itself away.
+
+The data has two overlapping giant blocks, a long tail of small ones, lists, gaps, several scripts
+and awkward ids. A third of the data sets have [many keys a record](../docs/architecture.md#many-keys-a-record).
+A job has up to about a million pairs.
+
+### Faults
+
+An episode waits until a job reports a chosen phase, strikes one or two nodes, often the leader, and
+repairs them later. Above five nodes it favours those that do not vote, as gateways are among them.
+The second node may fail while the cluster heals from the first. The next episode starts when `cluster status` shows the cluster healed.
+
+| fault | what happens to the node | confirmed by |
+| --- | --- | --- |
+| `kill`, `pause` | SIGKILL, SIGSTOP | the process's state |
+| `wipe`, `roll_back` | It returns with an empty disk, or an earlier copy of it. | the same |
+| `corrupt` | Half its stored and scratch files are flipped, cut, swapped or deleted as it runs. | the files changed |
+| `corrupt_metadata` | The same for its log and identity, between a crash and the restart. It is wiped only if its identity was hit. | the same |
+| `isolate`, `cut_links` | It loses all other nodes or some of them, but not the clients. Two victims still hear each other. | dropped packets |
+| `deaf`, `mute`, `unreachable` | It loses incoming packets, outgoing packets, or incoming calls only. | the same |
+| `fill` | Its disk is kept full. | a write that fails |
+| `restart_all` | All nodes are killed, and up to two are wiped. | as above |
+| `too_few` | At most two nodes are spared from being killed, paused, isolated or filled. | as above |
+| `storm` | Any nodes fail and return in quick succession, also in the middle of recovering, but keep their disks. | as above |
+| `zone` | With `--zones N`, every third episode kills, wipes, pauses or isolates a whole zone, until a new job has committed. | as above |
+| `churn` | With `--compute N`, a fifth of N compute nodes is replaced by new nodes about every 13 s, and every third time all are. Clients call these nodes too. | the process is gone |
+
+Every fourth episode has one of the next faults instead, at any phase. It lasts until a job that starts with the fault has committed.
+
+| fault | what happens | confirmed by |
+| --- | --- | --- |
+| `slow` | The leader's round trips take 1.1 s. | delayed packets |
+| `no_calls` | The leader cannot call out on the nodes' own port, while Raft's port works. | dropped packets |
+| `port_cut` | The leader and a voter are cut off from the rest on the nodes' own port only. | the same |
+| `raft_cut` | A voter is cut off on Raft's port only. | the same |
+| `large_packets` | The link of the leader, or of another node, drops packets over 1,200 bytes. | the same |
+| `dead_disk` | The file system of the leader, or of another node, aborts. The node returns with what had reached the device. | a write that fails |
+| `stalled_disk` | It is frozen instead, so that every write blocks. | `fsfreeze` |
+
+With `--recoveries`, each episode kills three of five nodes and runs `cluster recover`. The third node is killed only once the last three nodes hold every entry and file,
+so nothing confirmed may be lost. One killed node returns empty. The other two return on their old logs after a new job has committed, and a second `cluster recover` must take them in.
+
+### What is checked
+
+| claim | check | violation |
+| --- | --- | --- |
+| A job sees every batch confirmed before it, whatever fails. | Tag records in each batch make a result show its snapshot. | `LOST_BATCH` |
+| It sees no batch finished after its id was printed. | The same, against the time of the last byte. | `FUTURE_BATCH` |
+| Batches apply once, in the order of confirmation. | All snapshots must be prefixes of one order that agrees with the clock. A batch with an unknown outcome may join it or not. | `BATCH_ORDER` |
+| A batch is whole, and each pair is there once with its score. | Every read must equal the oracle's rows, to the last bit, by count and summed hashes. | `WRONG_PAIRS` |
+| `undo` takes back one batch, and compaction changes nothing. | A job on the four sources must show them after a number of changes that agrees with the clock and with earlier jobs. An undo must be refused exactly if there is nothing to take back. | `WRONG_PAIRS`, `WRONG_UNDO` |
+| Entities and reports match the pairs. | The oracle's components, counts and histogram. | `WRONG_ENTITIES`, `WRONG_REPORT` |
+| Readers see nothing or everything. | A row counts as proof of a commit. A failed export must leave no file. | `STATE_WENT_BACK`, `PARTIAL_READ` |
+| A read that has begun outlives a drop. | It must finish whole, or with "not now". Resumed tables must join up. | `BROKEN_READ`, `WRONG_EXIT` |
+| A publication appears once, with the right lasting ids and overrides. | The last listing must hold exactly the confirmed numbers, in an order that agrees with the clock. Each table must follow from the one before by greedy pairing or by a revert, and no id may be issued twice. | `WRONG_PUBLICATION` |
+| A backup has all that was confirmed before it. | The oldest kept backup is restored into a new cluster. That cluster must list those jobs and publications, and give the same pairs for the latest three jobs. | `WRONG_RESTORE` |
+| A read of the catalogue is whole and never stale. | It must equal one publication, or one list of overrides, that agrees with the clock and with earlier reads. A retired id may give any whole entity. | `WRONG_CATALOGUE_READ` |
+| A key is applied once. | Every attempt gets the first answer, and the last listing holds no stray job. | `APPLIED_TWICE` |
+| A job ends once, and no node gives an old answer. | No answer may contradict one that came before it. | `STATE_WENT_BACK`, `REPEATED_JOB_ID` |
+| A committed result survives. | Results are read under later faults, and all again at the end. | `LOST_JOB`, `STUCK` |
+| A job survives any two nodes. | No job may fail, even with too few nodes. In a third of the episodes with one or two victims, and in all with `cut_links`, a new job must commit within 2 minutes, before the repair. | `JOB_FAILED`, `STUCK` |
+| A half-cut or slow link, or a bad disk, stalls nothing. | Within 2 minutes, or `--half-cut-seconds`, a new job must commit, the jobs that were running must end, and `cluster status` must show the node down and another leading. | `STUCK` |
+| Compaction goes on under faults. | Within that time, batches must be merged beside a bad disk, and while two nodes are down before a recovery. | `STUCK` |
+| A voter that lags does not count. | Under `raft_cut`, `cluster status --wait` must fail, or show another voter in its place. | `WRONG_STATUS` |
+| The cluster heals by itself. | Within 3 minutes of a repair all nodes serve, five vote and `under_replicated` is 0. | `STUCK`, `NODE_DIED` |
+| Files have three copies, and scrubbing repairs damage. | After `corrupt` and at the end, the disks must come to hold three equal copies of each file, or none. | `BAD_COPIES` |
+| Exit codes keep their meaning. | Good input gets 0 or 3, or 4 for a job that did not commit. | `WRONG_EXIT` |
+| Garbage is collected. | With `--collect`, the disks must empty once everything is dropped. | `NOT_COLLECTED` |
+
+`CheckerTest` and `PublicationCheckerTest` plant wrong answers in made-up histories and expect the checker to name each.
+
+In the summary, `jobs_under_faults` counts the committed and checked jobs that were running while a
+fault lasted, and `jobs_struck` those that were running when one began. `merged_batches` counts the results of compaction that were seen.
+[The journal](fault-harness.md) has the results of each release's runs.

@@ -105,3 +105,58 @@ A local idle node's JVM took 1.8 to 2.2% of a core, of which 0.4 to 0.7 were the
 They now wake once a second on other nodes. On 300 real machines, before that, the JVM took 2% and the whole machine 9%. The rest was not traced.
 
 Every connection used to send a keep-alive every 20 s. One for each neighbour is enough to hold its tunnel open, so spare connections cost little.
+
+## In detail, as of release 0.6.0
+
+### The grid
+
+Members stand in rows, ordered by zone and name. A node calls its *neighbours*, the members of its row and its column,
+directly. It reaches any other node through a *relay*, which is a neighbour of both. The two nodes span a rectangle, so either of its other corners can be the relay.
+
+| members | shape | hops | a worker's peers |
+| --- | --- | --- | --- |
+| up to 256 | one row | 1 | all |
+| more | a square | up to 2 | twice the square's side, 16 for its [copysets](../docs/store.md), and its three [gateways](../docs/scheduling.md#gateways) |
+
+`-Devenmatch.directUpTo=N` in `EVENMATCH_JAVA_OPTS` on all nodes replaces the 256, and 0 always gives a square.
+Raise the number where connections are cheap and bandwidth is scarce, since a relayed byte crosses the network twice. You can change it one node at a time,
+because any node can relay, and nodes with different settings still work together.
+
+A member that is down keeps its place. It does not relay, and in a cluster with gateways neither do the gateways and voters.
+Their traffic goes by the other corner, spread over a whole column. A member that joins or is removed shifts the places after it.
+
+| traffic | way |
+| --- | --- |
+| Partitions, for every stage of every kind of run | Each relay in the reader's row brings the answers of the sources in its column |
+| Reads of stored files | From a holder that is a neighbour, or else through a relay |
+| Copies of a task's own files | Direct, to its copysets |
+| Files that are spread, as those of loads | Through a relay. Those over 16 MiB go direct. |
+| Look-ups, scans, and the store's checks and repairs | Through a relay |
+| Calls to the leader | Through a gateway |
+| Probes of liveness | Each member probes the next, and sends an echo to its gateway or the leader, every 3 s (50 s at 1,000 nodes). The leader probes only voters, and members that are late or have failed twice. |
+
+### Relays
+
+A relay makes up to eight calls at a time for each request, and streams the answers back as they come. It buffers up to 256 KiB of each answer.
+These buffers take at most 1/64 of its heap, and uploads take at most 1/32. A relay queues nothing, so a small read does not wait for a large one.
+While a relay waits for a source, it tells the caller so twice a second.
+
+| event | what the caller does |
+| --- | --- |
+| A relay fails, or says nothing for 3 s | Asks for what is missing by the other corner, and then directly. It avoids that relay for 10 s. |
+| A relay cannot reach a source | Does the same for that source |
+| A single call has waited for 1.5 s | Sends an echo the same way, and goes on to the next way if that fails |
+| No byte of an input arrives for 1.5 s | Also asks for the open requests another way |
+| A relay takes over 1.5 s, and three times as long as the others | Also asks for its missing answers by the other corners |
+| A source is lost, or the attempt is taken back | Keeps what it has. The next attempt on that node fetches only the rest. |
+
+In one row, a reader has up to eight requests open. In a square it keeps about 4 MiB on the way, judging by the answers so far,
+and asks each relay for 512 KiB at a time. That keeps the nodes' queues short, so small calls pass a large exchange.
+
+### Standing connections
+
+Once the number of members has been steady for 2 s, a node connects to its neighbours and copysets, 40 of them a second.
+It keeps one connection to each in a row, and three in a square. Further ones open as calls need them, and close after 9 minutes without use.
+
+Between each two of these nodes, one connection sends a TCP keep-alive every 20 s, which holds a tunnel open. All others send one every 2 minutes.
+A node that has gateways closes its connections to the voters, unless they are among these nodes.

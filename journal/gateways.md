@@ -62,3 +62,17 @@ Two runs committed, in 124 and 99 s against an ideal of 40 s (0399adc). The lead
 of it went to garbage collection. An earlier shape of the benchmark, with 42 tile tasks a worker and not 22,
 once lost the lead, before the Ratis setting was corrected, and once failed because its commit passed the
 16 MB limit on a log entry. A later run (1cf709a) took 98 and 70 s.
+
+## In detail, as of release 0.6.0
+
+### Gateways
+
+In a large cluster, the leader spends more time on packets than on the heartbeats and reports in them. So from 200 nodes on, one node in
+a hundred, and at least three nodes, are *gateways*. A gateway passes other nodes' calls to the leader in bundles, and fetches a run's shared data once for all its workers.
+The leader gets about 85 bundles a second, which adds about 60 ms to a call at 1,000 nodes. The first tasks of a stage go out without that delay.
+
+Each node picks three gateways from the list of members, and tries the next one when a heartbeat fails or is 1.5 s late.
+If all three gateways are silent, the node calls the leader directly for up to 20 s. If the gateways answer, the leader is probably just slow.
+Then only about 50 nodes call it directly, and twice as many after each further round.
+
+Gateways keep no lasting state, and are never voters. `-Devenmatch.gateways=N` on all nodes fixes their number.

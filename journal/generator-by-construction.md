@@ -47,3 +47,37 @@ them into one gave only 6.3 and 7.7 s in alternating runs. The rest is spread ov
 Generating happens once, before any timed job, so it stays in readable strings.
 
 The brute force for 1,000 sampled records of the full night, 5.9 million pairs, took 49 s on four cores.
+
+## In detail, as of release 0.6.0
+
+### Sizes
+
+At scale s, records shrink by s and big blocks by the square root of s, so pairs shrink by s. With five fields and seed 1:
+
+| scale | records | pairs | giant block | sources |
+| --- | --- | --- | --- | --- |
+| 1 | 900,000,000 | 666,884,689,735 | 400,000 | 4,000 |
+| 0.01 | 9,000,000 | 6,665,753,772 | 40,000 | 40 |
+| 0.0003 | 270,000 | 199,506,325 | 6,928 | 4 |
+| 0.000001 | 6,756 | 660,767 | 400 | 4 |
+
+Below scale 0.0001 the big blocks alone outgrow the night's share of records, so there are more than
+900 million times s. A record takes about 210 bytes.
+
+There is one source for every 225,000 records, and at least four. The j-th largest has a share
+proportional to 1/j: from 101 million records to 25,000 at scale 1. A part is a run of consecutive
+records, so a large source spans several parts, in files with disjoint ranges of ids. The members of
+every block are scattered over all sources and parts.
+
+### Records and blocks with five fields
+
+A record has a title (mean 51 characters), author, publisher, year, pages, a list of ISBNs and an OCLC
+number, with typos and gaps. About 10% of blocks have accents, 4% are Cyrillic and 2% Han. The 16
+largest are always Latin. The job has three rules: 12 characters of the title with 4 of the author,
+ISBN, and OCLC number.
+
+- **Big blocks.** Under the first rule, block k has `400,000 * sqrt(s) * min(1, (5/k)^1.2)` records, down to 11. Its titles share a stem of 15 characters, and its authors are variants of one name.
+- **Distinct and repetitive.** In odd-numbered big blocks, which hold just over half of all pairs, nearly every title and publisher differs. The others draw both from 300 values.
+- **The ISBN giant.** One more block of the giants' size shares an ISBN. Of its members, 90% are also in block 1.
+- **Small blocks** have 3 to 10 records. About 5% of the records outside big blocks are strays with a mistyped opening, no author or no title, which meet their block only through an identifier.
+- **True entities** are editions: 1 to 4 copies in a big block, and up to 12 elsewhere.

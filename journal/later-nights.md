@@ -27,3 +27,31 @@ or deleted and brought back. The count starts from the first night's, and recoun
   `--print` does not count.
 - An addition always joins a block. New keys come only from changed records that leave theirs, and from new combinations of year and pages.
 - An added record's id lies between old ones. A real library would number it last, which is easier for a store that finds unchanged runs.
+
+## In detail, as of release 0.6.0
+
+### Later nights
+
+`--night N --changes SHARE` switches to the N-th night after the first. Each night adds, changes or deletes that share of
+the first night's number of records. `records` and `pairs` are then the totals for night N. Load the nights in order:
+
+```sh
+bin/evenmatch generate --marc --scale 0.001 --night 1 --changes 0.01 --out night
+bin/evenmatch load night night/night1/changes/* --source-pattern '([^/]+)-part[0-9]+[.]'
+```
+
+| folder in `nightN/` | holds |
+| --- | --- |
+| `changes/` | The records that night N added or changed. In MARC, it also has the deletions, as records with the status `d`. |
+| `deleted/` | With five fields, each source's deleted ids, for `delete --source` |
+| `records/` | With `--dumps`, every record in place of the changes. Load all parts of a source together, with `--replace`. |
+| `truth/` | With `--truth`, every record's entity |
+
+- About half of the events are additions, 35% are changes and 15% are deletions. A tenth of them concern records that the night before also touched.
+- Each night, about 30% of the sources send nothing. The busiest of the others send a hundred times the share of the quietest.
+- An added record is another copy of an edition. Its id is its neighbour's with an `a` at the end.
+- A changed record keeps its id and is typed anew, with other identifiers, and with another page count or in MARC another size. It may leave or join a small block.
+
+`--changes SHARE` without `--night` only changes records, in all sources alike, and writes them to `changes/`.
+
+Counting a later night takes time in proportion to all events so far: about 15 s for 1% of the full night. `--print` does not count.

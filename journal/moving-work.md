@@ -126,3 +126,41 @@ mvn -q package -DskipTests
 | Nine in ten within a factor of two | 10.8 | 1.21 | 4.4% |
 | The same, and ten stop for up to 8 s | 11.7 | 1.21 | 4.4% |
 | One in five at half speed | 12.3 | 1.16 | 5.5% |
+
+## In detail, as of release 0.6.0
+
+### Which task runs where
+
+The plan names a worker for each task, and gives all workers the same number of pairs, whatever their threads.
+A worker that read its input clearly faster than the median gets more of the costly pairs. A slower worker gets fewer of them, and also a smaller shard of the small blocks if tiles are most of the job.
+A task of tiles is planned to take about 0.3 s, or up to 0.6 s in a large cluster and up to 1 s in a long job.
+
+A worker runs its own tasks in order, with earlier stages first and tiles last.
+When its queue is empty and it holds under a second of work, it becomes a *helper* of the worker that is expected to finish last:
+
+1. The helper takes that worker's last unstarted task, if the helper would finish the task sooner. The estimate adds 60% for fetching the input of the first such task, and 15% for further tasks.
+   The helper stays with one worker while that worker is far behind, because adjacent tasks share their input.
+2. If only running tasks are left, the helper starts a second attempt at one of them, and the first attempt to finish counts.
+   The running attempt must be expected to need half a second more than the helper would, or twice that sum if the task reads partitions. An overdue attempt is expected to take as long again.
+
+A *straggler* is a worker whose recent and running tasks have taken 2.5 times as long as the same stages' tasks take on average, and at least 0.3 s longer.
+Helpers turn to stragglers first, and skip both estimates: they take any unstarted task, and an idle helper starts a second attempt at once.
+A straggler helps no faster worker.
+
+Speeds are measured over the last few seconds. To keep the promise that no worker does over 1.25 times the mean comparisons, a helper stops at a limit:
+
+| case | limit, as a multiple of the mean |
+| --- | --- |
+| The two workers are about equally fast, or some tasks' pairs are not counted yet | 1.08 |
+| The helper has been 1.35 times as fast over the run or 2.5 times as fast lately, helps a straggler, or makes a second attempt | 1.18 |
+| Workers have come or gone | 1.24 |
+| The other worker is down, or its tasks have made no progress for 15 s | 1.24. The limit is lifted if no worker is below it, or if the workers below it finish no task for 5 s. |
+
+- Two workers count as equally fast unless one of them has over 5 s of work in the run.
+- A helper gains at most 0.18 of the mean, unless workers have come or gone.
+- The mean also counts absent workers, up to a tenth of those present.
+- A task whose pairs are not counted yet stays with its worker.
+- If a new stage would take a worker past 1.18, or past 1.24 once workers have come or gone, some of its tasks go to the workers with the fewest comparisons.
+
+So in a cluster with many slow machines, the fast machines may stand idle at the end of a job.
+[A simulation of 1,000 workers](moving-work.md#the-tile-stage-in-simulated-time) shows what that costs.

@@ -25,3 +25,20 @@ Six existing tests caught both attempts. A new one checks that an unknown field 
 
 References share the table in which runs keep their inputs' files. That table asked every keeper about every file, which a year of nightly references would make slow; it now counts the keepers of each file.
 Nothing here was timed. `ReferencesTest` compares 600 random steps with a model.
+
+## In detail, as of release 0.6.0
+
+### Lifetime
+
+A file's *owner* is the load or run that wrote it. The log opens an owner before its first file is
+written and closes it for ever. A file is garbage only if its owner is closed and nothing refers to
+the file, so no pause or change of leader can make a needed file look abandoned. A dropped job's files
+stay while it has [readers](../docs/api.md#readers).
+
+A *named reference* keeps files, and the snapshot of a job, after the runs and loads that wrote them have gone.
+No command uses references yet. They follow these rules:
+
+- One log entry sets and removes any number of references, all or none. It takes effect only if none of those references has changed since the caller listed them.
+- A reference can keep only files whose owner is closed. Their holders first confirm the copies, as for a commit, and the files are healed like all others.
+- Several references may keep one file, which lives until the last of them lets it go. The file then stays on the disks until the next checkpoint.
+- Compaction moves nothing in a snapshot that a reference keeps, so readers of that snapshot need no hold. A reader whose reference is swapped away may find a file gone, and must then list the references again.

@@ -90,3 +90,43 @@ summed whole rows. With 30 or 1,000 values it is about even in large tiles. Tile
 
 - I expected 8 ns an exception, and the first version took about 25. Zstandard was a third of that.
 - Adding to a count in the loop that looks up its index was slow. Moving that one line to a loop of its own gained more than the new encoding.
+
+## In detail, as of release 0.6.0
+
+### Layered pages
+
+1. **Order.** Rows are sorted by the fields that they lack, and then by the fields whose levels vary most in a
+   sample of pairs. Texts sort by length, numbers by size, and texts that mostly differ come last. A big block is cut in that order, or by the length of
+   its costliest text if a kernel will take most of its time. All its runs go by one sample.
+2. **Strips.** Rows are cut into strips of 4,096, or fewer where memory is short. Each field of a strip becomes a dictionary of distinct values.
+3. **Join.** For two strips, each comparison finds the pairs of distinct values for which a level holds. All
+   other pairs have `else` or missing. With lists or several kinds of level, the lowest level wins.
+4. **Pack.** Neighbouring rows that agree in the leading fields share a *reference row* of outcomes. A pair for which another
+   comparison departs from its usual level is an *exception*. Each such comparison has a *layer* of the page, in which rows with the same value
+   share one list of exceptions. Every exception is counted, but the bytes grow only with the reference rows and the lists.
+   Small tiles, and those with very many outcomes, have only reference rows.
+
+| level | join |
+| --- | --- |
+| `exact` | hash lookup |
+| `within` | sweep over the sorted numbers, in exact arithmetic |
+| `first_words` | hash lookup of each beginning that ends with a word |
+| `token_jaccard`, `token_overlap` | inverted index of words; at a threshold of 1, only each value's rarest word is looked up |
+| `jaro_winkler` | length bound, letter-count bound, then a vector kernel |
+| `levenshtein` | the same bounds, then Myers' algorithm on the band that the limit allows |
+| `damerau_levenshtein` | the same, with Hyyrö's extension for swaps |
+
+The vector kernels compare one text with many that are no longer, after the prefix that both strips share.
+
+| kernel | texts at once with AVX-512 | used for |
+| --- | --- | --- |
+| `score.sliced`, a bit for each text | 512 | Jaro-Winkler between strips of 1,536 values or more, or of 384 if they have few lengths |
+| `score.lanes`, 32 bits for each text | 64 | Edit distance, and all other Jaro-Winkler |
+| `score.kernel`, no vectors | 1 | The few pairs that the sliced bounds leave, texts of over 8,192 code points, and those with too many different ones for 4 MiB of masks |
+
+AVX2 takes half as many texts at once, and 128-bit vectors a quarter.
+
+The sliced kernel counts each pair's matches and transpositions exactly, and compares them with limits that the
+reference's arithmetic gives. It takes pairs whose shorter text has up to 248 code points after the prefix, and whose
+longer has up to 1,024. With thousands of different letters, only its letter-count bound fits in memory. The lanes
+kernel estimates Jaro-Winkler in floats, and settles a pair within 0.00001 of a threshold in the reference's arithmetic.

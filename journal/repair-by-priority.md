@@ -59,3 +59,24 @@ that would add about 3.5 s to a [load of 12 s](loads-on-many-machines.md). This 
 
 - A node keeps its own files as long as it receives enough from other nodes' loads. That guesses that all are loading, and a small load beside a large one would leave its node at up to 1.67 times the mean.
 - The first holder passes the file on to its copyset. That takes about four hops and guesses nothing, but the writer no longer sees which target lags. Try this first if the cost proves real.
+
+## In detail, as of release 0.6.0
+
+### Maintenance
+
+| event | what follows |
+| --- | --- |
+| A node is down for 5 s, or is wiped, removed or draining | The leader has ring neighbours of the other holders fetch copies, eight at a time. Files of 1 MiB or more go one by one, and take only a quarter of the time while a load or job runs. |
+| A file is *endangered*: it has one copy left, or lacks two | As soon as the holder counts as down, the first free ring neighbour fetches a copy at full speed. The two nodes start no other healing meanwhile. A failed fetch goes straight to another node. After five failures, the next try waits for 1 to 32 s. |
+| A copy is missing | The node fetches the copy again. If that takes over 2 s, the copy stops counting and the leader picks another node. |
+| A copy is damaged | The node replaces it like a missing copy. The damaged copy is deleted only when enough good copies exist. |
+| A node starts, or a recovery forgets its start | The node's copies count only after its first audit. |
+| A file is in fewer zones than it could be | Once no file lacks a copy, a node in another zone fetches the file, and the spare copy is deleted. The leader looks for such files every 1 to 10 s. |
+| A file has too many copies | The newest copy in the most crowded zone is deleted, once the holders that stay have verified theirs. If the newest copy's node holds too little, the fullest node's copy goes instead. |
+| A load or job ends, or is dropped | Each node's audit deletes the files that nothing refers to any more. |
+
+In an *audit*, a node compares its folder with the log, and so finds missing copies. Audits are about 2 s apart, or 30 ms for each node in a large cluster, and up to three times as far apart while files arrive.
+Damage is found by a read, by `verify`, or by the *scrubber*, which reads 8 MiB of a node's copies each second. The scrubber
+and `verify` bypass the page cache where the file system has direct I/O.
+
+`cluster status` tells [what is left to heal](../docs/durability.md#what-the-cluster-survives).

@@ -94,3 +94,24 @@ Before the JIT has compiled them, vector kernels are far slower than scalar code
 Vector API's own fallback code hot, which the JIT then compiles too. A warm-up on made-up records took 5.5 s of CPU.
 Not inlining the kernels and waiting for their compilation gave 5.4 s. Also compiling them after a fiftieth of the usual
 calls gave 3.6 s, with the same final speed. A later run under heavier load took 5.6 s even so. The goal of 2 s was missed.
+
+## In detail, as of release 0.6.0
+
+### What makes a job slow
+
+| cause | effect on the time of a pair in a tile |
+| --- | --- |
+| Long texts | Grows with the square of the length for `jaro_winkler`, and with length times limit for `levenshtein` |
+| Low thresholds, large limits | The bounds settle fewer pairs |
+| Lists | Grows with the product of the lists' sizes, except for `exact`, `first_words` and a threshold of 1 |
+| Over a dozen fields whose levels vary independently | Most pairs have an outcome of their own, so layered pages take more time and bytes. Beyond 65,536 distinct scores, the report counts them in bins. |
+| An x86 processor without AVX2 | Parts of the kernels run without vector instructions |
+
+A scorer fits itself to its task's memory. Level tables or lines take up to half of it, and strips
+shrink until they do. A page ends early if it would pass a sixteenth, and so does a result file. A task that needs more for very long texts
+or very many outcomes waits for [more memory](../docs/limits.md#memory).
+
+A task of tiles holds the sub-blocks that it will need again, in up to 42% of its memory. On a node with one thread, a task whose sub-blocks are large asks for the memory of all tasks, up to 128 MiB.
+
+The sliced kernel takes 4 MiB outside the heap for each thread, and no more than a sixteenth of the heap's size in all.
+Further threads use the lanes kernel.

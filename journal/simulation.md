@@ -44,3 +44,35 @@ ended. `Settles` allows ten minutes, and does not see a recovery that is only sl
 ## The long run of 0.3.0
 
 With release 0.3.0, all 100,000 seeds passed in about 6 processor minutes, and all 21 removals of a safeguard were caught.
+
+## In detail, as of release 0.6.0
+
+### The simulation
+
+`SimulationTest` plays the real state machine, scheduler, worker protocol, healing plan and audit on
+one thread from a seed. It drops, doubles and delays messages. It crashes, pauses, wipes and rolls back
+nodes, and changes the leader while the old one goes on. A fifth of the seeds also play in three zones, with balancing, and with expiry at the first suspicion.
+There a zone loses its disks whenever the status says that it may. The flow, the tasks, the disks and Raft are
+stand-ins. These invariants hold after every step:
+
+| invariant | meaning |
+| --- | --- |
+| `OneRunPerRequest` | A repeated request starts no second run; a job's, not even after its drop |
+| `OneAttemptPerTask`, `DecisionsStay`, `OneRewindPerEpoch` | What the log has accepted changes only by a rewind, which counts once |
+| `AnEndIsFinal` | A committed, failed or cancelled run stays so |
+| `CommitIsWholeAndRight` | The kept files equal those of one pass without retries |
+| `OnlyFaultyTasksFailARun` | No failure of machines fails a run |
+| `CommittedFilesSurvive`, `NoPhantomCopies`, `TrimmingLeavesEnough` | Copies that count exist, and enough of them stay |
+| `TrimmingKeepsZones`, `ExpiryLeavesEnough` | No trim takes a file out of a zone, and no expiry leaves it with too few copies |
+| `ReadFilesSurvive` | A dropped run keeps its files while it is read |
+| `FairWhenCalm` | No worker passes 1.25 times the mean, at speeds that differ fourfold, without faults or with one stalled worker in 24 |
+| `Settles` (at the end) | Runs end, files have three copies, and no garbage or partition is left. In zones, all nodes are members again and the status says healed. |
+| `ReplayEqualsSnapshot` (at the end) | A snapshot from a random point, plus the later entries, gives the same bytes |
+
+```sh
+mvn -q package -DskipTests
+"$JAVA_HOME/bin/java" -cp "modules/testkit/target/test-classes:$(<target/test-classpath)" org.evenmatch.simulation.Simulation 0 100000
+.ci/remove-safeguards   # removes each safeguard from a copy, and expects the simulation to fail
+```
+
+A failure names its seed and invariant. `Simulation SEED 1` plays that seed again.

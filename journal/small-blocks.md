@@ -82,3 +82,11 @@ Nanoseconds a pair, with pages. The real tiles are factored ones, as they were f
 So a block is a tile from 24 records plus one for each compared field, and from 65 at the latest. The planner's costs in `LightCosts` are
 lines through the same two jobs. Jobs between them were not measured. Writing and counting the pages takes 85 ns of a real small pair,
 and was left as it was.
+
+## In detail, as of release 0.6.0
+
+### Small blocks
+
+A block is small if it has fewer records than 24 plus the number of compared fields, and at most 64. The pairs of many small blocks are listed, and scored 64 at a time (`score.listed`).
+Each distinct condition on a field is decided once for a pair, and only if a comparison gets that far. Equal and missing values are settled first. A value is split into words once for all its pairs.
+Lengths, letter counts and signatures of words then rule out most unlike values, and the rest go through bit-parallel kernels. A signature or hash only rules pairs out: equality is always checked on the bytes.

@@ -74,3 +74,42 @@ The repetitive giant has a third of the real one's matches, and its entities cos
 A record takes about 11 µs on one busy core, or a fifth of its load. A process first spends about 4 s on compiling, so piping
 many small sources costs more than writing a part's files in one call. With only the quick compiler, 100,000 records took 3.1 s against 5.7, but a million took 24 against 15,
 so the launcher is unchanged. Records are built as text and framed once; marc4j's writer was not tried.
+
+## In detail, as of release 0.6.0
+
+### The MARC night
+
+With `--marc`, the records are ISO 2709 in UTF-8, and `job.yaml` is the [preset](../docs/marc.md#the-preset).
+All their text is invented. With seed 1:
+
+| scale | records | pairs | giant block | sources |
+| --- | --- | --- | --- | --- |
+| 1 | 900,000,000 | 667,252,050,986 | 400,000 | 4,000 |
+| 0.01 | 9,000,000 | 6,657,564,207 | 40,000 | 40 |
+| 0.001 | 900,000 | 662,022,405 | 12,649 | 4 |
+| 0.0001 | 90,000 | 64,984,894 | 4,000 | 4 |
+
+A record has about 31 fields and 1,800 bytes, with subjects, notes, links and holdings. Gzip makes it four times smaller.
+Copies of an edition differ in cataloguing rules, slips, accents, subtitles, page counts and identifiers.
+About 10% of blocks have accents, which some libraries write decomposed, and 6% have Cyrillic or Han titles in an 880.
+
+Block k has `400,000 * sqrt(s) * min(1, (5/k)^1.22)` records, down to 256. These big blocks take three kinds in turn:
+
+| kind | its records | their shared key |
+| --- | --- | --- |
+| `repetitive` | have one title and author, and no page count | title and surname |
+| `distinct` | have varied titles that open alike, by different authors | title and year |
+| `series` | are the numbered sheets of a map series | title and year |
+
+- **The ISBN giant** is as with five fields.
+- **True entities** are editions: 1 to 4 copies in a repetitive block, and nearly always one in the other big blocks.
+- **Middle blocks** of 11 to 255 records hold about a fifth of the other records. They are of the same three kinds, or hold one body's reports with the same year and page count.
+- **Small blocks** hold the editions of one work, mostly in 3 to 10 records. A stray has another opening of the title, and meets its edition only through an OCLC number or through the name, year and extent.
+
+Every title and name starts with eight letters that no other block has, so no key joins two blocks by accident.
+The pair count holds for the preset's blocking rules, also those of release 0.5.0.
+
+A record takes about 11 µs to make, after a few seconds in which the JVM compiles.
+The [journal](the-marc-night.md#is-it-as-hard-as-real-records) compares what these and real records cost to load and match.
+
+`generate-marc` is a different command. It makes a small, plain sample for the [tutorial](../docs/tutorial.md), without a pair count.

@@ -59,3 +59,36 @@ With 9,000 and with 6,000 pretend workers, the idle leader used 0.47 and 0.18 of
 ran out of its 20,000 open files and did not finish. Two connections a worker had been expected. A
 worker, though, opened one more for each result while the leader was behind. It now keeps at most two
 messages open, so with its heartbeat it needs three connections. With [gateways](gateways.md), 10,000 finish.
+
+## In detail, as of release 0.6.0
+
+### Workers
+
+A node computes on `--threads` threads. Two or more further tasks fetch their input or save their files meanwhile.
+While only one run is active, a node also holds up to five seconds of tasks in advance, so that it stays busy during an election.
+A draining node takes no tasks. From 50 nodes on, the leader takes none, and from 200 nodes on, no voter or gateway does.
+Nodes that are down count in these sizes only up to a tenth of the live ones. Storage nodes also take no tasks beside [many compute nodes](../docs/compute-nodes.md#many-compute-nodes-on-few-storage-nodes).
+
+Tasks reserve their memory from the node's [budget](../docs/limits.md#memory), so they get less while the node also loads or exports.
+Otherwise they get these shares of the heap beyond its first 48 MiB:
+
+| share | use |
+| --- | --- |
+| 30% | Running tasks, in equal parts. In a heap under 475 MiB they get up to 50%, at the cost of the partitions. |
+| 28% | Partitions. Those that do not fit go to checksummed files in the data folder's `scratch/`, which is emptied at each start. |
+| 10% | Values that a run's tasks share, such as decoded sub-blocks |
+
+### Failures
+
+| event | what is done again |
+| --- | --- |
+| A worker dies or restarts | Its unfinished tasks, on workers that are below the limit. Before all other work, its partitions are remade if an unfinished task needs them, or if their stage still runs and has no readers yet. |
+| A worker pauses | Its last tasks move to idle workers at once, and all its tasks move once it counts as down. Its late results are used if they are still needed. |
+| A worker sends heartbeats, but no report of its tasks for 30 s | The same as if it had died, until it reports again |
+| The leader changes | The new leader replays each flow from the log, and takes over the attempts that workers hold or have finished meanwhile. About 0.2 s of accepted work, or 0.5 s at 1,000 nodes, may not have reached the log. |
+| A worker is lost together with the leader | Its tasks and needed partitions. If at most two workers or 2% are missing, that starts a second after the last other worker has reported. It stops if the lost worker reports after all. |
+| Every node restarts | Unfinished tasks, and the partitions that they need |
+| Every copy of a run's own file is lost | The task that saved the file, and each later step that could know the file's name |
+
+Before the commit, the leader checks that every file of the result has all its copies on live nodes. It does the same for each file of the snapshot that has a live holder.
+With over 48 holders, the leader has 32 of them ask the others.
