@@ -26,3 +26,13 @@ The leader encodes its state once for each compaction, under the state's lock. W
 If another program fills the disks in the moment between a compaction and its checkpoint, garbage stays until there is room.
 
 What a user dropped after the log's end is still gone. Replaced batches [wait too](bugs/recover-loses-replaced-batches.md).
+
+## In detail, as of release 0.6.0
+
+### Checkpoints
+
+An old log may list files that the cluster has since deleted. So before the cluster deletes the files of compacted or replaced batches, it saves a *checkpoint* of the metadata on three nodes.
+A recovery restarts from a checkpoint, and says so, if the checkpoint is of a later generation than the best log or has freed files that this log lists.
+
+The leader takes a checkpoint after each compaction. For replaced batches, it takes one when loads pause or when 256 MiB wait to be deleted.
+It prefers nodes that do not vote, and replaces a holder that is drained, removed or wiped. If the disks are too full for a checkpoint, the files are deleted first, and the checkpoint follows when there is room.

@@ -112,3 +112,24 @@ steps of compactions. It deletes garbage at once, and compares every snapshot wi
 
 Two runs of the fault harness, of 240 and 300 s and the second with power cuts, found no violation. They had 184 committed
 jobs, 28 faults, 75 undos and 73 compactions.
+
+## In detail, as of release 0.6.0
+
+### Compaction
+
+The cluster compacts data sets by itself. That changes no record, no result and no `undo`.
+
+| step | what it does |
+| --- | --- |
+| merge | Joins a source's batches, or the batches without a source, and leaves out replaced and deleted rows. A batch is merged with the later batches once those reach a quarter of its size. Batches with separate ranges of ids, such as the parts of one dump, count as one batch, and are joined only while they average under about 16,000 rows. The latest batch stays apart, for `undo`. |
+| pack | Copies files under 64 KiB into shared files. That starts when there are at least eight small files, and at least one for every 16 larger files. Batches that only committed jobs keep are packed too, while nobody reads those jobs. |
+| index | Once after an upgrade, writes a new id index for each batch that a release before 0.5.0 loaded. The new index tells apart ids that were crafted to have one hash. Jobs that began earlier keep the old index. |
+
+Compaction starts after 3 to 6 seconds without loads and jobs, and gives way to a job once. The second try waits for a pause twice as long,
+and then runs to its end. On a cluster that never pauses, compaction runs beside other work once it can save about one batch for each source.
+Compaction needs free space for the batches that it merges. After a failure, the leader logs the cause and tries again in five minutes.
+
+`jobs --all` shows a running compaction, and `datasets NAME` marks merged batches. A merged batch has the number and the time of the last batch in it.
+[Benchmarks](../docs/benchmarks.md#many-nights) shows the store's size over 100 nights.
+
+Releases before 0.5.0 stored only the hash of a deleted id, so such a deletion also covers an id that was [crafted to have that hash](../docs/known-issues.md#data-can-be-lost).

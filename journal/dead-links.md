@@ -46,3 +46,17 @@ had reached 28 before one of them won, and X then deposed it.
 
 Now a voter stands early only if a majority accepts its probes, and withdraws if an election times out.
 The 14 s cases probably wait for the ordinary time-out, then elect the node that hears X.
+
+## In detail, as of release 0.6.0
+
+### The network
+
+In each of these cases, fix the network.
+
+| failure | what the cluster does |
+| --- | --- |
+| A node can call out but cannot be called, as with a wrong `advertise` setting | Counts it as down after about 8 s (20 to 70 s at 1,000 nodes). |
+| Two nodes cannot reach each other, but the leader hears both | Counts as down the fewest nodes that explain all dead links, but keeps at least three nodes. That takes about 6 s (23 s from 320 nodes on) after a call hangs, if both nodes send their heartbeats on time. The leader's log names the links. |
+| A link drops large packets, as with a wrong MTU | Counts the node as down after 5 to 10 s (from 320 nodes on, about 23 s after it gets work). |
+| A link is slow | Counts the node as down if its round trips take over 1 s. On Linux, the limit for a quiet link is 0.4 s, rising to 1 s between 200 and 500 nodes. If most nodes are slow, round trips of up to 4 s are accepted. |
+| The leader has any of these faults | Hands the lead to another voter, after two heartbeats without prompt contact with most voters or most nodes. The leader stays if no voter is better connected. On seven nodes, a job commits again after 5 to 20 s. |

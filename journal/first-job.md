@@ -65,3 +65,14 @@ A round starts only when the process has left half a core unused for a tenth of 
 real task arrives. That does not see other processes. Five one-thread nodes on eight cores kept 15 threads
 busy with their compilers, and a first client command took 0.7 to 1.8 s in place of 0.3 to 0.8 s. Such a cluster now runs one
 round on 1,500 records, which loads the classes. That alone took its first small job from 0.9 s to 0.4 s.
+
+## In detail, as of release 0.6.0
+
+### Warming up
+
+A new node loads made-up tables and MARC records, and runs jobs and their entities on them, so that Java has compiled its code before the first real job.
+That takes about 70 processor seconds, pauses while the node is busy, and stops early once real jobs have scored 100 million pairs there. It ends with `warmed up` in the
+log. Nothing leaves the node, and it serves all the while. Local nodes run just one small job if the
+machine has fewer cores than they have threads, or fewer than three for each node.
+
+With one thread, `evenmatch node` also touches up to 1.5 GiB of its heap before it listens.

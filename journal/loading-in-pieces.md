@@ -92,3 +92,17 @@ Sending 32 sources at once in place of three still cost about 19 ms of the nodes
 So a request now carries up to 250 sources, with one pack and one log entry. Each still is a batch of its own, with its own key, counts and place in the order.
 The bundle handles only the plain outcome. A source that has a reject, shrinks too much or was overtaken is left out, and the client sends it alone under the same key.
 That keeps every message and repeat in one place, and a nightly run in which most sources have rejects as slow as before.
+
+## In detail, as of release 0.6.0
+
+### Large files
+
+The node that takes a large file cuts it into pieces, and up to four idle nodes help to parse them. The result and the messages are the same as if one thread had read the file.
+
+| input | read in parallel |
+| --- | --- |
+| CSV, TSV and JSON Lines in UTF-8, ISO 8859 or Windows-125x; binary MARC | Yes, also when packed or piped. One thread unpacks. |
+| Parquet | By row groups, if each group fits in a sixteenth of the node's memory |
+| UTF-16, Spark's CSV, JSON arrays, MARCXML, MARC-in-JSON and `.mrk` | No |
+
+One thread reads the rest of a file after a changed header, a piece with over 2,000 rejects, or a MARC record that [may continue](../docs/marc.md#continuations) a stored record.

@@ -59,3 +59,23 @@ The cause is not known. One suspect is that every query to the leader writes an 
 | A restore of a backup that lacks the second publication | Numbers and ids skip ahead, and `changes --since 2` exits 2. |
 | 100 nights of 20,000 records, each with 20 changed and its job dropped | The stores grew by about five copies of files a night, and by 6 KB a night over the last fifty nights. `trim` freed 603 copies. |
 | The harness after those two mends: the same run; a recovery; seed 2 with `kill`, `pause` and `isolate` | No violation in 33 publications, 62 reverts and 4,289 reads. No run isolated the leader. |
+
+## In detail, as of release 0.6.0
+
+### How it works
+
+A publication has a table of records and a table of entities. Each table is sorted by the hash of its keys, and is cut into compressed pages with an index.
+A table is a large *base* under a small *overlay* of later changes. The overlay is folded into a new base once it passes a sixteenth of the base.
+
+`catalogue/publish/PublishFlow` compares the job's entities with the table of records, part by part. Only the members of entities that differ are sent on and paired.
+The flow also stores what changed, and the successors that a revert would need. One log entry then replaces the data set's `Catalogue`, unless another change got in first.
+
+`catalogue/export/MergeFlow` joins the ids of the chosen entities' members with the places of the snapshot's records. Each record is then read where it lies, and travels only if its entity has other members.
+The [journal](merged-flow.md) has the costs.
+
+`catalogue/index/IndexStages` indexes the segments that the publication before did not have. Each index file is a hash table for up to 256 segments, and a search asks every file on a node that holds it.
+The index takes 3 bytes for each distinct word of a segment's field, and 5 bytes for each blocking key. The [journal](search-index.md) has the alternatives.
+
+A look-up reads one page of each layer. A node asks the leader whether any catalogue has changed, with one call for all look-ups that are waiting.
+The leader answers once a majority of the voters has confirmed its term, and writes no log entry.
+The [journal](publications.md) has the reasons and the measurements.

@@ -50,3 +50,32 @@ A profile of two unchanged five-field dumps is flat. Of 1,051 samples, the diges
 `ReloadHistoriesTest` plays seeded histories against a map, and against a twin data set that reuses nothing. `-Dreload.seeds=N` plays more.
 `UnchangedRecordsTest` reads 1,500 files of sound, damaged, continued and ambiguously encoded records with and without known digests.
 `ReloadTest` loses each file in turn, drops the data set during an upload, and plays 365 nights. In the fault harness, sources now also send their holdings again.
+
+## In detail, as of release 0.6.0
+
+### Unchanged records
+
+A dump stores only the records that its source does not hold already, in whatever order and files they come. For the other records, the new batch lists
+the older files again. The receipt, the checks and `undo` are the same as if the dump had stored every record.
+
+| input | a record is unchanged if | an unchanged record is |
+| --- | --- | --- |
+| binary MARC, MARCXML | its text, the load's options and the release of Evenmatch are those of a stored record | neither parsed nor stored |
+| CSV, TSV, JSON Lines | the same holds, and a table's header is the same too | neither parsed in full nor stored |
+| any other format | its id, all its values and, for MARC, its original are those of a stored record | parsed, but not stored |
+
+Tables and JSON Lines follow the second row only if the source's first load had `--replace`, and the file's folders name no fields. Otherwise they follow the last row, and a dump costs about twice as much.
+A source under the second row stores 16 more bytes for each record. MARCXML records with an OAI-PMH header also follow the last row.
+
+A MARC record is still parsed if it has no title, or if anything but another unchanged record follows it, such as a continuation or a holdings record.
+
+With `--source-per-file` or `--source-pattern`, a source whose only file is under 4 KiB is stored again.
+
+Before the node reads a dump, the holders of the source's files verify every byte of their copies. The dump does not list a file with a missing or damaged copy, and stores those records anew.
+So loading a dump again repairs a source. If the source's id index is lost, add `--max-shrink 100`, because the limit on shrinking needs that index.
+
+The node keeps a table of the source's records in a temporary file. The table takes 24 bytes a record, and mostly also the ids. A very large dump loads fastest if the table fits in the machine's free memory.
+Other nodes [help to parse](../docs/datasets.md#large-files) a dump only while nearly all of its records are new.
+
+The older files also hold the records that later dumps have changed or removed. Once those are an eighth of a file, a dump copies the file's other records, and no longer lists the file.
+One dump copies about 2% of its source in this way, and beyond that every file that is at least half unused. A dump also joins small files when its source has more than five of them.
