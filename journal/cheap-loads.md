@@ -80,3 +80,7 @@ The compilers need several loads to finish: after a dozen, the old code took 37 
 
 A bad byte in a note rejects no record, but went without a word. The readers now count such records, and the receipt keeps the count and the first id, so that a repeated request gets the same answer.
 Such a record's digest carries a mark that no search tries. So each dump parses and reports the record again, and still reuses its row.
+
+## In detail, as of release 0.6.0
+
+Sources with one file of up to 16 MiB are sent in bundles of up to 250. For a compressed file, and with `--rejects`, that size is 256 KiB. Bundles and other sources go five to eight at a time, largest first.

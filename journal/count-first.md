@@ -68,3 +68,39 @@ The last is slow because a sub-block holds four records, and each of 125,000 til
 
 The manifest's expected pair count was at first taken from the planner's loads. Light slices divide a shard's pairs and dropped the remainder, so 25 tests
 failed with "expected 4769, found 4770". The expected figure now comes from the counts, as it should: a check against the plan would have hidden the planner's own faults.
+
+## In detail, as of release 0.6.0
+
+### From `load` to `entities`
+
+1. **Load.** The receiving node cuts the files into pieces, which it and up to four idle nodes parse and store as column segments.
+   It joins their ids into an index. One log entry confirms the batch ([data sets](../docs/datasets.md)).
+2. **Snapshot.** One log entry starts the job and pins the batches confirmed so far. Batches with
+   overlapping ranges of ids are settled into bitmaps of dead rows.
+3. **Sample.** The snapshot is read in *parts*, one to a task. Each draws one record in 32 by a hash of its id, or more from a small input, and reports the keys
+   that it drew more than once. A large segment ends with a copy of those records, so the rest is not read. The leader lists up to 1,024 *big keys*, whose blocks are worth splitting.
+4. **Keys.** Each record is normalized and written as one *entry* for each of its keys: its id, its compared
+   fields and its earlier keys, in a prefix code that the sample has trained. A key that is short in that code travels as its values, and any other as its hash.
+   A field leaves out the prefix that the record's first key spells. [Large records](../docs/architecture.md#large-records) have another code, and send their keys first.
+   Each part counts its entries for every big key. Those counts are the
+   **block distribution matrix**, which `preview --matrix` writes out. The stage `key-hashes` stores a hash of every key [for the next job](../docs/change-rounds.md).
+5. **Gather.** The matrix cuts each big block into *sorted runs* of up to about 65,536 records or 8 MiB, which different workers sort and store.
+   A *sub-block* is one slice of each of up to four runs, and has about 4,096 records, or fewer in a small job. No block has to fit in memory.
+   Beside it, `first-members` finds one member of each big block, from which a report can spell the key.
+6. **Plan and tiles.** A *tile* is a sub-block with itself or with another. Tiles are assigned greedily by owned
+   pairs, largest block first, in *patches*: the tiles among a few sub-blocks. Each worker gets an [equal number of pairs](../docs/scheduling.md#which-task-runs-where), from the
+   cheap blocks and from the costly ones. It [scores](../docs/scoring.md) them whenever it has nothing else to do, and stores the level codes of every pair.
+7. **Count and light.** Once the big blocks are gathered, all other entries travel to the buckets of their keys. Each shard of buckets is grouped into
+   blocks, and the pairs that each owns are counted. *Light* tasks then score those blocks whole, where they were counted.
+   Blocks that are tiny beside a worker's tiles need no plan, and are scored as soon as their shard is counted (`light-early`), if the workers' shards are about equal. The others are assigned greedily by pairs.
+8. **Commit.** The leader checks coverage, stores a manifest, and has the store confirm three live
+   copies of every file. One log entry publishes the result.
+9. **Read.** A log entry holds the job for the reader, so a drop takes no file from it. Records are found and files
+   are filtered on a node that holds them, and on a second if that one is late. Entities are a second run over the result, stored for later readers.
+
+If the count finds a block that the sample missed and that cannot stay whole, its key is added to the list and steps 4 to 7
+are repeated. The tiles of the first round stay valid.
+
+These are the steps of a full job. A later job [builds on an earlier one](../docs/next-night.md#how-it-works), and takes them only for what has changed.
+
+`preview` counts and plans from keys and ids alone, and scores a small `size-sample` to estimate the size of the result.

@@ -48,3 +48,20 @@ twice, handles each key three times, and adds two barriers. It stays reserved fo
 | Leave out records whose key is a singleton | | A round to find them | Part of keys first. The waste is not in singletons, but in identifier blocks that lie inside a title block. |
 | Fields with the first key only, and fetched later for other blocks that own pairs | 70%, estimated | Two more rounds, and a second read | Not built. |
 | Six bits a byte for folded text | 87% | A few operations for eight bytes | In use. |
+
+## In detail, as of release 0.6.0
+
+### Large records
+
+Records are *large* if the sample's compared fields take 256 bytes or more on average, as they do under the MARC preset. Their code is made for speed.
+A field leaves out the beginning that it shares with an earlier field, which the sample has chosen. A list's later values also leave out an ending that they repeat. The rest is written in a Huffman code for pairs of bytes.
+
+A record owns pairs in few of its blocks. So if the sample finds that large records have more than about two keys, the *keys go first*:
+
+| stage | does |
+| --- | --- |
+| keys | Keeps each coded record on its worker. The record's entries for unsplit blocks have only its id and its number. |
+| count | Counts the blocks from those entries, and *requests* the members that own a pair |
+| late-entries | Sends each kept record to the blocks that have requested it |
+| light-early | Groups a shard's records into blocks again, and scores those. It takes blocks of under 512 records, as far as that leaves the plan even. |
+| late-count | Groups and stores the other blocks, which are then assigned greedily by pairs |

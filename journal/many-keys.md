@@ -44,3 +44,17 @@ its members and its record's keys, which is still large if both are in the thous
 
 Such jobs can be cancelled. Four were tried on three nodes: a wide list tested by `within`, one tested by tokens, a megabyte in another field, and 2,000 records with 2,000 of 3,000 keys.
 Each was still computing after 10 s. Three seconds after `cancel`, the nodes together took a fifth of a core.
+
+## In detail, as of release 0.6.0
+
+### Many keys a record
+
+Beyond 16 keys, the earlier keys outweigh all else. A few such records still go the usual way. The others are *wide*, and
+only they and their blocks take two more stages:
+
+| stage | does |
+| --- | --- |
+| keys | Sends each key of a wide record bare, as a *probe* |
+| count | Puts blocks with probes aside, and tells their wide members whom they meet there |
+| late-entries | Sends each wide record to the blocks in which it may meet someone new, with only the earlier keys and list elements that matter there |
+| late-count | Counts the blocks that were put aside |

@@ -30,3 +30,31 @@ against a number that other code worked out before.
 
 `OwnedPairsTest` compares tile counts with a loop over all pairs, and `MatchFlowTest` compares whole
 results with brute force under random orders of overlapping, list-valued rules.
+
+## In detail, as of release 0.6.0
+
+### Who owns a pair
+
+Big keys come first, in the order of their list. All others follow by rule, and then by their 128-bit hash. A pair belongs to the first key
+that both records have. Since each record brings its earlier keys along, a block can tell its own pairs
+without asking anyone.
+
+So only other big keys take pairs from a big block. The matrix counts its members by their set of those, which gives the owned pairs
+of every tile. If a block has over 16 such sets, a `count-tiles` stage counts them from the stored keys.
+
+With `link: across_sources`, a record's source acts as one more earlier key, so no block owns a pair within a source. That key does not travel, as the id tells the source (`job/LinkedSources`).
+Such a job always counts its tiles in `count-tiles`. A majority vote in the matrix tells how many pairs lie within a block's largest source, so that sub-blocks are cut for the pairs that are left.
+
+### The coverage check
+
+| from | to | must agree |
+| --- | --- | --- |
+| keys | gather | Each rectangle of the matrix: its members. All together: a sum of hashes of (key, record) |
+| matrix | sub-blocks, tiles | Each block's members and owned pairs |
+| tiles | plan | Every tile that owns a pair is in exactly one task |
+| plan | scoring | Each tile's scored pairs |
+| keys, late-entries | count, late-count | The number of entries, and a sum of hashes of (key, record). No entry has a big key. |
+| count | late-entries | The number of answers to probes and of requests, and a sum of their hashes |
+| count | late-count | For each shard, the pairs of the blocks that requested their members |
+| count | light | For each shard: blocks, members, that sum, the sum of n(n-1)/2, and owned pairs |
+| matrix, count | manifest | All pairs, in the files and in the histogram |

@@ -61,3 +61,7 @@ it going, but then two copies of an entry would count as committed.
   | before | 7.6, 7.2, 8.5 |
   | TLS loaded early | 9.7, 6.1, 10.5 |
   | and one early candidate | 4.9, 5.9, 8.0, 5.5, 5.7 |
+
+## In detail, as of release 0.6.0
+
+While a vote moves from one node to another, six nodes vote for a moment, so that any two majorities overlap.
