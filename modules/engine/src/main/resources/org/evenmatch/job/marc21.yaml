@@ -7,17 +7,18 @@
 # which no sum of the others lifts above apart_below.
 dataset: DATASET
 
-# Records loaded before Evenmatch 0.6 lack these fields. Load them again for fewer false merges.
-optional: [computer_medium, doi, multipart, recording_format]
+# Records loaded before Evenmatch 0.6 lack these fields. Load them again for better matches.
+optional: [computer_medium, document_former, document_scheme, doi, multipart, other_carrier, recording_format]
 
 fields:
   # The title in every script, without articles and small words, and with numbers in digits.
-  wording:       {from: [title, title_original], normalize: [signs, letters, fold, articles]}
+  titles:        {from: [title, title_original], normalize: [scripts, signs]}
+  wording:       {from: titles, normalize: [letters, fold, articles]}
   all_words:     {from: wording, normalize: [cardinals, numerals]}
   uncaptioned:   {join: [all_words, has_part], normalize: [captions]}
   title_words:   {from: [all_words, uncaptioned], normalize: [keywords]}
   spelling:      {from: all_words, normalize: [squeeze, umlauts]}
-  clauses:       {from: [title, title_original], normalize: [signs, clauses, letters, fold]}
+  clauses:       {from: titles, normalize: [clauses, letters, fold]}
   outline:       {from: title_words, normalize: [outline]}
   title_key:     {from: title_words, normalize: [{prefix: 20}, squeeze, umlauts, {prefix: 8}]}
   long_title:    {from: title_words, normalize: [{min_length: 22}, present]}
@@ -29,15 +30,17 @@ fields:
   whole_numbers: {from: all_words, normalize: [thousands, numbers, {default: 1}]}
   same_title:    {join: [spelling, whole_numbers]}
   main_title:    {from: title_main, normalize: [signs, letters, fold, articles, squeeze]}
-  own_script:    {from: title_original, normalize: [fold]}
+  own_script:    {from: title_original, normalize: [scripts, han]}
+  has_script:    {from: own_script, normalize: [present]}
 
   # A full record has a title, and was made from the item under modern rules. Others were mostly
   # copied from cards, and are forgiven more slips and gaps.
   full:          {join: [description, title_key], normalize: [{prefix: 4}, {missing: [part]}]}
 
-  part:          {from: title_part, normalize: [letters, fold, cardinals, numerals, {default: 1}]}
+  part_words:    {from: title_part, normalize: [letters, fold, cardinals, numerals]}
+  part:          {from: part_words, normalize: [{default: 1}]}
   has_part:      {from: title_part, normalize: [present]}
-  part_number:   {from: title_part, normalize: [letters, fold, cardinals, numerals, numbers]}
+  part_number:   {from: part_words, normalize: [numbers]}
   numbered_part: {from: title_part, normalize: [letters, part_kinds]}
   not_just_1:    {from: part, normalize: [{missing: [1]}, present]}
   unnumbered:    {join: [not_just_1, numbered_part], normalize: *absent}
@@ -48,18 +51,24 @@ fields:
   part_or_1:     {from: part_number, normalize: [{default: 1}]}
   part_pages:    {join: [part_or_1, pages]}
 
-  person:        {from: [author, names_original], normalize: [initial, letters, fold, umlauts]}
+  person:        {from: [author, names_original], normalize: [scripts, initial, letters, fold, umlauts]}
   spelling_or_person: {from: [spelling, person]}
   surname:       {from: author, normalize: [initial, person, letters, fold]}
   strict:        {from: [full, short_title]}
   namesake:      {join: [strict, surname]}
-  names:         {from: [names, names_original, responsibility], normalize: [surname, letters, fold, keywords]}
+  names:         {from: [names, names_original, responsibility], normalize: [surname, scripts, letters, fold, keywords]}
   name_key:      {from: names, normalize: [squeeze, {prefix: 12}]}
   body:          {from: corporate_author, normalize: [letters, fold, publisher]}
 
-  publisher:     {from: [publisher, publisher_original], normalize: [letters, fold, publisher]}
+  publisher:     {from: [publisher, publisher_original], normalize: [scripts, letters, fold, publisher]}
   place:         {from: [place, place_original], normalize: [letters, fold, squeeze, {min_length: 4}, {prefix: 4}, {missing: [plac, sine]}]}
-  year:          {from: year, normalize: [year]}
+
+  # The coded year, any Gregorian one in "1380 [2001 or 2002]", and a card's printed year.
+  gregorian:     {from: date, normalize: [gregorian]}
+  card:          {from: full, normalize: *absent}
+  sole_year:     {from: date, normalize: [{extract: '^\D{0,3}(\d{4})\D*$'}]}
+  card_year:     {join: [card, sole_year]}
+  year:          {from: [year, gregorian, card_year], normalize: [year]}
   before_1970:   {from: year, normalize: [{prefix: 3}, {missing: [197, 198, 199, 200, 201, 202, 203, 204]}, present]}
 
   # "[between 1900 and 1999]" is coded as 1900, so the sheets of a whole map series share that year.
@@ -67,6 +76,7 @@ fields:
   century:       {from: dates, normalize: [{extract: '^\d\d00 .*\d\d00 ?(?:and|-) ?\d\d99'}, present]}
   sheet:         {join: [century, whole_numbers], normalize: [{default: 1}]}
 
+  extent:        {from: extent, normalize: [unillustrated]}
   pages:         {from: extent, normalize: [pages]}
   many_pages:    {from: pages, normalize: [{min_length: 3}]}
   full_pages:    {join: [full, pages]}
@@ -110,13 +120,14 @@ fields:
   same_content:  {join: [sparse, fingerprint, particulars]}
   copy:          {from: [same_content, same_number]}
 
-  edition_number: {from: edition, normalize: [letters, fold, edition]}
+  edition:       {from: edition, normalize: [letters, fold]}
+  edition_number: {from: edition, normalize: [edition]}
   edition_or_1:  {from: edition_number, normalize: [{default: 1}]}
   numbered:      {from: edition_number, normalize: [{missing: [revised]}, present]}
-  edition_words: {from: edition, normalize: [letters, fold, edition_words]}
+  edition_words: {from: edition, normalize: [edition_words]}
   worded:        {from: edition_words, normalize: [present]}
-  edition_spelling: {join: [worded, edition], normalize: [letters, fold, squeeze, umlauts]}
-  variant:       {from: edition, normalize: [letters, fold, edition_variant, {default: 1}]}
+  edition_spelling: {join: [worded, edition], normalize: [squeeze, umlauts]}
+  variant:       {from: edition, normalize: [edition_variant, {default: 1}]}
   sure_edition:  {from: [full, numbered], normalize: [present]}
   version:       {join: [edition_or_1, variant]}
 
@@ -129,12 +140,22 @@ fields:
   disc_or_1:     {from: computer_medium, normalize: [squeeze, {default: 1}]}
   in_host:       {from: level, normalize: [{missing: [c, d, i, m, s]}, present]}
   component:     {from: in_host, normalize: [{default: 1}]}
-  issued_as:     {join: [carrier, one_or_set, component], normalize: [squeeze]}
+  carriers:      {from: [carrier, other_carrier]}
+  issued_as:     {join: [carriers, one_or_set, component], normalize: [squeeze]}
   medium:        {join: [issued_as, always_1, format_or_1, disc_or_1]}
 
   type:          {from: type, normalize: [{default: 1}]}
   long_type:     {join: [long_title, type]}
   serial:        {from: level, normalize: [{missing: [a, b, c, d, m]}]}
+
+  # MARC's retired codes stand for their successors. "Several languages" and "no text" name none.
+  language:
+    from: language
+    normalize:
+      - replace: {mul: "", zxx: "", scr: scr hrv srp bos cnr, scc: scc srp bos cnr, mol: rum,
+          cam: khm, esp: epo, eth: gez, far: fao, fri: fry, gae: gla, gag: glg, gal: orm, gua: grn,
+          int: ina, iri: gle, kus: kos, lan: oci, lap: smi, max: glv, mla: mlg, sao: smo, sho: sna,
+          snh: sin, sso: sot, swz: ssw, tag: tgl, taj: tgk, tar: tat, tru: chk, tsw: tsn}
 
   # Fields that hardly ever occur in one record share a comparison.
   session:       {from: meeting, normalize: [letters, fold, meeting]}
@@ -156,7 +177,9 @@ fields:
   # Taken together, a number that two records share cannot hide one that differs.
   series_number: {from: series_number, normalize: [fold, numerals, numbers, together]}
   document:      {from: document_number, normalize: [fold, squeeze]}
-  documents:     {from: document, normalize: [together]}
+  stem:          {from: document_number, normalize: [class_stem]}
+  documents:     {from: [document_number, document_former, stem], normalize: [fold, squeeze, together]}
+  schemes:       {from: [always_1, document_scheme], normalize: [fold, together]}
   oclc:          {from: [oclc, oclc_former], normalize: [oclc]}
   doi:           {from: doi, normalize: [doi]}
   doi_prefix:    {from: doi, normalize: [doi_prefix]}
@@ -210,14 +233,12 @@ compare:
     else: -18
   - field: title_names                                        # "Harlow County" and "Hardin County"
     levels:
+      - {field: own_script, token_overlap: 1, weight: 0}
+      - {field: has_script, exact: true, weight: -60}         # other characters, romanized alike
       - {token_overlap: 1, weight: 0}
       - {field: title_words, token_overlap: 1, weight: 0}
       - {field: spelling, levenshtein: 1, weight: 0}
     else: -39
-  - field: own_script                                         # other characters, romanized alike
-    levels:
-      - {token_overlap: 1, weight: 0}
-    else: -60
   - field: spelling                                           # agencies' short reports often start alike
     levels:
       - {field: spelling_or_person, exact: true, weight: 0}
@@ -329,14 +350,14 @@ compare:
     levels:
       - {field: documents, token_overlap: 1, weight: 0}
       - {exact: true, weight: -40}                            # two reports in one bound volume
-    else: -90
+      - {field: schemes, token_overlap: 1, weight: -90}       # numbers of two schemes say nothing
   - field: report
     levels:
       - {token_overlap: 1, weight: 0}
     else: -50
   - field: language
     levels:
-      - {exact: true, weight: 0}
+      - {token_overlap: 1, weight: 0}
       - {field: full, exact: true, weight: -300}
       - {field: old_original, exact: true, weight: -14}       # old records often say English by default
     else: -300

@@ -121,6 +121,22 @@ final class MarcCarrier {
         : List.of("audio cd", "audio disc", "audiocassette");
   }
 
+  /**
+   * A disc's carrier that {@link #carriers} overlooks, as it takes every 007 that does not code a
+   * CD or a Blu-ray disc for another disc.
+   */
+  String otherCarrier(String recordingFormat) {
+    if (recording.isEmpty() || !recording.equals(exactCarrier())) {
+      return "";
+    }
+    return switch (recording + "/" + recordingFormat) {
+      case "audio disc/cd" -> "audio cd";
+      case "audio disc/" -> hasGramophoneSize() ? "" : "audio cd";
+      case "videodisc/blu-ray", "videodisc/4k ultra hd" -> "blu-ray";
+      default -> "";
+    };
+  }
+
   /** Whether the form of item says "online", and not just "electronic". */
   boolean isCodedOnline() {
     return form == 'o';
@@ -312,9 +328,13 @@ final class MarcCarrier {
     if (has(description, "sound disc", "audio disc")) {
       return has(description, "4 3/4", "12 cm")
           ? "audio cd"
-          : has(description, "12 in", "10 in", " 7 in", "30 cm") ? "audio disc" : "";
+          : hasGramophoneSize() ? "audio disc" : "";
     }
     return "";
+  }
+
+  private boolean hasGramophoneSize() {
+    return has(description, "12 in", "10 in", " 7 in", "30 cm");
   }
 
   private String score() {

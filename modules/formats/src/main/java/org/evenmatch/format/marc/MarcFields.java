@@ -88,6 +88,9 @@ final class MarcFields {
     FORMAT,
     COMPUTER_MEDIUM,
     RECORDING_FORMAT,
+    OTHER_CARRIER,
+    DOCUMENT_SCHEME,
+    DOCUMENT_FORMER,
     MULTIPART,
     DOI,
     FINGERPRINT
@@ -109,6 +112,9 @@ final class MarcFields {
   /** The wrong year in "1999 [i.e. 2005]". */
   private static final Pattern CORRECTED =
       Pattern.compile("[0-9]{4}(?=\\W{1,4}(?:i\\. ?e\\.|that is)\\W{0,3}c?[0-9]{4})");
+
+  /** Editors of right-to-left text leave marks of direction in a link's $6. */
+  private static final Pattern INVISIBLE = Pattern.compile("\\p{Cf}");
 
   private static final Pattern DECADE = Pattern.compile("[^0-9]*[0-9]{2,3}-");
 
@@ -188,7 +194,9 @@ final class MarcFields {
     for (String possible : medium.computerMedia(carrier)) {
       putUnhashed(Computed.COMPUTER_MEDIUM, possible);
     }
-    putUnhashed(Computed.RECORDING_FORMAT, medium.recordingFormat());
+    String recording = medium.recordingFormat();
+    putUnhashed(Computed.RECORDING_FORMAT, recording);
+    putUnhashed(Computed.OTHER_CARRIER, carrier.otherCarrier(recording));
     values.putFingerprint(target(Computed.FINGERPRINT), id);
   }
 
@@ -234,6 +242,7 @@ final class MarcFields {
           putUnhashed(Computed.DOI, MarcValues.clean(record.joined(field, "a")));
         }
       }
+      case 86 -> addClassNumber(record, field);
       case 773 -> {
         // In a record for a whole book, a 773 names a library's collection or a vendor's package.
         if ("abd".indexOf(level) >= 0) {
@@ -243,12 +252,36 @@ final class MarcFields {
       }
       case 880 -> {
         String link = record.joined(field, "6");
-        int tag = UsedTags.number(link.substring(0, Math.min(3, link.length())));
-        if (tag >= 0) {
-          addByRules(record, field, tag, originalSteps[tag]);
+        String plain = INVISIBLE.matcher(link).replaceAll("");
+        if (link.regionMatches(0, plain, 0, 3)) {
+          addOriginal(record, field, link);
+        } else {
+          // Earlier readers passed over such a field, and a copy's fingerprint must equal theirs.
+          values.unhashed(() -> addOriginal(record, field, plain));
         }
       }
       default -> addByRules(record, field, record.key(field), steps[record.key(field)]);
+    }
+  }
+
+  private void addOriginal(MarcRecord record, int field, String link) {
+    int tag = UsedTags.number(link.substring(0, Math.min(3, link.length())));
+    if (tag >= 0) {
+      addByRules(record, field, tag, originalSteps[tag]);
+    }
+  }
+
+  private void addClassNumber(MarcRecord record, int field) {
+    addByRules(record, field, 86, steps[86]);
+    putUnhashed(
+        Computed.DOCUMENT_SCHEME,
+        switch (record.indicator(field, 1)) {
+          case '0' -> "sudocs";
+          case '1' -> "cacodoc";
+          default -> MarcValues.clean(record.joined(field, "2"));
+        });
+    if (record.count(field, 'z') > 0) {
+      values.unhashed(() -> values.putEach(target(Computed.DOCUMENT_FORMER), record, field, 'z'));
     }
   }
 

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Tells the kinds of disc and tape apart, which {@link MarcCarrier} does not. A code in 007
@@ -101,7 +102,22 @@ final class MarcMedium {
         return format;
       }
     }
-    return type == 'g' ? namedVideoFormat() : "";
+    return type == 'g' ? namedVideoFormat() : namedSoundFormat();
+  }
+
+  /** A disc's kind, by its size or its speed. */
+  private String namedSoundFormat() {
+    String description = text(300, "abc");
+    if (!description.contains("dis")) {
+      return "";
+    }
+    if (description.contains("4 3/4") || description.contains("12 cm")) {
+      return "cd";
+    }
+    return Stream.of("33 rpm", "45 rpm", "78 rpm")
+        .filter(description.replace("33 1/3", "33")::contains)
+        .findFirst()
+        .orElse("");
   }
 
   private String recordingFormat(String code) {

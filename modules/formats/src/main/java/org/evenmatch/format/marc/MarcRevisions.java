@@ -29,7 +29,8 @@ public final class MarcRevisions {
               + " names_original place_original publisher_original barcode host_title host_part"
               + " performers description fingerprint",
           6,
-          "doi multipart computer_medium recording_format");
+          "doi multipart computer_medium recording_format other_carrier document_scheme"
+ + " document_former");
 
   private static final Map<Integer, String> CHANGED =
       Map.of(4, "oclc year carrier", 5, "year carrier format fingerprint");

@@ -147,6 +147,15 @@ final class MarcValues {
     }
   }
 
+  /** Keeps all that is staged by this out of the fingerprint, as {@link #putUnhashed} does. */
+  void unhashed(Runnable staging) {
+    long before = fingerprint;
+    boolean wasBare = bare;
+    staging.run();
+    fingerprint = before;
+    bare = wasBare;
+  }
+
   private void putPlain(Target target, byte[] ascii, int from, int to) {
     int end = to;
     while (end > from && isSeparator((char) ascii[end - 1])) {
