@@ -201,140 +201,138 @@ blocking:
   - optional: [name_key, year, length]
   - optional: [copy]
 
-prior: -16.5
-threshold: -1
+prior: -48
+threshold: 0
 
 entities:
-  apart_below: -8      # a veto also holds through third records
-  one_per_source: false
+  apart_below: -60      # a veto also holds through third records
 
 compare:
   - field: title_words
     levels:
       - {exact: true, weight: 11}
-      - {field: spelling, exact: true, weight: 10.5}
-      - {field: clauses, first_words: true, weight: 11.5}       # one record leaves out the subtitle
-      - {field: outline, exact: true, weight: 14.5}              # slips within long words
-      - {levenshtein: 1, weight: 6.25}                         # "bats" and "cats"
-      - {field: wordy_title, levenshtein: 12, weight: 12}     # a word or two of many
-      - {levenshtein: 12, weight: 4}                        # "Virginia" and "Virginia Beach"
-      - {first_words: true, weight: 10.25}
-      - {token_overlap: 1, weight: 8.75}                        # one record has many more words
-      - {field: outline, first_words: true, weight: 5.25}        # a slip, and no subtitle
-      - {field: wordy_title, token_overlap: 0.7, weight: 7.25}
-      - {field: main_title, levenshtein: 1, weight: 9.5}      # another subtitle needs identifiers
+      - {field: spelling, exact: true, weight: 11}
+      - {field: clauses, first_words: true, weight: 11}       # one record leaves out the subtitle
+      - {field: outline, exact: true, weight: 0}              # slips within long words
+      - {levenshtein: 1, weight: -18}                         # "bats" and "cats"
+      - {field: wordy_title, levenshtein: 12, weight: -3}     # a word or two of many
+      - {levenshtein: 12, weight: -18}                        # "Virginia" and "Virginia Beach"
+      - {first_words: true, weight: 11}
+      - {token_overlap: 1, weight: -1}                        # one record has many more words
+      - {field: outline, first_words: true, weight: 0}        # a slip, and no subtitle
+      - {field: wordy_title, token_overlap: 0.7, weight: -3}
+      - {field: main_title, levenshtein: 1, weight: -18}      # another subtitle needs identifiers
     else: -300
   - field: full                                               # full records copy a title word for word
     levels:
-      - {field: clauses, first_words: true, weight: 10.25}
-      - {field: spelling, exact: true, weight: 11}
-      - {field: title_words, levenshtein: 1, weight: 8.75}
-      - {field: title_words, levenshtein: 12, weight: -2}
-      - {field: title_words, token_overlap: 1, weight: 11}
-    else: -6
+      - {field: clauses, first_words: true, weight: -2}
+      - {field: spelling, exact: true, weight: -2}
+      - {field: title_words, levenshtein: 1, weight: -2}
+      - {field: title_words, levenshtein: 12, weight: -18}
+      - {field: title_words, token_overlap: 1, weight: -15}
+    else: -18
   - field: title_names                                        # "Harlow County" and "Hardin County"
     levels:
-      - {field: own_script, token_overlap: 1, weight: 6.25}
-      - {field: has_script, exact: true, weight: 5}         # other characters, romanized alike
-      - {token_overlap: 1, weight: 0.75}
-      - {field: title_words, token_overlap: 1, weight: 7.75}
-      - {field: spelling, levenshtein: 1, weight: 10}
-    else: -6.25
+      - {field: own_script, token_overlap: 1, weight: 0}
+      - {field: has_script, exact: true, weight: -60}         # other characters, romanized alike
+      - {token_overlap: 1, weight: 0}
+      - {field: title_words, token_overlap: 1, weight: 0}
+      - {field: spelling, levenshtein: 1, weight: 0}
+    else: -39
   - field: spelling                                           # agencies' short reports often start alike
     levels:
-      - {field: spelling_or_person, exact: true, weight: 7.75}
-      - {field: many_pages, within: 10, weight: 1.5}
-      - {field: title_words, first_words: true, weight: 7}
-      - {field: outline, token_overlap: 1, weight: 3.75}        # words left out, or slips
-    else: -2.5                                                 # a word replaced
+      - {field: spelling_or_person, exact: true, weight: 0}
+      - {field: many_pages, within: 10, weight: 0}
+      - {field: title_words, first_words: true, weight: -11}
+      - {field: outline, token_overlap: 1, weight: -2}        # words left out, or slips
+    else: -18                                                 # a word replaced
   - field: title_numbers                                      # "S. 501" is not "S. 502"
     levels:
-      - {token_overlap: 1, weight: 1.25}
-      - {field: same_title, exact: true, weight: -149.25}           # "1,000" is "1000", but "3.1" is not "31"
+      - {token_overlap: 1, weight: 0}
+      - {field: same_title, exact: true, weight: 0}           # "1,000" is "1000", but "3.1" is not "31"
     else: -300
   - field: part
     levels:
-      - {field: numbered_part, token_overlap: 1, weight: 9}   # "Band 2" is "vol. 2", but not "Heft 2"
-      - {field: same_part, exact: true, weight: -0.25}
+      - {field: numbered_part, token_overlap: 1, weight: 0}   # "Band 2" is "vol. 2", but not "Heft 2"
+      - {field: same_part, exact: true, weight: 0}
       - {field: has_part, exact: true, weight: -300}
-      - {field: same_title, exact: true, weight: 10}           # one record has the part in its title
-      - {field: part_pages, exact: true, weight: 9.75}           # only one record names a first part
+      - {field: same_title, exact: true, weight: 0}           # one record has the part in its title
+      - {field: part_pages, exact: true, weight: 0}           # only one record names a first part
     else: -300
   - field: names
     levels:
-      - {field: person, exact: true, weight: 2.25}
-      - {field: namesake, exact: true, weight: 5.25}           # one surname, another forename
-      - {token_overlap: 0.6, weight: 8}
-      - {field: full, exact: true, weight: -8}
-      - {field: long_title, exact: true, weight: -2.75}
-    else: -8.5
+      - {field: person, exact: true, weight: 11}
+      - {field: namesake, exact: true, weight: -13}           # one surname, another forename
+      - {token_overlap: 0.6, weight: 11}
+      - {field: full, exact: true, weight: -18}
+      - {field: long_title, exact: true, weight: -2}
+    else: -34
   - field: body
     levels:
-      - {token_jaccard: 1, weight: 8}
-      - {field: serial, exact: true, weight: 6.75}             # sibling agencies
-      - {first_words: true, weight: 5.75}                       # a body and its subunit
-      - {field: full, exact: true, weight: -2.5}
-      - {field: longer_title, exact: true, weight: -2.25}         # older headings vary, and this is no "Annual report"
-    else: -1.75
+      - {token_jaccard: 1, weight: 0}
+      - {field: serial, exact: true, weight: -70}             # sibling agencies
+      - {first_words: true, weight: -2}                       # a body and its subunit
+      - {field: full, exact: true, weight: -50}
+      - {field: longer_title, exact: true, weight: 0}         # older headings vary, and this is no "Annual report"
+    else: -29
   - field: year
     levels:
-      - {within: 0, weight: 6.5}
-      - {field: serial, exact: true, weight: 0.75}               # libraries date a serial from their own first issue
-      - {within: 1, weight: -5}
+      - {within: 0, weight: 22}
+      - {field: serial, exact: true, weight: 4}               # libraries date a serial from their own first issue
+      - {within: 1, weight: 4}
     else: -300
   - field: type                                               # which record it is, or which kind: text, music, map and so on
     levels:
-      - {field: doi, exact: true, weight: 7.5}
+      - {field: doi, exact: true, weight: 50}
       - {field: doi_scope, exact: true, weight: -300}         # a book, unlike an article, may have a DOI from each vendor
-      - {field: copy, exact: true, weight: 7.5}
-      - {field: oclc, exact: true, weight: 7.25}                # merges retire numbers, so different ones prove nothing
-      - {field: undated, exact: true, weight: 7.25}
-      - {field: long_type, exact: true, weight: -1.5}            # both say more than "Collected works"
-      - {exact: true, weight: 1}
-    else: -2.75
+      - {field: copy, exact: true, weight: 50}
+      - {field: oclc, exact: true, weight: 42}                # merges retire numbers, so different ones prove nothing
+      - {field: undated, exact: true, weight: 14}
+      - {field: long_type, exact: true, weight: 5}            # both say more than "Collected works"
+      - {exact: true, weight: 0}
+    else: -9
   - field: evidence                                           # both say more than title, author and year
     levels:
-      - {field: volumes, exact: true, weight: 4.5}
-      - {field: one_volume, exact: true, weight: -2.5}
-      - {field: volumes, within: 2, weight: 0.5}
-      - {field: counted, exact: true, weight: -3.5}             # a set and a single volume
-      - {exact: true, weight: 0.75}
-    else: -3.75
+      - {field: volumes, exact: true, weight: 22}
+      - {field: one_volume, exact: true, weight: 13}
+      - {field: volumes, within: 2, weight: 8}
+      - {field: counted, exact: true, weight: -5}             # a set and a single volume
+      - {exact: true, weight: 11}
   - field: publisher
     levels:
-      - {token_overlap: 0.5, weight: 4.25}
-      - {field: place, exact: true, weight: -4.75}
-      - {field: oclc, exact: true, weight: -1}
-      - {field: pagination, exact: true, weight: 2.75}         # one printing, sold by two firms
+      - {token_overlap: 0.5, weight: 3}
+      - {field: place, exact: true, weight: -13}
+      - {field: oclc, exact: true, weight: -8}
+      - {field: pagination, exact: true, weight: -24}         # one printing, sold by two firms
     else: -300
   - field: pages
     levels:
-      - {field: full_pages, exact: true, weight: 5}
-      - {field: pagination, exact: true, weight: 4.75}          # two counts agree, which outweighs a card's slips
-      - {within: 0, weight: 7.75}
-      - {within: 10, weight: 3}
-      - {field: full, exact: true, weight: -14}
-      - {field: many_pages, within: 50, weight: -3.25}
-    else: -3
+      - {field: full_pages, exact: true, weight: 11}
+      - {field: pagination, exact: true, weight: 32}          # two counts agree, which outweighs a card's slips
+      - {within: 0, weight: 11}
+      - {within: 10, weight: -4}
+      - {field: full, exact: true, weight: -38}
+      - {field: many_pages, within: 50, weight: -13}
+    else: -38
   - field: version
     levels:
-      - {exact: true, weight: 1.25}
-      - {field: edition_or_1, exact: true, weight: -0.75}       # a teacher's edition and the plain one
+      - {exact: true, weight: 0}
+      - {field: edition_or_1, exact: true, weight: -70}       # a teacher's edition and the plain one
       - {field: numbered, exact: true, weight: -300}
-      - {field: sure_edition, exact: true, weight: -6.25}       # a full record that states no edition is the first
-      - {field: variant, exact: true, weight: -3}
-    else: -2.75
+      - {field: sure_edition, exact: true, weight: -35}       # a full record that states no edition is the first
+      - {field: variant, exact: true, weight: -5}
+    else: -70
   - field: edition_or_venue                                   # "Northeast ed." and "Southwest ed."; Oslo and Lima
     levels:
-      - {token_overlap: 1, weight: -2.5}
+      - {token_overlap: 1, weight: 0}
     else: -300
   - field: medium                                             # print and online; a set and its volume; a book and its chapter
     levels:
-      - {token_overlap: 1, weight: -0.25}                         # film and fiche, DVD and 4K, score and parts, two consoles
+      - {token_overlap: 1, weight: 0}                         # film and fiche, DVD and 4K, score and parts, two consoles
     else: -300
   - field: numbering                                          # meeting, host issue, opus and key, or map scale
     levels:
-      - {token_overlap: 1, weight: 7.75}
+      - {token_overlap: 1, weight: 0}
     else: -300
   - field: performers_or_host
     levels:
@@ -342,12 +340,12 @@ compare:
     else: -50
   - field: work
     levels:
-      - {token_overlap: 1, weight: 3.75}
-    else: -7
+      - {token_overlap: 1, weight: 0}
+    else: -45
   - field: series_number
     levels:
-      - {token_overlap: 1, weight: 4.5}
-    else: -5.75
+      - {token_overlap: 1, weight: 0}
+    else: -22
   - field: document
     levels:
       - {field: documents, token_overlap: 1, weight: 0}
@@ -359,9 +357,9 @@ compare:
     else: -50
   - field: language
     levels:
-      - {token_overlap: 1, weight: -4}
+      - {token_overlap: 1, weight: 0}
       - {field: full, exact: true, weight: -300}
-      - {field: old_original, exact: true, weight: 2}       # old records often say English by default
+      - {field: old_original, exact: true, weight: -14}       # old records often say English by default
     else: -300
   - field: isbn
     levels:
