@@ -39,6 +39,7 @@ final class Normalizers {
           Map.entry("initial", () -> SpellingNormalizers::initial),
           Map.entry("articles", () -> WordNormalizers::articles),
           words("keywords", WordNormalizers::keywords),
+          words("repeats", WordNormalizers::repeats),
           words("outline", WordNormalizers::outline),
           words("publisher", WordNormalizers::publisher),
           words("proper_names", WordNormalizers::properNames),

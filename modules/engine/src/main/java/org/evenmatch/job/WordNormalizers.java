@@ -36,6 +36,7 @@ final class WordNormalizers {
   private static final WordList ROLES =
       new WordList(
           "Read Narrated Narrator Narrators Performed Performer Performers Played Sung Conducted Conductor Cast Starring Featuring Voices With Various The");
+  private static final int REPEAT_DISTANCE = 4;
   private static final int STEM = 6;
   private static final int SHORT_WORD = 4;
   private static final int WORD_START = 2;
@@ -66,6 +67,21 @@ final class WordNormalizers {
     if (!words.keptAny()) {
       words.keepAll(0, words.count());
     }
+  }
+
+  /** Marks a word that has just occurred, so that a set of words holds both occurrences. */
+  static void repeats(Words words) {
+    int run = 0;
+    for (int i = 1; i < words.count(); i++) {
+      for (int before = Math.max(0, i - REPEAT_DISTANCE); before < i && run <= i; before++) {
+        if (words.areEqual(before, i)) {
+          words.keepAll(run, i);
+          words.add(words.text(i) + "+");
+          run = i + 1;
+        }
+      }
+    }
+    words.keepAll(run, words.count());
   }
 
   private static boolean isLetter(Words words, int i) {

@@ -179,6 +179,12 @@ final class Words {
     return list.find(text, starts[word] + from, length(word) - from);
   }
 
+  boolean areEqual(int word, int other) {
+    return length(word) == length(other)
+        && Arrays.equals(
+            text, starts[word], starts[word + 1] - 1, text, starts[other], starts[other + 1] - 1);
+  }
+
   String text(int word) {
     return new String(text, starts[word], length(word), StandardCharsets.UTF_8);
   }

@@ -16,16 +16,17 @@ fields:
   wording:       {from: titles, normalize: [letters, fold, articles]}
   all_words:     {from: wording, normalize: [cardinals, numerals]}
   uncaptioned:   {join: [all_words, has_part], normalize: [captions]}
-  title_words:   {from: [all_words, uncaptioned], normalize: [keywords]}
+  keywords:      {from: [all_words, uncaptioned], normalize: [keywords]}
+  title_words:   {from: keywords, normalize: [repeats]}     # "Essex, Essex County" is not within "Ashby, Essex County"
   spelling:      {from: all_words, normalize: [squeeze, umlauts]}
   clauses:       {from: titles, normalize: [clauses, letters, fold]}
-  outline:       {from: title_words, normalize: [outline]}
-  title_key:     {from: title_words, normalize: [{prefix: 20}, squeeze, umlauts, {prefix: 8}]}
-  long_title:    {from: title_words, normalize: [{min_length: 22}, present]}
+  outline:       {from: keywords, normalize: [outline]}
+  title_key:     {from: keywords, normalize: [{prefix: 20}, squeeze, umlauts, {prefix: 8}]}
+  long_title:    {from: keywords, normalize: [{min_length: 22}, present]}
   short_title:   {from: long_title, normalize: &absent [present, {default: 1}, {missing: [yes]}]}
-  longer_title:  {from: title_words, normalize: [{min_length: 45}, present]}
-  wordy_title:   {from: title_words, normalize: [{min_length: 60}]}
-  title_names:   {from: title, normalize: [proper_names, letters, fold, publisher]}
+  longer_title:  {from: keywords, normalize: [{min_length: 45}, present]}
+  wordy_title:   {from: keywords, normalize: [{min_length: 60}]}
+  title_names:   {from: title, normalize: [proper_names, letters, fold, publisher, repeats]}
   title_numbers: {from: all_words, normalize: [numbers]}
   whole_numbers: {from: all_words, normalize: [thousands, numbers, {default: 1}]}
   same_title:    {join: [spelling, whole_numbers]}
@@ -66,7 +67,7 @@ fields:
   # The coded year, any Gregorian one in "1380 [2001 or 2002]", and a card's printed year.
   gregorian:     {from: date, normalize: [gregorian]}
   card:          {from: full, normalize: *absent}
-  sole_year:     {from: date, normalize: [{extract: '^\D{0,3}(\d{4})\D*$'}]}
+  sole_year:     {from: date, normalize: [together, {extract: '^\D{0,3}(\d{4})\D*$'}]}
   card_year:     {join: [card, sole_year]}
   year:          {from: [year, gregorian, card_year], normalize: [year]}
   before_1970:   {from: year, normalize: [{prefix: 3}, {missing: [197, 198, 199, 200, 201, 202, 203, 204]}, present]}
@@ -98,6 +99,17 @@ fields:
   one_volume:    {join: [no_set, counted]}
   old_original:  {join: [before_1970, untranslated]}
 
+  # Cards from before 1970 were typed again for the computer, so they have the most slips.
+  personal:      {from: surname, normalize: [present]}
+  old_personal:  {join: [before_1970, personal]}
+  old_outline:   {join: [old_personal, outline]}
+  few_volumes:   {from: volumes, normalize: [{extract: '^[234]$'}]}
+  bindable:      {from: [pages, few_volumes], normalize: [present]}
+  old_bindable:  {join: [before_1970, bindable]}
+  old_pages:     {join: [old_personal, pages]}
+  old_many_pages: {join: [before_1970, many_pages]}
+  sure_pages:    {from: [pagination, old_pages, old_many_pages]}
+
   # 1 for one volume and 2 for a set, by a full record's extent or else by the leader. Others get both.
   span:          {from: subunits, normalize: [span]}
   full_span:     {join: [full, span]}
@@ -112,7 +124,7 @@ fields:
   # A sparse record knows its copies by control number, title and author, or by their content if
   # that is more than a title and a year.
   control_number: {from: id, normalize: [local_id]}
-  title_or_1:    {from: title_words, normalize: [{default: 1}]}
+  title_or_1:    {from: all_words, normalize: [{default: 1}]}
   author_or_1:   {from: author, normalize: [{default: 1}]}
   same_number:   {join: [sparse, control_number, title_or_1, author_or_1]}
   particulars:   {from: [names, evidence, oclc, isbn, issn_or_barcode, lccn, document,
@@ -126,6 +138,7 @@ fields:
   numbered:      {from: edition_number, normalize: [{missing: [revised]}, present]}
   edition_words: {from: edition, normalize: [edition_words]}
   worded:        {from: edition_words, normalize: [present]}
+  unworded:      {from: worded, normalize: *absent}
   edition_spelling: {join: [worded, edition], normalize: [squeeze, umlauts]}
   variant:       {from: edition, normalize: [edition_variant, {default: 1}]}
   sure_edition:  {from: [full, numbered], normalize: [present]}
@@ -159,6 +172,7 @@ fields:
 
   # Fields that hardly ever occur in one record share a comparison.
   session:       {from: meeting, normalize: [letters, fold, meeting]}
+  session_pages: {join: [session, pagination, unworded]}
   designation:   {from: [host_part, work_number], normalize: [signs, letters, fold, designation]}
   venue:         {from: meeting, normalize: [venues, letters, fold, city, publisher]}
   edition_or_venue: {from: [edition_words, edition_spelling, venue]}
@@ -176,9 +190,9 @@ fields:
 
   # Taken together, a number that two records share cannot hide one that differs.
   series_number: {from: series_number, normalize: [fold, numerals, numbers, together]}
-  document:      {from: document_number, normalize: [fold, squeeze]}
+  document:      {from: [document_number, document_former], normalize: [fold, squeeze]}
   stem:          {from: document_number, normalize: [class_stem]}
-  documents:     {from: [document_number, document_former, stem], normalize: [fold, squeeze, together]}
+  documents:     {from: [document_number, stem], normalize: [fold, squeeze, together]}
   schemes:       {from: [always_1, document_scheme], normalize: [fold, together]}
   oclc:          {from: [oclc, oclc_former], normalize: [oclc]}
   doi:           {from: doi, normalize: [doi]}
@@ -238,6 +252,7 @@ compare:
       - {token_overlap: 1, weight: 0}
       - {field: title_words, token_overlap: 1, weight: 0}
       - {field: spelling, levenshtein: 1, weight: 0}
+      - {field: old_outline, first_words: true, weight: -10}  # a slip in a name
     else: -39
   - field: spelling                                           # agencies' short reports often start alike
     levels:
@@ -296,6 +311,7 @@ compare:
       - {field: volumes, exact: true, weight: 22}
       - {field: one_volume, exact: true, weight: 13}
       - {field: volumes, within: 2, weight: 8}
+      - {field: old_bindable, exact: true, weight: 4}         # small old sets were often bound as one
       - {field: counted, exact: true, weight: -5}             # a set and a single volume
       - {exact: true, weight: 11}
   - field: publisher
@@ -308,7 +324,7 @@ compare:
   - field: pages
     levels:
       - {field: full_pages, exact: true, weight: 11}
-      - {field: pagination, exact: true, weight: 32}          # two counts agree, which outweighs a card's slips
+      - {field: sure_pages, exact: true, weight: 32}          # two counts, or an old book's one, outweigh a card's slips
       - {within: 0, weight: 11}
       - {within: 10, weight: -4}
       - {field: full, exact: true, weight: -38}
@@ -325,6 +341,7 @@ compare:
   - field: edition_or_venue                                   # "Northeast ed." and "Southwest ed."; Oslo and Lima
     levels:
       - {token_overlap: 1, weight: 0}
+      - {field: session_pages, exact: true, weight: -20}      # one meeting, by its town and by its hall
     else: -300
   - field: medium                                             # print and online; a set and its volume; a book and its chapter
     levels:
@@ -346,10 +363,10 @@ compare:
     levels:
       - {token_overlap: 1, weight: 0}
     else: -22
-  - field: document
+  - field: documents
     levels:
-      - {field: documents, token_overlap: 1, weight: 0}
-      - {exact: true, weight: -40}                            # two reports in one bound volume
+      - {token_overlap: 1, weight: 0}
+      - {field: document, exact: true, weight: -40}           # two reports in one bound volume, or a cancelled number
       - {field: schemes, token_overlap: 1, weight: -90}       # numbers of two schemes say nothing
   - field: report
     levels:

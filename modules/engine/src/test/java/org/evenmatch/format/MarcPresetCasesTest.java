@@ -38,7 +38,7 @@ class MarcPresetCasesTest {
   private static final String YAML = Presets.jobFile("marc21", "d");
   private static final JobSpec JOB = JobFile.parse(YAML);
   private static final Set<String> NEWER_FIELDS =
-      Set.of("computer_medium", "doi", "multipart", "recording_format");
+      Set.of("computer_medium", "doi", "document_former", "document_scheme", "multipart", "other_carrier", "recording_format");
   private static final List<String> BOOK =
       List.of(
           "LDR am",
