@@ -10,16 +10,13 @@ import java.util.regex.Pattern;
  * the key. Its words are compared as a set, so it marks what a number counts. It follows fold.
  */
 final class Designations {
-  private static final WordList SEASONS =
-      new WordList(
-          "january february march april may june july august september october november december spring summer autumn winter",
-          "jan feb mar apr may jun jul aug sept oct nov dec spr sum fall win");
-  private static final WordList KEYS = new WordList(NumberNormalizers.KEY_WORDS);
-  private static final WordList ACCIDENTALS = new WordList("flat sharp bemol diese");
+  private static final WordList SEASONS = Lexicon.wordList("designation.seasons");
+  private static final WordList KEYS = Lexicon.wordList("designation.keys");
+  private static final WordList ACCIDENTALS = Lexicon.wordList("designation.accidentals");
   private static final Pattern ALTERED_NOTE = Pattern.compile("[a-g](flat|sharp)");
   private static final WordList OPUS = new WordList("op opus");
-  private static final WordList VOLUME = new WordList("v vol volume bd band jahrg jg t tome");
-  private static final WordList ISSUE = new WordList("no n nr num number issue heft fasc");
+  private static final WordList VOLUME = Lexicon.wordList("designation.volume");
+  private static final WordList ISSUE = Lexicon.wordList("designation.issue");
   private static final Pattern SEPARATORS = Pattern.compile("[,:;()]");
   private static final Pattern PLACE_ENDS = Pattern.compile("[:;()]");
 

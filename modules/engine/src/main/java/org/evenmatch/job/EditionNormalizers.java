@@ -5,53 +5,28 @@ import java.util.regex.Pattern;
 
 /** Normalizers that take an edition statement apart. They follow fold. */
 final class EditionNormalizers {
-  private static final String REVISION_WORDS =
-      "rev revised enl enlarged new updated expanded corr corrected amended";
-  private static final WordList REVISIONS = new WordList(REVISION_WORDS, "abridged");
-  private static final String EDITION_WORDS =
-      "ed edn eds edit edition editions editio version edicion edizione ediz edicao aufl auflage ausg ausgabe izd izdanie wyd wydanie vyd uppl udg dr druk ban han";
-  private static final WordList EDITIONS = new WordList(EDITION_WORDS);
-  private static final WordList LETTERED = new WordList("form level");
-  private static final WordList REVISION = new WordList("rev revision");
+  private static final WordList REVISIONS = Lexicon.wordList("edition.revised", "edition.shortened");
+  private static final WordList EDITIONS = Lexicon.wordList("edition.editions");
+  private static final WordList LETTERED = Lexicon.wordList("edition.lettered");
+  private static final WordList REVISION = Lexicon.wordList("edition.revision");
   private static final WordList SCREEN = new WordList("screen");
   private static final WordList REMARK = new WordList("with");
-  private static final List<String> PRINTINGS =
-      List.of("print", "impr", "thousand", "tirage", "druck", "nachdr", "neudr");
+  private static final List<String> PRINTINGS = Lexicon.words("edition.printings");
 
   /** Words that cataloguers give or leave out for one and the same edition. */
-  private static final WordList ROUTINE =
-      new WordList(
-          REVISION_WORDS,
-          EDITION_WORDS,
-          "the a an and of for in by to from et und u y e i s st nd rd th d eme di",
-          "pbk paperback hardcover hardback hbk trade print printing impression thousand reprint reprinted unabridged",
-          "druck nachdruck nachdr neudruck neudr tirage impr unverand unveranderte unveranderter",
-          "revision revue revisada riveduta revista augm augmented augmentee aum aumentada corrigee corregida ampl ampliada nouv nouvelle nueva nuova",
-          "neu neue verb verbesserte verm vermehrte erw erweiterte uberarb uberarbeitete bearb bearbeitete neubearb durchges durchgesehene",
-          "improved additions carefully thoroughly completely fully greatly much entirely");
+  private static final WordList ROUTINE = Lexicon.wordList("edition.revised", "edition.editions", "edition.routine");
 
-  /** Words for editions that are sold beside a plain one. */
-  private static final String VARIANT_WORDS =
-      "teachers abridged annotated high medium low young international global canadian australian indian european asian texas california florida workbook concise"
-          + " spanish french german italian portuguese russian chinese japanese northeast northwest southeast southwest";
 
-  private static final List<String> NAMES = List.of(VARIANT_WORDS.split(" ", -1));
+  private static final List<String> NAMES = Lexicon.words("edition.variant-names");
 
   /** Words at the same place in their lists mean the same. */
-  private static final WordList VARIANTS =
-      new WordList(
-          VARIANT_WORDS,
-          "teacher abr annot",
-          "instructors condensed",
-          "instructor",
-          "lehrerausg",
-          "lehrerausgabe");
+  private static final WordList VARIANTS = Lexicon.wordList("edition.variant-names", "edition.variants");
 
-  private static final WordList AMERICAN = new WordList("american amer am us usa");
-  private static final WordList BRITISH = new WordList("british uk");
+  private static final WordList AMERICAN = Lexicon.wordList("edition.american");
+  private static final WordList BRITISH = Lexicon.wordList("edition.british");
   private static final WordList INITIALS = new WordList("u s k");
-  private static final WordList CONSOLES = new WordList("xbox playstation wii switch boy");
-  private static final WordList MODELS = new WordList("one series vita portable u advance color");
+  private static final WordList CONSOLES = Lexicon.wordList("edition.consoles");
+  private static final WordList MODELS = Lexicon.wordList("edition.models");
   private static final Pattern FIRST_NUMBER = Pattern.compile("^\\D*+0*(\\d+).*");
   private static final int STEM = 3;
   private static final int[] LONG_STEMS = {5, 7};

@@ -6,10 +6,6 @@ import org.evenmatch.base.ByteReader;
 
 /** Normalizers that find the numbers in a catalogue's statements. */
 final class NumberNormalizers {
-  static final String CAPTION_WORDS =
-      "part parts pt vol volume v book no number phase chapter section series appendix sheet supplement tome band bd teil heft ser serie reihe abt abteilung";
-  static final String TENS_WORDS = "ten twenty thirty forty fifty sixty seventy eighty ninety";
-  static final String KEY_WORDS = "major minor flat sharp dur moll majeur mineur";
 
   /** A year alone, at the start of a date or time such as 19810309, or at the end of 09031981. */
   private static final Pattern YEAR =
@@ -17,24 +13,17 @@ final class NumberNormalizers {
           "(?<![0-9])(?:(1[0-9]{3}|20[0-9]{2})(?:(?:0[0-9]|1[0-2])(?:[0-2][0-9]|3[01])(?:[0-9]{4}|[0-9]{6})?)?"
               + "|(?:[0-2][0-9]|3[01]){2}(1[0-9]{3}|20[0-9]{2}))(?![0-9])");
 
-  private static final WordList CAPTIONS = new WordList(CAPTION_WORDS);
-  private static final WordList CARDINALS =
-      new WordList(
-          "one two three four five six seven eight nine ten eleven twelve thirteen fourteen fifteen sixteen seventeen eighteen nineteen twenty");
-  private static final WordList TENS = new WordList(TENS_WORDS);
-  private static final WordList LEVELS = new WordList("bk level grade unit stage class");
-  private static final WordList DIVISIONS =
-      new WordList(
-          "part pt vol volume v book bk buch no nr number tome tomo t band bd teil heft h deel");
+  private static final WordList CAPTIONS = Lexicon.wordList("number.captions");
+  private static final WordList CARDINALS = Lexicon.wordList("number.cardinals");
+  private static final WordList TENS = Lexicon.wordList("number.tens");
+  private static final WordList LEVELS = Lexicon.wordList("number.levels");
+  private static final WordList DIVISIONS = Lexicon.wordList("number.divisions");
   private static final WordList FRENCH_CAPTIONS = new WordList("tome");
-  private static final WordList POWERS = new WordList("hundred thousand");
-  private static final WordList LENGTHS =
-      new WordList("ft feet yds yards m meters metres km mi miles");
+  private static final WordList POWERS = Lexicon.wordList("number.powers");
+  private static final WordList LENGTHS = Lexicon.wordList("number.lengths");
   private static final WordList AND = new WordList("and");
-  static final WordList ROMANS =
-      new WordList(
-          "i ii iii iv v vi vii viii ix x xi xii xiii xiv xv xvi xvii xviii xix xx xxi xxii xxiii xxiv xxv xxvi xxvii xxviii xxix xxx");
-  private static final WordList SUFFIXES = new WordList("st nd rd th d e eme a");
+  static final WordList ROMANS = Lexicon.wordList("number.romans");
+  private static final WordList SUFFIXES = Lexicon.wordList("number.suffixes");
   private static final WordList NUMERALS = WordList.union(ROMANS, CARDINALS, Ordinals.ALL);
   private static final WordList CARDINAL_STARTS = WordList.union(CARDINALS, TENS, POWERS);
 

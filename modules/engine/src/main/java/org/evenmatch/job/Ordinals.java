@@ -6,34 +6,17 @@ import org.jspecify.annotations.Nullable;
 
 /** Ordinal numbers in words, after fold. */
 final class Ordinals {
-  private static final WordList WORDS =
-      new WordList(
-          "first second third fourth fifth sixth seventh eighth ninth tenth eleventh twelfth thirteenth fourteenth fifteenth sixteenth seventeenth eighteenth nineteenth twentieth",
-          german("e"),
-          german("er"),
-          german("es"),
-          "premiere deuxieme troisieme quatrieme cinquieme sixieme septieme huitieme neuvieme dixieme onzieme douzieme treizieme quatorzieme quinzieme seizieme",
-          "unieme",
-          "primera segunda tercera cuarta quinta sexta septima octava novena decima undecima duodecima decimotercera decimocuarta decimoquinta decimosexta decimoseptima decimoctava decimonovena",
-          "prima seconda terza quarta quinta sesta settima ottava nona decima undicesima dodicesima tredicesima quattordicesima quindicesima sedicesima");
-  private static final WordList ROUND =
-      new WordList(
-          "tenth twentieth thirtieth fortieth fiftieth sixtieth seventieth eightieth ninetieth hundredth",
-          "dixieme vingtieme trentieme quarantieme cinquantieme",
-          "decima vigesima trigesima");
+  private static final WordList WORDS = new WordList(Stream.concat(Stream.of(german("e"), german("er"), german("es")), Lexicon.lists("ordinal.words").stream()).toArray(String[]::new));
+  private static final WordList ROUND = Lexicon.wordList("ordinal.round");
 
   /** The tens that stand before an ordinal, as in "twenty-second". */
-  private static final WordList TENS =
-      new WordList(
-          NumberNormalizers.TENS_WORDS,
-          "dix vingt trente quarante cinquante",
-          "decima vigesima trigesima");
+  private static final WordList TENS = Lexicon.wordList("number.tens", "ordinal.tens");
 
   /** The words for which {@link #of} has a number. */
   static final WordList ALL = WordList.union(WORDS, ROUND);
 
   private static final WordList HUNDRED = new WordList("hundred");
-  private static final WordList HUNDREDS = new WordList("one two three");
+  private static final WordList HUNDREDS = Lexicon.wordList("ordinal.hundreds");
   private static final WordList AND = new WordList("and et");
 
   /** A number, and the word after its last. */

@@ -25,8 +25,8 @@ final class PartStatement {
   /** A name's words are cut to each length, so that an abbreviation is part of the whole word. */
   private static final int[] STEMS = {2, 4, 6};
 
-  private static final WordList JOINERS = new WordList("to bis and und u et");
-  private static final WordList ADDERS = new WordList("and und et with mit avec");
+  private static final WordList JOINERS = Lexicon.wordList("part.joiners");
+  private static final WordList ADDERS = Lexicon.wordList("part.adders");
 
   private static final Pattern UMLAUT_E = Pattern.compile("(?<=[aou])e");
   private static final Pattern BEFORE_E = Pattern.compile("[ao](?=e)");

@@ -12,31 +12,14 @@ final class PartWords {
   /** The caption of a number that may count anything, such as "part". */
   static final String VAGUE = "part";
 
-  private static final Meanings CAPTIONS =
-      Meanings.of(
-          "volume|vol|vols|volumes|v|band|bd|tome|tomo|tom|deel"
-              + "|volumen|volumul|tomus|bind|svazek|sv|svezak|kotet|cilt|jilid",
-          "issue|heft|h|fasc|fascicle|fascicule|lieferung|lfg|cahier|fascicolo|fasciculo|zeszyt|vyp|vypusk",
-          "series|ser|serie|reihe|folge",
-          "part|parts|pt|pts|partie|ptie|parte|teil|tl|t|book|bk|buch|livre|libro|abt|abteilung|section|sect|chapter|phase|sheet"
-              + "|teilband|teilbd|halbband|halbbd|del|dil|osa|czesc|cz|chast|ch|kn|kniga|pars|liber|no|nos|nr|n|num|number");
+  private static final Meanings CAPTIONS = Meanings.of(Lexicon.synonyms("part.captions"));
 
   /** Words that set a part beside the numbered volumes. */
-  private static final Meanings EXTRAS =
-      Meanings.of(
-          "supplement|supplements|supplementary|supplemental|suppl|supp|sup|supplemento|suplemento|supplementum|supplementband|supplementbd"
-              + "|beiheft|beih|beiband|beilage|erganzungsband|erganzungsbd|erganzungsheft|erg|nachtrag|nachtrage|nachtragsband|nachtr|addendum|addenda",
-          "appendix|appendice|appendices|appendixes|app|anhang|anh|annex|annexe|annexes|anexo",
-          "index|indexes|indices|indice|register|registerband|registerbd",
-          "newseries");
+  private static final Meanings EXTRAS = Meanings.of(Lexicon.synonyms("part.extras"));
 
-  private static final WordList ORDINALS =
-      new WordList(
-          "premier",
-          "primero segundo tercero cuarto quinto sexto septimo octavo noveno decimo",
-          "primo secondo terzo quarto quinto sesto settimo ottavo nono");
-  private static final WordList FRENCH_CAPTIONS = new WordList("tome partie");
-  private static final WordList SUFFIXES = new WordList("st nd rd th er re ere eme te ter tes");
+  private static final WordList ORDINALS = Lexicon.wordList("part.ordinals");
+  private static final WordList FRENCH_CAPTIONS = Lexicon.wordList("part.french-captions");
+  private static final WordList SUFFIXES = Lexicon.wordList("part.suffixes");
   private static final List<String> ROMAN_TENS =
       List.of("", "x", "xx", "xxx", "xl", "l", "lx", "lxx", "lxxx", "xc");
   private static final List<String> ROMAN_UNITS =
@@ -55,8 +38,7 @@ final class PartWords {
 
   /** {@link Synonyms} that are looked up without making a string of the word. */
   private record Meanings(WordList words, List<String> names) {
-    static Meanings of(String... groups) {
-      Map<String, String> firsts = Synonyms.toFirst(groups);
+    static Meanings of(Map<String, String> firsts) {
       List<String> names =
           Stream.concat(Stream.of(""), firsts.values().stream()).distinct().toList();
       Map<String, Integer> numbers = new HashMap<>();

@@ -18,10 +18,7 @@ final class Statements {
 
   private static final int LAST_YEAR = 2099;
 
-  private static final WordList ILLUSTRATIONS =
-      new WordList(
-          "ill ills illus illustrations col fig figs figures maps ports portraits photos photographs"
-              + " diagrs diagrams tables facsims plans Abb Ill Fig Tab Kt");
+  private static final WordList ILLUSTRATIONS = Lexicon.wordList("extent.illustrations");
 
   private Statements() {}
 

@@ -4,38 +4,21 @@ import java.util.List;
 
 /** Normalizers of the words in titles and names. All but {@link #properNames} follow fold. */
 final class WordNormalizers {
-  static final WordList ARTICLES =
-      new WordList(
-          "the a an der die das ein eine le la les un une el los las una il lo gli het de");
-  private static final WordList FILLERS =
-      new WordList(
-          "the a an and of for in on to by with at from or und et de la le du des der die y e");
+  static final WordList ARTICLES = Lexicon.wordList("title.articles");
+  private static final WordList FILLERS = Lexicon.wordList("title.fillers");
 
   /** Beside these words, "a", "e" and "y" are letters, as in "vitamin A" and "E flat". */
-  private static final WordList BEFORE_LETTER =
-      new WordList(
-          "vitamin hepatitis type class group plan model level grade unit",
-          NumberNormalizers.CAPTION_WORDS);
+  private static final WordList BEFORE_LETTER = Lexicon.wordList("title.before-letter", "number.captions");
 
-  private static final WordList AFTER_LETTER = new WordList(NumberNormalizers.KEY_WORDS);
-  private static final WordList TRADE_WORDS =
-      new WordList(
-          "co company companys comp inc incorporated ltd limited llc corp corporation gmbh cie press presses pr pub publ pubs"
-              + " publisher publishers publishing published publication publications printed print printer printers printing"
-              + " book books house verlag editions edition editorial editore editeur son sons bros brothers brother sold sale"
-              + " distributed distributor etc not identified unknown sn np us university univ author");
-  private static final WordList ABBREVIATIONS =
-      new WordList("dept govt gov off assn natl wm bur soc");
-  private static final List<String> SPELLED_OUT =
-      List.of(
-          "depart", "govern", "govern", "office", "associ", "nation", "willia", "bureau", "societ");
-  private static final WordList GPO = new WordList("gpo usgpo");
+  private static final WordList AFTER_LETTER = Lexicon.wordList("designation.keys");
+  private static final WordList TRADE_WORDS = Lexicon.wordList("title.trade-words");
+  private static final WordList ABBREVIATIONS = Lexicon.wordList("title.abbreviations");
+  private static final List<String> SPELLED_OUT = Lexicon.words("title.spelled-out");
+  private static final WordList GPO = Lexicon.wordList("title.gpo");
   private static final WordList GPO_INITIALS = new WordList("g p o");
   private static final WordList NO_NAMES =
       WordList.union(ABBREVIATIONS, GPO, GPO_INITIALS, FILLERS, TRADE_WORDS);
-  private static final WordList ROLES =
-      new WordList(
-          "Read Narrated Narrator Narrators Performed Performer Performers Played Sung Conducted Conductor Cast Starring Featuring Voices With Various The");
+  private static final WordList ROLES = Lexicon.wordList("title.roles");
   private static final int REPEAT_DISTANCE = 4;
   private static final int STEM = 6;
   private static final int SHORT_WORD = 4;
