@@ -5,7 +5,8 @@ import java.util.regex.Pattern;
 
 /** Normalizers that take an edition statement apart. They follow fold. */
 final class EditionNormalizers {
-  private static final WordList REVISIONS = Lexicon.wordList("edition.revised", "edition.shortened");
+  private static final WordList REVISIONS =
+      Lexicon.wordList("edition.revised", "edition.shortened");
   private static final WordList EDITIONS = Lexicon.wordList("edition.editions");
   private static final WordList LETTERED = Lexicon.wordList("edition.lettered");
   private static final WordList REVISION = Lexicon.wordList("edition.revision");
@@ -14,13 +15,14 @@ final class EditionNormalizers {
   private static final List<String> PRINTINGS = Lexicon.words("edition.printings");
 
   /** Words that cataloguers give or leave out for one and the same edition. */
-  private static final WordList ROUTINE = Lexicon.wordList("edition.revised", "edition.editions", "edition.routine");
-
+  private static final WordList ROUTINE =
+      Lexicon.wordList("edition.revised", "edition.editions", "edition.routine");
 
   private static final List<String> NAMES = Lexicon.words("edition.variant-names");
 
   /** Words at the same place in their lists mean the same. */
-  private static final WordList VARIANTS = Lexicon.wordList("edition.variant-names", "edition.variants");
+  private static final WordList VARIANTS =
+      Lexicon.wordList("edition.variant-names", "edition.variants");
 
   private static final WordList AMERICAN = Lexicon.wordList("edition.american");
   private static final WordList BRITISH = Lexicon.wordList("edition.british");

@@ -27,7 +27,8 @@ final class Normalizers {
           Map.entry("letters", SpellingNormalizers::letters),
           Map.entry("scripts", Scripts::unify),
           text("han", Scripts::han),
-          Map.entry("gregorian", () -> new NormalizerCache(Normalizer.ofTexts(Statements::gregorian))),
+          Map.entry(
+              "gregorian", () -> new NormalizerCache(Normalizer.ofTexts(Statements::gregorian))),
           Map.entry("unillustrated", () -> Statements::unillustrated),
           Map.entry("class_stem", () -> Statements::classStem),
           Map.entry("signs", SpellingNormalizers::signs),

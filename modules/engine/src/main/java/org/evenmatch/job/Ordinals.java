@@ -6,7 +6,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Ordinal numbers in words, after fold. */
 final class Ordinals {
-  private static final WordList WORDS = new WordList(Stream.concat(Stream.of(german("e"), german("er"), german("es")), Lexicon.lists("ordinal.words").stream()).toArray(String[]::new));
+  private static final WordList WORDS =
+      new WordList(
+          Stream.concat(
+                  Stream.of(german("e"), german("er"), german("es")),
+                  Lexicon.lists("ordinal.words").stream())
+              .toArray(String[]::new));
   private static final WordList ROUND = Lexicon.wordList("ordinal.round");
 
   /** The tens that stand before an ordinal, as in "twenty-second". */

@@ -11,7 +11,8 @@ import java.util.stream.Stream;
 final class Statements {
   /** A year, and what a cataloguer adds to it, as in "1380 [2001 or 2002]" or "1422 H = 2001 M". */
   private static final Pattern CONVERTED =
-      Pattern.compile("[^0-9]*+([0-9]{1,4}+)[^-0-9,\\[=]{0,12}[\\[=] ?([0-9]{4})(?: or ([0-9]{4}))?");
+      Pattern.compile(
+          "[^0-9]*+([0-9]{1,4}+)[^-0-9,\\[=]{0,12}[\\[=] ?([0-9]{4})(?: or ([0-9]{4}))?");
 
   /** The Vikrama era is 56 or 57 years ahead, so its years look like Gregorian ones. */
   private static final Set<Integer> VIKRAMA_LEADS = Set.of(56, 57);

@@ -8,7 +8,8 @@ final class WordNormalizers {
   private static final WordList FILLERS = Lexicon.wordList("title.fillers");
 
   /** Beside these words, "a", "e" and "y" are letters, as in "vitamin A" and "E flat". */
-  private static final WordList BEFORE_LETTER = Lexicon.wordList("title.before-letter", "number.captions");
+  private static final WordList BEFORE_LETTER =
+      Lexicon.wordList("title.before-letter", "number.captions");
 
   private static final WordList AFTER_LETTER = Lexicon.wordList("designation.keys");
   private static final WordList TRADE_WORDS = Lexicon.wordList("title.trade-words");

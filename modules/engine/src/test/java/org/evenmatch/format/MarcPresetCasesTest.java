@@ -31,6 +31,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.marc4j.marc.Record;
 
 /** Runs the cases of marc-cases.txt, whose first lines explain them. */
@@ -38,7 +39,14 @@ class MarcPresetCasesTest {
   private static final String YAML = Presets.jobFile("marc21", "d");
   private static final JobSpec JOB = JobFile.parse(YAML);
   private static final Set<String> NEWER_FIELDS =
-      Set.of("computer_medium", "doi", "document_former", "document_scheme", "multipart", "other_carrier", "recording_format");
+      Set.of(
+          "computer_medium",
+          "doi",
+          "document_former",
+          "document_scheme",
+          "multipart",
+          "other_carrier",
+          "recording_format");
   private static final List<String> BOOK =
       List.of(
           "LDR am",
@@ -108,6 +116,15 @@ class MarcPresetCasesTest {
       keys.add(keys(prepare(file, "s", true).keys(), 0));
     }
     assertThat(Collections.disjoint(keys.getFirst(), keys.getLast())).isNotEqualTo(share);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"880 $6\u200f245-01$aSalt", "086/0_ $zA 13.28:S 3"})
+  void whatRelease05DidNotReadStaysOutOfTheFingerprint(String field) throws IOException {
+    byte[] file =
+        MarcSamples.utf8(record("7", changed(BOOK, "a")), record("8", changed(BOOK, "a " + field)));
+    Column fingerprints = load(file, "s", false).field("fingerprint");
+    assertThat(fingerprints.text(1)).isEqualTo(fingerprints.text(0));
   }
 
   @Test

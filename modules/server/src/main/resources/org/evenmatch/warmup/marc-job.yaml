@@ -3,11 +3,11 @@
 dataset: warmup
 optional: [barcode, doi, host_part, issn, meeting, performers, scale, title_original, work_number]
 fields:
-  folded:     {from: [title, title_original], normalize: [signs, letters, fold, articles]}
+  folded:     {from: [title, title_original], normalize: [scripts, signs, letters, fold, articles]}
   counted:    {from: folded, normalize: [cardinals, numerals]}
   has_part:   {from: title_part, normalize: [present]}
   with_part:  {join: [counted, has_part], normalize: [captions]}
-  words:      {from: [counted, with_part], normalize: [keywords]}
+  words:      {from: [counted, with_part], normalize: [keywords, repeats]}
   letters:    {from: counted, normalize: [squeeze, umlauts]}
   clauses:    {from: title, normalize: [clauses, letters, fold]}
   outline:    {from: words, normalize: [outline]}
@@ -26,8 +26,10 @@ fields:
   publisher:  {from: publisher, normalize: [letters, fold, publisher]}
   place:      {from: place, normalize: [fold, city, {prefix: 5}, {missing: [place]}]}
   country:    {from: country, normalize: [nation]}
-  year:       {from: year, normalize: [year]}
-  pages:      {from: extent, normalize: [pages]}
+  converted:  {from: date, normalize: [gregorian]}
+  printed:    {from: date, normalize: [{extract: '(\d{4})\D*$'}]}
+  year:       {from: [year, converted, printed], normalize: [year]}
+  pages:      {from: extent, normalize: [unillustrated, pages]}
   pagination: {from: extent, normalize: [pagination]}
   volumes:    {from: extent, normalize: [volumes]}
   subunits:   {from: extent, normalize: [subunits]}
@@ -46,7 +48,7 @@ fields:
   venues:     {from: host_part, normalize: [venues]}
   scale:      {from: scale, normalize: [scale]}
   series:     {from: [series_number, barcode], normalize: [fold, numerals, numbers]}
-  document:   {from: [document_number, report_number], normalize: [fold, squeeze]}
+  document:   {from: [document_number, report_number], normalize: [class_stem, fold, squeeze]}
   own_number: {from: id, normalize: [local_id]}
   content:    {join: [is_short, fingerprint]}
   identity:   {from: [content, own_number]}

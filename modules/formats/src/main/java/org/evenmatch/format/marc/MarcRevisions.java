@@ -30,7 +30,7 @@ public final class MarcRevisions {
               + " performers description fingerprint",
           6,
           "doi multipart computer_medium recording_format other_carrier document_scheme"
- + " document_former");
+              + " document_former");
 
   private static final Map<Integer, String> CHANGED =
       Map.of(4, "oclc year carrier", 5, "year carrier format fingerprint");
