@@ -57,6 +57,7 @@ of its day, and the [manual](../README.md#documentation) describes today's. The 
 | [normalizers-for-people](normalizers-for-people.md) | Dates, patterns, sounds and word lists from libraries | |
 | [training](training.md) | How `train` tells corrupted duplicates from relatives, and its figures beside Splink's | |
 | [linking-across-sources](linking-across-sources.md) | The source is one more earlier key, and a majority vote keeps the balance | |
+| [refitting-the-marc-preset](refitting-the-marc-preset.md) | The open date's giant block, missed copies by kind, and why trained weights were not taken | |
 
 ## Reading files
 
@@ -125,6 +126,7 @@ of its day, and the [manual](../README.md#documentation) describes today's. The 
 | [search-index](search-index.md) | A publication keeps hash tables from words and keys to segments | |
 | [the-catalogues-readers](the-catalogues-readers.md) | Deletions for a source, the limit on exports, and look-ups on a job | |
 | [cataloguer-page](cataloguer-page.md) | Reasons in a cataloguer's words are found by trial | |
+| [look-ups-during-a-job](look-ups-during-a-job.md) | What a look-up costs, and why look-ups miss their target during a job | |
 
 ## Scheduling
 

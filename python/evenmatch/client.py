@@ -61,10 +61,10 @@ class Client:
         )
 
     def delete(
-        self, dataset: str, ids: Iterable[str], *, source: str | None = None
+        self, dataset: str, ids: Iterable[str | int], *, source: str | None = None
     ) -> dict[str, Any]:
         """Deletes records, and returns the counts."""
-        table = {"id": pa.array(_texts(ids), pa.string())}
+        table = {"id": _texts(ids) or pa.array([], pa.string())}
         query = {"format": "parquet", "source": source}
         return self._connection.change(["datasets", dataset, "deletions"], query, _parquet(table))
 
@@ -142,7 +142,7 @@ class Client:
         return pq.ParquetFile(pa.BufferReader(response.content)).read()
 
 
-def _texts(texts: Iterable[str]) -> list[str]:
+def _texts(texts: Iterable[str | int]) -> list[str | int]:
     """One text stands for itself, and not for its letters."""
     return [texts] if isinstance(texts, str) else list(texts)
 

@@ -45,7 +45,7 @@ def test_two_nights_from_tables_to_changes(client):
     found = client.match("books.v1", {"id": ["x"], "title": ["CANDIDE"]})
     assert rows(found) == [("x", "a&b:3", lasting["a&b:3"], 3.0)]
 
-    assert client.delete("books.v1", ["3"], source="a&b")["removed"] == 1
+    assert client.delete("books.v1", [3], source="a&b")["removed"] == 1
     client.publish(client.run(job_file("books.v1")))
     assert rows(client.changes("books.v1", since=1)) == [("a&b:3", lasting["a&b:3"], "")]
     assert client.changes("books.v1", since=0).num_rows == 2
