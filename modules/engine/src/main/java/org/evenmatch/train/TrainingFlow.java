@@ -1,16 +1,15 @@
 package org.evenmatch.train;
 
 import java.util.List;
-import java.util.Objects;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.evenmatch.analysis.RunJob;
 import org.evenmatch.base.Failure;
-import org.evenmatch.dataset.Batch;
 import org.evenmatch.dataset.Snapshot;
 import org.evenmatch.dataset.SnapshotParts;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.job.JobSpec;
+import org.evenmatch.job.LinkedSources;
 import org.evenmatch.task.Flow;
 import org.evenmatch.task.FlowContext;
 import org.evenmatch.task.Input;
@@ -88,13 +87,7 @@ public record TrainingFlow(Request request, JobSpec job, Snapshot snapshot) impl
             .await()
             .getFirst();
 
-    List<String> sources =
-        snapshot.batches().stream()
-            .map(Batch::source)
-            .filter(Objects::nonNull)
-            .distinct()
-            .sorted()
-            .toList();
+    List<String> sources = LinkedSources.all(snapshot).names();
     double drawnShare = design.keyShare() * saved.summary() / SampleDesign.SLICES;
     return new Commit(
         new Drawn(saved.files().getFirst(), records, drawnShare, sources), saved.files());
