@@ -33,3 +33,20 @@ A fifth more disk is too much to charge a source that never sends a dump. So row
   The first version counted `<record/>` as an end too, which has no cut, and so could balance a false one. After a record in a comment, the rest of the file is parsed.
 
 `UnchangedRecordsTest` reads 1,000 seeded files of each format with and without known digests, and requires the same rows, field names, rejects and positions.
+
+That test missed a record which stands inside another under a name such as `<related>`. The reader takes it for a record of its own, but the digest of the whole text went to the outer row, and the next dump lost the inner one.
+Sending random dumps to two clusters, one of them without these digests, showed it. A record around another now gets no digest.
+
+## What a first dump pays on a cluster
+
+The 0.2 µs above left out copying and syncing the larger segments. Clusters of five nodes without a warm-up loaded the same files at the same time, once, on four busy cores. The figures are processor seconds.
+
+| load | e4b7b990, before the digests | with them | with them, and e4b7b990's thresholds for compiling |
+| --- | --- | --- | --- |
+| 90,000 generated MARC records, on new nodes | 17.4 | 20.4 | 17.3 |
+| Then 129,346 real MARC records | 14.5 | 15.2 | 15.0 |
+| Then 1.8 million JSON lines with `--replace` | 19.0 | 18.1 | 19.7 |
+| The same into another data set | 13.7 | 16.4 | 15.9 |
+| The same without `--replace` | 11.4 | 10.8 | 10.7 |
+
+So a source's first dump of short rows costs up to a fifth more on warm nodes, and other loads of rows cost what they did.

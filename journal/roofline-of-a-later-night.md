@@ -58,6 +58,29 @@ The MARC nights got cheaper, in part by gains that they share with the full job,
 A cluster still takes one and a half to two times what one warm thread takes for the same stages. For MARC, 4.3 of 21 s fell into the two late stages, whose tasks take 0.1 s; the compiler is the suspect.
 Fewer stages, and a warm-up that includes a change round, are the next things to try.
 
+## Fewer tasks, which gained too little
+
+A later job of five fields has about 20 stages and 100 tasks. I guessed that the tasks' calls and synced files were a tenth of its cost.
+Commit 04a8f190, since reverted, plans a small change round for one thread of each worker, and makes the diff's shortest task ten times as long. The round's keys, count and light stages then have 24 tasks instead of 47.
+
+Two clusters of five nodes ran each job at the same moment, on the same four busy cores. The figures are processor seconds, with 0.1% changed.
+
+| five fields | before | with fewer tasks |
+| --- | --- | --- |
+| 1.8 million records, four nights | 5.9, 6.8, 5.1, 5.1 | 5.1, 6.1, 5.1, 5.2 |
+| 5.4 million, five nights | 7.5, 9.7, 8.4, 10.1, 12.1 | 8.2, 9.3, 8.1, 9.9, 11.8 |
+| 5.4 million, the full job, whose code is the same | 46.8 | 49.7 |
+
+That is 6% and 1%, where equal code differs by 6%. A first run seemed to gain half, but the clusters had drifted apart in time, and the machine had become quieter.
+At 5.4 million, the tasks' threads have 47% of a later job, the calls' threads 20% and the compilers 9%. So even a job without any fixed cost would miss MARC's 5%, unless its tasks got cheaper too.
+Fewer stages and fewer log entries were not built.
+
+## A result with bins
+
+A job with over 65,536 different scores counts them in bins, and each later job with a version that went [counts all its files again](new-weights.md).
+The preset of 0.5.0 gets there once its weights have two decimal places. On 209,000 records with two giants and 1.6 billion pairs, 190 changes took 13.8 s of wall time, and the recount had 10.7 of them. The full job took 37.7.
+To subtract bins instead, a job must know that the remaining scores are still too many for the next finer level, and the histogram does not keep that number.
+
 ## What a first job pays
 
 Commit 13e8755e, since reverted, makes no key hashes and keeps no blocks. Two clusters ran at once on the same four busy cores, with 1.8 million records of five fields.
