@@ -59,7 +59,7 @@ public final class Api implements AutoCloseable {
     return handler.requests();
   }
 
-  /** The live nodes that follow this one in the list, so that failed nodes' clients spread out. */
+  /** The live storage nodes that follow this node in the list, so that clients spread out. */
   private static List<String> otherNodes(Cluster cluster) {
     String self = cluster.self().member().id();
     List<Cluster.Peer> peers = cluster.storage();

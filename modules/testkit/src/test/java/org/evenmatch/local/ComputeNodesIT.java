@@ -36,6 +36,9 @@ final class ComputeNodesIT {
       String pairs = cluster.run("pairs", job, "--cluster=cluster.yaml").ok();
       assertThat(pairs.lines()).hasSize(2);
       assertThat(compute.dir().resolve("store/files")).isEmptyDirectory();
+      assertThat(Files.readAllLines(scratch.resolve("cluster.yaml.nodes")).stream().skip(2))
+          .as("the learned addresses")
+          .containsExactly(cluster.node("node1").address());
 
       cluster.cluster("stop").ok();
       LocalNode storage = cluster.node("node1");
