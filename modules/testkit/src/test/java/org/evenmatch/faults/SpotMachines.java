@@ -13,6 +13,8 @@ import org.evenmatch.faults.Violation.Rule;
 
 /** Keeps replacing compute nodes by new ones of other names, whatever else is failing. */
 final class SpotMachines {
+  static final String CHURN = "churn";
+
   private final List<Machine> machines;
   private final History history;
   private final SplittableRandom random;
@@ -55,7 +57,7 @@ final class SpotMachines {
       for (Machine machine : taken) {
         machine.startAs(machine.name + "-" + round);
       }
-      history.add(new Fault("churn", names, "unknown", start, History.now(), true));
+      history.add(new Fault(CHURN, names, "unknown", start, History.now(), true));
     }
     return true;
   }

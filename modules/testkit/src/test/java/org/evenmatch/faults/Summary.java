@@ -43,6 +43,9 @@ record Summary(
     List<JobHistory> committed =
         jobs.stream().filter(job -> job.committed() && job.fullRead().isPresent()).toList();
     List<Fault> landed = history.faults.stream().filter(Fault::landed).toList();
+    // Churn goes on all the time, and would make up for episodes that missed every job.
+    List<Fault> episodes =
+        landed.stream().filter(f -> !f.kind().equals(SpotMachines.CHURN)).toList();
     List<Op> reads = ops.stream().filter(op -> op.ok() && op.digest != null).toList();
     List<JobHistory> onChanges =
         committed.stream()
@@ -53,18 +56,20 @@ record Summary(
         committed.size(),
         count(
             committed,
-            job -> landed.stream().anyMatch(f -> f.overlaps(job.run().end, job.lastSeenRunning()))),
+            job ->
+                episodes.stream().anyMatch(f -> f.overlaps(job.run().end, job.lastSeenRunning()))),
         count(
             committed,
             job ->
-                landed.stream()
+                episodes.stream()
                     .anyMatch(
                         f -> job.run().end <= f.start() && f.start() <= job.lastSeenRunning())),
         count(committed, job -> job.ops().stream().anyMatch(op -> op.manyKeys)),
         onChanges.size(),
         count(
             onChanges,
-            job -> landed.stream().anyMatch(f -> f.overlaps(job.run().end, job.lastSeenRunning()))),
+            job ->
+                episodes.stream().anyMatch(f -> f.overlaps(job.run().end, job.lastSeenRunning()))),
         ops.stream()
             .map(op -> op.fullBecause)
             .filter(why -> why.contains(" failed: "))
