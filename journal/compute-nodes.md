@@ -36,3 +36,9 @@ There, a job whose compute nodes all fell silent took 36.9 s against 13.1 s, as 
 I expected joiners to shorten a job. They scored 78% of the pairs, and yet that job took longer. Ten cold nodes beside five cold ones took 16.1 s
 for the same job, so cold code is the probable cause, perhaps with the cap of 1.24, which one joiner reached. I did not trace it.
 Whether a joiner should take costly tasks before it is warm is open, and so is the gain in a job of minutes.
+
+## Down is not dead
+
+The first version forgot every compute node that had counted as down for ten seconds. A node with a wrong `advertise` address still sends heartbeats, so it joined again at once, and the leader had lost its verdict on the links.
+Beside five storage nodes, such a node was up for 4 to 5 s in every 16 s, and jobs gave it tasks that had to run again. A node must now be silent too, as a storage node must.
+The same node then stayed down for the 45 s until another node took its address. Both are single runs on a busy machine.
