@@ -248,7 +248,8 @@ public final class Engine implements AutoCloseable {
     Trainer trainer = new Trainer(jobFile, labels);
     Flow flow = new TrainingFlow(trainer.request(), job, snapshot);
     Object drawn = workspace.run(flow, snapshot, (_, _) -> {}).commit().result();
-    return trainer.fit(workspace.files(), (TrainingFlow.Drawn) drawn, memory);
+    return trainer.fit(
+        workspace.files(), (TrainingFlow.Drawn) drawn, bytes -> Trainer.require(bytes, memory));
   }
 
   /**

@@ -79,7 +79,8 @@ public final class Labels {
 
   private final long truePairs;
   private long rows;
-  private long memoryLeft;
+  private final long memory;
+  private long heapBytes;
   private List<String> header = List.of();
   private LabelColumns columns = new LabelColumns(Kind.TRUE_PAIRS, 0, 1, 1);
 
@@ -99,7 +100,7 @@ public final class Labels {
     }
     this.file = file;
     this.sources = sources;
-    memoryLeft = memory;
+    this.memory = memory;
     table.read(this::add);
     if (rows == 0) {
       throw Failure.badInput(file + " has no rows below its header");
@@ -117,6 +118,11 @@ public final class Labels {
     }
     truePairs =
         kind() == Kind.ENTITIES ? equalPairs(entities.intStream().asLongStream()) : matches.size();
+  }
+
+  /** About how much of the heap the labels take. */
+  public long heapBytes() {
+    return heapBytes;
   }
 
   /** Clustering tools give -1 to each record that is in no cluster. */
@@ -307,9 +313,9 @@ public final class Labels {
     }
     rows++;
     for (String cell : row) {
-      memoryLeft -= HEAP_PER_CELL + cell.length();
+      heapBytes += HEAP_PER_CELL + cell.length();
     }
-    if (memoryLeft < 0) {
+    if (heapBytes > memory) {
       throw bad(
           line, "the labels do not fit in the node's memory; send only the rows above this one");
     }

@@ -2,6 +2,8 @@ package org.evenmatch.train;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -43,12 +45,13 @@ final class SampledBlocks {
   SampledBlocks(TrainingSample sample, double keyShare, IntPredicate usable) {
     this.sample = sample;
     this.keyShare = keyShare;
+    LongSet repeated = repeatedKeys(sample);
     Map<Long, Members> byKey = new HashMap<>();
     for (int row = 0; row < sample.size(); row++) {
       for (int k = 0; k < sample.keys()[row].length && usable.test(row); k++) {
         long key = sample.keys()[row][k];
         int rule = sample.rules()[row][k];
-        if (SampleDesign.place(key) < keyShare) {
+        if (SampleDesign.place(key) < keyShare && repeated.contains(key)) {
           byKey
               .computeIfAbsent(key, _ -> new Members(key, rule, new IntArrayList(2)))
               .rows()
@@ -64,6 +67,19 @@ final class SampledBlocks {
     while (cut > 2 && mostPairs() > MOST_PAIRS) {
       cut = cut * 9 / 10;
     }
+  }
+
+  /** Most keys have one record, and a list for each would outweigh the sample. */
+  private static LongSet repeatedKeys(TrainingSample sample) {
+    long[] keys = Arrays.stream(sample.keys()).flatMapToLong(Arrays::stream).toArray();
+    Arrays.sort(keys);
+    LongSet repeated = new LongOpenHashSet();
+    for (int i = 1; i < keys.length; i++) {
+      if (keys[i] == keys[i - 1]) {
+        repeated.add(keys[i]);
+      }
+    }
+    return repeated;
   }
 
   long mostPairs() {

@@ -1,6 +1,10 @@
 package org.evenmatch.train;
 
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.util.concurrent.ExecutorService;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import org.evenmatch.base.Compression;
 import org.evenmatch.base.ComputeThreads;
@@ -19,7 +23,7 @@ public final class Trainer {
   /** Of labels that cover the blocks, so many ids are looked up to check that they name records. */
   private static final int CHECKED = 2_000;
 
-  private static final int HEAP_PER_BYTE = 5;
+  private static final int HEAP_PER_BYTE = 2;
   private static final int HEAP_PER_PAIR = 50;
 
   private final String jobFile;
@@ -59,24 +63,34 @@ public final class Trainer {
     return new TrainingFlow.Request(jobFile, names, !byName);
   }
 
-  /** Refuses a sample that needs more than {@code memory} bytes of heap. */
-  public Training fit(FileSource files, TrainingFlow.Drawn drawn, long memory) {
+  /**
+   * Fits the job to a sample.
+   *
+   * @param heap is told how many bytes the fit needs in all, before it takes them, and may refuse
+   */
+  public Training fit(FileSource files, TrainingFlow.Drawn drawn, LongConsumer heap) {
     try (ExecutorService thread = ComputeThreads.executor()) {
-      return Waits.result(thread.submit(() -> fitHere(files, drawn, memory)));
+      return Waits.result(thread.submit(() -> fitHere(files, drawn, heap)));
     }
   }
 
-  private Training fitHere(FileSource files, TrainingFlow.Drawn drawn, long memory) {
-    byte[] bytes = Compression.decompress(files.read(drawn.file()));
-    long held = (long) HEAP_PER_BYTE * bytes.length;
-    require(held, memory);
+  private Training fitHere(FileSource files, TrainingFlow.Drawn drawn, LongConsumer heap)
+      throws IOException {
+    heap.accept(drawn.file().size());
+    long size = plainSize(files.read(drawn.file()));
+    long held = HEAP_PER_BYTE * size;
+    heap.accept(held + size);
+    // No variable may keep the file's bytes alive during the fit.
     TrainingSample sample =
-        TrainingSample.read(bytes, job.model().fields().size(), drawn.sources());
+        TrainingSample.read(
+            Compression.decompress(files.read(drawn.file())),
+            job.model().fields().size(),
+            drawn.sources());
     SampleLabels known = labels == null ? null : new SampleLabels(labels, named, sample);
     double keyShare = byName ? 1 : drawn.keyShare();
     SampledBlocks blocks =
         new SampledBlocks(sample, keyShare, row -> known == null || known.judgesBlocksOf(row));
-    require(held + HEAP_PER_PAIR * blocks.mostPairs(), memory);
+    heap.accept(held + HEAP_PER_PAIR * blocks.mostPairs());
 
     ComparedPairs pairs =
         new ComparedPairs(
@@ -88,10 +102,17 @@ public final class Trainer {
     return new ModelFit(job, text, baseline, pairs, keyShare, known).result();
   }
 
-  private static void require(long bytes, long memory) {
+  private static long plainSize(byte[] frame) throws IOException {
+    try (InputStream plain = Compression.open(frame)) {
+      return plain.transferTo(OutputStream.nullOutputStream());
+    }
+  }
+
+  /** Refuses a need of more than {@code memory} bytes. */
+  public static void require(long bytes, long memory) {
     if (bytes > memory) {
       throw Failure.badInput(
-          "training needs at least %d MiB of heap and may use %d; give the process more memory"
+          "training needs at least %d MiB of heap and may use %d; give the nodes more --memory, or a command on files a larger heap"
               .formatted(bytes >> 20, memory >> 20));
     }
   }

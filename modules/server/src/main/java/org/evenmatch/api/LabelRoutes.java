@@ -1,13 +1,22 @@
 package org.evenmatch.api;
 
 import java.io.IOException;
+import java.io.InputStream;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Semaphore;
 import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.apache.commons.io.IOUtils;
+import org.apache.commons.io.function.Uncheck;
+import org.apache.commons.io.input.CloseShieldInputStream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.MemoryUse;
 import org.evenmatch.evaluate.Evaluator;
@@ -16,14 +25,16 @@ import org.evenmatch.evaluate.Labels;
 import org.evenmatch.service.CommittedJob;
 import org.evenmatch.service.Results;
 import org.evenmatch.service.load.Datasets;
+import org.evenmatch.train.Trainer;
 import org.evenmatch.train.Training;
+import org.evenmatch.train.TrainingFlow;
 import org.jspecify.annotations.Nullable;
 
 /** The requests that hold labels or a sample on this node's heap. It serves one at a time. */
 final class LabelRoutes {
   private static final Duration LONGEST_TRAINING = Duration.ofDays(1);
 
-  /** The labels and the sample may each take this part of the node's memory. */
+  /** The labels may take this part of the node's memory. */
   private static final int MEMORY_PARTS = 5;
 
   /** What an evaluation holds for each record, if all entities have two. */
@@ -60,11 +71,33 @@ final class LabelRoutes {
 
   private Training train(ApiRequest request) throws IOException {
     if (!request.isMultipart()) {
-      return train(request, request.text(), null);
+      String jobFile = request.text();
+      return train(request, jobFile, () -> null, new Trainer(jobFile, null).request());
     }
     Iterator<Datasets.File> files = request.files();
     String jobFile = ApiRequest.text(next(files).bytes());
-    return train(request, jobFile, labels(request, files));
+    Datasets.File file = next(files);
+    try (FileChannel copy =
+        FileChannel.open(
+            Files.createTempFile("labels", null),
+            StandardOpenOption.READ,
+            StandardOpenOption.WRITE,
+            StandardOpenOption.DELETE_ON_CLOSE)) {
+      if (IOUtils.copyLarge(file.bytes(), Channels.newOutputStream(copy), 0, memory() + 1)
+          > memory()) {
+        throw Failure.badInput(
+            file.name() + ": the labels do not fit in the node's memory; send fewer rows");
+      }
+      if (files.hasNext()) {
+        throw wrongParts();
+      }
+      TrainingFlow.Request sample;
+      try (var _ = new TrainingMemory(request.budget())) {
+        sample = new Trainer(jobFile, reread(request, file.name(), copy)).request();
+      }
+      return train(
+          request, jobFile, () -> Uncheck.get(() -> reread(request, file.name(), copy)), sample);
+    }
   }
 
   /** Reads the request's last file. */
@@ -137,11 +170,33 @@ final class LabelRoutes {
     };
   }
 
-  private Training train(ApiRequest request, String jobFile, @Nullable Labels labels) {
+  /** The labels are read twice, as no memory may be held while the cluster draws the sample. */
+  private Training train(
+      ApiRequest request,
+      String jobFile,
+      Supplier<@Nullable Labels> labels,
+      TrainingFlow.Request sample) {
     return services
         .jobs()
-        .train(request.idempotencyKey(), jobFile, labels, memory(), LONGEST_TRAINING)
+        .train(
+            request.idempotencyKey(),
+            jobFile,
+            sample,
+            LONGEST_TRAINING,
+            (files, drawn) -> {
+              try (TrainingMemory memory = new TrainingMemory(request.budget())) {
+                Labels known = labels.get();
+                long held = known == null ? 0 : known.heapBytes();
+                return new Trainer(jobFile, known)
+                    .fit(files, drawn, bytes -> memory.need(held + bytes));
+              }
+            })
         .orElseThrow(() -> HttpFailure.conflict("the training has not ended after a day"));
+  }
+
+  private Labels reread(ApiRequest request, String name, FileChannel copy) throws IOException {
+    InputStream bytes = CloseShieldInputStream.wrap(Channels.newInputStream(copy.position(0)));
+    return new Labels(name, bytes, request.all("source"), memory());
   }
 
   private long memory() {

@@ -4,12 +4,12 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.Wire;
 import org.evenmatch.dataset.Snapshot;
-import org.evenmatch.evaluate.Labels;
 import org.evenmatch.execution.coordinator.FlowFactory;
 import org.evenmatch.execution.coordinator.RunClient;
 import org.evenmatch.execution.coordinator.RunStatus;
@@ -34,10 +34,8 @@ import org.evenmatch.metadata.RefuseStart;
 import org.evenmatch.metadata.Run;
 import org.evenmatch.metadata.RunInfo;
 import org.evenmatch.task.Flow;
-import org.evenmatch.train.Trainer;
 import org.evenmatch.train.Training;
 import org.evenmatch.train.TrainingFlow;
-import org.jspecify.annotations.Nullable;
 
 /** Submits and previews jobs, and reports on them. */
 public final class Jobs {
@@ -130,19 +128,20 @@ public final class Jobs {
         });
   }
 
-  /** Has the cluster draw a sample, and fits the job to it here, in so many bytes of heap. */
+  /** Has the cluster draw a sample, and keeps the sample while {@code fit} runs here. */
   public Optional<Training> train(
-      String key, String yaml, @Nullable Labels labels, long memory, Duration wait) {
-    Trainer trainer = new Trainer(yaml, labels);
+      String key,
+      String yaml,
+      TrainingFlow.Request sample,
+      Duration wait,
+      BiFunction<FileSource, TrainingFlow.Drawn, Training> fit) {
     return collect(
         TRAINING,
         key,
         yaml,
-        Wire.encode(trainer.request()),
+        Wire.encode(sample),
         wait,
-        run ->
-            trainer.fit(
-                files, Wire.decode(CommittedJobs.result(run), TrainingFlow.Drawn.class), memory));
+        run -> fit.apply(files, Wire.decode(CommittedJobs.result(run), TrainingFlow.Drawn.class)));
   }
 
   /** Starts a run, reads its result and drops it. Empty if the run outlasts the wait. */
