@@ -6,13 +6,13 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 import org.evenmatch.base.ByteReader;
 import org.evenmatch.base.ByteWriter;
 import org.evenmatch.job.Keys;
+import org.evenmatch.job.LinkedSources;
 import org.evenmatch.record.Column;
 import org.evenmatch.record.ColumnBuilder;
 
@@ -82,7 +82,8 @@ record TrainingSample(
     }
     Column built = ids.build();
     int[] sources = new int[records.size()];
-    Arrays.setAll(sources, row -> source(built.text(row), sourceNames));
+    LinkedSources known = new LinkedSources(sourceNames);
+    Arrays.setAll(sources, row -> known.numberOf(built.text(row)));
     return new TrainingSample(
         built,
         sources,
@@ -90,11 +91,6 @@ record TrainingSample(
         keys,
         rules,
         random.toIntArray());
-  }
-
-  private static int source(String id, List<String> sortedNames) {
-    String name = id.substring(0, Math.max(0, id.indexOf(':')));
-    return Math.max(NO_SOURCE, Collections.binarySearch(sortedNames, name));
   }
 
   int size() {
