@@ -1,8 +1,10 @@
 package org.evenmatch.train;
 
+import java.io.DataOutputStream;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import org.apache.commons.io.function.Uncheck;
 import org.evenmatch.base.ByteReader;
-import org.evenmatch.base.ByteWriter;
 import org.evenmatch.base.Compression;
 import org.evenmatch.base.Failure;
 import org.evenmatch.task.TaskContext;
@@ -13,10 +15,18 @@ record SaveSample(int slices) implements Work<Integer> {
   private static final int BLOCK_BYTES = 32 << 20;
   private static final int MOST_BYTES = 128 << 20;
 
+  /** The records are compressed as they come, as a growing array of them overfills a small heap. */
   @Override
   public Integer run(TaskContext context) {
+    AtomicInteger taken = new AtomicInteger();
+    byte[] packed =
+        Compression.compress(out -> taken.set(write(context, new DataOutputStream(out))));
+    context.sink().save(packed, packed.length);
+    return taken.get();
+  }
+
+  private int write(TaskContext context, DataOutputStream sample) {
     TaskContext.Partitions input = context.input(0);
-    ByteWriter sample = new ByteWriter();
     Consumer<ByteReader> append =
         in -> {
           int length = in.end() - in.position();
@@ -24,16 +34,14 @@ record SaveSample(int slices) implements Work<Integer> {
             throw Failure.badInput(
                 "the compared fields are too long to train on; shorten them with {prefix: N}");
           }
-          context.needs(3L * (sample.size() + length));
-          sample.write(in.array(), in.position(), length);
+          context.needs((long) sample.size() + length);
+          Uncheck.run(() -> sample.write(in.array(), in.position(), length));
         };
     int taken = 0;
     while (taken < slices && sample.size() < BLOCK_BYTES) {
       input.read(taken++, append);
     }
     input.read(SampleDesign.BY_ID, append);
-    byte[] packed = Compression.compress(sample);
-    context.sink().save(packed, packed.length);
     return taken;
   }
 }

@@ -1,5 +1,6 @@
 package org.evenmatch.train;
 
+import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -83,9 +84,7 @@ public final class Trainer {
     // No variable may keep the file's bytes alive during the fit.
     TrainingSample sample =
         TrainingSample.read(
-            Compression.decompress(files.read(drawn.file())),
-            job.model().fields().size(),
-            drawn.sources());
+            unpack(files.read(drawn.file()), size), job.model().fields().size(), drawn.sources());
     SampleLabels known = labels == null ? null : new SampleLabels(labels, named, sample);
     double keyShare = byName ? 1 : drawn.keyShare();
     SampledBlocks blocks =
@@ -106,6 +105,14 @@ public final class Trainer {
     try (InputStream plain = Compression.open(frame)) {
       return plain.transferTo(OutputStream.nullOutputStream());
     }
+  }
+
+  private static byte[] unpack(byte[] frame, long size) throws IOException {
+    byte[] bytes = new byte[Math.toIntExact(size)];
+    try (DataInputStream plain = new DataInputStream(Compression.open(frame))) {
+      plain.readFully(bytes);
+    }
+    return bytes;
   }
 
   /** Refuses a need of more than {@code memory} bytes. */
