@@ -2,8 +2,10 @@ package org.evenmatch.storage;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileSystemException;
 import java.nio.file.FileVisitOption;
 import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
@@ -46,9 +48,20 @@ public record FolderStore(Path root) implements ObjectStore {
       channel.force(true);
       SyncedFiles.rename(draft, file);
       return new Entry(key, channel.size(), null);
+    } catch (IOException e) {
+      throw named(e);
+    } catch (UncheckedIOException e) {
+      throw named(Objects.requireNonNull(e.getCause()));
     } finally {
       Files.deleteIfExists(draft);
     }
+  }
+
+  /** The error of a full disk does not say which disk it is. */
+  private IOException named(IOException e) {
+    return e instanceof FileSystemException
+        ? e
+        : new IOException("cannot write to " + root + ": " + e.getMessage(), e);
   }
 
   @Override

@@ -15,6 +15,10 @@ final class OwnUploads {
 
   synchronized void remove(String id) {
     ids.remove(id);
+    noteEnd();
+  }
+
+  synchronized void noteEnd() {
     lastEnded = System.nanoTime();
   }
 
