@@ -51,6 +51,7 @@ final class SourceRights {
           "GET /v1/position",
           "GET /v1/datasets/{dataset}/publications",
           "GET /v1/datasets/{dataset}/publications/{publication}",
+          "GET /v1/datasets/{dataset}/publications/{publication}/changes",
           "GET /v1/datasets/{dataset}/published",
           "GET /v1/datasets/{dataset}/published/parts",
           "GET /v1/datasets/{dataset}/changes",
