@@ -1,150 +1,294 @@
 #!/usr/bin/env bash
 # One machine's part in the Meridian night on a real cluster. Run a step on all machines at once,
-# or on one where it says so. Machines are numbered from 0, and --scale defaults to count / 1000.
+# or on one where it says so. night-costs.py then adds up the machines' --out folders. Linux only.
 set -euo pipefail
+shopt -s nullglob inherit_errexit
 export LC_ALL=C
 
 usage() {
   cat >&2 <<END
-usage: $0 --index I --count N --host NAME --seeds H1,..,H5 --credentials DIR --data DIR --out DIR
-    [--scale S] [--memory SIZE] STEP...
-  start          all: start the node, generate this machine's part, and create the cluster
+usage: $0 --night OPTIONS --expected DIR [--changes SHARE] [--sample N] [--skip N] expect:NIGHT...
+       $0 --night OPTIONS --expected DIR [--changes SHARE] --index I --count N --host NAME
+         --seeds H1,..,H5 --credentials DIR --data DIR --out DIR [--port P] [--node OPTIONS] STEP...
+--night has options for generate, such as "--marc --scale 1", and --node has options for the node.
+Machines and nights are numbered from 0. Each later night changes --changes of the records, by default 0.001.
+  expect:NIGHT   no cluster: write the night's counts and sampled pairs to --expected, for the checks.
+                 The sample has --sample ids, less the first --skip, which have the most pairs.
+  start          all: start the node and create the cluster
+  warm           all: wait for the end of the node's warm-up
   restart        any: restart the node, with EVENMATCH_JAVA_OPTS
-  load           all: load this machine's part
-  change         all: load changes to 1% of its records
-  job:NAME       one: run the job, keep its report as NAME.json, and print a summary
-  check:FILE     one: compare the last job's pairs of the ids in FILE with the SHA-256 in FILE.sha256
-  lookups:FILE   one: time the API's pairs of one record, for the first 20 ids in FILE and for its last 100
+  pipe           all: pipe this machine's parts of night 0 into load. A second call resumes.
+  write:NIGHT    all: write this machine's part of night 0, or of a later night's changes
+  load:NIGHT     all: load and remove those files
+  full:NAME      one: run a full job, keep its report as NAME.json.gz, and check its pair count
+  next:NAME      one: the same with a job that must build on an earlier job
+  check          one: compare the last job's sampled pairs with the expected pairs
+  lookups        one: time the API's pairs of each sampled record
   verify         one: verify the last job
   entities       one: compute and store the last job's entities
-  leader         one: print the leader's name
+  publish        one: publish the last job
+  leader         one: print the leader, and the last job's busiest other worker
+  die:SECONDS    any: kill the node so many seconds after the next job is seen to run
+  collect        all: copy the machine's measurements and the end of the node's log to --out
+  detach         any: run the steps that follow in the background
+  await:SECONDS  any: print the output of those steps and exit as they did, or with 75 if they still run
 END
   exit 2
 }
 
-unset index count scale memory host seeds credentials data out
+die() {
+  echo "$1" >&2
+  exit 1
+}
+
+unset night expected index count host seeds credentials data out
+changes=0.001 sample=200 skip=0 port=7400 node='' options=()
 while [[ ${1:-} == --* ]]; do
   (($# >= 2)) || usage
-  case $1 in
-    --index | --count | --scale | --memory | --host | --seeds | --credentials | --data | --out) declare "${1#--}=$2" ;;
-    *) usage ;;
-  esac
+  [[ $1 =~ ^--(night|expected|changes|sample|skip|index|count|host|port|node|seeds|credentials|data|out)$ ]] || usage
+  declare "${1#--}=$2"
+  options+=("$1" "$2")
   shift 2
 done
-[[ $# -gt 0 && -n ${index:-} && -n ${count:-} && -n ${host:-} && -n ${seeds:-} &&
-  -n ${credentials:-} && -n ${data:-} && -n ${out:-} ]] || usage
+[[ $# -gt 0 && -n ${night:-} && -n ${expected:-} ]] || usage
 
 here=$(cd "$(dirname "${BASH_SOURCE[0]}")" && pwd)
 evenmatch=$here/../bin/evenmatch
-scale=${scale:-$(awk -v count="$count" 'BEGIN { print count / 1000 }')}
-export EVENMATCH_CLUSTER=$data/cluster.yaml
+read -ra night_options <<<"$night"
+read -ra node_options <<<"$node"
+marc=''
+[[ $night != *--marc* ]] || marc=marc
 
-generate() { "$evenmatch" generate --scale "$scale" --parts "$count" --part "$index" --out "$data/night" "$@"; }
+# Takes the night's number, and then further options.
+generate() {
+  local later=()
+  (($1 == 0)) || later=(--night "$1" --changes "$changes")
+  "$evenmatch" generate "${night_options[@]}" "${later[@]}" "${@:2}"
+}
+
+if [[ $1 == expect:* ]]; then
+  mkdir -p "$expected"
+  # Only --out gives the job file, so the smallest night is written for it.
+  smallest=$(mktemp -d)
+  "$evenmatch" generate ${marc:+--marc} --scale 0.000001 --out "$smallest" >/dev/null
+  mv "$smallest/job.yaml" "$expected"
+  rm -r "$smallest"
+  for number in "${@#expect:}"; do
+    rm -f "$expected/$number.sha256"
+    generate "$number" >"$expected/$number.json"
+    generate "$number" --sample "$sample" | tail -n "+$((skip + 1))" >"$expected/$number.ids"
+    digest=$(generate "$number" --pairs-of "$expected/$number.ids" | sort | sha256sum)
+    echo "$digest" >"$expected/$number.sha256"
+  done
+  exit
+fi
+
+[[ -n ${index:-} && -n ${count:-} && -n ${host:-} && -n ${seeds:-} &&
+  -n ${credentials:-} && -n ${data:-} && -n ${out:-} ]] || usage
+mkdir -p "$data" "$out"
+export EVENMATCH_CLUSTER=$data/cluster.yaml
 
 api() {
   curl -sSf --cacert "$credentials/ca.pem" --cert "$credentials/client.pem" \
-    --key "$credentials/client.key" "https://localhost:7400/$1" "${@:2}"
+    --key "$credentials/client.key" "https://localhost:$port/$1" "${@:2}"
 }
 
-last_job() { "$evenmatch" jobs | grep -oE 'job-[0-9]+' | sort -t- -k2n | tail -n 1; }
+last_job() { cat "$data/job"; }
 
-# Every two seconds: time, the machine's busy and idle ticks, the node's ticks, and its memory pages.
-watch_node() {
-  local stat user nice system idle wait irq soft
+# The expected file with this ending, for the night that was loaded last.
+tonight() { echo "$expected/$(<"$data/loaded").$1"; }
+
+is_running() { [[ -e /proc/$(<"$data/pid")/exe ]]; }
+
+# Repeats a command until it succeeds, while the node runs.
+wait_until() {
+  until "$@" >/dev/null 2>&1; do
+    is_running || die "the node has ended: $(tail -n 3 "$data/node.log")"
+    sleep 0.5
+  done
+}
+
+# Every second: the time, the machine's busy ticks, the node's ticks, and its memory pages.
+watch_processor() {
+  local stat user nice system irq soft
   while read -ra stat <"/proc/$1/stat"; do
-    read -r _ user nice system idle wait irq soft _ </proc/stat
-    echo "$EPOCHSECONDS $((user + nice + system + irq + soft)) $((idle + wait)) $((stat[13] + stat[14])) ${stat[23]}"
-    sleep 2
+    read -r _ user nice system _ _ irq soft _ </proc/stat
+    echo "${EPOCHREALTIME%????} $((user + nice + system + irq + soft)) $((stat[13] + stat[14])) ${stat[23]}"
+    sleep 1
+  done
+}
+
+# Every three seconds: the time, and the MiB in the node's folder.
+watch_disk() {
+  while [[ -e /proc/$1/exe ]]; do
+    echo "$EPOCHSECONDS $(du -sm "$data/node" | cut -f 1)"
+    sleep 3
   done
 }
 
 start_node() {
   "$evenmatch" node --data "$data/node" --credentials "$credentials" --seeds "$seeds" \
-    --advertise "$host" ${memory:+--memory "$memory"} </dev/null >>"$data/node.log" 2>&1 &
-  echo $! >"$data/pid"
-  watch_node $! </dev/null >>"$out/usage" 2>/dev/null &
+    --advertise "$host:$port" "${node_options[@]}" </dev/null >>"$data/node.log" 2>&1 &
+  local pid=$!
+  echo "$pid" >"$data/pid"
+  watch_processor "$pid" </dev/null >>"$data/usage" 2>/dev/null &
+  watch_disk "$pid" </dev/null >>"$data/disk" 2>/dev/null &
 }
 
 step_start() {
-  mkdir -p "$data" "$out"
   chmod -R go= "$credentials"
-  grep -m1 'model name' /proc/cpuinfo >"$out/processor"
+  grep -m1 'model name' /proc/cpuinfo >"$out/processor" || true
   grep -m1 -oE 'avx512bw' /proc/cpuinfo >>"$out/processor" || true
   # Clients call this machine's node, which spreads the loads.
-  printf 'addresses: ["%s:7400"]\nauthority: %s/ca.pem\ncertificate: %s/client.pem\nkey: %s/client.key\n' \
-    "$host" "$credentials" "$credentials" "$credentials" >"$EVENMATCH_CLUSTER"
+  printf 'addresses: ["%s"]\nauthority: %s/ca.pem\ncertificate: %s/client.pem\nkey: %s/client.key\n' \
+    "$host:$port" "$credentials" "$credentials" "$credentials" >"$EVENMATCH_CLUSTER"
+  # The first command makes the launcher's cache.
+  "$evenmatch" --version >/dev/null
   start_node
   ((index > 0)) || "$evenmatch" cluster create --credentials "$credentials" --seeds "$seeds" --nodes "$count"
-  generate >"$data/night.json"
-  generate --changes 0.01 >"$data/changed.json"
-  "$evenmatch" --version >/dev/null
-  until api ready -o /dev/null 2>/dev/null; do sleep 1; done
+  wait_until api ready
 }
+
+step_warm() { wait_until grep -q 'warmed up' "$data/node.log"; }
 
 step_restart() {
-  local pid
-  pid=$(<"$data/pid")
-  kill "$pid" 2>/dev/null || true
-  while [[ -e /proc/$pid/exe ]]; do sleep 0.2; done
+  ! is_running || kill "$(<"$data/pid")"
+  while is_running; do sleep 0.2; done
   start_node
-  until api ready -o /dev/null 2>/dev/null; do sleep 1; done
+  wait_until api ready
 }
 
-# Loads each file of a folder as its source's batch.
-load_folder() {
-  local start=$EPOCHREALTIME files
-  mapfile -t files < <(find "$data/night/$1" -name '*.jsonl')
-  ((${#files[@]} == 0)) ||
-    "$evenmatch" load night "${files[@]}" --source-pattern '([^/]+)-part[0-9]+[.]jsonl$' 2>&1 |
-    { grep -v ': Saved' || true; }
-  echo "$start $EPOCHREALTIME" >"$out/load-$1"
-  rm -r "${data:?}/night/$1"
+# A part has at most a million records, so that load can send a whole pipe again.
+step_pipe() {
+  local records parts part sources source
+  records=$(python3 -c 'import json, sys; print(json.load(sys.stdin)["records"])' <"$expected/0.json")
+  parts=$((count * (records / count / 1000000 + 1)))
+  for ((part = index; part < parts; part += count)); do
+    sources=$(generate 0 --parts "$parts" --part "$part" --sources)
+    for source in $sources; do
+      ! grep -qsx "$part $source" "$data/piped" || continue
+      generate 0 --parts "$parts" --part "$part" --print "$source" |
+        quietly load night - --format "${marc:-jsonl}" --source "$source"
+      echo "$part $source" >>"$data/piped"
+    done
+  done
+  echo 0 >"$data/loaded"
 }
+
+# Runs a command of evenmatch, and shows its output only if it fails.
+quietly() {
+  "$evenmatch" "$@" >"$data/command.log" 2>&1 || die "$1 exited $?: $(tail -n 3 "$data/command.log")"
+}
+
+step_write() { generate "$1" --parts "$count" --part "$index" --out "$data/night" >/dev/null; }
 
 step_load() {
-  load_folder records
-  cp "$data/night.json" "$data/expected.json"
+  local folder=$data/night/night$1 files ids name
+  (($1 > 0)) || folder=$data/night
+  [[ -d $folder ]] || die "run write:$1 first"
+  files=("$folder"/{records,changes}/*)
+  ((${#files[@]} == 0)) || quietly load night "${files[@]}" --source-pattern '([^/]+)-part[0-9]+[.]'
+  for ids in "$folder"/deleted/*; do
+    name=${ids##*/}
+    quietly delete night "$ids" --source "${name%-part*}"
+  done
+  rm -rf "${folder:?}"/{records,changes,deleted}
+  echo "$1" >"$data/loaded"
 }
 
-step_change() {
-  load_folder changes
-  cp "$data/changed.json" "$data/expected.json"
+# Takes the report's name, and then options for run.
+run_job() {
+  "$evenmatch" run "${@:2}" "$expected/job.yaml" >"$data/job"
+  "$evenmatch" report "$(last_job)" --json >"$data/report.json"
+  gzip <"$data/report.json" >"$out/$1.json.gz"
+  python3 "$here/summary.py" "$data/report.json" "$(tonight json)"
 }
 
-step_job() {
-  local job
-  job=$("$evenmatch" run --full "$data/night/job.yaml")
-  "$evenmatch" report "$job" --json >"$out/$1.json"
-  python3 "$here/summary.py" "$out/$1.json" "$data/expected.json"
+step_full() { run_job "$1" --full; }
+
+step_next() {
+  run_job "$1"
+  python3 -c 'import json, sys; why = json.load(sys.stdin)["full_because"]; sys.exit(why and f"RAN IN FULL: {why}")' \
+    <"$data/report.json"
 }
 
 step_check() {
   local ids
-  mapfile -t ids <"$1"
+  mapfile -t ids <"$(tonight ids)"
   "$evenmatch" pairs "$(last_job)" "${ids[@]/#/--record=}" >"$data/sampled.csv"
-  [[ $(sort "$data/sampled.csv" | sha256sum) == "$(<"$1.sha256")" ]]
+  [[ $(sort "$data/sampled.csv" | sha256sum) == "$(<"$(tonight sha256)")" ]] ||
+    die "WRONG: the pairs in $data/sampled.csv differ from the brute force"
   echo "$(($(wc -l <"$data/sampled.csv") - 1)) pairs of ${#ids[@]} records equal the brute force"
 }
 
 step_lookups() {
-  local job id start
+  local job id start rows
   job=$(last_job)
   while read -r id; do
     start=$EPOCHREALTIME
     rows=$(api "v1/jobs/$job/pairs" --get --data-urlencode "record=$id" | wc -l)
     echo "$((rows - 1)) $(awk -v a="$start" -v b="$EPOCHREALTIME" 'BEGIN { print b - a }')"
-  done < <(head -n 20 "$1" && tail -n 100 "$1") >"$out/lookups"
+  done <"$(tonight ids)" >"$out/lookups"
 }
 
 step_verify() { "$evenmatch" verify "$(last_job)"; }
 
-step_entities() { api "v1/jobs/$(last_job)/entities/parts" | cut -c 1-200; }
+step_entities() { api "v1/jobs/$(last_job)/entities/parts" -o /dev/null; }
 
-step_leader() { "$evenmatch" cluster status --cluster "$credentials/cluster.yaml" | grep leader; }
+# The lines between the first and the last are about single sources.
+step_publish() { "$evenmatch" publish "$(last_job)" 2>&1 | sed -n '1p;$p'; }
 
-for step; do
-  start=$SECONDS
-  declare -F "step_${step%%:*}" >/dev/null || usage
+step_leader() {
+  api v1/cluster | python3 -c 'import json, sys
+leader, = (node["name"] for node in json.load(sys.stdin)["nodes"] if node["leader"])
+workers = [worker for worker in json.load(open(sys.argv[1]))["workers"] if worker["name"] != leader]
+print("leader", leader)
+print("worker", max(workers, key=lambda worker: worker["comparisons"])["name"])' "$data/report.json"
+}
+
+job_runs() { [[ $(api v1/jobs) =~ \"state\":\ ?\"running\" ]]; }
+
+step_die() {
+  wait_until job_runs
+  sleep "$1"
+  kill -KILL "$(<"$data/pid")"
+  echo "$EPOCHREALTIME" >>"$out/killed"
+}
+
+step_collect() {
+  local file
+  for file in steps usage disk; do gzip <"$data/$file" >"$out/$file.gz"; done
+  tail -c 60000 "$data/node.log" | gzip >"$out/node.log.gz"
+}
+
+step_detach() {
+  rm -f "$data/detached.status"
+  {
+    status=0
+    "$0" "${options[@]}" "$@" || status=$?
+    echo "$status" >"$data/detached.status"
+  } </dev/null >"$data/detached.log" 2>&1 &
+}
+
+step_await() {
+  local end=$((SECONDS + $1))
+  while [[ ! -s $data/detached.status ]] && ((SECONDS < end)); do sleep 1; done
+  cat "$data/detached.log"
+  [[ -s $data/detached.status ]] || exit 75
+  return "$(<"$data/detached.status")"
+}
+
+for step; do declare -F "step_${step%%:*}" >/dev/null || usage; done
+while (($# > 0)); do
+  step=$1 start=$EPOCHREALTIME
+  shift
+  if [[ $step == detach ]]; then
+    step_detach "$@"
+    break
+  fi
   "step_${step%%:*}" "${step#*:}"
-  ((index > 0)) && [[ $step =~ ^(start|load|change)$ ]] || echo "$step: $((SECONDS - start)) s"
+  [[ ! $step =~ ^(await|collect|die|leader) ]] || continue
+  [[ ! $step =~ ^(check|lookups|verify|entities|publish)$ ]] || step+=:$(last_job)
+  echo "$step $start $EPOCHREALTIME" >>"$data/steps"
+  ((index > 0)) && [[ $step =~ ^(start|warm|pipe|write|load) ]] || echo "$step: $((EPOCHSECONDS - ${start%.*})) s"
 done
