@@ -95,7 +95,7 @@ No match is lost among the real records or the HathiTrust pairs, whose blocks do
 It is not free of loss, though. One library may give the sheet's code as a part and another within the title, and then only an identifier or equal pages bring
 the two together. A further rule on the whole title would close that gap, but gives about half of all records one more key. The change also
 takes the series' giant out of the MARC night, whose count falls from 65 to 47 million pairs at scale 0.0001.
-The sound remedy is a field of the reader that tells an open date from a year.
+The sound remedy is a field of the reader that tells an open date from a year. The [later remedy](refitting-the-marc-preset.md#the-open-date) needed no new field.
 
 The 55 readings of such a sheet come from three numbers without captions, each of which may count three kinds of part. One reading without kinds would do
 only if the uncaptioned statement never had the longer name, so the readings stay.
