@@ -20,7 +20,7 @@ final class WordNormalizers {
   private static final WordList NO_NAMES =
       WordList.union(ABBREVIATIONS, GPO, GPO_INITIALS, FILLERS, TRADE_WORDS);
   private static final WordList ROLES = Lexicon.wordList("title.roles");
-  private static final int REPEAT_DISTANCE = 4;
+  private static final int REPEAT_DISTANCE = Integer.BYTES;
   private static final int STEM = 6;
   private static final int SHORT_WORD = 4;
   private static final int WORD_START = 2;
@@ -56,7 +56,15 @@ final class WordNormalizers {
   /** Marks a word that has just occurred, so that a set of words holds both occurrences. */
   static void repeats(Words words) {
     int run = 0;
-    for (int i = 1; i < words.count(); i++) {
+    // A byte for each of the last words' hashes turns most words away with one branch.
+    int recent = -1;
+    for (int i = 0; i < words.count(); i++) {
+      int hash = words.shortHash(i);
+      boolean isNew = (int) ByteScan.equal(recent, (char) hash) == 0;
+      recent = (recent << 8) | hash;
+      if (isNew) {
+        continue;
+      }
       for (int before = Math.max(0, i - REPEAT_DISTANCE); before < i && run <= i; before++) {
         if (words.areEqual(before, i)) {
           words.keepAll(run, i);

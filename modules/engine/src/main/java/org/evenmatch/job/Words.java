@@ -179,6 +179,13 @@ final class Words {
     return list.find(text, starts[word] + from, length(word) - from);
   }
 
+  /** A hash of six bits, which is the same for equal words. */
+  int shortHash(int word) {
+    long start = ByteReader.paddedLongAt(text, starts[word]);
+    long kept = start & ~(-1L << (8 * Math.min(length(word), Long.BYTES - 1)));
+    return (int) ((kept * 0x9E3779B97F4A7C15L) >>> 58);
+  }
+
   boolean areEqual(int word, int other) {
     return length(word) == length(other)
         && Arrays.equals(
