@@ -19,10 +19,12 @@ The first option parts two copies whenever only one has the part in 245 $n, and 
 We had expected the second to need a new field of the reader. It does not: the stored `date` says "[between 1900 and 1999]", so the change also works on what release 0.5.0 loaded.
 The title's numbers are the same wherever a cataloguer has put them. The night has no such date, and keeps its pair count.
 
-COST
+**A fifth of the pairs is far from a fifth of the cost.** On one warm node of a busy machine, the job took 7.4 and 6.1 processor seconds before, and 6.5 and 5.9 with all the changes on this page.
+In the first pair of runs, the tiles fell from 2.1 to 0.8 s. But the keys and the small blocks cost more than the tiles, and the mends below add to them.
+Preparing a record took 8.3 to 8.8 µs before, and 9.0 after. `dedupe` takes 2.5 s for 740 records with either preset, and about 0.3 s more once a record has a Han character.
 
 We also looked for levels to drop, by counting the pairs that reach each. Every level but one is reached by a labelled pair, a government record or an invented case.
-That one lets an OCLC number lift the veto on another publisher, which pairs without identifiers cannot show. So no compared field was dropped, and the mends below add six.
+That one lets an OCLC number lift the veto on another publisher, which pairs without identifiers cannot show. So no compared field was dropped, and the mends below add six on balance.
 The largest field is still the readings of a sheet's number, at 268 of 1,390 bytes for a record in two states' files.
 
 ## Missed copies, by kind
