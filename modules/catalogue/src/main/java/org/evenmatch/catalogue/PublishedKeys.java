@@ -1,5 +1,6 @@
 package org.evenmatch.catalogue;
 
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import org.evenmatch.files.FileRef;
@@ -18,9 +19,14 @@ import org.jspecify.annotations.Nullable;
  * @param analysis the job's {@link StoredAnalysis}, which is kept without the files that it lists
  * @param complete whether every live row of a hashed segment has hashes. A job that found no change
  *     keeps its parent's, although an undo may have revived equal rows that those lack.
+ * @param commonValues the table by which the job scored, if a level has {@code rarer_than}
  */
 public record PublishedKeys(
-    FileRef analysis, KeyHash keyHash, Revisions revisions, boolean complete) {
+    FileRef analysis,
+    KeyHash keyHash,
+    Revisions revisions,
+    boolean complete,
+    @Nullable FileRef commonValues) {
   /** Null if the job stored no key hashes. */
   public static @Nullable PublishedKeys of(StoredResult job) {
     MatchResult.Analysis analysis = job.result().analysis();
@@ -30,7 +36,13 @@ public record PublishedKeys(
             analysis.file(),
             job.spec().keyHash(),
             job.manifest().revisions(),
-            !Objects.equals(job.result().origin().changedRecords(), 0L));
+            !Objects.equals(job.result().origin().changedRecords(), 0L),
+            analysis.commonValues());
+  }
+
+  /** The job's files that a publication must keep. */
+  public List<FileRef> files() {
+    return commonValues == null ? List.of(analysis) : List.of(analysis, commonValues);
   }
 
   /** Empty if this release would give the job's records other keys. */

@@ -2,7 +2,9 @@ package org.evenmatch.dataset;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -16,6 +18,7 @@ import org.evenmatch.record.RecordChunk;
 import org.evenmatch.task.FlowContext;
 import org.evenmatch.task.PrefixedFlowContext;
 import org.evenmatch.task.Stage;
+import org.evenmatch.task.Task;
 import org.evenmatch.task.Work;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +39,8 @@ public final class SnapshotDiff {
     @Nullable Function<HashVersions, Work<Long>> prepare(List<DiffPiece> pieces);
   }
 
+  private static final double RENEWAL_NANOS_PER_ROW = 300;
+
   private final FlowContext flow;
   private final Snapshot after;
   private final Set<String> weighed;
@@ -46,7 +51,7 @@ public final class SnapshotDiff {
   /** The unchanged rows outside the shared batches. */
   private final List<SnapshotPart.Piece> stayed = new ArrayList<>();
 
-  private final List<SnapshotPart.Piece> withCame = new ArrayList<>();
+  private final Map<Part, SnapshotPart.Piece> withCame = new LinkedHashMap<>();
   private @Nullable List<SnapshotPart.Piece> unchanged;
   private List<Excerpts> excerpts = List.of();
   private long changedRecords;
@@ -128,6 +133,39 @@ public final class SnapshotDiff {
     return (out, row) -> digests.write(row, out);
   }
 
+  /**
+   * Has some unchanged records go and come again, because they no longer mean the same. Returns
+   * their number, which {@link #changedRecords} leaves out. Call it at most once, before any parts
+   * are placed, and on a diff without excerpts.
+   *
+   * @param work makes a task that picks and stores a part's {@link RenewedVersions}
+   */
+  public long renew(Function<SnapshotPart, Work<StoreVersions.Stored>> work) {
+    requireEqual("excerpts", 0, excerpts.size());
+    List<SnapshotParts.Placed> parts =
+        SnapshotParts.place(flow, "renewed", unchangedPieces(), after, weighed);
+    List<Task<StoreVersions.Stored>> tasks = new ArrayList<>();
+    for (SnapshotParts.Placed placed : parts) {
+      SnapshotPart part = placed.part();
+      double nanos = RENEWAL_NANOS_PER_ROW * part.rows();
+      tasks.add(
+          new Task<>(work.apply(part), List.of(), placed.worker(), 0, nanos)
+              .withLocalBytes(part.bytes()));
+    }
+    List<Stage.Accepted<StoreVersions.Stored>> stored =
+        flow.submit("renew", StoreVersions.Stored.class, tasks).await();
+
+    long cameBefore = cameRecords();
+    stayed.clear();
+    for (int task = 0; task < parts.size(); task++) {
+      add(
+          parts.get(task).part().pieces().stream().map(one -> new DiffPiece(null, one)).toList(),
+          stored.get(task));
+    }
+    unchanged = List.copyOf(stayed);
+    return cameRecords() - cameBefore;
+  }
+
   public long wentRecords() {
     return rows(went);
   }
@@ -182,7 +220,7 @@ public final class SnapshotDiff {
 
   /** The later snapshot's own segments that hold a version that came, with all their live rows. */
   public List<SnapshotPart.Piece> piecesWithCame() {
-    return List.copyOf(withCame);
+    return List.copyOf(withCame.values());
   }
 
   /** Their partitions stay until the run ends. */
@@ -224,7 +262,8 @@ public final class SnapshotDiff {
     for (int slot = 0; slot < pieces.size(); slot++) {
       SnapshotPart.Piece piece = pieces.get(slot).after();
       if (piece != null && cameByPiece[slot] > 0) {
-        withCame.add(piece);
+        // A renewal sees only the unchanged rows of a segment, so the first piece stays.
+        withCame.putIfAbsent(piece.segment().part().bare(), piece);
       }
       if (piece != null && cameByPiece[slot] == 0) {
         stayed.add(piece);

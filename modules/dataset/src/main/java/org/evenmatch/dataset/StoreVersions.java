@@ -16,14 +16,15 @@ import org.evenmatch.task.Work;
  *
  * <p>If any version came, its first file has a slot for each piece: the rows that are dead or came.
  */
-record StoreVersions(int task, List<DiffPiece> pieces, DiffFields fields, int keptPartition)
+public record StoreVersions(int task, List<DiffPiece> pieces, DiffFields fields, int keptPartition)
     implements Work<StoreVersions.Stored> {
   /**
    * The copies, with the {@link Packer}'s stand-ins for their files.
    *
    * @param cameByPiece how many rows of each piece came
    */
-  record Stored(List<Segment> went, List<Segment> came, int[] cameByPiece) implements Packed {}
+  public record Stored(List<Segment> went, List<Segment> came, int[] cameByPiece)
+      implements Packed {}
 
   private static final class Side {
     final List<BitSet> rows;
@@ -65,7 +66,9 @@ record StoreVersions(int task, List<DiffPiece> pieces, DiffFields fields, int ke
         sides.stream().flatMap(side -> side.rows.stream()).mapToLong(BitSet::cardinality).sum();
     context.needs(Math.min(MergeBatches.CHUNK_MEMORY, versions << 10));
     DeadRows.write(
-        context.sink(), pieces.size(), piece -> notUnchanged(piece, came.rows.get(piece), files));
+        context.sink(),
+        pieces.size(),
+        piece -> notUnchanged(pieces.get(piece), came.rows.get(piece), files));
     BitSet done = new BitSet();
     context
         .input(1)
@@ -95,12 +98,12 @@ record StoreVersions(int task, List<DiffPiece> pieces, DiffFields fields, int ke
   }
 
   /** A piece without a row that came keeps its dead rows, and needs none here. */
-  private BitSet notUnchanged(int piece, BitSet came, FileSource files) {
+  static BitSet notUnchanged(DiffPiece piece, BitSet came, FileSource files) {
     if (came.isEmpty()) {
       return came;
     }
-    BitSet rows = pieces.get(piece).liveAfter(files);
-    rows.flip(0, pieces.get(piece).segment().rows());
+    BitSet rows = piece.liveAfter(files);
+    rows.flip(0, piece.segment().rows());
     rows.or(came);
     return rows;
   }

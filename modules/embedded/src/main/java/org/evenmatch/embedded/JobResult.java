@@ -286,7 +286,12 @@ public final class JobResult {
   private Flow entityFlow(double minScore) {
     EntityFlow full =
         new EntityFlow(
-            snapshot, stored.manifest(), stored.yaml(), stored.lowestScore(minScore), overrides);
+            snapshot,
+            stored.manifest(),
+            stored.yaml(),
+            stored.lowestScore(minScore),
+            stored.result().commonValues(),
+            overrides);
     List<MatchResult> since = new ArrayList<>(List.of(stored.result()));
     for (JobResult job = parent; job != null; job = job.parent) {
       FileRef earlier = job.storedEntities(minScore);

@@ -5,7 +5,7 @@ import java.util.Arrays;
 import java.util.stream.IntStream;
 
 /** Numbers 128-bit keys in the order in which they first appear, and counts them. */
-final class KeyTable {
+public final class KeyTable {
   /** A table starts no larger than this, as a million entries may have one key. */
   private static final int FIRST_SLOTS = 1 << 15;
 
@@ -16,13 +16,13 @@ final class KeyTable {
   private int size;
 
   /** Empties the table for about so many additions. */
-  void reset(int additions) {
+  public void reset(int additions) {
     size = 0;
     resize(Math.min(FIRST_SLOTS, Integer.highestOneBit(additions + 1) * 4));
   }
 
   /** Counts a key, and returns its number. */
-  int add(long high, long low) {
+  public int add(long high, long low) {
     for (int slot = (int) low & mask; ; slot = (slot + 1) & mask) {
       int number = slots[slot] - 1;
       if (number < 0) {
@@ -64,11 +64,11 @@ final class KeyTable {
     return counts[number];
   }
 
-  long high(int number) {
+  public long high(int number) {
     return keys[2 * number];
   }
 
-  long low(int number) {
+  public long low(int number) {
     return keys[2 * number + 1];
   }
 

@@ -48,7 +48,7 @@ final class PartScan {
   PartScan(TaskContext context, KeyWork work) {
     this.context = context;
     this.work = work;
-    job = RunJob.of(context);
+    job = work.kind() == ChangeKind.WENT ? RunJob.ofParent(context) : RunJob.of(context);
     fields = job.loadedFields();
     layout = KeyLayout.of(context, work.layout());
     preparer = new Preparer(job);

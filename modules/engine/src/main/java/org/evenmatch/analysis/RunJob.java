@@ -1,16 +1,21 @@
 package org.evenmatch.analysis;
 
 import org.evenmatch.dataset.Snapshot;
+import org.evenmatch.files.FileRef;
+import org.evenmatch.job.CommonValues;
 import org.evenmatch.job.JobFile;
 import org.evenmatch.job.JobSpec;
 import org.evenmatch.job.LinkedSources;
 import org.evenmatch.task.FlowContext;
 import org.evenmatch.task.TaskContext;
+import org.jspecify.annotations.Nullable;
 
 /** The job file of a run, as its tasks get it. */
 public final class RunJob {
   private static final String DECISION = "job";
   private static final String SOURCES = "linked-sources";
+  private static final String COMMON = "common-values";
+  private static final String PARENTS_COMMON = "parent-common-values";
 
   private RunJob() {}
 
@@ -27,7 +32,7 @@ public final class RunJob {
   }
 
   public static LinkedSources sources(TaskContext context) {
-    return sources(context, of(context));
+    return sources(context, uncounted(context));
   }
 
   /** The same in a run that shares its job in another way. */
@@ -41,8 +46,51 @@ public final class RunJob {
         : LinkedSources.NONE;
   }
 
-  /** The job counts for no bytes in the cache, so that sub-blocks do not push it out. */
+  /** Makes the common values of the run's snapshot known to its tasks, if the job has any. */
+  public static void shareCommonValues(FlowContext flow, @Nullable FileRef table) {
+    shareTable(flow, COMMON, table);
+  }
+
+  /** The same for the job that the run builds on. */
+  public static void shareParentsCommonValues(FlowContext flow, @Nullable FileRef table) {
+    shareTable(flow, PARENTS_COMMON, table);
+  }
+
+  private static void shareTable(FlowContext flow, String name, @Nullable FileRef table) {
+    if (table != null) {
+      flow.decide(name, FileRef.class, () -> table);
+    }
+  }
+
   public static JobSpec of(TaskContext context) {
+    return counted(context, uncounted(context));
+  }
+
+  /** The job as it prepared the records of the parent's snapshot. */
+  public static JobSpec ofParent(TaskContext context) {
+    return counted(context, uncounted(context), PARENTS_COMMON);
+  }
+
+  /** Adds the common values in a run that shares its job in another way. */
+  public static JobSpec counted(TaskContext context, JobSpec job) {
+    return counted(context, job, COMMON);
+  }
+
+  private static JobSpec counted(TaskContext context, JobSpec job, String name) {
+    if (!job.countsValues()) {
+      return job;
+    }
+    FileRef table = context.decision(name, FileRef.class);
+    return job.counted(
+        context.cached(
+            table.name(),
+            CommonValues.class,
+            () -> CommonValues.read(context.files(), table),
+            CommonValues::heapBytes));
+  }
+
+  /** The job counts for no bytes in the cache, so that sub-blocks do not push it out. */
+  public static JobSpec uncounted(TaskContext context) {
     String yaml = context.decision(DECISION, String.class);
     return context.cached(DECISION, JobSpec.class, () -> JobFile.parse(yaml), _ -> 0);
   }

@@ -4,21 +4,39 @@ import java.util.List;
 import org.evenmatch.analysis.RunJob;
 import org.evenmatch.dataset.Snapshot;
 import org.evenmatch.dataset.override.Decision;
+import org.evenmatch.files.FileRef;
 import org.evenmatch.job.EntityRules;
 import org.evenmatch.job.JobFile;
 import org.evenmatch.job.JobSpec;
 import org.evenmatch.result.Manifest;
 import org.evenmatch.task.Flow;
 import org.evenmatch.task.FlowContext;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds a result's entities and commits them as an {@link EntitySet}: the {@link Components} of its
  * matches, of which the {@link ComponentSplitter} then splits those that break one of the job's
  * rules.
+ *
+ * @param commonValues the job's table of those, if a level has {@code rarer_than}
  */
 public record EntityFlow(
-    Snapshot snapshot, Manifest manifest, String jobFile, double minScore, List<Decision> overrides)
+    Snapshot snapshot,
+    Manifest manifest,
+    String jobFile,
+    double minScore,
+    @Nullable FileRef commonValues,
+    List<Decision> overrides)
     implements Flow {
+  /** The flow of a job that counts no values. */
+  public EntityFlow(
+      Snapshot snapshot,
+      Manifest manifest,
+      String jobFile,
+      double minScore,
+      List<Decision> overrides) {
+    this(snapshot, manifest, jobFile, minScore, null, overrides);
+  }
 
   /** The flow of a job without overrides. */
   public EntityFlow(Snapshot snapshot, Manifest manifest, String jobFile, double minScore) {
@@ -40,6 +58,7 @@ public record EntityFlow(
   public Commit run(FlowContext flow) {
     JobSpec job = JobFile.parse(jobFile);
     RunJob.shareSources(flow, job, snapshot);
+    RunJob.shareCommonValues(flow, commonValues);
     return new EntityStages(flow, this, job, new ActiveOverrides(flow, snapshot, overrides))
         .runAll();
   }

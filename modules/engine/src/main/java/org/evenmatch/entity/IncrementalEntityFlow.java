@@ -96,6 +96,7 @@ public record IncrementalEntityFlow(EntityFlow full, Earlier earlier, Limits lim
     flow.phase("changes");
     JobSpec job = JobFile.parse(full.jobFile());
     RunJob.shareSources(flow, job, full.snapshot());
+    RunJob.shareCommonValues(flow, full.commonValues());
     EntitySet set = EntitySet.read(flow.files(), earlier.entities());
     if (!agree(job, JobFile.parse(earlier.job().yaml()))
         || (job.entities().onePerSource() && sourcesMayDiffer())

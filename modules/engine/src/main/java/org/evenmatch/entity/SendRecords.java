@@ -63,7 +63,7 @@ record SendRecords(SnapshotPart part, int number, int owners) implements Work<Lo
     boolean withKeys = !EntityJob.of(context).older();
     long salt = EntityJob.salt(context);
     LinkedSources sources = RunJob.sources(context, job);
-    Preparer preparer = new Preparer(job);
+    Preparer preparer = new Preparer(RunJob.counted(context, job));
     RecordWriter out = new RecordWriter(context.output(PARTITIONS_EACH * owners));
     ByteWriter record = new ByteWriter();
     PrimitiveIterator.OfInt positions = wanted.stream().iterator();

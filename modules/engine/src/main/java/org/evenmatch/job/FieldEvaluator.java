@@ -32,11 +32,12 @@ final class FieldEvaluator {
 
   private final Map<DerivedField.Step, Normalizer> normalizers = new HashMap<>();
 
-  FieldEvaluator(FieldGraph graph) {
+  FieldEvaluator(FieldGraph graph, JobSpec job) {
     this.graph = graph;
     dependents = graph.dependents();
     pauses = new int[graph.size()];
     normalizerOf = new Normalizer[graph.size()];
+    normalizers.putAll(Rarity.normalizers(job));
   }
 
   DictionaryColumn evaluate(int node, RecordChunk chunk, DictionaryColumn[] inputs) {

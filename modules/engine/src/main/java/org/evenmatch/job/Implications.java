@@ -8,9 +8,16 @@ public final class Implications {
 
   /** Whether an earlier level of a comparison takes every pair that a later one would. */
   public static boolean hides(
-      Comparison comparison, Comparison.Level earlier, Comparison.Level later) {
-    return comparison.fieldOf(earlier).equals(comparison.fieldOf(later))
+      JobSpec job, Comparison comparison, Comparison.Level earlier, Comparison.Level later) {
+    Rarity wider = tested(job, comparison.fieldOf(earlier));
+    Rarity narrower = tested(job, comparison.fieldOf(later));
+    return wider.field().equals(narrower.field())
+        && wider.limit() >= narrower.limit()
         && implies(later.condition(), earlier.condition());
+  }
+
+  private static Rarity tested(JobSpec job, String field) {
+    return Rarity.of(job, field).orElse(new Rarity(field, Integer.MAX_VALUE));
   }
 
   private static boolean implies(Condition given, Condition wanted) {

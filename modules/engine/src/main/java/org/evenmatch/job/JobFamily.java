@@ -31,7 +31,8 @@ public record JobFamily(JobSpec shape, Revisions revisions) {
             new ScoreModel(0, comparisons),
             0,
             EntityRules.NONE,
-            job.keyHash());
+            job.keyHash(),
+            null);
     return new JobFamily(shape, Revisions.current(job));
   }
 

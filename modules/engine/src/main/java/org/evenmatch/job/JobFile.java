@@ -44,7 +44,8 @@ public final class JobFile {
   private static final List<String> COMPARISON_KEYS =
       List.of("field", "levels", "else", "fixed", "fixed_else");
   private static final List<String> LEVEL_KEYS =
-      Stream.concat(CONDITIONS.stream(), Stream.of("weight", "field", "fixed")).toList();
+      Stream.concat(CONDITIONS.stream(), Stream.of("weight", "field", "fixed", Rarity.KEY))
+          .toList();
 
   /** A place that names a field which must have been loaded, unless it may be and is derived. */
   private record Reference(Node node, String name, boolean mayBeDerived) {}
@@ -53,6 +54,7 @@ public final class JobFile {
   private final YamlTree yaml = new YamlTree(errors);
   private final StepReader stepReader = new StepReader(yaml, errors);
   private final List<Reference> references = new ArrayList<>();
+  private final List<Rarity> rarities = new ArrayList<>();
 
   private record Parsed(String text, JobSpec job) {}
 
@@ -116,9 +118,10 @@ public final class JobFile {
     if (errors.any()) {
       throw errors.failure();
     }
+    rarities.forEach(rare -> fields.put(rare.name(), rare.definition()));
     return new JobSpec(
         Objects.requireNonNull(dataset),
-        fields,
+        Collections.unmodifiableMap(fields),
         List.copyOf(blocking),
         Set.copyOf(optional),
         Set.copyOf(optionalRules),
@@ -126,7 +129,8 @@ public final class JobFile {
         model,
         threshold,
         entities,
-        KeyHash.STRONG);
+        KeyHash.STRONG,
+        null);
   }
 
   private boolean link(@Nullable Node node) {
@@ -200,7 +204,7 @@ public final class JobFile {
       steps += normalizers.size();
     }
     definitions.forEach((name, node) -> checkCycle(name, node, fields));
-    return Collections.unmodifiableMap(fields);
+    return fields;
   }
 
   private void checkCycle(String name, Node node, Map<String, DerivedField> fields) {
@@ -266,23 +270,23 @@ public final class JobFile {
     // Only training reads these marks, from the text.
     yaml.flag(comparison.get("fixed"), "'fixed'");
     yaml.flag(comparison.get("fixed_else"), "'fixed_else'");
+    String field = reference(comparison.get("field"), "'field'", null);
     return new Comparison(
-        reference(comparison.get("field"), "'field'", null),
+        field,
         yaml
             .nonEmptyList(
                 comparison.get("levels"), "'levels'", "a list such as [{exact: true, weight: 5}]")
             .stream()
-            .flatMap(this::level)
+            .flatMap(level -> level(level, field))
             .toList(),
         yaml.number(comparison.get("else"), "'else'"));
   }
 
-  private Stream<Comparison.Level> level(Node node) {
+  private Stream<Comparison.Level> level(Node node, String own) {
     Map<String, Node> level = yaml.mapping(node, "a level", LEVEL_KEYS, "weight");
     double weight = yaml.number(level.remove("weight"), "'weight'");
     yaml.flag(level.remove("fixed"), "'fixed'");
-    Node fieldNode = level.remove("field");
-    String field = fieldNode == null ? null : reference(fieldNode, "'field'", null);
+    String field = otherField(level.remove("field"), level.remove(Rarity.KEY), own);
     if (level.size() != 1 && node instanceof MappingNode) {
       errors.add(node, "a level needs exactly one of " + String.join(", ", CONDITIONS));
     }
@@ -290,6 +294,19 @@ public final class JobFile {
         .map(
             entry ->
                 new Comparison.Level(condition(entry.getKey(), entry.getValue()), weight, field));
+  }
+
+  /** The field that a level tests, or null for its comparison's own. */
+  private @Nullable String otherField(@Nullable Node named, @Nullable Node limit, String own) {
+    String field = named == null ? null : reference(named, "'field'", null);
+    if (limit == null) {
+      return field;
+    }
+    rarities.add(
+        new Rarity(
+            Objects.requireNonNullElse(field, own),
+            yaml.wholeNumber(limit, "'" + Rarity.KEY + "'", 2)));
+    return rarities.getLast().name();
   }
 
   private Condition condition(String key, Node value) {

@@ -1,10 +1,15 @@
 package org.evenmatch.job;
 
+import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.evenmatch.files.FileRef;
+import org.evenmatch.files.FileSource;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A checked job file. Field names are in their canonical spelling.
@@ -15,6 +20,8 @@ import java.util.stream.Stream;
  * @param optionalFields the loaded fields that records may lack
  * @param optionalRules the indexes of the rules that may well give no record a key
  * @param acrossSources whether a key counts only between different {@link LinkedSources}
+ * @param commonValues those of a snapshot, without which no {@link Preparer} takes a job that has a
+ *     {@link Rarity}
  */
 public record JobSpec(
     String dataset,
@@ -26,37 +33,58 @@ public record JobSpec(
     ScoreModel model,
     double threshold,
     EntityRules entities,
-    KeyHash keyHash) {
+    KeyHash keyHash,
+    @Nullable CommonValues commonValues) {
   /** The name under which a job can use the record's id as a field. */
   public static final String ID = "id";
 
   /** The same job without comparisons, which reads and derives only what its keys need. */
   public JobSpec keysOnly() {
-    return new JobSpec(
-        dataset,
-        fields,
-        blocking,
-        optionalFields,
-        optionalRules,
-        acrossSources,
-        new ScoreModel(0, List.of()),
-        threshold,
-        entities,
-        keyHash);
+    return with(blocking, new ScoreModel(0, List.of()), keyHash, null);
+  }
+
+  /** A job without keys, whose compared fields are just these, in this order. */
+  public JobSpec onlyFields(Collection<String> names) {
+    List<Comparison> bare = names.stream().map(name -> new Comparison(name, List.of(), 0)).toList();
+    return with(List.of(), new ScoreModel(0, bare), keyHash, null);
   }
 
   public JobSpec with(KeyHash other) {
+    return with(blocking, model, other, commonValues);
+  }
+
+  private JobSpec with(
+      List<List<String>> rules, ScoreModel scores, KeyHash hash, @Nullable CommonValues table) {
     return new JobSpec(
         dataset,
         fields,
-        blocking,
+        rules,
         optionalFields,
         optionalRules,
         acrossSources,
-        model,
+        scores,
         threshold,
         entities,
-        other);
+        hash,
+        table);
+  }
+
+  public JobSpec counted(CommonValues table) {
+    return with(blocking, model, keyHash, table);
+  }
+
+  /** The job with the table that was stored for it, if it needs one. */
+  public JobSpec counted(FileSource files, @Nullable FileRef table) {
+    return table == null ? this : counted(CommonValues.read(files, table));
+  }
+
+  /** Whether some level has {@code rarer_than}. */
+  public boolean countsValues() {
+    return fields.keySet().stream().anyMatch(name -> Rarity.of(this, name).isPresent());
+  }
+
+  public CommonValues requireCommonValues() {
+    return Objects.requireNonNull(commonValues, "the job's values have not been counted");
   }
 
   /** The fields that are blocked on or compared, each once. */

@@ -15,7 +15,7 @@ public final class Preparer {
   public Preparer(JobSpec job) {
     this.job = job;
     graph = new FieldGraph(job);
-    evaluator = new FieldEvaluator(graph);
+    evaluator = new FieldEvaluator(graph, job);
     comparedNodes = graph.nodesOf(job.model().fields());
     ruleNodes = job.blocking().stream().map(graph::nodesOf).toArray(int[][]::new);
     growth = Math.max(1, Math.ceilDiv(graph.mostHeld(), Math.max(1, job.loadedFields().size())));

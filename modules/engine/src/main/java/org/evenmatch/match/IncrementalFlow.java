@@ -3,12 +3,16 @@ package org.evenmatch.match;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import org.evenmatch.analysis.RunJob;
+import org.evenmatch.analysis.frequency.RenewRebanded;
 import org.evenmatch.dataset.Snapshot;
 import org.evenmatch.dataset.SnapshotDiff;
 import org.evenmatch.files.FileRef;
+import org.evenmatch.files.FileSource;
+import org.evenmatch.job.CommonValues;
 import org.evenmatch.job.JobFamily;
 import org.evenmatch.job.JobFile;
 import org.evenmatch.job.JobSpec;
@@ -21,6 +25,7 @@ import org.evenmatch.score.Outcomes;
 import org.evenmatch.task.Flow;
 import org.evenmatch.task.FlowContext;
 import org.evenmatch.task.Stage;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A job that builds on an earlier one, and commits the answers of a full job:
@@ -56,22 +61,25 @@ public record IncrementalFlow(MatchFlow full, Parent parent, Limits limits) impl
   @Override
   public Commit run(FlowContext flow) {
     flow.phase("analysis");
+    FileRef common = full.count(flow);
     JobSpec older = JobFile.parse(parent.yaml());
     MatchResult.Analysis saved = parent.result().analysis();
     if (saved == null || !JobFamily.of(older).equals(JobFamily.of(full.job()))) {
-      return full.because(Origin.NO_PARENT).run(flow);
+      return full.because(Origin.NO_PARENT).runCounted(flow, common);
     }
     Manifest manifest = Manifest.read(flow.files(), parent.result().manifest(), older);
     StoredAnalysis analysis = StoredAnalysis.read(flow.files(), saved.file()).orElse(null);
     if (analysis == null || !manifest.reproducible(full.job())) {
-      return full.because("another release ran " + parent.id()).run(flow);
+      return full.because("another release ran " + parent.id()).runCounted(flow, common);
     }
 
     if (!LinkedSources.agree(full.job(), parent.snapshot(), full.snapshot())) {
       return full.because("records that were loaded without a source may have changed their source")
-          .run(flow);
+          .runCounted(flow, common);
     }
     RunJob.shareSources(flow, full.job(), parent.snapshot(), full.snapshot());
+    RunJob.shareParentsCommonValues(flow, saved.commonValues());
+    boolean rebanded = bandsDiffer(flow.files(), saved.commonValues(), common);
     long most = (long) Math.ceil(limits.changed() * found().records());
     ReadAhead ahead = new ReadAhead(flow, full.yaml(), analysis, full.snapshot().rows());
     SnapshotDiff diff =
@@ -82,17 +90,25 @@ public record IncrementalFlow(MatchFlow full, Parent parent, Limits limits) impl
                 full.snapshot(),
                 full.job().loadedFields(),
                 most,
-                ahead)
+                // Excerpts would lack the neighbours of the renewed records.
+                rebanded ? _ -> null : ahead)
             .orElse(null);
     if (diff == null) {
       return full.because(
               "more than %s of the records have changed since %s"
                   .formatted(percent(limits.changed()), parent.id()))
-          .run(flow);
+          .runCounted(flow, common);
     }
     Optional<String> worn = diff.isEmpty() ? Optional.empty() : worn(manifest);
     if (worn.isPresent()) {
-      return full.because(worn.get()).run(flow);
+      return full.because(worn.get()).runCounted(flow, common);
+    }
+
+    if (rebanded && diff.changedRecords() + diff.renew(RenewRebanded::new) > most) {
+      return full.because(
+              "more than %s of the records have changed since %s, or have a value that crossed a 'rarer_than'"
+                  .formatted(percent(limits.changed()), parent.id()))
+          .runCounted(flow, common);
     }
 
     // A warning that names keyless batches depends on how the records lie in batches.
@@ -106,7 +122,7 @@ public record IncrementalFlow(MatchFlow full, Parent parent, Limits limits) impl
     } catch (BreakEven.Passed _) {
       return full.because(
               "the changes since %s touch most pairs of its largest blocks".formatted(parent.id()))
-          .run(flow);
+          .runCounted(flow, common);
     }
 
     FileRef analysisFile = same ? saved.file() : whole.analysis().save(flow.sink());
@@ -114,8 +130,17 @@ public record IncrementalFlow(MatchFlow full, Parent parent, Limits limits) impl
         flow,
         whole,
         analysisFile,
+        common,
         new Origin(parent.id(), diff.changedRecords(), null),
         ChangedVersions.of(diff));
+  }
+
+  /** Jobs of one family both have a table, or both have none. */
+  private static boolean bandsDiffer(
+      FileSource files, @Nullable FileRef before, @Nullable FileRef now) {
+    return now != null
+        && !CommonValues.read(files, now)
+            .agrees(CommonValues.read(files, Objects.requireNonNull(before)));
   }
 
   /** Why the parent's layers are due to be folded into one, if they are. */

@@ -3,11 +3,14 @@ package org.evenmatch.match;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.evenmatch.analysis.Key;
+import org.evenmatch.analysis.frequency.FrequencyStages;
 import org.evenmatch.dataset.Snapshot;
+import org.evenmatch.files.FileRef;
 import org.evenmatch.job.JobFile;
 import org.evenmatch.job.JobSpec;
 import org.evenmatch.task.Flow;
 import org.evenmatch.task.FlowContext;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A full job, from its snapshot to its commit.
@@ -37,8 +40,22 @@ public record MatchFlow(
 
   @Override
   public Commit run(FlowContext flow) {
+    return runCounted(flow, count(flow));
+  }
+
+  @Nullable FileRef count(FlowContext flow) {
+    return FrequencyStages.run(flow, "analysis", yaml, job, snapshot);
+  }
+
+  /** What follows {@link #count}. */
+  Commit runCounted(FlowContext flow, @Nullable FileRef commonValues) {
     MatchPass pass = MatchPass.full(flow, yaml, job, snapshot, sampled);
     return MatchResult.commit(
-        flow, pass, pass.analysis().save(flow.sink()), Origin.full(reason), ChangedVersions.NONE);
+        flow,
+        pass,
+        pass.analysis().save(flow.sink()),
+        commonValues,
+        Origin.full(reason),
+        ChangedVersions.NONE);
   }
 }

@@ -29,12 +29,19 @@ public record MatchResult(
    * The job's {@link StoredAnalysis}.
    *
    * @param changes its {@link ChangedVersions}, if it has any
-   * @param bytes the size of one copy of the files that only these two need
+   * @param commonValues its table of those, if a level has {@code rarer_than}
+   * @param bytes the size of one copy of the files that only these three need
    */
-  public record Analysis(FileRef file, @Nullable FileRef changes, long bytes) {}
+  public record Analysis(
+      FileRef file, @Nullable FileRef changes, @Nullable FileRef commonValues, long bytes) {}
 
   public MatchResult {
     origin = Objects.requireNonNullElse(origin, Origin.full("a release before 0.6.0 ran it"));
+  }
+
+  /** The job's table of common values, if it has one. */
+  public @Nullable FileRef commonValues() {
+    return analysis == null ? null : analysis.commonValues();
   }
 
   /** One copy of all files that the job keeps. */
@@ -44,11 +51,19 @@ public record MatchResult(
 
   /** Saves the manifest of a whole result, whose analysis is saved already. */
   static Flow.Commit commit(
-      FlowContext flow, MatchPass whole, FileRef analysis, Origin origin, ChangedVersions changed) {
+      FlowContext flow,
+      MatchPass whole,
+      FileRef analysis,
+      @Nullable FileRef commonValues,
+      Origin origin,
+      ChangedVersions changed) {
     FileRef manifest = whole.manifest().save(flow.sink());
     Map<String, FileRef> keep = new LinkedHashMap<>();
     long bytes = add(keep, whole.manifest().files()) + add(keep, List.of(manifest));
     List<FileRef> others = new ArrayList<>(List.of(analysis));
+    if (commonValues != null) {
+      others.add(commonValues);
+    }
     FileRef changes = changed.save(flow.sink(), others);
     long more = add(keep, whole.analysis().files()) + add(keep, others);
     return new Flow.Commit(
@@ -57,7 +72,7 @@ public record MatchResult(
             bytes,
             whole.heavyCopies(),
             whole.findings().storing(bytes),
-            new Analysis(analysis, changes, more),
+            new Analysis(analysis, changes, commonValues, more),
             origin),
         List.copyOf(keep.values()));
   }

@@ -8,6 +8,7 @@ import java.util.function.UnaryOperator;
 import org.evenmatch.analysis.BlockDistributionMatrix;
 import org.evenmatch.analysis.Key;
 import org.evenmatch.analysis.SizeClass;
+import org.evenmatch.analysis.frequency.FrequencyStages;
 import org.evenmatch.base.Compression;
 import org.evenmatch.base.Packed;
 import org.evenmatch.base.Wire;
@@ -35,6 +36,7 @@ public record PreviewFlow(String yaml, JobSpec job, Snapshot snapshot) implement
 
   @Override
   public Commit run(FlowContext flow) {
+    FrequencyStages.run(flow, "analysis", yaml, job, snapshot);
     List<ResultSize> sizes = new ArrayList<>();
     List<BlockDistributionMatrix.Row> counted = new ArrayList<>();
     JobPlan plan =

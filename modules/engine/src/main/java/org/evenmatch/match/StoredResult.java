@@ -29,7 +29,7 @@ public record StoredResult(
   public static StoredResult open(FileSource files, String yaml, MatchResult result) {
     JobSpec parsed = JobFile.parse(yaml);
     Manifest manifest = Manifest.read(files, result.manifest(), parsed);
-    JobSpec spec = parsed.with(manifest.index().keyHash());
+    JobSpec spec = parsed.with(manifest.index().keyHash()).counted(files, result.commonValues());
     Outcomes outcomes = new Outcomes(spec.model());
     Histogram histogram = manifest.histogram(outcomes);
     return new StoredResult(

@@ -38,7 +38,7 @@ public final class Warnings {
     if (found.olderMarc() != null) {
       warnings.add(found.olderMarc().warning());
     }
-    job.model().comparisons().forEach(comparison -> addHiddenLevels(comparison, warnings));
+    job.model().comparisons().forEach(comparison -> addHiddenLevels(job, comparison, warnings));
     for (AnalysisReport.Field field : found.fields()) {
       if (field.notNumbers() > 0) {
         warnings.add(
@@ -53,11 +53,11 @@ public final class Warnings {
     return warnings;
   }
 
-  private static void addHiddenLevels(Comparison comparison, List<String> warnings) {
+  private static void addHiddenLevels(JobSpec job, Comparison comparison, List<String> warnings) {
     List<Comparison.Level> levels = comparison.levels();
     for (int later = 1; later < levels.size(); later++) {
       for (int earlier = 0; earlier < later; earlier++) {
-        if (Implications.hides(comparison, levels.get(earlier), levels.get(later))) {
+        if (Implications.hides(job, comparison, levels.get(earlier), levels.get(later))) {
           warnings.add(
               "Level %d of '%s' never counts, as level %d holds whenever it does. Put the stricter level first."
                   .formatted(later + 1, comparison.field(), earlier + 1));

@@ -6,6 +6,10 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import org.evenmatch.job.Comparison;
 import org.evenmatch.job.EntityRules;
+import org.evenmatch.job.Implications;
+import org.evenmatch.job.JobFile;
+import org.evenmatch.job.JobSpec;
+import org.evenmatch.job.Rarity;
 import org.evenmatch.job.ScoreModel;
 
 /**
@@ -20,12 +24,14 @@ final class JobText {
   private static final double MARKED_VETO = -20;
 
   private final String text;
+  private final JobSpec job;
   private final ScoreModel model;
   private final List<YamlEditor.Item> comparisons;
 
   /** The text must be that of a valid job with this model. */
   JobText(String jobFile, ScoreModel model) {
     this.model = model;
+    job = JobFile.parse(jobFile);
     // Comparisons that share their levels get different weights.
     text = YamlEditor.withoutAliases(jobFile, Set.of("compare", "prior", "threshold", "entities"));
     comparisons = new YamlEditor(text).root().list("compare");
@@ -46,16 +52,28 @@ final class JobText {
   }
 
   /**
-   * Whether a level must not outweigh the one before it, which is a plain test of the same field.
+   * Whether a level must not outweigh the one before it, which is a plain test of the same field or
+   * a rarer band.
    */
   boolean isRanked(int comparison, int level) {
     Set<String> keys = comparisons.get(comparison).list("levels").get(level - 1).entries().keySet();
-    return keys.size() == 2
+    boolean plain =
+        keys.size() == 2
+            && (isElse(comparison, level)
+                || model.comparisons().get(comparison).levels().get(level).otherField() == null);
+    return (plain || isWiderBand(comparison, level))
         && weight(comparison, level) <= weight(comparison, level - 1)
         && !isFixed(comparison, level)
-        && !isFixed(comparison, level - 1)
-        && (isElse(comparison, level)
-            || model.comparisons().get(comparison).levels().get(level).otherField() == null);
+        && !isFixed(comparison, level - 1);
+  }
+
+  /** Whether the level before it has {@code rarer_than}, and holds only where this one would. */
+  private boolean isWiderBand(int comparison, int level) {
+    Comparison own = model.comparisons().get(comparison);
+    Comparison.Level before = own.levels().get(level - 1);
+    return !isElse(comparison, level)
+        && Rarity.of(job, own.fieldOf(before)).isPresent()
+        && Implications.hides(job, own, own.levels().get(level), before);
   }
 
   boolean isVeto(int comparison, int level) {

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.evenmatch.analysis.RunJob;
+import org.evenmatch.analysis.frequency.FrequencyStages;
 import org.evenmatch.base.Failure;
 import org.evenmatch.dataset.Snapshot;
 import org.evenmatch.dataset.SnapshotParts;
@@ -51,6 +52,7 @@ public record TrainingFlow(Request request, JobSpec job, Snapshot snapshot) impl
   public Commit run(FlowContext flow) {
     flow.phase("sample");
     RunJob.share(flow, request.jobFile());
+    FrequencyStages.run(flow, "sample", request.jobFile(), job, snapshot);
     List<SnapshotParts.Placed> parts = SnapshotParts.plan(flow, snapshot, job.loadedFields());
     long records = parts.stream().mapToLong(placed -> placed.part().rows()).sum();
     if (records < 2) {

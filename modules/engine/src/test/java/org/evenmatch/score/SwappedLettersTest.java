@@ -12,6 +12,7 @@ import org.evenmatch.job.Comparison;
 import org.evenmatch.job.Condition;
 import org.evenmatch.job.Implications;
 import org.evenmatch.job.JobFile;
+import org.evenmatch.job.JobSpec;
 import org.evenmatch.job.ScoreModel;
 import org.evenmatch.record.Column;
 import org.junit.jupiter.api.Test;
@@ -77,21 +78,19 @@ class SwappedLettersTest {
 
   @Test
   void aLevelIsHiddenOnlyIfItsSwapsFitToo() {
-    Comparison comparison =
+    JobSpec job =
         JobFile.parse(
-                """
+            """
                 {dataset: d, blocking: [[a]], compare: [{field: a, levels: [
                   {levenshtein: 1, weight: 1}, {damerau_levenshtein: 1, weight: 1}, {levenshtein: 2, weight: 1}]}]}
-                """)
-            .model()
-            .comparisons()
-            .getFirst();
+                """);
+    Comparison comparison = job.model().comparisons().getFirst();
     List<Comparison.Level> levels = comparison.levels();
 
-    assertThat(Implications.hides(comparison, levels.get(0), levels.get(1))).isFalse();
-    assertThat(Implications.hides(comparison, levels.get(1), levels.get(2))).isFalse();
-    assertThat(Implications.hides(comparison, levels.get(1), levels.get(0))).isTrue();
-    assertThat(Implications.hides(comparison, levels.get(2), levels.get(1))).isTrue();
+    assertThat(Implications.hides(job, comparison, levels.get(0), levels.get(1))).isFalse();
+    assertThat(Implications.hides(job, comparison, levels.get(1), levels.get(2))).isFalse();
+    assertThat(Implications.hides(job, comparison, levels.get(1), levels.get(0))).isTrue();
+    assertThat(Implications.hides(job, comparison, levels.get(2), levels.get(1))).isTrue();
   }
 
   private static Comparison comparison(String field, boolean swaps, int... limits) {

@@ -46,7 +46,7 @@ public final class CommittedJobs {
       return job;
     }
     // Not a loading cache, whose waits a reader's interrupt could not end.
-    if (result.manifest().size() < LARGE_MANIFEST_BYTES) {
+    if (result.manifest().size() < LARGE_MANIFEST_BYTES && result.commonValues() == null) {
       return read(run, result);
     }
     Waits.acquire(readingLarge, 1);

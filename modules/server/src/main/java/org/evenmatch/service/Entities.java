@@ -84,7 +84,12 @@ public final class Entities {
     CommittedJob job = committed.open(run.pin());
     EntityFlow full =
         new EntityFlow(
-            pinned.get(), job.manifest(), job.yaml(), request.minScore(), pinned.overridesOf(run));
+            pinned.get(),
+            job.manifest(),
+            job.yaml(),
+            request.minScore(),
+            job.result().commonValues(),
+            pinned.overridesOf(run));
     if (run.inputRuns().isEmpty()) {
       return full;
     }

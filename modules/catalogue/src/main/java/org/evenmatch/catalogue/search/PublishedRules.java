@@ -30,7 +30,7 @@ public record PublishedRules(
   public static PublishedRules read(
       FileSource files, PublishedEntities published, @Nullable PublishedKeys keys) {
     String jobFile = published.jobFile();
-    JobSpec job = JobFile.parse(jobFile);
+    JobSpec job = JobFile.parse(jobFile).counted(files, keys == null ? null : keys.commonValues());
     return new PublishedRules(
         jobFile,
         job,

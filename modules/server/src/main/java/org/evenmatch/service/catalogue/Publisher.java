@@ -158,14 +158,14 @@ public final class Publisher {
         catalogue -> new StoredCatalogue.Next(catalogue.drop()));
   }
 
-  /** An edition also keeps its job's analysis, which numbers the big keys. */
+  /** An edition also keeps its job's analysis, which numbers the big keys, and common values. */
   private Map<FileRef, List<FileRef>> filesOf(PreparedEdition next, PublishedJob job) {
     Map<FileRef, List<FileRef>> files = new LinkedHashMap<>(next.files(store));
     PublishedKeys keys = job.keys();
     if (keys != null) {
       files.merge(
           next.edition(),
-          List.of(keys.analysis()),
+          keys.files(),
           (own, more) -> Stream.concat(own.stream(), more.stream()).toList());
     }
     return files;

@@ -126,6 +126,7 @@ abstract class NightsFixture extends DatasetsFixture {
         stored.manifest(),
         yaml(job),
         stored.lowestScore(stored.spec().threshold()),
+        result.commonValues(),
         overrides(job));
   }
 

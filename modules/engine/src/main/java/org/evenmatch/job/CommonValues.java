@@ -1,0 +1,112 @@
+package org.evenmatch.job;
+
+import com.dynatrace.hash4j.hashing.HashValue128;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.Arrays;
+import java.util.stream.IntStream;
+import org.evenmatch.base.ByteReader;
+import org.evenmatch.base.ByteWriter;
+import org.evenmatch.dataset.StoredFiles;
+import org.evenmatch.dataset.StrongHash;
+import org.evenmatch.files.FileRef;
+import org.evenmatch.files.FileSink;
+import org.evenmatch.files.FileSource;
+
+/**
+ * The values of a snapshot that reach a limit of some {@link Rarity}. A value's <i>band</i> is the
+ * highest limit that its count reaches, or 0. The table is searched as it is stored.
+ *
+ * <pre>
+ * file  := version entry*            sorted by the signed halves of the hash
+ * entry := high:8 low:8 band:4
+ * </pre>
+ */
+public final class CommonValues {
+  /** Every node that prepares records holds the whole table. */
+  public static final int MAX_VALUES = 1_000_000;
+
+  public static final int ENTRY_BYTES = 2 * Long.BYTES + Integer.BYTES;
+
+  private static final int VERSION = 1;
+
+  private final byte[] bytes;
+
+  private CommonValues(byte[] bytes) {
+    this.bytes = bytes;
+  }
+
+  /** Stands for a value of the counted field with this number, as a key's hash does for the key. */
+  public static HashValue128 hash(int field, byte[] utf8, int offset, int length) {
+    HashValue128 hash = StrongHash.of(utf8, offset, length);
+    return new HashValue128(hash.getMostSignificantBits(), hash.getLeastSignificantBits() + field);
+  }
+
+  public static void writeEntry(long high, long low, int band, ByteWriter out) {
+    out.writeLong(high);
+    out.writeLong(low);
+    out.writeInt(band);
+  }
+
+  /** Stores entries that come in any order. */
+  public static FileRef save(ByteWriter entries, FileSink sink) {
+    int[] order = IntStream.range(0, entries.size() / ENTRY_BYTES).toArray();
+    long[] highs = new long[order.length];
+    long[] lows = new long[order.length];
+    Arrays.setAll(highs, n -> ByteReader.longAt(entries.array(), n * ENTRY_BYTES));
+    Arrays.setAll(lows, n -> ByteReader.longAt(entries.array(), n * ENTRY_BYTES + Long.BYTES));
+    LongArrays.radixSortIndirect(order, highs, lows, false);
+
+    ByteWriter out = new ByteWriter(1 + entries.size());
+    out.writeByte(VERSION);
+    for (int entry : order) {
+      out.write(entries.array(), entry * ENTRY_BYTES, ENTRY_BYTES);
+    }
+    return sink.save(out);
+  }
+
+  public static CommonValues read(FileSource files, FileRef file) {
+    byte[] bytes = files.read(file);
+    StoredFiles.checkVersion(file, bytes[0], VERSION);
+    return new CommonValues(bytes);
+  }
+
+  public long heapBytes() {
+    return bytes.length;
+  }
+
+  /** Whether every value has the same band in both. */
+  public boolean agrees(CommonValues other) {
+    return Arrays.equals(bytes, other.bytes);
+  }
+
+  public int band(HashValue128 value) {
+    int from = 0;
+    for (int to = bytes.length / ENTRY_BYTES; from < to; ) {
+      int middle = (from + to) >>> 1;
+      int at = 1 + middle * ENTRY_BYTES;
+      int order = Long.compare(ByteReader.longAt(bytes, at), value.getMostSignificantBits());
+      if (order == 0) {
+        order =
+            Long.compare(
+                ByteReader.longAt(bytes, at + Long.BYTES), value.getLeastSignificantBits());
+      }
+      if (order == 0) {
+        return new ByteReader(bytes, at + 2 * Long.BYTES, Integer.BYTES).readInt();
+      } else if (order < 0) {
+        from = middle + 1;
+      } else {
+        to = middle;
+      }
+    }
+    return 0;
+  }
+
+  /** Drops the values of a counted field that reach one of its limits. */
+  Normalizer rarerThan(int field, int limit) {
+    return (utf8, offset, length, results) -> {
+      if (band(hash(field, utf8, offset, length)) < limit) {
+        results.add(utf8, offset, length);
+      }
+    };
+  }
+}
