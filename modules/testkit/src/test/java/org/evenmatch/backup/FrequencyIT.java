@@ -70,6 +70,11 @@ class FrequencyIT {
               .with("id_l", "s:0")
               .with("id_r", "s:1");
       assertThat(client.json(comparison).get("score").asDouble()).isEqualTo(2.25);
+
+      cluster.run("delete", "d", all, "--source", "s").ok();
+      cluster.run("delete", "d", more, "--source", "s").ok();
+      String empty = cluster.run("run", job).ok().strip();
+      assertThat(cluster.run("report", empty, "--json").json().get("records").asInt()).isZero();
     }
   }
 

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.evenmatch.dataset.override.Decision;
 import org.evenmatch.entity.IncrementalEntityFlow;
@@ -46,7 +47,7 @@ class NightHistoriesTest extends NightsFixture {
   @ParameterizedTest
   @MethodSource("seeds")
   void everyJobEqualsAFullOneAndStaysSo(int seed) throws IOException {
-    play(seed, "");
+    play(seed, UnaryOperator.identity());
   }
 
   static IntStream someSeeds() {
@@ -56,10 +57,22 @@ class NightHistoriesTest extends NightsFixture {
   @ParameterizedTest
   @MethodSource("someSeeds")
   void soDoesEveryJobAcrossSources(int seed) throws IOException {
-    play(seed, "\nlink: across_sources\n");
+    play(seed, yaml -> yaml + "\nlink: across_sources\n");
   }
 
-  private void play(int seed, String link) throws IOException {
+  static IntStream halfTheSeeds() {
+    return seeds().filter(seed -> seed % 2 == 0);
+  }
+
+  @ParameterizedTest
+  @MethodSource("halfTheSeeds")
+  void soDoesEveryJobThatCountsValues(int seed) throws IOException {
+    play(seed, yaml -> yaml.replace("exact: true", "exact: true, rarer_than: " + (3 + seed % 5)));
+
+    assertThat(kept.keySet()).allMatch(job -> result(job).commonValues() != null);
+  }
+
+  private void play(int seed, UnaryOperator<String> option) throws IOException {
     random = new Random(new SplittableRandom(seed).nextLong());
     decisions = new Random(seed);
     records =
@@ -72,14 +85,14 @@ class NightHistoriesTest extends NightsFixture {
       load(source, false, changes(records.size(), false));
     }
     beforeLatest.clear();
-    String yaml = records.job() + link;
+    String yaml = option.apply(records.job());
     check(run(yaml));
     for (int night = 0; night < NIGHTS; night++) {
       for (int steps = random.nextInt(5); steps > 0; steps--) {
         change(pick(SOURCES));
       }
       IntStream.range(0, decisions.nextInt(6)).forEach(_ -> override());
-      yaml = random.nextInt(4) == 0 ? records.job() + link : yaml;
+      yaml = random.nextInt(4) == 0 ? option.apply(records.job()) : yaml;
       workers = random.nextInt(4) == 0 ? pick(List.of(1, 2, 5, 9)) : workers;
       String job = start(yaml, true);
       // These come too late for the job, and may hit its parent.
