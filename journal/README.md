@@ -58,6 +58,7 @@ of its day, and the [manual](../README.md#documentation) describes today's. The 
 | [training](training.md) | How `train` tells corrupted duplicates from relatives, and its figures beside Splink's | |
 | [linking-across-sources](linking-across-sources.md) | The source is one more earlier key, and a majority vote keeps the balance | |
 | [refitting-the-marc-preset](refitting-the-marc-preset.md) | The open date's giant block, missed copies by kind, and why trained weights were not taken | |
+| [frequency](frequency.md) | Bands as levels, exact counts, and renewing only the records whose value changed its band | |
 
 ## Reading files
 
