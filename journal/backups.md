@@ -72,6 +72,21 @@ Other changes to the engine lie between the two columns, so compare only the rat
 
 I had guessed that copying is too cheap to matter. But the command alone took 3.6 processor seconds for 266 MB, and 1.7 when it only checked them, beside a job of about 40.
 So a node that has a job now sends at most 2 MiB a second for each thread. Healing instead rests for a multiple of its time, but that rule would also multiply the waits for a slow bucket.
-The restore's figure includes the warm-up of its new nodes, and was not profiled.
+The restore's figure includes the warm-up of its new nodes.
 
 One run of the fault harness with `--backups` made six backups and killed eight, under pauses and damaged files. The restored backup had the nine jobs that were due.
+
+## Why a restore looked slow
+
+A restore always meets new nodes. During one, over half of a node's processor time went to its warm-up and its compilers, and no method of the restore stood out.
+So I had the warm-up give way to a restore as it does to a load (4dd66147). These are seconds for 517 MB, with the nodes and the command on four cores of a busy machine:
+
+| | before | giving way |
+| --- | --- | --- |
+| Three nodes | 8.2 | 8.0 |
+| Six nodes | 13.4, 13.9 | 12.1, 14.2 |
+
+That is no gain, so the change is reverted. My guess is that the compilers' queues are full by then.
+
+A backup to a bucket hashed every byte without the processor's instructions, as the client allows the optimizing compiler only for a list of methods.
+With MD5 and SHA-256 on that list, the same 517 MB took the command 8.5 processor seconds in place of 14.9, in one run each.

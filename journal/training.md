@@ -75,3 +75,13 @@ On four cores, from files, five million voters take 8 s to train and 21 s to `de
 - With levels that suit the data badly, training finds too few matches. Two of the thirty random job files gave 0.60 and 0.26, where Splink has 0.81 and 0.41, and labels 0.82 and 0.56.
 - With 1% duplicates among many households, namesakes in one household are merged: 0.74, and 0.91 with labels.
 - Households without any duplicates are taken for the matches. Only a warning tells.
+
+## Memory on a node
+
+The fit first ran outside the node's budget, in up to a fifth of the heap. Nodes of `512m` refused 129,339 real MARC records, with an estimate of 199 MiB against 47.
+Heap histograms showed that the fit kept only about 100 MB. Its peak also held the file's bytes, and a list for every key with a single record. Both are gone, and the trained file is the same.
+
+The fit now counts as its node's only task. Labels cannot be held under that reservation while the sample is drawn, as the drawing needs tasks. So they wait in a temporary file and are read twice.
+A use of their own in the budget would have needed a floor on every node.
+
+With labelled pairs of 50,000 such records, the task that saves the sample ran out of memory while it doubled its array. It now compresses as it gathers. Those nodes then refuse the fit, at 239 MiB against 145.

@@ -9,7 +9,6 @@ import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSink;
 import org.evenmatch.service.backup.Backups;
 import org.evenmatch.service.backup.Restores;
-import org.evenmatch.service.load.Datasets;
 
 /** Backups and restores. The caller carries all bytes, so no request names a path or a host. */
 final class BackupRoutes {
@@ -18,11 +17,9 @@ final class BackupRoutes {
 
   private final Backups backups;
   private final Restores restores;
-  private final Datasets datasets;
 
   BackupRoutes(Api.Services services) {
     backups = new Backups(services.cluster(), services.store(), () -> services.stages().isIdle());
-    datasets = services.datasets();
     restores = new Restores(services.cluster(), services.store());
   }
 
@@ -74,7 +71,6 @@ final class BackupRoutes {
     try (var _ = request.budget().reserve(MemoryUse.LOAD, size, Runnable::run)) {
       restores.add(request.variable("restore"), name, size, checksum, request.body());
     }
-    datasets.noteRestoring();
     return Map.of("name", name);
   }
 

@@ -334,11 +334,6 @@ public final class Datasets {
     return active.anyWithin(BETWEEN_LOADS.toNanos());
   }
 
-  /** Counts a file of a restore as a load that has just ended, so that the warm-up gives way. */
-  public void noteRestoring() {
-    active.noteEnd();
-  }
-
   /** The number of the latest change to any data set. */
   public long position() {
     return cluster.metadata().query(new DatasetPosition());

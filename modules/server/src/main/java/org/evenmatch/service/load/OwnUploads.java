@@ -15,10 +15,6 @@ final class OwnUploads {
 
   synchronized void remove(String id) {
     ids.remove(id);
-    noteEnd();
-  }
-
-  synchronized void noteEnd() {
     lastEnded = System.nanoTime();
   }
 
