@@ -223,6 +223,8 @@ of its day, and the [manual](../README.md#documentation) describes today's. The 
 | [the-night-in-20-seconds](the-night-in-20-seconds.md) | From 31 s to 20, beside the last release on the same machines | |
 | [roofline-of-a-marc-job](roofline-of-a-marc-job.md) | Each stage of a whole job beside its limit, and the JVM options that did not help | |
 | [outside-the-tiles](outside-the-tiles.md) | What a warm job still compiles, and two stalls of nodes with many threads | |
+| [the-whole-marc-night](the-whole-marc-night.md) | An open question: whether the whole night keeps the cost for a record | |
+| [later-nights-on-1000-machines](later-nights-on-1000-machines.md) | An open question: placement, pages and layers on 1,000 machines | |
 
 ## The code
 
