@@ -7,7 +7,7 @@ public record AgeReaders(long ticks) implements Command<Boolean> {
     if (state.runs().readers().ticks() == ticks) {
       state.runs().readers().tick();
       DropRun.removeUnread(state);
-      BackupHolds.releaseLapsed(state);
+      BackupTable.releaseLapsed(state);
     }
     return true;
   }

@@ -11,8 +11,6 @@ import org.evenmatch.files.FileRef;
  * does.
  */
 public final class BackupHolds {
-  /** Neither an owner's id nor a reference's pin starts so. */
-  private static final String PREFIX = "+backup/";
 
   private static final String READER = "backup";
 
@@ -31,13 +29,13 @@ public final class BackupHolds {
   public record Begin(String id) implements Command<Moment> {
     @Override
     public Moment apply(ClusterState state) {
-      if (state.backups().restoring != null && !Restoration.isOvertaken(state)) {
+      if (state.backups().restoring != null && !PendingRestore.isOvertaken(state)) {
         throw Failure.badInput("this cluster's restore has not finished, so it has no data yet");
       }
-      Restoration.dropIfOvertaken(state);
+      PendingRestore.dropIfOvertaken(state);
       byte[] encoded = Wire.compress(state);
-      List<FileRef> files = state.files().holdAll(PREFIX, id);
-      state.runs().readers().hold(PREFIX + id, READER);
+      List<FileRef> files = state.files().holdAll(BackupTable.HOLD_PREFIX, id);
+      state.runs().readers().hold(BackupTable.HOLD_PREFIX + id, READER);
       return new Moment(++state.backups().moments, encoded, files);
     }
 
@@ -65,9 +63,9 @@ public final class BackupHolds {
   public record End(String id) implements Command<Boolean> {
     @Override
     public Boolean apply(ClusterState state) {
-      state.runs().readers().release(PREFIX + id, READER);
+      state.runs().readers().release(BackupTable.HOLD_PREFIX + id, READER);
       DropRun.removeUnread(state);
-      releaseLapsed(state);
+      BackupTable.releaseLapsed(state);
       return true;
     }
 
@@ -98,15 +96,10 @@ public final class BackupHolds {
     }
   }
 
-  /** Frees the files of backups that have lapsed. */
-  static void releaseLapsed(ClusterState state) {
-    state.files().releaseHolds(PREFIX, keeper -> !state.runs().readers().isHeld(keeper));
-  }
-
   private static String keeper(ClusterState state, String id) {
-    if (!state.runs().readers().isHeld(PREFIX + id)) {
+    if (!state.runs().readers().isHeld(BackupTable.HOLD_PREFIX + id)) {
       throw Failure.notFound("the cluster no longer holds the files of backup " + id);
     }
-    return PREFIX + id;
+    return BackupTable.HOLD_PREFIX + id;
   }
 }

@@ -5,6 +5,11 @@ import org.jspecify.annotations.Nullable;
 
 /** What a cluster knows of its backups and restores. A restore leaves this table in place. */
 public final class BackupTable {
+  /**
+   * Starts the name under which a backup holds files. No owner's id or reference's pin starts so.
+   */
+  static final String HOLD_PREFIX = "+backup/";
+
   /** Asks whether the cluster goes on from an earlier state, by a restore or a recovery. */
   public record WentBack() implements Query<Boolean> {
     @Override
@@ -22,7 +27,7 @@ public final class BackupTable {
   @JsonProperty long moments;
 
   /** The restore that has begun and not finished. */
-  @JsonProperty @Nullable Restoration restoring;
+  @JsonProperty @Nullable PendingRestore restoring;
 
   /** The id of the restore that has filled this cluster. */
   @JsonProperty @Nullable String restored;
@@ -32,5 +37,10 @@ public final class BackupTable {
   /** Notes that users may have seen changes that this state lacks. */
   public void noteGoingBack() {
     wentBack = true;
+  }
+
+  /** Frees the files of backups that have lapsed. */
+  static void releaseLapsed(ClusterState state) {
+    state.files().releaseHolds(HOLD_PREFIX, keeper -> !state.runs().readers().isHeld(keeper));
   }
 }

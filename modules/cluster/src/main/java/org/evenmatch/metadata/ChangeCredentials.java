@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
  */
 public record ChangeCredentials(String key, String source, @Nullable String sha256, boolean revokes)
     implements KeyedCommand<ChangeCredentials.Answer> {
+  /** Under KEY. */
+  private static final RequestKind<Answer> KIND = new RequestKind<>("credential", Answer.class);
+
   /** Stands for the credentials where {@link UnlessOvertaken} takes a data set's name. */
   public static final String SCOPE = "source credentials";
 
@@ -36,7 +39,7 @@ public record ChangeCredentials(String key, String source, @Nullable String sha2
     if (answer == null) {
       state.datasets().advance(SCOPE, source, state.datasets().sequence(), false);
       answer = change(state.credentials());
-      state.requests().remember(RequestKind.CREDENTIAL, key, answer);
+      state.requests().remember(KIND, key, answer);
     }
     return answer;
   }
@@ -61,14 +64,14 @@ public record ChangeCredentials(String key, String source, @Nullable String sha2
 
   @Override
   public void checkKey(ClusterState state) {
-    state.requests().requireNotForgotten(RequestKind.CREDENTIAL, key);
+    state.requests().requireNotForgotten(KIND, key);
     if (earlier(state) != null) {
       throw Failure.badInput("this Idempotency-Key was used for another change of credentials");
     }
   }
 
   private @Nullable Answer earlier(ClusterState state) {
-    return state.requests().answer(RequestKind.CREDENTIAL, key);
+    return state.requests().answer(KIND, key);
   }
 
   private String request() {

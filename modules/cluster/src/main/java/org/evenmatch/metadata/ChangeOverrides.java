@@ -26,6 +26,9 @@ public record ChangeOverrides(
     List<String> forget,
     @Nullable String refusal)
     implements KeyedCommand<ChangeOverrides.Answer> {
+  /** Under DATASET/KEY. */
+  private static final RequestKind<Answer> KIND = new RequestKind<>("override", Answer.class);
+
   /** Stands for the overrides where {@link UnlessOvertaken} takes a source. It is no valid name. */
   public static final String SOURCE = "\toverrides";
 
@@ -53,7 +56,7 @@ public record ChangeOverrides(
       } catch (Failure failure) {
         answer = new Answer(fingerprint, 0, failure.kind(), failure.getMessage());
       }
-      state.requests().remember(RequestKind.OVERRIDE, request(), answer);
+      state.requests().remember(KIND, request(), answer);
     }
     return answer;
   }
@@ -86,7 +89,7 @@ public record ChangeOverrides(
 
   @Override
   public void checkKey(ClusterState state) {
-    state.requests().requireNotForgotten(RequestKind.OVERRIDE, request());
+    state.requests().requireNotForgotten(KIND, request());
     if (earlier(state) != null) {
       throw Failure.badInput("this Idempotency-Key was used for another override of " + dataset);
     }
@@ -98,7 +101,7 @@ public record ChangeOverrides(
   }
 
   private @Nullable Answer earlier(ClusterState state) {
-    return state.requests().answer(RequestKind.OVERRIDE, request());
+    return state.requests().answer(KIND, request());
   }
 
   /** The name under which {@link ChangeOrder} notes overrides, which change no record. */

@@ -19,9 +19,12 @@ public record ConfirmBundle(DatasetTable.Upload upload, List<ConfirmBatch> batch
   @Override
   public Answer apply(ClusterState state) {
     if (!state.files().isClosed(upload.id())) {
-      state
-          .datasets()
-          .commitAll(upload, batches.stream().filter(batch -> batch.isDue(state)).toList(), state);
+      List<DatasetTable.Counted> due =
+          batches.stream()
+              .filter(batch -> batch.isDue(state))
+              .map(batch -> new DatasetTable.Counted(batch.staged(), batch.info()))
+              .toList();
+      state.datasets().commitAll(upload, due, state);
     }
     Map<String, BatchReceipt> receipts = new TreeMap<>();
     for (ConfirmBatch batch : batches) {

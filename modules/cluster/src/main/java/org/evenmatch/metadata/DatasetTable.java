@@ -48,6 +48,9 @@ public final class DatasetTable extends OldKeyHistories.OfDatasets {
    */
   record Pin(String dataset, long sequence, @Nullable Long lastChange) {}
 
+  /** A staged batch whose counts are up to date. */
+  record Counted(StagedBatch staged, BatchInfo info) {}
+
   @JsonProperty private long sequence;
 
   /**
@@ -93,6 +96,11 @@ public final class DatasetTable extends OldKeyHistories.OfDatasets {
 
   Optional<Pin> pinOf(String id) {
     return Optional.ofNullable(pins.get(id));
+  }
+
+  /** The id under which an upload of dumps pins the batches whose files it may list. */
+  static String heldPin(String upload) {
+    return upload + "/held";
   }
 
   Pin requirePin(String id) {
@@ -280,7 +288,7 @@ public final class DatasetTable extends OldKeyHistories.OfDatasets {
   }
 
   /** Adds batches whose files are all of one upload. */
-  void commitAll(Upload upload, List<ConfirmBatch> batches, ClusterState state) {
+  void commitAll(Upload upload, List<Counted> batches, ClusterState state) {
     requireOpen(upload);
     List<FileRef> used =
         batches.stream()
@@ -288,7 +296,7 @@ public final class DatasetTable extends OldKeyHistories.OfDatasets {
             .distinct()
             .toList();
     long start = keepFiles(upload, used, state.files());
-    for (ConfirmBatch each : batches) {
+    for (Counted each : batches) {
       StagedBatch own = each.staged();
       BatchCommit commit =
           new BatchCommit(
@@ -312,7 +320,7 @@ public final class DatasetTable extends OldKeyHistories.OfDatasets {
     List<FileRef> own = new ArrayList<>();
     for (FileRef file : kept) {
       if (FileNames.owner(file.name()).equals(upload.id())
-          || !pins.containsKey(HeldBatches.pinOf(upload.id()))) {
+          || !pins.containsKey(heldPin(upload.id()))) {
         own.add(file);
       } else if (files.find(file.name()).isEmpty()) {
         throw Failure.notNow("file " + file.name() + " is no longer kept; send the dump again");
@@ -452,7 +460,7 @@ public final class DatasetTable extends OldKeyHistories.OfDatasets {
     starts.remove(upload);
     staged.remove(upload);
     unpin(upload);
-    unpin(HeldBatches.pinOf(upload));
+    unpin(heldPin(upload));
   }
 
   private Snapshot snapshot(Pin pin, Predicate<Batch> wanted, FileTable files) {

@@ -27,26 +27,22 @@ public record HeldBatches(String upload, String source, int following)
     }
   }
 
-  static String pinOf(String upload) {
-    return upload + "/held";
-  }
-
   static void hold(ClusterState state, DatasetTable.Upload upload, @Nullable String source) {
     DatasetTable table = state.datasets();
     if (state.files().isOpen(upload.id())
         && !table.batches(upload.dataset()).currentOf(source).isEmpty()) {
-      table.pin(upload.dataset(), pinOf(upload.id()));
+      table.pin(upload.dataset(), DatasetTable.heldPin(upload.id()));
     }
   }
 
   @Override
   public Answer read(ClusterState state) {
     DatasetTable table = state.datasets();
-    if (table.pinOf(pinOf(upload)).isEmpty()) {
+    if (table.pinOf(DatasetTable.heldPin(upload)).isEmpty()) {
       return new Answer("", null, new Snapshot(List.of()));
     }
     NavigableMap<String, Integer> segments = new TreeMap<>();
-    for (Batch batch : table.pinned(pinOf(upload))) {
+    for (Batch batch : table.pinned(DatasetTable.heldPin(upload))) {
       if (batch.source() != null) {
         segments.merge(batch.source(), batch.segments().size(), Integer::sum);
       }
@@ -56,7 +52,9 @@ public record HeldBatches(String upload, String source, int following)
         source,
         end,
         table.snapshot(
-            pinOf(upload), batch -> isBetween(batch.source(), source, end), state.files()));
+            DatasetTable.heldPin(upload),
+            batch -> isBetween(batch.source(), source, end),
+            state.files()));
   }
 
   /** The first of the later sources that does not fit the answer. */

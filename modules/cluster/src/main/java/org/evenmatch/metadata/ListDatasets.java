@@ -1,13 +1,11 @@
 package org.evenmatch.metadata;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.evenmatch.dataset.Batch;
-import org.evenmatch.dataset.BatchEffect;
 import org.evenmatch.dataset.Snapshot;
 import org.jspecify.annotations.Nullable;
 
@@ -25,63 +23,14 @@ public record ListDatasets(@Nullable String only) implements Query<ListDatasets.
   public record Dataset(
       String name,
       @Nullable Long live,
-      Counts counts,
+      BatchCounts counts,
       List<String> fields,
       List<Source> sources,
-      List<Item> batches) {}
+      List<BatchSummary> batches) {}
 
   /** The batches of one source. */
   @JsonInclude(JsonInclude.Include.NON_NULL)
-  public record Source(String name, @Nullable Long live, Counts counts) {}
-
-  /**
-   * One batch. What is not known of its {@link BatchInfo} is null.
-   *
-   * @param merged whether compaction made it of several batches; it has the last one's number
-   */
-  public record Item(
-      long batch,
-      @Nullable String source,
-      boolean replaces,
-      boolean merged,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String time,
-      List<String> files,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long added,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long replaced,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long removed,
-      Counts counts) {
-    static Item of(BatchList.Entry entry) {
-      BatchInfo info = entry.info();
-      BatchEffect effect = info == null ? null : info.effect();
-      return new Item(
-          entry.number(),
-          entry.batch().source(),
-          entry.batch().replaces(),
-          entry.merged(),
-          info == null ? null : Instant.ofEpochMilli(info.time()).toString(),
-          info == null ? List.of() : info.files(),
-          effect == null ? null : effect.added(),
-          effect == null ? null : effect.replaced(),
-          effect == null ? null : effect.removed(),
-          Counts.of(List.of(entry.batch())));
-    }
-  }
-
-  /**
-   * Sums over some batches.
-   *
-   * @param records those that each batch added, including any that later batches replace or delete
-   * @param bytes the size of one copy
-   */
-  public record Counts(int batches, long records, long deletions, long bytes) {
-    static Counts of(List<Batch> batches) {
-      return new Counts(
-          batches.size(),
-          new Snapshot(batches).rows(),
-          batches.stream().mapToLong(Batch::deletions).sum(),
-          batches.stream().mapToLong(Batch::bytes).sum());
-    }
-  }
+  public record Source(String name, @Nullable Long live, BatchCounts counts) {}
 
   @Override
   public Answer read(ClusterState state) {
@@ -102,13 +51,13 @@ public record ListDatasets(@Nullable String only) implements Query<ListDatasets.
 
   private static Dataset describe(String name, List<BatchList.Entry> entries) {
     List<Batch> batches = new ArrayList<>();
-    List<Item> items = new ArrayList<>();
+    List<BatchSummary> items = new ArrayList<>();
     Map<String, List<Batch>> bySource = new TreeMap<>();
     for (BatchList.Entry entry : entries) {
       Batch batch = entry.batch();
       String source = batch.source();
       batches.add(batch);
-      items.add(Item.of(entry));
+      items.add(BatchSummary.of(entry));
       if (source != null) {
         bySource.computeIfAbsent(source, _ -> new ArrayList<>()).add(batch);
       }
@@ -116,11 +65,11 @@ public record ListDatasets(@Nullable String only) implements Query<ListDatasets.
     LiveCounts live = new LiveCounts(entries);
     List<Source> sources = new ArrayList<>();
     bySource.forEach(
-        (source, own) -> sources.add(new Source(source, live.of(source), Counts.of(own))));
+        (source, own) -> sources.add(new Source(source, live.of(source), BatchCounts.of(own))));
     return new Dataset(
         name,
         live.total(),
-        Counts.of(batches),
+        BatchCounts.of(batches),
         List.copyOf(new Snapshot(batches).fields()),
         sources,
         items);

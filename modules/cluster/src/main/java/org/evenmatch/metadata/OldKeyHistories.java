@@ -38,7 +38,7 @@ final class OldKeyHistories {
     private final History<Boolean> drops = new History<>();
 
     @JsonProperty(access = WRITE_ONLY)
-    private final History<UndoBatch.Answer> undos = new History<>();
+    private final History<UndoAnswer> undos = new History<>();
   }
 
   abstract static class OfRuns {
@@ -61,18 +61,18 @@ final class OldKeyHistories {
 
     OfRuns old = runs;
     old.refusals.moveTo(table, RequestKind.REFUSED_JOB);
-    Map<String, FindRun.Answer> jobs = new LinkedHashMap<>();
+    Map<String, RequestedRun> jobs = new LinkedHashMap<>();
     old.lastingKeys.answers.forEach((key, kept) -> jobs.put(key, job(kept, runs)));
     table.adopt(RequestKind.JOB, jobs, old.lastingKeys.forgotten);
     old.lastingKeys.answers.clear();
     return table;
   }
 
-  private static FindRun.Answer job(String kept, RunTable runs) {
+  private static RequestedRun job(String kept, RunTable runs) {
     String[] parts = kept.split(" ", 2);
     @Nullable Long checksum = parts.length == 2 ? Long.valueOf(parts[1]) : null;
     return runs.find(kept)
-        .map(run -> FindRun.Answer.of(run.info))
-        .orElseGet(() -> new FindRun.Answer(parts[0], checksum));
+        .map(run -> RequestedRun.of(run.info))
+        .orElseGet(() -> new RequestedRun(parts[0], checksum));
   }
 }

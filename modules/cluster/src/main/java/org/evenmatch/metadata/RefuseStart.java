@@ -1,6 +1,5 @@
 package org.evenmatch.metadata;
 
-import java.util.zip.CRC32C;
 import org.evenmatch.base.Failure;
 
 /**
@@ -10,14 +9,14 @@ import org.evenmatch.base.Failure;
  * @param checksum of the job file
  */
 public record RefuseStart(String requestKey, long checksum, String reason)
-    implements Command<FindRun.Answer> {
+    implements Command<RequestedRun> {
   public static RefuseStart of(String requestKey, byte[] input, String reason) {
-    return new RefuseStart(requestKey, checksum(input), reason);
+    return new RefuseStart(requestKey, RequestedRun.checksumOf(input), reason);
   }
 
   @Override
-  public FindRun.Answer apply(ClusterState state) {
-    FindRun.Answer run = new FindRun(requestKey).read(state);
+  public RequestedRun apply(ClusterState state) {
+    RequestedRun run = new FindRun(requestKey).read(state);
     if (run.id() == null) {
       state.requests().remember(RequestKind.REFUSED_JOB, requestKey + " " + checksum, reason);
     }
@@ -36,17 +35,11 @@ public record RefuseStart(String requestKey, long checksum, String reason)
 
   /** What the refusal of this start would be kept under. */
   static String key(StartRun start) {
-    return start.requestKey() + " " + checksum(start.input());
-  }
-
-  static long checksum(byte[] input) {
-    CRC32C checksum = new CRC32C();
-    checksum.update(input);
-    return checksum.getValue();
+    return start.requestKey() + " " + RequestedRun.checksumOf(start.input());
   }
 
   @Override
-  public Class<FindRun.Answer> answerType() {
-    return FindRun.Answer.class;
+  public Class<RequestedRun> answerType() {
+    return RequestedRun.class;
   }
 }

@@ -11,7 +11,7 @@ public record ReleaseBatches(List<String> abandoned) implements Command<Boolean>
   public Boolean apply(ClusterState state) {
     state.files().retention().startHolding();
     release(abandoned, state);
-    Restoration.dropIfOvertaken(state);
+    PendingRestore.dropIfOvertaken(state);
     return true;
   }
 

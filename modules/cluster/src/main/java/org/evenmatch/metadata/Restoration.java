@@ -1,24 +1,19 @@
 package org.evenmatch.metadata;
 
 import com.dynatrace.hash4j.hashing.HashValue128;
-import com.fasterxml.jackson.annotation.JsonProperty;
-import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
-import java.util.TreeMap;
-import java.util.TreeSet;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.Wire;
 import org.evenmatch.dataset.StrongHash;
 import org.evenmatch.files.FileNames;
 import org.evenmatch.files.FileRef;
-import org.jspecify.annotations.Nullable;
 
 /**
- * A restore on its way, and its commands. The backup's state waits here, and its files live and are
- * healed, but users see none of that until {@link Finish} replaces the tables in one log entry.
+ * The commands of a restore. The backup's state waits in a {@link PendingRestore}, and its files
+ * live and are healed, but users see none of that until {@link Finish} replaces the tables in one
+ * log entry.
  *
  * <p>Restored files keep their names, as other files name them. Their owners are closed from the
  * start, so whatever a failed restore leaves on a disk is garbage. No garbage is deleted while a
@@ -27,12 +22,7 @@ import org.jspecify.annotations.Nullable;
 public final class Restoration {
   private static final int PART_BYTES = 4 << 20;
 
-  @JsonProperty private String id = "";
-  @JsonProperty private int partCount;
-  @JsonProperty private final TreeMap<Integer, byte[]> parts = new TreeMap<>();
-
-  /** The files that have arrived. They also serve a later attempt, with any backup. */
-  @JsonProperty private final TreeSet<String> arrived = new TreeSet<>();
+  private Restoration() {}
 
   /**
    * A backup as a cluster takes it.
@@ -97,7 +87,7 @@ public final class Restoration {
   public record RequireEmpty() implements Query<Boolean> {
     @Override
     public Boolean read(ClusterState state) {
-      requireEmpty(state);
+      PendingRestore.requireEmpty(state);
       return true;
     }
 
@@ -112,16 +102,7 @@ public final class Restoration {
       implements Command<Boolean> {
     @Override
     public Boolean apply(ClusterState state) {
-      BackupTable table = state.backups();
-
-      requireEmpty(state);
-      Restoration restore = Objects.requireNonNullElseGet(table.restoring, Restoration::new);
-      if (!restore.id.equals(id)) {
-        restore.parts.clear();
-      }
-      restore.id = id;
-      restore.partCount = parts;
-      table.restoring = restore;
+      PendingRestore.begin(state, id, parts);
       finishCompaction(state);
       ReleaseBatches.release(List.of(), state);
       state.skipTo(epochSecond);
@@ -139,7 +120,7 @@ public final class Restoration {
   record AddPart(String id, int part, byte[] bytes) implements Command<Boolean> {
     @Override
     public Boolean apply(ClusterState state) {
-      current(state, id).parts.put(part, bytes);
+      PendingRestore.current(state, id).addPart(part, bytes);
       return true;
     }
 
@@ -153,7 +134,7 @@ public final class Restoration {
   public record TakesFile(String id, String name) implements Query<Boolean> {
     @Override
     public Boolean read(ClusterState state) {
-      var _ = current(state, id);
+      var _ = PendingRestore.current(state, id);
       if (!state.files().isClosed(FileNames.owner(name))) {
         throw Failure.badInput("the backup has no file " + name);
       }
@@ -175,9 +156,9 @@ public final class Restoration {
   public record AddFile(String id, FileRef file) implements Command<Boolean> {
     @Override
     public Boolean apply(ClusterState state) {
-      Restoration restore = current(state, id);
+      PendingRestore restore = PendingRestore.current(state, id);
       state.files().revive(file);
-      return restore.arrived.add(file.name());
+      return restore.noteArrival(file.name());
     }
 
     @Override
@@ -195,10 +176,11 @@ public final class Restoration {
   public record ListArrived(String id) implements Query<FileRef[]> {
     @Override
     public FileRef[] read(ClusterState state) {
-      if (hasFinished(state, id)) {
+      if (PendingRestore.hasFinished(state, id)) {
         return new FileRef[0];
       }
-      return current(state, id).arrived.stream()
+      return PendingRestore.current(state, id)
+          .arrivedFiles()
           .flatMap(name -> state.files().find(name).stream())
           .filter(file -> !file.holders().isEmpty())
           .toArray(FileRef[]::new);
@@ -219,10 +201,10 @@ public final class Restoration {
       implements Command<Boolean> {
     @Override
     public Boolean apply(ClusterState state) {
-      if (hasFinished(state, id)) {
+      if (PendingRestore.hasFinished(state, id)) {
         return true;
       }
-      ClusterState backup = current(state, id).decode();
+      ClusterState backup = PendingRestore.current(state, id).decode();
 
       backup.skipTo(Math.max(epochSecond, state.unusedSecond()));
       state.takeOver(backup, credentials);
@@ -238,68 +220,8 @@ public final class Restoration {
     }
   }
 
-  /** Whether a restore has begun, and users have since put other data into the cluster. */
-  public static boolean isOvertaken(ClusterState state) {
-    return state.backups().restoring != null && content(state) != null;
-  }
-
-  static void dropIfOvertaken(ClusterState state) {
-    if (isOvertaken(state)) {
-      Objects.requireNonNull(state.backups().restoring).arrived.forEach(state.files()::discard);
-      state.backups().restoring = null;
-    }
-  }
-
   /** The open compaction is known by the latest number, which another history may raise. */
   private static void finishCompaction(ClusterState state) {
     Compactions.open(state).ifPresent(run -> new FinishCompaction(run.id()).apply(state));
-  }
-
-  private ClusterState decode() {
-    if (parts.size() != partCount) {
-      throw Failure.badInput("the backup's state has not arrived whole; begin the restore again");
-    }
-    ByteArrayOutputStream whole = new ByteArrayOutputStream();
-    parts.values().forEach(whole::writeBytes);
-    return Wire.decode(whole.toByteArray(), ClusterState.class);
-  }
-
-  private static boolean hasFinished(ClusterState state, String id) {
-    return state.backups().restoring == null && id.equals(state.backups().restored);
-  }
-
-  private static Restoration current(ClusterState state, String id) {
-    requireEmpty(state);
-    Restoration restore = state.backups().restoring;
-    if (restore == null || !restore.id.equals(id)) {
-      throw Failure.notFound("there is no restore " + id + "; another may have taken its place");
-    }
-    return restore;
-  }
-
-  private static void requireEmpty(ClusterState state) {
-    String content = content(state);
-    if (content != null) {
-      throw Failure.badInput(
-          "this cluster is not empty: %s%s; restore into a new cluster"
-              .formatted(
-                  state.backups().restored == null ? "" : "a restore has finished here, and ",
-                  content));
-    }
-  }
-
-  /**
-   * Why a cluster is not empty, or null. A dropped job counts, as nodes and users know results by
-   * their jobs' ids. All else that users can keep needs a data set or a job.
-   */
-  private static @Nullable String content(ClusterState state) {
-    List<String> datasets = state.datasets().names();
-    if (!datasets.isEmpty()) {
-      return "it has the data set " + datasets.getFirst();
-    }
-    return state.requests().hasHad(RequestKind.JOB)
-            || state.runs().all().stream().anyMatch(run -> run.kind().equals(Compactions.JOB))
-        ? "it has run jobs, whose ids the backup may use too"
-        : null;
   }
 }

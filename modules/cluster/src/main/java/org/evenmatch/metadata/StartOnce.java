@@ -8,13 +8,13 @@ import org.jspecify.annotations.Nullable;
  * @param kinship if given, this entry chooses the run's input run, so no drop can come between
  */
 public record StartOnce(StartRun start, @Nullable Kinship kinship)
-    implements KeyedCommand<FindRun.Answer> {
+    implements KeyedCommand<RequestedRun> {
   public StartOnce(StartRun start) {
     this(start, null);
   }
 
   @Override
-  public FindRun.Answer apply(ClusterState state) {
+  public RequestedRun apply(ClusterState state) {
     FindRun find = new FindRun(start.requestKey());
     if (find.read(state).id() == null) {
       RefuseStart.check(start, state.requests());
@@ -22,15 +22,15 @@ public record StartOnce(StartRun start, @Nullable Kinship kinship)
           kinship == null ? start : kinship.choose(state).map(start::reading).orElse(start);
       RunInfo started = chosen.apply(state);
       state.runs().get(started.id()).kinship = kinship;
-      FindRun.Answer run = FindRun.Answer.of(started);
+      RequestedRun run = RequestedRun.of(started);
       state.requests().remember(RequestKind.JOB, start.requestKey(), run);
     }
     return find.read(state);
   }
 
   @Override
-  public Class<FindRun.Answer> answerType() {
-    return FindRun.Answer.class;
+  public Class<RequestedRun> answerType() {
+    return RequestedRun.class;
   }
 
   @Override

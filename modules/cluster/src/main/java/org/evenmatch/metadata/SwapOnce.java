@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
  */
 public record SwapOnce(String scope, String key, SwapReferences swap, Receipt receipt)
     implements KeyedCommand<SwapOnce.Answer> {
+  /** Under SCOPE/KEY. */
+  private static final RequestKind<Receipt> KIND = new RequestKind<>("swap", Receipt.class);
 
   /**
    * The outcome of a request.
@@ -26,7 +28,7 @@ public record SwapOnce(String scope, String key, SwapReferences swap, Receipt re
   public record Find(String scope, String key) implements Query<Answer> {
     @Override
     public Answer read(ClusterState state) {
-      return new Answer(state.requests().answer(RequestKind.SWAP, request()));
+      return new Answer(state.requests().answer(KIND, request()));
     }
 
     private String request() {
@@ -44,7 +46,7 @@ public record SwapOnce(String scope, String key, SwapReferences swap, Receipt re
     Find find = new Find(scope, key);
     if (!repeats(state) && swap.apply(state)) {
       state.datasets().advance(scope, null, state.datasets().sequence(), false);
-      state.requests().remember(RequestKind.SWAP, find.request(), receipt);
+      state.requests().remember(KIND, find.request(), receipt);
     }
     return find.read(state);
   }
@@ -56,7 +58,7 @@ public record SwapOnce(String scope, String key, SwapReferences swap, Receipt re
 
   @Override
   public void checkKey(ClusterState state) {
-    state.requests().requireNotForgotten(RequestKind.SWAP, new Find(scope, key).request());
+    state.requests().requireNotForgotten(KIND, new Find(scope, key).request());
   }
 
   @Override

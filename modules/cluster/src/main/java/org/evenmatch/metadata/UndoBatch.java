@@ -1,6 +1,5 @@
 package org.evenmatch.metadata;
 
-import com.fasterxml.jackson.annotation.JsonInclude;
 import org.evenmatch.base.Failure;
 import org.jspecify.annotations.Nullable;
 
@@ -12,33 +11,14 @@ import org.jspecify.annotations.Nullable;
  *     empty ones; null before format 5
  */
 public record UndoBatch(String dataset, String source, String key, @Nullable Boolean keepsFields)
-    implements KeyedCommand<UndoBatch.Answer> {
+    implements KeyedCommand<UndoAnswer> {
   public UndoBatch(String dataset, String source, String key) {
     this(dataset, source, key, true);
   }
 
-  /**
-   * What an undo did.
-   *
-   * @param live the source's records now, if they are known
-   */
-  @JsonInclude(JsonInclude.Include.NON_NULL)
-  public record Receipt(
-      String dataset, String source, ListDatasets.Item undone, @Nullable Long live) {}
-
-  /** A receipt, or why there is none. */
-  public record Answer(@Nullable Receipt receipt, Failure.@Nullable Kind kind, String refusal) {
-    public Receipt orThrow() {
-      if (receipt == null) {
-        throw new Failure(kind == null ? Failure.Kind.INTERNAL : kind, refusal);
-      }
-      return receipt;
-    }
-  }
-
   @Override
-  public Answer apply(ClusterState state) {
-    Answer answer = state.requests().answer(RequestKind.UNDO, request());
+  public UndoAnswer apply(ClusterState state) {
+    UndoAnswer answer = state.requests().answer(RequestKind.UNDO, request());
     if (answer == null) {
       answer = undo(state.datasets());
       state.requests().remember(RequestKind.UNDO, request(), answer);
@@ -63,19 +43,18 @@ public record UndoBatch(String dataset, String source, String key, @Nullable Boo
     return dataset + "/" + source + "/" + key;
   }
 
-  private Answer undo(DatasetTable table) {
+  private UndoAnswer undo(DatasetTable table) {
     try {
-      ListDatasets.Item undone =
-          ListDatasets.Item.of(table.undo(dataset, source, keepsFields != null));
+      BatchSummary undone = BatchSummary.of(table.undo(dataset, source, keepsFields != null));
       Long live = new LiveCounts(table.current(dataset).toList()).of(source);
-      return new Answer(new Receipt(dataset, source, undone, live), null, "");
+      return new UndoAnswer(new UndoAnswer.Receipt(dataset, source, undone, live), null, "");
     } catch (Failure refusal) {
-      return new Answer(null, refusal.kind(), refusal.getMessage());
+      return new UndoAnswer(null, refusal.kind(), refusal.getMessage());
     }
   }
 
   @Override
-  public Class<Answer> answerType() {
-    return Answer.class;
+  public Class<UndoAnswer> answerType() {
+    return UndoAnswer.class;
   }
 }

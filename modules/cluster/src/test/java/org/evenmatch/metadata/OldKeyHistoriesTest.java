@@ -37,7 +37,7 @@ class OldKeyHistoriesTest {
     assertThat(once(state, new UndoBatch("d", "a/b", "k")).orThrow().source()).isEqualTo("a/b");
     assertThat(once(state, new DropDatasetOnce("d", "k"))).isFalse();
     for (Map.Entry<String, String> job : Map.of("k", "job-1", "live", "job-2").entrySet()) {
-      FindRun.Answer answer = once(state, start(job.getKey(), JOB));
+      RequestedRun answer = once(state, start(job.getKey(), JOB));
       assertThat(answer.id()).isEqualTo(job.getValue());
       assertThat(answer.isOf(JOB)).isTrue();
     }

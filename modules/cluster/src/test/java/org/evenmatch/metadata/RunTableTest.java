@@ -52,7 +52,7 @@ class RunTableTest {
     assertThat(new DropDatasetOnce("data", "once").apply(state)).isTrue();
 
     ClusterState restored = Wire.decode(Wire.encode(state), ClusterState.class);
-    assertThat(start.apply(restored)).isEqualTo(new FindRun.Answer(id, 0L));
+    assertThat(start.apply(restored)).isEqualTo(new RequestedRun(id, 0L));
     assertThat(restored.runs().find(id)).isEmpty();
     assertThat(new DropDatasetOnce("data", "once").apply(restored)).isTrue();
     assertThat(new DropDatasetOnce("data", "other").apply(restored)).isFalse();

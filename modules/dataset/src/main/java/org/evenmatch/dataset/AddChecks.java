@@ -33,7 +33,7 @@ record AddChecks(List<Slice> slices) implements Work<AddChecks.Written> {
   public Written run(TaskContext context) {
     long entries = slices.stream().mapToLong(Slice::entries).max().orElse(0);
     context.needs(
-        entries * IndexFile.MOST_ENTRY_BYTES + Math.min(MergeBatches.CHUNK_MEMORY, entries << 10));
+        entries * IndexFile.MOST_ENTRY_BYTES + Math.min(ChunkJoiner.CHUNK_MEMORY, entries << 10));
     FileSource files =
         new SharedFiles(
             context.files(),

@@ -11,6 +11,9 @@ import org.evenmatch.record.RecordChunk;
 
 /** Joins small chunks into ones of at least half a segment. */
 final class ChunkJoiner {
+  /** The chunks that wait, their concatenation and its compressed form. */
+  static final long CHUNK_MEMORY = 4L * RecordChunk.TARGET_BYTES;
+
   /** The heap that a column takes beside its text. */
   private static final int COLUMN_BYTES = 256;
 

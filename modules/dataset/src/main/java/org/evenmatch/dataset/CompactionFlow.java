@@ -96,7 +96,7 @@ public final class CompactionFlow implements Flow {
       Compaction.Merge merge, List<List<SnapshotPart.Piece>> live) {
     List<Batch> inputs = merge.inputs().stream().map(plan.batches()::get).toList();
     List<List<SnapshotPart.Piece>> runs =
-        cut(
+        FileShares.runsOf(
             merge.inputs().stream().flatMap(input -> live.get(input).stream()).toList(),
             SnapshotPart.Piece::rows,
             maxEntries);
@@ -203,26 +203,11 @@ public final class CompactionFlow implements Flow {
       FlowContext flow, List<T> items, ToLongFunction<T> bytes, Function<List<T>, Work<S>> work) {
     Placement placement = new Placement(flow.workers(), items.stream().mapToLong(bytes).sum());
     List<Task<S>> tasks = new ArrayList<>();
-    for (List<T> some : cut(items, bytes, TASK_BYTES)) {
+    for (List<T> some : FileShares.runsOf(items, bytes, TASK_BYTES)) {
       long weight = some.stream().mapToLong(bytes).sum();
       String worker = placement.assign(List.of(), weight).id();
       tasks.add(new Task<>(work.apply(some), List.of(), worker, 0, weight * NANOS_PER_BYTE));
     }
     return tasks;
-  }
-
-  /** Cuts a list into runs, each of which ends with the item that takes it to the limit. */
-  static <T> List<List<T>> cut(List<T> items, ToLongFunction<T> weight, long limit) {
-    List<List<T>> runs = new ArrayList<>();
-    long sum = limit;
-    for (T item : items) {
-      if (sum >= limit) {
-        runs.add(new ArrayList<>());
-        sum = 0;
-      }
-      runs.getLast().add(item);
-      sum += weight.applyAsLong(item);
-    }
-    return runs;
   }
 }

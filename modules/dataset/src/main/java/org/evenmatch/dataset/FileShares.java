@@ -96,4 +96,19 @@ public final class FileShares {
     }
     return tasks;
   }
+
+  /** Cuts a list into runs, each of which ends with the item that takes it to the limit. */
+  static <T> List<List<T>> runsOf(List<T> items, ToLongFunction<T> weight, long limit) {
+    List<List<T>> runs = new ArrayList<>();
+    long sum = limit;
+    for (T item : items) {
+      if (sum >= limit) {
+        runs.add(new ArrayList<>());
+        sum = 0;
+      }
+      runs.getLast().add(item);
+      sum += weight.applyAsLong(item);
+    }
+    return runs;
+  }
 }

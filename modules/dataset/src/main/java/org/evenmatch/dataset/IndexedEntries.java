@@ -25,7 +25,7 @@ public final class IndexedEntries {
     long each =
         Math.clamp(
             items.stream().mapToLong(bytes).sum() / USUAL_PARTS, LEAST_PART_BYTES, MOST_PART_BYTES);
-    return CompactionFlow.cut(items, bytes, each);
+    return FileShares.runsOf(items, bytes, each);
   }
 
   public static FileRef write(List<?> values, FileSink sink) {

@@ -18,9 +18,6 @@ record MergeBatches(List<Output> outputs) implements Work<MergeBatches.Written> 
   /** The most rows and deletions of one new batch, whose index is sorted in memory. */
   static final int MAX_ENTRIES = 1 << 20;
 
-  /** The chunks that wait, their concatenation and its compressed form. */
-  static final long CHUNK_MEMORY = 4L * RecordChunk.TARGET_BYTES;
-
   /**
    * One batch to write.
    *
@@ -43,7 +40,8 @@ record MergeBatches(List<Output> outputs) implements Work<MergeBatches.Written> 
   @Override
   public Written run(TaskContext context) {
     long entries = outputs.stream().mapToLong(Output::entries).max().orElse(0);
-    context.needs(entries * IndexFile.MOST_ENTRY_BYTES + Math.min(CHUNK_MEMORY, entries << 10));
+    context.needs(
+        entries * IndexFile.MOST_ENTRY_BYTES + Math.min(ChunkJoiner.CHUNK_MEMORY, entries << 10));
     FileSource files =
         new SharedFiles(context.files(), outputs.stream().flatMap(output -> output.rows().files()));
     Packer packer = new Packer(context.spreadingSink());

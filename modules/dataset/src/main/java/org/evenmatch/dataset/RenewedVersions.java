@@ -29,7 +29,7 @@ public record RenewedVersions(
       picked.add(pick(piece, files));
     }
     int[] counts = picked.stream().mapToInt(BitSet::cardinality).toArray();
-    context.needs(Math.min(MergeBatches.CHUNK_MEMORY, (long) Arrays.stream(counts).sum() << 10));
+    context.needs(Math.min(ChunkJoiner.CHUNK_MEMORY, (long) Arrays.stream(counts).sum() << 10));
     DeadRows.write(
         context.sink(),
         pieces.size(),

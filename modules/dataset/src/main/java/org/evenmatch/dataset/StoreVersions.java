@@ -64,7 +64,7 @@ public record StoreVersions(int task, List<DiffPiece> pieces, DiffFields fields,
             });
     long versions =
         sides.stream().flatMap(side -> side.rows.stream()).mapToLong(BitSet::cardinality).sum();
-    context.needs(Math.min(MergeBatches.CHUNK_MEMORY, versions << 10));
+    context.needs(Math.min(ChunkJoiner.CHUNK_MEMORY, versions << 10));
     DeadRows.write(
         context.sink(),
         pieces.size(),

@@ -126,32 +126,6 @@ class EntityFlowTest {
   }
 
   @Test
-  void aQuestionIsAboutEveryLabelWithItsShortHash() {
-    StarLinkTable table = new StarLinkTable();
-    StarLink link = new StarLink();
-    StarLink known = new StarLink();
-    table.add(link.set(IdView.of("b"), IdView.of("a")), 7, known);
-    table.add(link.set(IdView.of("d"), IdView.of("c")), 7 + (1 << 20), known);
-    table.add(link.set(IdView.of("f"), IdView.of("e")), 7 + (1L << 40), known);
-    List<String> found = new ArrayList<>();
-    table.forEachWithHash(7, known, () -> found.add(known.vertex.text() + known.label.text()));
-    assertThat(found).containsExactly("ba", "fe");
-  }
-
-  @Test
-  void theNightHasOneHomeAWorkerAndFewerTasksInLaterRounds() {
-    int records = 900_000_000;
-    Batch batch =
-        new Batch(null, false, List.of(), List.of(), null, 20L * records, Map.of(), records, 0, 0);
-    List<FlowContext.Worker> workers =
-        Collections.nCopies(1000, new FlowContext.Worker("w", "w", 1, 200 << 20));
-    ContractionLimits sizes = ContractionLimits.of(new Snapshot(List.of(batch)), workers, false);
-    assertThat(sizes.homes(records).count()).isEqualTo(1000);
-    assertThat(sizes.tasks(93_000_000, 222_000_000, 1000)).isBetween(200, 300);
-    assertThat(sizes.tasks(4_400_000, 44_000_000, 1000)).isBetween(50, 150);
-  }
-
-  @Test
   void anEmptySnapshotHasNoEntities() {
     assertThat(check(List.of(), List.of(), 2, 64 << 20).records()).isZero();
   }

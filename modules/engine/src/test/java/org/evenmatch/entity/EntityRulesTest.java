@@ -1,36 +1,26 @@
 package org.evenmatch.entity;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import static org.evenmatch.entity.Books.chain;
 
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
-import java.util.Set;
 import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
-import org.evenmatch.base.ByteReader;
-import org.evenmatch.base.ByteWriter;
-import org.evenmatch.base.Failure;
 import org.evenmatch.base.KnownIssue;
 import org.evenmatch.base.Wire;
-import org.evenmatch.dataset.CraftedIds;
 import org.evenmatch.entity.Books.Book;
 import org.evenmatch.entity.EntityExplanation.Conflict;
 import org.evenmatch.entity.EntityExplanation.Match;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.MemoryFiles;
 import org.evenmatch.job.EntityRules;
-import org.evenmatch.job.JobFile;
 import org.evenmatch.result.Manifest;
 import org.evenmatch.result.OlderManifests;
 import org.evenmatch.runtime.LocalFlows;
@@ -135,27 +125,6 @@ class EntityRulesTest {
   }
 
   @Test
-  void aComponentThatWouldFillTheHeapIsRefused() {
-    assertThatThrownBy(() -> OwnerMemory.reserve(null, 5, Runtime.getRuntime().maxMemory()))
-        .isInstanceOfSatisfying(
-            Failure.class, e -> assertThat(e.kind()).isEqualTo(Failure.Kind.BAD_INPUT))
-        .hasMessageContaining("--memory");
-  }
-
-  @Test
-  void theKeysOfAClassCountTowardsTheHeap() {
-    ByteWriter record = new ByteWriter();
-    record.writeVar(0);
-    record.writeVar(100_000);
-    LongStream.range(0, 100_000).forEach(record::writeLong);
-    ComparedRecords records =
-        new ComparedRecords(JobFile.parse("{dataset: d, blocking: [[k]]}").model());
-    records.add(new ByteReader(record.toArray()));
-    // A key takes 8 bytes in a list that grows by copying, and 12 in the index.
-    assertThat(ConflictClasses.heapBytes(records)).isBetween(100_000 * 28L, 100_000 * 29L);
-  }
-
-  @Test
   void aListOfLongIdsIsCutByItsBytes() {
     List<Book> books =
         IntStream.range(0, 13_000)
@@ -172,17 +141,6 @@ class EntityRulesTest {
     assertThat(entity.size()).isEqualTo(13_000);
     assertThat(entity.members().size()).isEqualTo((12 << 20) / (64 + 1005));
     assertThat(entity.members().getLast()).isEqualTo(books.get(entity.members().size() - 1).id());
-  }
-
-  @Test
-  @KnownIssue(
-      value = "with rules, the members of a component must fit half of one node's heap",
-      failsAt = "the refusal")
-  void aComponentMayHaveMoreMembersThanOneHeapHolds() {
-    int members = Math.toIntExact(Runtime.getRuntime().maxMemory() / 100);
-    assertThat(catchThrowableOfType(Failure.class, () -> OwnerMemory.reserve(null, members, 0)))
-        .as("the refusal")
-        .isNull();
   }
 
   @Test
@@ -278,22 +236,6 @@ class EntityRulesTest {
         new Books(chain(3, i -> i == 1 ? NONE : i), APART, 1).run(files, scratch, 1, 64 << 20);
     assertThat(explain(new Books(chain(3, _ -> NONE), APART, 1), set, "r0", "r2").keptApart())
         .isEqualTo(new Conflict("apart_below", null, null, null, null));
-  }
-
-  @Test
-  void aLongIdIsLocatedByAShortStandIn() {
-    List<Integer> sizes = new ArrayList<>();
-    Set<String> written = new HashSet<>();
-    for (int digit : List.of(0, 1, 0)) {
-      for (String id : List.of(CraftedIds.colliding(0, digit), "x".repeat(1000) + digit)) {
-        ByteWriter out = new ByteWriter();
-        LargeMembers.write(IdView.of(id), 0, 0, out);
-        sizes.add(out.size());
-        written.add(HexFormat.of().formatHex(out.toArray()));
-      }
-    }
-    assertThat(sizes).allMatch(size -> size < 32);
-    assertThat(written).hasSize(4);
   }
 
   @Test

@@ -31,6 +31,7 @@ import org.evenmatch.metadata.Kinship;
 import org.evenmatch.metadata.PinnedSnapshot;
 import org.evenmatch.metadata.Refusals;
 import org.evenmatch.metadata.RefuseStart;
+import org.evenmatch.metadata.RequestedRun;
 import org.evenmatch.metadata.Run;
 import org.evenmatch.metadata.RunInfo;
 import org.evenmatch.task.Flow;
@@ -160,7 +161,7 @@ public final class Jobs {
           start(
               own,
               input,
-              () -> FindRun.Answer.of(runs.start(own, kind, check(yaml).dataset(), input)));
+              () -> RequestedRun.of(runs.start(own, kind, check(yaml).dataset(), input)));
       try {
         return readAndDrop(runs.await(id, wait), reader);
       } catch (Failure failure) {
@@ -229,9 +230,9 @@ public final class Jobs {
         opened.snapshot().get());
   }
 
-  private String start(String key, byte[] input, Supplier<FindRun.Answer> starter) {
+  private String start(String key, byte[] input, Supplier<RequestedRun> starter) {
     // A repeat gets its run even if the data set has changed since, and no longer fits the file.
-    FindRun.Answer run = cluster.metadata().query(new FindRun(key));
+    RequestedRun run = cluster.metadata().query(new FindRun(key));
     if (run.id() == null) {
       run = starter.get();
     }
@@ -245,7 +246,7 @@ public final class Jobs {
   }
 
   /** The log decides between attempts under one key, of which some may find the job file fit. */
-  private FindRun.Answer startOrRefuse(String key, String yaml, byte[] input, boolean full) {
+  private RequestedRun startOrRefuse(String key, String yaml, byte[] input, boolean full) {
     try {
       JobSpec job = check(yaml);
       Kinship kinship = new Kinship(JobFamily.of(job).name(), JobFamily.variant(job), !full);
@@ -255,7 +256,7 @@ public final class Jobs {
         throw failure;
       }
 
-      FindRun.Answer run =
+      RequestedRun run =
           cluster.metadata().submit(RefuseStart.of(key, input, Refusals.reason(failure)));
       if (run.id() == null) {
         throw failure;

@@ -12,6 +12,7 @@ import org.evenmatch.metadata.GetRun;
 import org.evenmatch.metadata.GetRunFigures;
 import org.evenmatch.metadata.Kinship;
 import org.evenmatch.metadata.ListRuns;
+import org.evenmatch.metadata.RequestedRun;
 import org.evenmatch.metadata.RunFigures;
 import org.evenmatch.metadata.RunInfo;
 import org.evenmatch.metadata.StartIfFew;
@@ -66,7 +67,7 @@ public final class RunClient {
   }
 
   /** The same, but the log chooses the input, and the key outlasts a drop of its run. */
-  public FindRun.Answer startOnce(
+  public RequestedRun startOnce(
       String requestKey, String kind, String dataset, byte[] input, Kinship kinship) {
     StartRun start = new StartRun(requestKey, kind, dataset, false, input, now());
     return cluster.metadata().submit(new UnlessKeyUsed<>(new StartOnce(start, kinship)));

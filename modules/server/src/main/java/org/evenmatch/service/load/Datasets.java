@@ -53,6 +53,7 @@ import org.evenmatch.metadata.HadPosition;
 import org.evenmatch.metadata.ListDatasets;
 import org.evenmatch.metadata.ReleaseBatches;
 import org.evenmatch.metadata.StagedBatch;
+import org.evenmatch.metadata.UndoAnswer;
 import org.evenmatch.metadata.UndoBatch;
 import org.evenmatch.metadata.UploadIds;
 import org.evenmatch.record.RecordChunk;
@@ -360,7 +361,7 @@ public final class Datasets {
   }
 
   /** Takes back a source's latest batch. */
-  public UndoBatch.Receipt undo(String dataset, String source, Caller caller) {
+  public UndoAnswer.Receipt undo(String dataset, String source, Caller caller) {
     NameRules.checkBatch(dataset, source);
     UndoBatch undo = new UndoBatch(dataset, source, caller.key());
     return caller.submit(cluster.metadata(), dataset, source, undo).orThrow();

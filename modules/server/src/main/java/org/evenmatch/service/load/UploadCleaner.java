@@ -13,8 +13,8 @@ import org.evenmatch.base.Parallel;
 import org.evenmatch.membership.Cluster;
 import org.evenmatch.membership.Leadership;
 import org.evenmatch.metadata.DatasetTable;
+import org.evenmatch.metadata.PendingRestore;
 import org.evenmatch.metadata.ReleaseBatches;
-import org.evenmatch.metadata.Restoration;
 import org.evenmatch.rpc.Operation;
 import org.evenmatch.rpc.Rpc;
 import org.slf4j.Logger;
@@ -76,7 +76,7 @@ final class UploadCleaner {
     }
     if (!abandoned.isEmpty()
         || leadership.read(
-            state -> state.datasets().mayRelease() || Restoration.isOvertaken(state))) {
+            state -> state.datasets().mayRelease() || PendingRestore.isOvertaken(state))) {
       tidy(abandoned);
     }
   }

@@ -12,8 +12,8 @@ import java.util.stream.IntStream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.format.ReadOptions;
 import org.evenmatch.metadata.BatchReceipt;
+import org.evenmatch.metadata.BatchSummary;
 import org.evenmatch.metadata.ClusterState;
-import org.evenmatch.metadata.ListDatasets;
 import org.evenmatch.metadata.legacy.DropDataset;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -109,7 +109,7 @@ class BatchCountsTest extends DatasetsFixture {
     assertThat(counts(load("s", false, rows(0, 4) + rows(0, 1)))).containsExactly(4L, 0L, 0L, 4L);
     assertThat(counts(load("s", false, rows(2, 5)))).containsExactly(1L, 2L, 0L, 5L);
     assertThat(counts(load("s", true, rows(4, 7)))).containsExactly(2L, 1L, 4L, 3L);
-    ListDatasets.Item batch = datasets.describe("d").batches().getLast();
+    BatchSummary batch = datasets.describe("d").batches().getLast();
     assertThat(batch.files()).containsExactly("a.csv");
     assertThat(batch.time()).isNotNull();
     assertThat(batch.removed()).isEqualTo(4);

@@ -29,6 +29,7 @@ import org.evenmatch.format.Reject;
 import org.evenmatch.metadata.AbortRun;
 import org.evenmatch.metadata.BatchFingerprint;
 import org.evenmatch.metadata.BatchReceipt;
+import org.evenmatch.metadata.BatchSummary;
 import org.evenmatch.metadata.BeginUpload;
 import org.evenmatch.metadata.CurrentSnapshot;
 import org.evenmatch.metadata.DatasetTable;
@@ -259,7 +260,7 @@ class DatasetsTest extends DatasetsFixture {
     assertThat(listed.fields()).containsExactly("v");
     assertThat(listed.counts().records()).isEqualTo(2);
     assertThat(listed.sources()).extracting(ListDatasets.Source::name).containsExactly("x", "y");
-    assertThat(listed.batches()).extracting(ListDatasets.Item::source).containsExactly("y", "x");
+    assertThat(listed.batches()).extracting(BatchSummary::source).containsExactly("y", "x");
     assertThat(
             RecordLookup.find(
                 FileWork.Runner.here(files),

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.util.Map;
 import org.evenmatch.format.ReadOptions;
-import org.evenmatch.metadata.UndoBatch;
+import org.evenmatch.metadata.UndoAnswer;
 import org.junit.jupiter.api.Test;
 
 class UndoTest extends DatasetsFixture {
@@ -18,7 +18,7 @@ class UndoTest extends DatasetsFixture {
 
     long batch = load("x", true, "3,d\n").batch();
     load("y", false, "1,other\n");
-    UndoBatch.Receipt receipt = undo("x");
+    UndoAnswer.Receipt receipt = undo("x");
     assertThat(receipt.undone().batch()).isEqualTo(batch);
     assertThat(receipt.live()).isEqualTo(2);
     assertThat(current()).isEqualTo(before);
@@ -49,7 +49,7 @@ class UndoTest extends DatasetsFixture {
   void aRepeatedOrLateUndoSparesTheNextBatch() throws IOException {
     load("x", false, "1,a\n");
     load("x", false, "1,b\n");
-    UndoBatch.Receipt first = datasets.undo("d", "x", caller("done"));
+    UndoAnswer.Receipt first = datasets.undo("d", "x", caller("done"));
     assertThatThrownBy(() -> datasets.undo("d", "x", caller("refused")))
         .hasMessageContaining("already taken back");
     Caller late = new Caller("late", datasets.position());
@@ -116,7 +116,7 @@ class UndoTest extends DatasetsFixture {
     assertThat(datasets.describe("d").fields()).containsExactly("v");
   }
 
-  private UndoBatch.Receipt undo(String source) {
+  private UndoAnswer.Receipt undo(String source) {
     return datasets.undo("d", source, caller("k" + keys++));
   }
 }

@@ -1,0 +1,25 @@
+package org.evenmatch.metadata;
+
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The run that a request's key started. A new key has no id.
+ *
+ * @param checksum of the run's input; null also if a release before 0.5.0 dropped the run
+ */
+public record RequestedRun(@Nullable String id, @Nullable Long checksum) {
+  public static RequestedRun of(RunInfo run) {
+    return new RequestedRun(run.id(), checksumOf(run.input()));
+  }
+
+  public boolean isOf(byte[] input) {
+    return checksum != null && checksum == checksumOf(input);
+  }
+
+  static long checksumOf(byte[] input) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(input);
+    return checksum.getValue();
+  }
+}
