@@ -3,7 +3,7 @@ package org.evenmatch.consensus;
 import java.time.Duration;
 import org.evenmatch.metadata.ClusterState;
 import org.evenmatch.metadata.HeldFiles;
-import org.evenmatch.metadata.TakesWork;
+import org.evenmatch.metadata.member.TakesWork;
 
 /**
  * Tells when a checkpoint is due: at once after a compaction, and for held files when the releases

@@ -12,7 +12,7 @@ import org.evenmatch.membership.DataFolder;
 import org.evenmatch.membership.LeaderClient;
 import org.evenmatch.membership.LeaderRef;
 import org.evenmatch.membership.Threads;
-import org.evenmatch.metadata.DatasetPosition;
+import org.evenmatch.metadata.batch.DatasetPosition;
 import org.evenmatch.rpc.Rpc;
 
 /** A node's side of {@code cluster recover}: a restart from the best log in reach, safe or not. */

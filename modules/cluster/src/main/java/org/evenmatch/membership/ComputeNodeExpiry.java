@@ -8,7 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Supplier;
-import org.evenmatch.metadata.ForgetComputeNodes;
+import org.evenmatch.metadata.member.ForgetComputeNodes;
 
 /** The leader's duty of forgetting compute nodes that are dead or were removed. */
 public final class ComputeNodeExpiry {

@@ -13,9 +13,9 @@ import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import org.evenmatch.base.Failure;
 import org.evenmatch.membership.Cluster.Peer;
-import org.evenmatch.metadata.AdmitMember;
 import org.evenmatch.metadata.Member;
 import org.evenmatch.metadata.MemberTable;
+import org.evenmatch.metadata.member.AdmitMember;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -18,7 +18,7 @@ public record AcceptedAttempt(
     long digest,
     List<FileRef> files) {
   /** The same attempt, with partitions that no process holds. */
-  AcceptedAttempt withoutPartitions() {
+  public AcceptedAttempt withoutPartitions() {
     return new AcceptedAttempt(stage, task, worker, "-", summary, digest, files);
   }
 }

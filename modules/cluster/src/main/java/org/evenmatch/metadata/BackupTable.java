@@ -8,7 +8,7 @@ public final class BackupTable {
   /**
    * Starts the name under which a backup holds files. No owner's id or reference's pin starts so.
    */
-  static final String HOLD_PREFIX = "+backup/";
+  public static final String HOLD_PREFIX = "+backup/";
 
   /** Asks whether the cluster goes on from an earlier state, by a restore or a recovery. */
   public record WentBack() implements Query<Boolean> {
@@ -24,13 +24,13 @@ public final class BackupTable {
   }
 
   /** The number of the latest backup's moment. */
-  @JsonProperty long moments;
+  @JsonProperty public long moments;
 
   /** The restore that has begun and not finished. */
-  @JsonProperty @Nullable PendingRestore restoring;
+  @JsonProperty public @Nullable PendingRestore restoring;
 
   /** The id of the restore that has filled this cluster. */
-  @JsonProperty @Nullable String restored;
+  @JsonProperty public @Nullable String restored;
 
   @JsonProperty private boolean wentBack;
 
@@ -40,7 +40,7 @@ public final class BackupTable {
   }
 
   /** Frees the files of backups that have lapsed. */
-  static void releaseLapsed(ClusterState state) {
+  public static void releaseLapsed(ClusterState state) {
     state.files().releaseHolds(HOLD_PREFIX, keeper -> !state.runs().readers().isHeld(keeper));
   }
 }

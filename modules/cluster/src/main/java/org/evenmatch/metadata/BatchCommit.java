@@ -19,5 +19,5 @@ public record BatchCommit(
     @Nullable String digest,
     @Nullable LossyOriginals lossyOriginals) {
   /** In place of the number of unknown ids. */
-  static final long NOT_COUNTED = -1;
+  public static final long NOT_COUNTED = -1;
 }

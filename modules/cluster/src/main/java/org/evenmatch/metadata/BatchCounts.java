@@ -11,7 +11,7 @@ import org.evenmatch.dataset.Snapshot;
  * @param bytes the size of one copy
  */
 public record BatchCounts(int batches, long records, long deletions, long bytes) {
-  static BatchCounts of(List<Batch> batches) {
+  public static BatchCounts of(List<Batch> batches) {
     return new BatchCounts(
         batches.size(),
         new Snapshot(batches).rows(),

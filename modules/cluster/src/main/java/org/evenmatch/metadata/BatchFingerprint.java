@@ -42,7 +42,7 @@ public record BatchFingerprint(int version, int content, int rest) {
   }
 
   /** If so, its batch is also under the other rules that came with format 5. */
-  boolean coversRest() {
+  public boolean coversRest() {
     return version >= 2;
   }
 

@@ -8,10 +8,10 @@ import org.evenmatch.base.Failure;
 import org.evenmatch.metadata.DatasetTable.Upload;
 
 /** What became of uploads' keys. A refusal binds a key only for the same files and options. */
-final class BatchKeys {
+public final class BatchKeys {
   private BatchKeys() {}
 
-  static Optional<BatchReceipt> receipt(ClusterState state, Upload upload) {
+  public static Optional<BatchReceipt> receipt(ClusterState state, Upload upload) {
     return Optional.ofNullable(state.requests().answer(BATCH, request(upload)));
   }
 
@@ -19,13 +19,13 @@ final class BatchKeys {
     state.requests().remember(BATCH, request(upload), receipt);
   }
 
-  static void refuse(
+  public static void refuse(
       ClusterState state, Upload upload, BatchFingerprint fingerprint, String reason) {
     state.requests().remember(REFUSED_BATCH, request(upload, fingerprint), reason);
   }
 
   /** Throws BAD_INPUT if the key of a batch without a receipt cannot save it. */
-  static void check(ClusterState state, StagedBatch batch) {
+  public static void check(ClusterState state, StagedBatch batch) {
     if (batch.fingerprint().coversRest()) {
       String refused = request(batch.upload(), batch.fingerprint());
       state.requests().requireNotForgotten(BATCH, request(batch.upload()));
@@ -39,7 +39,7 @@ final class BatchKeys {
     }
   }
 
-  static boolean isNew(ClusterState state, StagedBatch batch) {
+  public static boolean isNew(ClusterState state, StagedBatch batch) {
     try {
       check(state, batch);
       return receipt(state, batch.upload()).isEmpty();

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * The batches of one data set, in the order in which they apply. It also lists those that have been
  * removed, for as long as a snapshot or an undo needs them.
  */
-final class BatchList {
+public final class BatchList {
   private static final long NEVER = Long.MAX_VALUE;
 
   /** The places of the current entries by source, and under null those without one. */
@@ -58,7 +58,7 @@ final class BatchList {
    * @param info null before format 4
    * @param dump set if it replaces its source, from format 5 on or once it is renewed
    */
-  record Entry(
+  public record Entry(
       String upload,
       Batch batch,
       long added,
@@ -80,11 +80,11 @@ final class BatchList {
       return added <= sequence && sequence < removed;
     }
 
-    boolean inAnySnapshot(NavigableSet<Long> sequences) {
+    public boolean inAnySnapshot(NavigableSet<Long> sequences) {
       return !sequences.subSet(added, removed).isEmpty();
     }
 
-    boolean current() {
+    public boolean current() {
       return removed == NEVER;
     }
 
@@ -93,7 +93,7 @@ final class BatchList {
       return upload.startsWith(Compaction.KIND);
     }
 
-    Stream<String> fileNames() {
+    public Stream<String> fileNames() {
       return batch.parts().stream().map(part -> part.file().name());
     }
 
@@ -118,25 +118,25 @@ final class BatchList {
       return new Entry(upload, batch, added, removed, confirmed, undoable, info, overlaid);
     }
 
-    Entry storedAs(Batch copy) {
+    public Entry storedAs(Batch copy) {
       return with(upload, copy, added, removed, undoable);
     }
 
-    Entry removedAt(long sequence) {
+    public Entry removedAt(long sequence) {
       return current() ? with(upload, batch, added, sequence, undoable) : this;
     }
 
     /**
      * An entry that takes this one's place from now on, and whose undo does what this one's did.
      */
-    Entry renewed(Batch content, long sequence) {
+    public Entry renewed(Batch content, long sequence) {
       // Releases before 0.5.0 kept no checksum, so no later dump is taken for a repeat of this one.
       Dump replacing = dump == null && batch.replaces() ? new Dump(0, null, added, true) : dump;
       return new Entry(upload, content, sequence, NEVER, number(), undoable, info, replacing);
     }
 
     /** An entry that takes this one's place from now on, and cannot be taken back. */
-    Entry successor(String name, Batch content, long sequence) {
+    public Entry successor(String name, Batch content, long sequence) {
       return with(name, content, sequence, NEVER, false);
     }
   }
@@ -156,16 +156,16 @@ final class BatchList {
   }
 
   @JsonValue
-  List<Entry> all() {
+  public List<Entry> all() {
     return entries;
   }
 
-  Stream<Entry> current() {
+  public Stream<Entry> current() {
     return entries.stream().filter(Entry::current);
   }
 
   /** The current entries that may hold a source's ids, or for null all, in their order. */
-  List<Entry> currentOf(@Nullable String source) {
+  public List<Entry> currentOf(@Nullable String source) {
     if (source == null) {
       return current().toList();
     }
@@ -239,7 +239,7 @@ final class BatchList {
   }
 
   /** Replaces each entry by some entries. */
-  void rewrite(Function<Entry, List<Entry>> change) {
+  public void rewrite(Function<Entry, List<Entry>> change) {
     replace(entries.stream().map(change).flatMap(List::stream).toList());
   }
 

@@ -22,7 +22,7 @@ public record BatchSummary(
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long replaced,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long removed,
     BatchCounts counts) {
-  static BatchSummary of(BatchList.Entry entry) {
+  public static BatchSummary of(BatchList.Entry entry) {
     BatchInfo info = entry.info();
     BatchEffect effect = info == null ? null : info.effect();
     return new BatchSummary(

@@ -92,7 +92,7 @@ public final class ClusterState {
   }
 
   /** Goes on with a backup's tables, but for those that describe this cluster itself. */
-  void takeOver(ClusterState backup, boolean withCredentials) {
+  public void takeOver(ClusterState backup, boolean withCredentials) {
     tables =
         new Tables(
             members(),
@@ -105,13 +105,13 @@ public final class ClusterState {
   }
 
   /** Gives up the ids and positions that any history may have used before a second. */
-  void skipTo(long epochSecond) {
+  public void skipTo(long epochSecond) {
     runs().skipNumbersTo(epochSecond);
     datasets().skipPositionsTo(epochSecond);
   }
 
   /** A second whose ids and positions are above all of this state's, whatever the clocks said. */
-  long unusedSecond() {
+  public long unusedSecond() {
     return 1
         + Math.max(
             runs().nextNumber() / RunTable.RUNS_PER_SECOND,

@@ -18,7 +18,7 @@ import org.evenmatch.metadata.BatchList.Entry;
  */
 public final class Compactions {
   /** The kind of run whose records are read only under a reader's hold or by a child run. */
-  static final String JOB = "job";
+  public static final String JOB = "job";
 
   /** While this stays equal, so does what there is to compact. */
   public record Version(long sequence, long finished, List<Long> kept, Set<Long> inUse) {}
@@ -35,7 +35,7 @@ public final class Compactions {
   }
 
   /** The number of the last one that is over. A forced start skips some. */
-  static long finished(ClusterState state) {
+  public static long finished(ClusterState state) {
     return Math.max(started(state), state.runs().skipped()) - (open(state).isPresent() ? 1 : 0);
   }
 
@@ -74,7 +74,7 @@ public final class Compactions {
   }
 
   /** The snapshots whose files someone may be reading: all but those of jobs at rest. */
-  static NavigableSet<Long> snapshotsInUse(ClusterState state, String dataset) {
+  public static NavigableSet<Long> snapshotsInUse(ClusterState state, String dataset) {
     RunTable runs = state.runs();
     Set<String> running = new HashSet<>(runs.inputsInUse());
     runs.unfinished().forEach(id -> running.add(runs.get(id).info().pin()));

@@ -40,7 +40,7 @@ public final class CredentialTable {
   /** Each certificate's source, under its SHA-256. */
   @JsonProperty private final TreeMap<String, String> sources = new TreeMap<>();
 
-  List<Entry> find(@Nullable String source, @Nullable String sha256) {
+  public List<Entry> find(@Nullable String source, @Nullable String sha256) {
     Map<String, String> some =
         sha256 == null ? sources : sources.subMap(sha256, true, sha256, true);
     return some.entrySet().stream()
@@ -51,7 +51,7 @@ public final class CredentialTable {
   }
 
   /** Returns 1, or 0 if the source has the certificate already. */
-  int add(String source, String sha256) {
+  public int add(String source, String sha256) {
     String owner = sources.get(sha256);
     if (owner != null && !owner.equals(source)) {
       throw Failure.badInput("this certificate is registered for the source " + owner);
@@ -64,7 +64,7 @@ public final class CredentialTable {
   }
 
   /** Removes one certificate of a source, or for null all, and returns their number. */
-  int revoke(String source, @Nullable String sha256) {
+  public int revoke(String source, @Nullable String sha256) {
     List<Entry> found = find(source, sha256);
     if (found.isEmpty()) {
       throw Failure.notFound(

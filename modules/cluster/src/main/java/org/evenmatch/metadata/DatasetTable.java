@@ -46,10 +46,10 @@ public final class DatasetTable extends OldKeyHistories.OfDatasets {
   /**
    * {@code lastChange} is the number of the data set's last change by then; null before format 6.
    */
-  record Pin(String dataset, long sequence, @Nullable Long lastChange) {}
+  public record Pin(String dataset, long sequence, @Nullable Long lastChange) {}
 
   /** A staged batch whose counts are up to date. */
-  record Counted(StagedBatch staged, BatchInfo info) {}
+  public record Counted(StagedBatch staged, BatchInfo info) {}
 
   @JsonProperty private long sequence;
 
@@ -90,20 +90,20 @@ public final class DatasetTable extends OldKeyHistories.OfDatasets {
   }
 
   /** Keeps, under a further id, a snapshot that was pinned when this command began. */
-  void pin(String id, Pin pin) {
+  public void pin(String id, Pin pin) {
     pins.put(id, pin);
   }
 
-  Optional<Pin> pinOf(String id) {
+  public Optional<Pin> pinOf(String id) {
     return Optional.ofNullable(pins.get(id));
   }
 
   /** The id under which an upload of dumps pins the batches whose files it may list. */
-  static String heldPin(String upload) {
+  public static String heldPin(String upload) {
     return upload + "/held";
   }
 
-  Pin requirePin(String id) {
+  public Pin requirePin(String id) {
     return pinOf(id)
         .orElseThrow(() -> Failure.notFound("the records of " + id + " are no longer kept"));
   }
@@ -117,11 +117,11 @@ public final class DatasetTable extends OldKeyHistories.OfDatasets {
     }
   }
 
-  OverrideTable overrides() {
+  public OverrideTable overrides() {
     return overrides;
   }
 
-  void releaseOverrides() {
+  public void releaseOverrides() {
     overrides.releaseUnneeded(dataset -> pinned(dataset, _ -> true));
   }
 
@@ -140,7 +140,7 @@ public final class DatasetTable extends OldKeyHistories.OfDatasets {
         : List.of();
   }
 
-  Snapshot snapshot(String runId, Predicate<Batch> wanted, FileTable files) {
+  public Snapshot snapshot(String runId, Predicate<Batch> wanted, FileTable files) {
     return snapshot(requirePin(runId), wanted, files);
   }
 
@@ -170,15 +170,15 @@ public final class DatasetTable extends OldKeyHistories.OfDatasets {
     return lists.stream().flatMap(List::stream).distinct();
   }
 
-  List<String> names() {
+  public List<String> names() {
     return entries.keySet().stream().filter(this::contains).toList();
   }
 
-  Stream<Entry> current(String dataset) {
+  public Stream<Entry> current(String dataset) {
     return all(dataset).stream().filter(Entry::current);
   }
 
-  void requireKnown(String dataset) {
+  public void requireKnown(String dataset) {
     if (!contains(dataset)) {
       throw Failure.notFound("there is no data set named " + dataset);
     }
@@ -204,7 +204,7 @@ public final class DatasetTable extends OldKeyHistories.OfDatasets {
     sequence += gap;
   }
 
-  boolean hadPosition(long position) {
+  public boolean hadPosition(long position) {
     Map.Entry<Long, Long> gap = gaps.floorEntry(position);
     return position <= sequence && (gap == null || position >= gap.getValue());
   }
@@ -217,21 +217,21 @@ public final class DatasetTable extends OldKeyHistories.OfDatasets {
    * Whether a change that concerns a source, or for null the data set, has taken effect and may
    * have begun after the sequence was at a number. A number that was never reached proves nothing.
    */
-  boolean overtaken(String dataset, @Nullable String source, long position) {
+  public boolean overtaken(String dataset, @Nullable String source, long position) {
     return position > sequence || order.of(dataset, source).began() >= position;
   }
 
   /** The same for a change that may have removed records. */
-  boolean overtakenByRemoval(String dataset, @Nullable String source, long position) {
+  public boolean overtakenByRemoval(String dataset, @Nullable String source, long position) {
     return removals.of(dataset, source).began() >= position;
   }
 
   /** Whether any change that concerns it has taken effect since, whenever that began. */
-  boolean changedSince(String dataset, @Nullable String source, long position) {
+  public boolean changedSince(String dataset, @Nullable String source, long position) {
     return changedAt(dataset, source) > position;
   }
 
-  long changedAt(String dataset, @Nullable String source) {
+  public long changedAt(String dataset, @Nullable String source) {
     return order.of(dataset, source).applied();
   }
 
@@ -245,18 +245,18 @@ public final class DatasetTable extends OldKeyHistories.OfDatasets {
     return staged.get(upload);
   }
 
-  void stage(StagedBatch batch) {
+  public void stage(StagedBatch batch) {
     staged.put(batch.upload().id(), batch);
   }
 
-  void requireOpen(Upload upload) {
+  public void requireOpen(Upload upload) {
     if (!uploads.containsKey(upload.id())) {
       throw Failure.notNow("the cluster lost touch with this upload and gave it up; send it again");
     }
   }
 
   /** Lets an upload write files. With {@code pinned} it also holds the data set as it is now. */
-  void begin(Upload upload, boolean pinned, FileTable files) {
+  public void begin(Upload upload, boolean pinned, FileTable files) {
     if (files.isClosed(upload.id())) {
       return;
     }
@@ -288,7 +288,7 @@ public final class DatasetTable extends OldKeyHistories.OfDatasets {
   }
 
   /** Adds batches whose files are all of one upload. */
-  void commitAll(Upload upload, List<Counted> batches, ClusterState state) {
+  public void commitAll(Upload upload, List<Counted> batches, ClusterState state) {
     requireOpen(upload);
     List<FileRef> used =
         batches.stream()
@@ -314,7 +314,7 @@ public final class DatasetTable extends OldKeyHistories.OfDatasets {
 
   /**
    * Closes an upload with some of its files, and returns the sequence at which it began. Only an
-   * upload with {@link HeldBatches} may name files of others.
+   * upload with {@code HeldBatches} may name files of others.
    */
   private long keepFiles(Upload upload, List<FileRef> kept, FileTable files) {
     List<FileRef> own = new ArrayList<>();
@@ -362,13 +362,13 @@ public final class DatasetTable extends OldKeyHistories.OfDatasets {
   }
 
   /** Gives up an upload that has not been committed, so that it never will be. */
-  void abandon(String upload, FileTable files) {
+  public void abandon(String upload, FileTable files) {
     files.close(upload, List.of());
     forget(upload);
   }
 
   /** Removes the batches that were confirmed up to a number, so that a repeat spares later ones. */
-  void drop(String dataset, long upTo) {
+  public void drop(String dataset, long upTo) {
     advance(dataset, null, sequence, true);
     batches(dataset).remove(entry -> entry.added() <= upTo, sequence);
     overrides.drop(dataset, sequence);
@@ -377,7 +377,7 @@ public final class DatasetTable extends OldKeyHistories.OfDatasets {
   }
 
   /** Takes back a source's latest batch, and returns it. A refusal changes nothing. */
-  Entry undo(String dataset, String source, boolean keepsFields) {
+  public Entry undo(String dataset, String source, boolean keepsFields) {
     requireKnown(dataset);
     Entry undone = batches(dataset).toUndo(source);
     advance(dataset, source, sequence, true);
@@ -387,12 +387,12 @@ public final class DatasetTable extends OldKeyHistories.OfDatasets {
   }
 
   /** Releases the files of removed batches that neither a pin nor an undo needs. */
-  void releaseUnneeded(FileTable files) {
+  public void releaseUnneeded(FileTable files) {
     releaseUnneeded(Set.of(), files);
   }
 
   /** The same, and also those of some other files that no listed batch uses. Returns all. */
-  Set<String> releaseUnneeded(Set<String> others, FileTable files) {
+  public Set<String> releaseUnneeded(Set<String> others, FileTable files) {
     Set<String> names = new HashSet<>(others);
     Map<String, List<String>> released = new TreeMap<>();
     entries.forEach(
@@ -438,16 +438,16 @@ public final class DatasetTable extends OldKeyHistories.OfDatasets {
     return entries.keySet();
   }
 
-  BatchList batches(String dataset) {
+  public BatchList batches(String dataset) {
     return entries.getOrDefault(dataset, new BatchList());
   }
 
   /** Takes a number for a compaction, which changes no data set's records. */
-  long nextForCompaction() {
+  public long nextForCompaction() {
     return ++sequence;
   }
 
-  void advance(String dataset, @Nullable String source, long start, boolean removes) {
+  public void advance(String dataset, @Nullable String source, long start, boolean removes) {
     Mark mark = new Mark(start, ++sequence);
     order.note(dataset, source, mark);
     if (removes) {
@@ -467,7 +467,7 @@ public final class DatasetTable extends OldKeyHistories.OfDatasets {
     return withHolders(pinned(pin).filter(wanted).toList(), files);
   }
 
-  List<Batch> pinned(String runId) {
+  public List<Batch> pinned(String runId) {
     return pinned(requirePin(runId)).toList();
   }
 
@@ -477,7 +477,7 @@ public final class DatasetTable extends OldKeyHistories.OfDatasets {
         .map(Entry::batch);
   }
 
-  static Snapshot withHolders(List<Batch> batches, FileTable files) {
+  public static Snapshot withHolders(List<Batch> batches, FileTable files) {
     return new Snapshot(
         batches.stream()
             .map(batch -> batch.withFiles(file -> files.find(file.name()).orElse(file)))

@@ -58,7 +58,7 @@ public final class FileLocations {
   private final FileIndex files = new FileIndex();
 
   /** Catches up with a change of members. Every command that adds or removes one calls this. */
-  void follow(MemberTable members) {
+  public void follow(MemberTable members) {
     requireCopies(members.tolerate() + 1);
     ledgers.keySet().stream()
         .filter(node -> !members.contains(node))
@@ -101,7 +101,7 @@ public final class FileLocations {
     }
   }
 
-  void setDrained(String node, boolean on) {
+  public void setDrained(String node, boolean on) {
     if (on) {
       drained.add(node);
     } else {
@@ -109,7 +109,7 @@ public final class FileLocations {
     }
   }
 
-  boolean isDrained(String node) {
+  public boolean isDrained(String node) {
     return drained.contains(node);
   }
 
@@ -176,7 +176,7 @@ public final class FileLocations {
   }
 
   /** Takes a node's next turn, or returns false if the change is late, doubled or a stranger's. */
-  boolean takeTurn(String node, long turn, @Nullable String boot) {
+  public boolean takeTurn(String node, long turn, @Nullable String boot) {
     Ledger ledger = ledger(node);
     if (ledger.turn() != turn || hasLeft(node)) {
       return false;
@@ -185,18 +185,18 @@ public final class FileLocations {
     return true;
   }
 
-  void addHolder(String name, String node) {
+  public void addHolder(String name, String node) {
     find(name)
         .filter(file -> !file.holders().contains(node))
         .ifPresent(file -> files.put(file.with(node)));
   }
 
-  void removeHolder(String name, String node) {
+  public void removeHolder(String name, String node) {
     find(name).ifPresent(file -> files.put(file.without(node)));
   }
 
   /** A new file with those of its holders that count. Throws NOT_NOW if they are too few. */
-  FileRef admit(FileRef file) {
+  public FileRef admit(FileRef file) {
     List<String> members = new ArrayList<>(file.holders().size());
     for (String node : file.holders()) {
       if (!hasLeft(node) && !isDrained(node) && !members.contains(node)) {

@@ -14,7 +14,7 @@ import org.evenmatch.files.FileNames;
  * The uploads and runs that write files. An owner is open, then closed for ever. Most closed owners
  * need no entry, as their ids tell that their time has passed.
  */
-final class FileOwners {
+public final class FileOwners {
   private static final Pattern RUN_ID = Pattern.compile("(.+)-([1-9][0-9]{0,17})");
 
   @JsonProperty private final TreeSet<String> open = new TreeSet<>();
@@ -78,7 +78,7 @@ final class FileOwners {
   }
 
   /** Closes the owners of another history, but for those that are open here. */
-  void closeThoseOf(FileOwners other) {
+  public void closeThoseOf(FileOwners other) {
     horizon = Collections.max(List.of(horizon, other.horizon));
     other.latestRuns.forEach((kind, number) -> latestRuns.merge(kind, number, Math::max));
     Stream.concat(other.closed.stream(), other.open.stream())

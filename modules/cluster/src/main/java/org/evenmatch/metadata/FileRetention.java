@@ -24,7 +24,7 @@ public final class FileRetention {
   @JsonInclude(JsonInclude.Include.NON_NULL)
   private @Nullable TreeSet<String> compacted;
 
-  /** Null until a log's first {@link ReleaseBatches}. */
+  /** Null until a log's first {@code ReleaseBatches}. */
   @JsonProperty
   @JsonInclude(JsonInclude.Include.NON_NULL)
   private @Nullable HeldFiles held;
@@ -43,7 +43,7 @@ public final class FileRetention {
     return held == null ? new HeldFiles() : held;
   }
 
-  void startHolding() {
+  public void startHolding() {
     held = held();
   }
 
@@ -62,7 +62,7 @@ public final class FileRetention {
   }
 
   /** Counts one whose garbage is known, so that no other garbage has to wait for a checkpoint. */
-  void countCompaction(Set<String> garbage) {
+  public void countCompaction(Set<String> garbage) {
     TreeSet<String> waiting = checkpointed() ? new TreeSet<>() : compacted;
     countCompaction();
     if (waiting != null) {
@@ -72,11 +72,11 @@ public final class FileRetention {
   }
 
   /** Whether all the garbage that waits for a checkpoint is {@link #awaitingCheckpoint named}. */
-  boolean namesWhatWaits() {
+  public boolean namesWhatWaits() {
     return checkpointed() || compacted != null;
   }
 
-  Set<String> awaitingCheckpoint() {
+  public Set<String> awaitingCheckpoint() {
     Set<String> names = new HashSet<>(held().names());
     if (compacted != null) {
       names.addAll(compacted);
@@ -84,7 +84,7 @@ public final class FileRetention {
     return names;
   }
 
-  void markCheckpoint(long covered, List<String> holders) {
+  public void markCheckpoint(long covered, List<String> holders) {
     checkpointed = Math.clamp(covered, checkpointed, compactions);
     compacted = checkpointed() ? null : compacted;
     checkpointHolders = holders;

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>An owner is open, then closed for ever. Only an open owner gains files, and others can keep
  * only files that live. So a file that is garbage once stays garbage, and acting on that knowledge
- * late is safe. Only a {@link Restoration} can bring a name back, with the same content.
+ * late is safe. Only a {@code Restoration} can bring a name back, with the same content.
  */
 public final class FileTable {
   private final FileOwners owners;
@@ -73,7 +73,7 @@ public final class FileTable {
     return retention;
   }
 
-  NamedReferences named() {
+  public NamedReferences named() {
     return named;
   }
 
@@ -88,7 +88,7 @@ public final class FileTable {
   }
 
   /** Opens the owner {@code kind-number}, and returns it. A kind's numbers must rise. */
-  String openRun(String kind, long number) {
+  public String openRun(String kind, long number) {
     return owners.openRun(kind, number);
   }
 
@@ -154,12 +154,12 @@ public final class FileTable {
   }
 
   /** Whether a known file is an owner's own, or kept by it. */
-  boolean keeps(String owner, String name) {
+  public boolean keeps(String owner, String name) {
     return FileNames.owner(name).equals(owner) || references.has(owner, name);
   }
 
   /** The names of all files that an owner keeps, in order. */
-  List<String> keptBy(String owner) {
+  public List<String> keptBy(String owner) {
     return Stream.concat(namesOf(owner).stream(), references.of(owner).stream()).sorted().toList();
   }
 
@@ -177,7 +177,7 @@ public final class FileTable {
   }
 
   /** The names of the files that an owner or reference keeps but did not write, in order. */
-  List<String> referredToBy(String keeper) {
+  public List<String> referredToBy(String keeper) {
     return references.of(keeper);
   }
 
@@ -186,7 +186,7 @@ public final class FileTable {
    * held for a checkpoint, also if it is no garbage yet: the last checkpoint may list it under
    * these references, and its other keepers may go at any moment.
    */
-  void replaceReferences(Map<String, List<String>> kept) {
+  public void replaceReferences(Map<String, List<String>> kept) {
     retention.startHolding();
     for (var keeper : new TreeMap<>(kept).entrySet()) {
       Set<String> staying = Set.copyOf(keeper.getValue());
@@ -205,7 +205,7 @@ public final class FileTable {
    * It leaves out what only keepers with this prefix keep, or overlapping holds would never free
    * it.
    */
-  List<FileRef> holdAll(String prefix, String id) {
+  public List<FileRef> holdAll(String prefix, String id) {
     Set<String> unneeded = references.keptOnlyBy(references.keepers(prefix));
     List<String> names =
         live.keySet().stream()
@@ -229,7 +229,7 @@ public final class FileTable {
   }
 
   /** Lets a file of a backup live, although its owner is closed. */
-  void revive(FileRef file) {
+  public void revive(FileRef file) {
     if (holders(file.name()).isEmpty()) {
       add(locations.admit(file));
     }
@@ -286,7 +286,7 @@ public final class FileTable {
   }
 
   @JsonUnwrapped
-  FileOwners snapshotOwners() {
+  public FileOwners snapshotOwners() {
     return owners;
   }
 

@@ -57,17 +57,17 @@ public final class HeldFiles {
     }
   }
 
-  void freeUpTo(long release) {
+  public void freeUpTo(long release) {
     waiting.removeIf(each -> each.number() <= release);
     freedEarly = freedEarly <= release ? 0 : freedEarly;
   }
 
-  void freeEarly(long release) {
+  public void freeEarly(long release) {
     freeUpTo(release);
     freedEarly = Math.max(freedEarly, release);
   }
 
-  void free(String dataset) {
+  public void free(String dataset) {
     waiting.removeIf(each -> each.dataset().equals(dataset));
   }
 }

@@ -12,7 +12,7 @@ import java.util.Optional;
  */
 public record Kinship(String family, String variant, boolean builds) {
   /** The family's committed run with the latest snapshot, if possible of the same variant. */
-  Optional<String> choose(ClusterState state) {
+  public Optional<String> choose(ClusterState state) {
     RunTable runs = state.runs();
     Comparator<Run> fitness =
         Comparator.<Run>comparingLong(run -> state.datasets().requirePin(run.info.id()).sequence())

@@ -14,13 +14,13 @@ import org.jspecify.annotations.Nullable;
  * The numbers of live records that follow from a data set's current entries, with no file read.
  * Each is null if it does not follow.
  */
-final class LiveCounts {
+public final class LiveCounts {
   private final List<Entry> sourceless = new ArrayList<>();
 
   /** Each source's entries, among those without a source that reach into it. */
   private final Map<String, List<Entry>> bySource = new TreeMap<>();
 
-  LiveCounts(List<Entry> entries) {
+  public LiveCounts(List<Entry> entries) {
     for (Entry entry : entries) {
       String source = entry.batch().source();
       if (source == null) {
@@ -32,7 +32,7 @@ final class LiveCounts {
     }
   }
 
-  @Nullable Long total() {
+  public @Nullable Long total() {
     if (!sourceless.isEmpty()) {
       return bySource.isEmpty() ? of(null, sourceless) : null;
     }
@@ -47,12 +47,12 @@ final class LiveCounts {
     return total;
   }
 
-  @Nullable Long of(String source) {
+  public @Nullable Long of(String source) {
     return of(source, bySource.getOrDefault(source, List.of()));
   }
 
   /** A source's count, given the entries that may hold its ids. */
-  static @Nullable Long of(@Nullable String source, List<Entry> entries) {
+  public static @Nullable Long of(@Nullable String source, List<Entry> entries) {
     if (entries.isEmpty()) {
       return 0L;
     }

@@ -86,7 +86,7 @@ public final class MemberTable {
   }
 
   /** The member, or the expired one, of this id. */
-  Optional<Member> known(String id) {
+  public Optional<Member> known(String id) {
     return find(id).or(() -> expired.stream().filter(it -> it.id().equals(id)).findAny());
   }
 
@@ -117,7 +117,7 @@ public final class MemberTable {
     tolerate = machines;
   }
 
-  Standing join(Member member) {
+  public Standing join(Member member) {
     if (dismissed.contains(member.id())) {
       return Standing.REMOVED;
     }
@@ -134,14 +134,14 @@ public final class MemberTable {
   }
 
   /** Renames the holder of a name that another member has moved to, until it joins again. */
-  void makeWayFor(Member moved) {
+  public void makeWayFor(Member moved) {
     named(moved.name())
         .filter(old -> known(moved.id()).isPresent() && !old.id().equals(moved.id()))
         .map(old -> old.renamed(old.id(), old.name() + "-" + old.id()))
         .ifPresent(this::join);
   }
 
-  void drain(Member member, boolean on) {
+  public void drain(Member member, boolean on) {
     if (on) {
       draining.add(member.id());
     } else {
@@ -158,7 +158,7 @@ public final class MemberTable {
     version++;
   }
 
-  void depart(Member member, Standing standing) {
+  public void depart(Member member, Standing standing) {
     expired.remove(member);
     members.remove(member.id());
     draining.remove(member.id());
@@ -170,7 +170,7 @@ public final class MemberTable {
     version++;
   }
 
-  void forgetComputeNode(String id) {
+  public void forgetComputeNode(String id) {
     find(id).filter(member -> !member.stores()).ifPresent(it -> depart(it, Standing.REMOVED));
     dismissed.remove(id);
   }

@@ -10,7 +10,7 @@ import java.util.TreeMap;
  * The {@link Reference references}' values, and when each changed. {@link FileReferences} has their
  * files, and {@link DatasetTable} their snapshots.
  */
-final class NamedReferences {
+public final class NamedReferences {
   /** A value, with the position and key of the swap that set it. */
   record Entry(byte[] value, long position, String key) {}
 
@@ -22,36 +22,36 @@ final class NamedReferences {
 
   @JsonProperty private final TreeMap<String, Entry> entries = new TreeMap<>();
 
-  long position() {
+  public long position() {
     return position;
   }
 
   /** The names that start with a prefix, in order. */
-  List<String> names(String prefix) {
+  public List<String> names(String prefix) {
     return entries.tailMap(prefix).keySet().stream()
         .takeWhile(name -> name.startsWith(prefix))
         .toList();
   }
 
-  boolean contains(String name) {
+  public boolean contains(String name) {
     return entries.containsKey(name);
   }
 
-  byte[] value(String name) {
+  public byte[] value(String name) {
     return Objects.requireNonNull(entries.get(name)).value();
   }
 
-  boolean wasSetBy(String name, String key) {
+  public boolean wasSetBy(String name, String key) {
     Entry entry = entries.get(name);
     return entry != null && entry.key().equals(key);
   }
 
-  boolean changedAfter(String name, long seen) {
+  public boolean changedAfter(String name, long seen) {
     Entry entry = entries.get(name);
     return (entry == null ? lastRemoval : entry.position()) > seen;
   }
 
-  void swap(String key, List<Reference> puts, List<String> removals) {
+  public void swap(String key, List<Reference> puts, List<String> removals) {
     position++;
     puts.forEach(put -> entries.put(put.name(), new Entry(put.value(), position, key)));
     if (entries.keySet().removeAll(Set.copyOf(removals))) {

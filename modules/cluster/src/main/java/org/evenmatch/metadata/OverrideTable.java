@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * The overrides of all data sets. Like a batch, a decision records the positions at which it came
  * and went. So the pin of a job's snapshot holds its decisions too, and no job needs a copy.
  */
-final class OverrideTable {
+public final class OverrideTable {
 
   private static final long LEAST_BYTES = 16 << 20;
   private static final long MOST_BYTES = 256 << 20;
@@ -59,7 +59,7 @@ final class OverrideTable {
   private long bytes;
 
   /** Makes a decision, and returns the number that it replaced. A refusal changes nothing. */
-  int decide(String dataset, Decision decision, long position, long smallestHeap) {
+  public int decide(String dataset, Decision decision, long position, long smallestHeap) {
     long most = Math.clamp(smallestHeap / HEAP_SHARE, LEAST_BYTES, MOST_BYTES);
     if (bytes + bytes(decision) > most) {
       throw Refusals.full(
@@ -74,7 +74,7 @@ final class OverrideTable {
   }
 
   /** Ends the decisions on two records, and returns their number. A refusal changes nothing. */
-  int forget(String dataset, String one, String other, long position) {
+  public int forget(String dataset, String one, String other, long position) {
     List<Decision> forgotten = of(dataset).graph.toForget(one, other);
     end(dataset, forgotten, position);
     return forgotten.size();
@@ -102,7 +102,7 @@ final class OverrideTable {
    *
    * @param ids if not null, only the decisions that name one of these records
    */
-  List<Decision> at(String dataset, long position, @Nullable Set<String> ids) {
+  public List<Decision> at(String dataset, long position, @Nullable Set<String> ids) {
     Standing own = of(dataset);
     Stream<Made> current =
         ids == null

@@ -23,7 +23,7 @@ public final class PendingRestore {
   @JsonProperty private final TreeSet<String> arrived = new TreeSet<>();
 
   /** Takes the place of any other restore. */
-  static void begin(ClusterState state, String id, int partCount) {
+  public static void begin(ClusterState state, String id, int partCount) {
     BackupTable table = state.backups();
 
     requireEmpty(state);
@@ -36,16 +36,16 @@ public final class PendingRestore {
     table.restoring = restore;
   }
 
-  void addPart(int part, byte[] bytes) {
+  public void addPart(int part, byte[] bytes) {
     parts.put(part, bytes);
   }
 
   /** Returns whether the file is new. */
-  boolean noteArrival(String file) {
+  public boolean noteArrival(String file) {
     return arrived.add(file);
   }
 
-  Stream<String> arrivedFiles() {
+  public Stream<String> arrivedFiles() {
     return arrived.stream();
   }
 
@@ -54,14 +54,14 @@ public final class PendingRestore {
     return state.backups().restoring != null && content(state) != null;
   }
 
-  static void dropIfOvertaken(ClusterState state) {
+  public static void dropIfOvertaken(ClusterState state) {
     if (isOvertaken(state)) {
       Objects.requireNonNull(state.backups().restoring).arrived.forEach(state.files()::discard);
       state.backups().restoring = null;
     }
   }
 
-  ClusterState decode() {
+  public ClusterState decode() {
     if (parts.size() != partCount) {
       throw Failure.badInput("the backup's state has not arrived whole; begin the restore again");
     }
@@ -70,11 +70,11 @@ public final class PendingRestore {
     return Wire.decode(whole.toByteArray(), ClusterState.class);
   }
 
-  static boolean hasFinished(ClusterState state, String id) {
+  public static boolean hasFinished(ClusterState state, String id) {
     return state.backups().restoring == null && id.equals(state.backups().restored);
   }
 
-  static PendingRestore current(ClusterState state, String id) {
+  public static PendingRestore current(ClusterState state, String id) {
     requireEmpty(state);
     PendingRestore restore = state.backups().restoring;
     if (restore == null || !restore.id.equals(id)) {
@@ -83,7 +83,7 @@ public final class PendingRestore {
     return restore;
   }
 
-  static void requireEmpty(ClusterState state) {
+  public static void requireEmpty(ClusterState state) {
     String content = content(state);
     if (content != null) {
       throw Failure.badInput(

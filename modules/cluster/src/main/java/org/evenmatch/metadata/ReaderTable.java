@@ -48,30 +48,30 @@ public final class ReaderTable {
     return dropped.containsKey(run);
   }
 
-  boolean isHeld(String run) {
+  public boolean isHeld(String run) {
     return holds.containsKey(run);
   }
 
   /** Whether a reader of this name may have begun before now. */
-  boolean knows(String run, String reader) {
+  public boolean knows(String run, String reader) {
     TreeMap<String, Long> readers = holds.get(run);
     return readers != null
         && !reader.equals(ANYONE)
         && (readers.containsKey(reader) || readers.size() > MOST_NAMES);
   }
 
-  boolean renewedInThisTick(String run, String reader) {
+  public boolean renewedInThisTick(String run, String reader) {
     TreeMap<String, Long> readers = holds.get(run);
     return readers != null && Objects.equals(readers.get(reader), ticks);
   }
 
-  void hold(String run, String reader) {
+  public void hold(String run, String reader) {
     TreeMap<String, Long> readers = holds.computeIfAbsent(run, _ -> new TreeMap<>());
     readers.put(
         readers.size() < MOST_NAMES || readers.containsKey(reader) ? reader : ANYONE, ticks);
   }
 
-  void release(String run, String reader) {
+  public void release(String run, String reader) {
     TreeMap<String, Long> readers = holds.get(run);
     if (readers != null) {
       readers.remove(reader);
@@ -82,14 +82,14 @@ public final class ReaderTable {
     dropped.put(run, ticks);
   }
 
-  void tick() {
+  public void tick() {
     ticks++;
     holds.values().forEach(readers -> readers.values().removeIf(at -> ticks - at > SILENT_TICKS));
     holds.keySet().removeIf(run -> ticks - dropped.getOrDefault(run, ticks) > DROPPED_TICKS);
   }
 
   /** Forgets the dropped runs that nobody reads or has as input any more, and returns them. */
-  List<String> takeUnread(Set<String> inputs) {
+  public List<String> takeUnread(Set<String> inputs) {
     holds.values().removeIf(Map::isEmpty);
     List<String> unread =
         dropped.keySet().stream()

@@ -17,7 +17,7 @@ public record Reference(
   /** No owner's id starts so. */
   private static final String PREFIX = "@";
 
-  /** The id under which a reference keeps its files, and that {@link PinnedSnapshot} takes. */
+  /** The id under which a reference keeps its files, and that {@code PinnedSnapshot} takes. */
   public static String pin(String name) {
     return PREFIX + name;
   }

@@ -5,7 +5,7 @@ package org.evenmatch.metadata;
  *
  * @param name as snapshots store it
  */
-record RequestKind<T>(String name, Class<T> answerType) {
+public record RequestKind<T>(String name, Class<T> answerType) {
   /** Under DATASET/KEY. */
   static final RequestKind<BatchReceipt> BATCH = new RequestKind<>("batch", BatchReceipt.class);
 
@@ -13,16 +13,17 @@ record RequestKind<T>(String name, Class<T> answerType) {
   static final RequestKind<String> REFUSED_BATCH = new RequestKind<>("refused-batch", String.class);
 
   /** Whether the data set existed, under DATASET/KEY. */
-  static final RequestKind<Boolean> DROP = new RequestKind<>("drop", Boolean.class);
+  public static final RequestKind<Boolean> DROP = new RequestKind<>("drop", Boolean.class);
 
   /** Under DATASET/SOURCE/KEY. */
-  static final RequestKind<UndoAnswer> UNDO = new RequestKind<>("undo", UndoAnswer.class);
+  public static final RequestKind<UndoAnswer> UNDO = new RequestKind<>("undo", UndoAnswer.class);
 
   /** Under KEY, also after the job has been dropped. */
-  static final RequestKind<RequestedRun> JOB = new RequestKind<>("job", RequestedRun.class);
+  public static final RequestKind<RequestedRun> JOB = new RequestKind<>("job", RequestedRun.class);
 
   /** The reason, under KEY, a space and the job file's checksum. */
-  static final RequestKind<String> REFUSED_JOB = new RequestKind<>("refused-job", String.class);
+  public static final RequestKind<String> REFUSED_JOB =
+      new RequestKind<>("refused-job", String.class);
 
   /** What a request shares with all others that would use the same key: an undo's source is out. */
   String scope(String request) {

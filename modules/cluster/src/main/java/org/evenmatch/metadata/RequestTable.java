@@ -83,7 +83,7 @@ public final class RequestTable {
 
   @JsonProperty private final TreeMap<String, History> kinds = new TreeMap<>();
 
-  <T> @Nullable T answer(RequestKind<T> kind, String request) {
+  public <T> @Nullable T answer(RequestKind<T> kind, String request) {
     History history = kinds.get(kind.name());
     byte[] answer = history == null ? null : history.answers.get(Key.of(kind, request));
     return answer == null ? null : Wire.decode(answer, kind.answerType());
@@ -95,7 +95,7 @@ public final class RequestTable {
   }
 
   /** Only a request's first answer counts. */
-  <T> void remember(RequestKind<T> kind, String request, T answer) {
+  public <T> void remember(RequestKind<T> kind, String request, T answer) {
     History history = kinds.computeIfAbsent(kind.name(), _ -> new History());
     history.add(Key.of(kind, request), Wire.encode(answer));
     if (history.answers.size() > MOST_ANSWERS) {
@@ -104,7 +104,7 @@ public final class RequestTable {
   }
 
   /** Throws BAD_INPUT if the request's answer has been forgotten. */
-  void requireNotForgotten(RequestKind<?> kind, String request) {
+  public void requireNotForgotten(RequestKind<?> kind, String request) {
     History history = kinds.get(kind.name());
     if (history != null && history.forgotten.contains(Key.of(kind, request).hash())) {
       throw Failure.badInput(
@@ -114,7 +114,7 @@ public final class RequestTable {
   }
 
   /** Whether any request of the same {@link RequestKind#scope} has an answer. */
-  boolean answersScope(RequestKind<?> kind, String request) {
+  public boolean answersScope(RequestKind<?> kind, String request) {
     History history = kinds.get(kind.name());
     long scope = Key.of(kind, request).scope();
     return history != null && history.answers.keySet().stream().anyMatch(k -> k.scope() == scope);

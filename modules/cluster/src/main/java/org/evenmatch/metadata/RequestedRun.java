@@ -17,7 +17,7 @@ public record RequestedRun(@Nullable String id, @Nullable Long checksum) {
     return checksum != null && checksum == checksumOf(input);
   }
 
-  static long checksumOf(byte[] input) {
+  public static long checksumOf(byte[] input) {
     CRC32C checksum = new CRC32C();
     checksum.update(input);
     return checksum.getValue();

@@ -13,23 +13,26 @@ public final class Run {
   /** A forced start moves the epoch to a multiple of this, and the rest counts the rewinds. */
   public static final int EPOCHS = 1024;
 
-  @JsonProperty final String requestKey;
-  @JsonProperty RunInfo info;
-  @JsonProperty int epoch;
-  @JsonProperty final TreeMap<String, byte[]> decisions = new TreeMap<>();
-  @JsonProperty final TreeMap<String, TreeMap<Integer, AcceptedAttempt>> stages = new TreeMap<>();
+  @JsonProperty public final String requestKey;
+  @JsonProperty public RunInfo info;
+  @JsonProperty public int epoch;
+  @JsonProperty public final TreeMap<String, byte[]> decisions = new TreeMap<>();
+
+  @JsonProperty
+  public final TreeMap<String, TreeMap<Integer, AcceptedAttempt>> stages = new TreeMap<>();
+
   @JsonProperty final RunJournal journal = new RunJournal();
 
   @JsonProperty
   @JsonInclude(JsonInclude.Include.NON_NULL)
-  @Nullable Kinship kinship;
+  public @Nullable Kinship kinship;
 
   @JsonProperty
   @JsonInclude(JsonInclude.Include.NON_NULL)
-  @Nullable String fellBackBecause;
+  public @Nullable String fellBackBecause;
 
   @JsonCreator
-  Run(@JsonProperty("requestKey") String requestKey, @JsonProperty("info") RunInfo info) {
+  public Run(@JsonProperty("requestKey") String requestKey, @JsonProperty("info") RunInfo info) {
     this.requestKey = requestKey;
     this.info = info;
   }
@@ -72,14 +75,15 @@ public final class Run {
     return journal.figures();
   }
 
-  void note(RunFigures news) {
+  public void note(RunFigures news) {
     journal.add(news);
     if (info.state() == RunInfo.State.QUEUED) {
       info = info.with(RunInfo.State.RUNNING, null, null, 0);
     }
   }
 
-  void end(RunInfo.State state, @Nullable String error, byte @Nullable [] result, long time) {
+  public void end(
+      RunInfo.State state, @Nullable String error, byte @Nullable [] result, long time) {
     info = info.with(state, error, result, Math.max(time, info.submittedAt()));
     decisions.clear();
     stages.clear();

@@ -55,7 +55,7 @@ public record RunInfo(
     return parent == null ? id : parent;
   }
 
-  RunInfo brief() {
+  public RunInfo brief() {
     return new RunInfo(
         id,
         kind,

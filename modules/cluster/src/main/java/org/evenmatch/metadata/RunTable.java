@@ -27,7 +27,7 @@ public final class RunTable extends OldKeyHistories.OfRuns {
   @JsonProperty private final ReaderTable readers = new ReaderTable();
 
   /** The data sets' sequence at a forced start, until a user starts or drops a job. */
-  @JsonProperty @Nullable Long recoveredAt;
+  @JsonProperty public @Nullable Long recoveredAt;
 
   /** Not stored, as each entry sets it. */
   private @Nullable Long entryTime;
@@ -38,7 +38,7 @@ public final class RunTable extends OldKeyHistories.OfRuns {
   }
 
   /** The latest entry's time, or else a command's own. */
-  long time(long own) {
+  public long time(long own) {
     return entryTime == null ? own : entryTime;
   }
 
@@ -61,7 +61,7 @@ public final class RunTable extends OldKeyHistories.OfRuns {
   }
 
   /** The same, but a dropped run counts as gone while it is still being read. */
-  Run listed(String id) {
+  public Run listed(String id) {
     if (readers.isDropped(id)) {
       throw unknown(id);
     }
@@ -83,7 +83,7 @@ public final class RunTable extends OldKeyHistories.OfRuns {
   }
 
   /** The ids of the runs that unfinished ones take as input, and of their parents. */
-  Set<String> inputsInUse() {
+  public Set<String> inputsInUse() {
     Set<String> ids = new HashSet<>();
     for (String id : unfinished) {
       for (String input : get(id).info.inputRuns()) {
@@ -95,7 +95,7 @@ public final class RunTable extends OldKeyHistories.OfRuns {
   }
 
   /** The run, if work of this epoch may still be added to it. */
-  Run current(String id, int epoch) {
+  public Run current(String id, int epoch) {
     Run run = get(id);
     if (run.info.state().ended()) {
       throw new Failure(Failure.Kind.JOB_ENDED, id + " is " + run.info.state().label());
@@ -106,15 +106,15 @@ public final class RunTable extends OldKeyHistories.OfRuns {
     return run;
   }
 
-  Optional<Run> requested(String requestKey) {
+  public Optional<Run> requested(String requestKey) {
     return Optional.ofNullable(byRequest.get(requestKey)).map(this::get);
   }
 
-  String nextId(String kind) {
+  public String nextId(String kind) {
     return kind + "-" + nextNumber();
   }
 
-  long nextNumber() {
+  public long nextNumber() {
     return started + 1;
   }
 
@@ -136,29 +136,29 @@ public final class RunTable extends OldKeyHistories.OfRuns {
     started = Math.max(started, second * RUNS_PER_SECOND);
   }
 
-  void add(Run run) {
+  public void add(Run run) {
     started++;
     addUncounted(run);
   }
 
   /** Adds a run that the cluster starts by itself, and that takes no number from users' runs. */
-  void addUncounted(Run run) {
+  public void addUncounted(Run run) {
     runs.put(run.info.id(), run);
     byRequest.put(run.requestKey, run.info.id());
     unfinished.add(run.info.id());
   }
 
-  void ended(String id) {
+  public void ended(String id) {
     unfinished.remove(id);
   }
 
   /** Hides a run from all but its readers. */
-  void unlist(String id) {
+  public void unlist(String id) {
     byRequest.remove(get(id).requestKey);
     readers.drop(id);
   }
 
-  void remove(String id) {
+  public void remove(String id) {
     byRequest.remove(get(id).requestKey, id);
     runs.remove(id);
     unfinished.remove(id);

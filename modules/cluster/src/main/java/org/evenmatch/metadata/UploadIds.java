@@ -2,7 +2,7 @@ package org.evenmatch.metadata;
 
 import java.util.HexFormat;
 
-/** The ids of uploads. They sort by the {@link DatasetPosition} that their node had read. */
+/** The ids of uploads. They sort by the {@code DatasetPosition} that their node had read. */
 public final class UploadIds {
   /** Sorts before them all. No other owner's name starts so. */
   static final String LEAST = "batch-";

@@ -1,21 +1,18 @@
 /**
- * The replicated state and the commands that change it. Deterministic: no clocks, no I/O.
+ * The replicated state. Deterministic: no clocks, no I/O.
  *
- * <p>{@code ClusterState} holds the tables. A {@code Command} changes them and a {@code Query}
- * reads them, each a small record.
+ * <p>This package has the tables, which {@code ClusterState} holds. Only a {@code Command} may
+ * change them, and a {@code Query} reads them. Commands and queries are small records, in a
+ * subpackage for each subject.
  *
  * <ul>
- *   <li>Members: {@code MemberTable}, {@code AdmitMember}, {@code DrainMember}
- *   <li>Data sets: {@code DatasetTable}, {@code BeginUpload}, {@code ConfirmBatch}, {@code
- *       Compactions}
- *   <li>Runs: {@code RunTable}, {@code StartRun}, {@code AcceptAttempts}, {@code CommitRun}
- *   <li>Files and their readers: {@code FileTable}, {@code FileLocations}, {@code ChangeCopies},
- *       {@code ReaderTable}
- *   <li>Named references: {@code Reference}, {@code SwapReferences}, {@code ListReferences}
- *   <li>Idempotency keys: {@code RequestTable}, {@code BatchKeys}, {@code UnlessKeyUsed}
+ *   <li>{@code member}: {@code MemberTable} and {@code CredentialTable}
+ *   <li>{@code batch}: {@code DatasetTable}
+ *   <li>{@code run}: {@code RunTable} and {@code ReaderTable}
+ *   <li>{@code file} and {@code reference}: {@code FileTable}
+ *   <li>{@code restore}: {@code BackupTable}
+ *   <li>{@code legacy}: the commands that only old logs hold
  * </ul>
- *
- * <p>The package {@code legacy} has the commands that only old logs hold.
  */
 @NullMarked
 package org.evenmatch.metadata;

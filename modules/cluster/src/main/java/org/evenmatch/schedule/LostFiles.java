@@ -14,8 +14,8 @@ import org.evenmatch.files.FileNames;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.metadata.AcceptedAttempt;
 import org.evenmatch.metadata.ClusterState;
-import org.evenmatch.metadata.RewindRun;
 import org.evenmatch.metadata.Run;
+import org.evenmatch.metadata.run.RewindRun;
 
 /**
  * Follows a flow's steps, to say what must be done again if files of the run are lost: the tasks

@@ -4,7 +4,7 @@ import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import org.evenmatch.metadata.CompareCopies;
+import org.evenmatch.metadata.file.CompareCopies;
 
 /**
  * How a node's disk differs from the table.

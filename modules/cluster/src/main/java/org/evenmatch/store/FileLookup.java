@@ -6,8 +6,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Gatherers;
 import org.evenmatch.files.FileRef;
-import org.evenmatch.metadata.FindFiles;
 import org.evenmatch.metadata.Metadata;
+import org.evenmatch.metadata.file.FindFiles;
 
 /** Looks files up in the replicated table. */
 final class FileLookup {

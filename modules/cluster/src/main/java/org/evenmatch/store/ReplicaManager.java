@@ -12,9 +12,9 @@ import org.evenmatch.durability.DurabilityPolicy;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSource;
 import org.evenmatch.membership.Cluster;
-import org.evenmatch.metadata.CompareCopies;
 import org.evenmatch.metadata.FileLocations;
-import org.evenmatch.metadata.FindFiles;
+import org.evenmatch.metadata.file.CompareCopies;
+import org.evenmatch.metadata.file.FindFiles;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

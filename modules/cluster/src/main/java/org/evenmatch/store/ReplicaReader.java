@@ -21,7 +21,7 @@ import org.evenmatch.base.Failure;
 import org.evenmatch.files.DamagedFile;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSource;
-import org.evenmatch.metadata.FindFiles;
+import org.evenmatch.metadata.file.FindFiles;
 import org.evenmatch.rpc.Rpc;
 
 /** Reads a range from whichever copies have it. Each copy carries on where the last one ended. */

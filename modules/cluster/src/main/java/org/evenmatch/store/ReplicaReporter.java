@@ -7,8 +7,8 @@ import java.util.function.Function;
 import java.util.stream.Gatherers;
 import org.evenmatch.base.Failure;
 import org.evenmatch.files.FileRef;
-import org.evenmatch.metadata.ChangeCopies;
 import org.evenmatch.metadata.Metadata;
+import org.evenmatch.metadata.file.ChangeCopies;
 import org.jspecify.annotations.Nullable;
 
 /**

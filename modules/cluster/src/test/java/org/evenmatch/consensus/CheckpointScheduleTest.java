@@ -9,11 +9,11 @@ import java.util.stream.IntStream;
 import org.evenmatch.dataset.TestSnapshots.Row;
 import org.evenmatch.metadata.ClusterState;
 import org.evenmatch.metadata.CompactionFixture;
-import org.evenmatch.metadata.DrainMember;
-import org.evenmatch.metadata.MarkCheckpoint;
 import org.evenmatch.metadata.Member;
-import org.evenmatch.metadata.ReleaseBatches;
+import org.evenmatch.metadata.batch.ReleaseBatches;
+import org.evenmatch.metadata.file.MarkCheckpoint;
 import org.evenmatch.metadata.legacy.JoinMember;
+import org.evenmatch.metadata.member.DrainMember;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 

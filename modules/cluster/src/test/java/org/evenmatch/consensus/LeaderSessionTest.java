@@ -16,15 +16,15 @@ import org.evenmatch.dataset.Batch;
 import org.evenmatch.dataset.Segment;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.membership.Threads;
-import org.evenmatch.metadata.BatchLimit;
-import org.evenmatch.metadata.BeginUpload;
-import org.evenmatch.metadata.CommitRun;
 import org.evenmatch.metadata.DatasetTable;
 import org.evenmatch.metadata.Mark;
 import org.evenmatch.metadata.Member;
 import org.evenmatch.metadata.RunFigures;
+import org.evenmatch.metadata.batch.BatchLimit;
+import org.evenmatch.metadata.batch.BeginUpload;
 import org.evenmatch.metadata.legacy.CommitBatch;
 import org.evenmatch.metadata.legacy.JoinMember;
+import org.evenmatch.metadata.run.CommitRun;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 

@@ -12,7 +12,7 @@ import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.membership.Cluster;
-import org.evenmatch.metadata.RemoveDrained;
+import org.evenmatch.metadata.member.RemoveDrained;
 import org.junit.jupiter.api.Test;
 
 class AssessSurvivalTest {

@@ -8,14 +8,14 @@ import java.util.List;
 import org.evenmatch.base.Wire;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.membership.Cluster.Peer;
-import org.evenmatch.metadata.AdmitMember;
-import org.evenmatch.metadata.ChangeCopies;
 import org.evenmatch.metadata.ClusterState;
-import org.evenmatch.metadata.DrainMember;
-import org.evenmatch.metadata.FinishDrain;
 import org.evenmatch.metadata.Member;
 import org.evenmatch.metadata.MemberTable.Standing;
-import org.evenmatch.metadata.RemoveDrained;
+import org.evenmatch.metadata.file.ChangeCopies;
+import org.evenmatch.metadata.member.AdmitMember;
+import org.evenmatch.metadata.member.DrainMember;
+import org.evenmatch.metadata.member.FinishDrain;
+import org.evenmatch.metadata.member.RemoveDrained;
 import org.junit.jupiter.api.Test;
 
 class ExpireMembersTest {

@@ -5,12 +5,12 @@ import java.util.List;
 import java.util.Set;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.membership.Cluster.Peer;
-import org.evenmatch.metadata.AdmitMember;
-import org.evenmatch.metadata.ChangeCopies;
 import org.evenmatch.metadata.ClusterState;
 import org.evenmatch.metadata.FileLocations;
 import org.evenmatch.metadata.Member;
 import org.evenmatch.metadata.MemberTable;
+import org.evenmatch.metadata.file.ChangeCopies;
+import org.evenmatch.metadata.member.AdmitMember;
 
 /** A replicated state with members and files. A node's zone is the first letter of its id. */
 public final class FleetState {

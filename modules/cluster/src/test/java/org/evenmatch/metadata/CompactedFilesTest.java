@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.Set;
 import org.evenmatch.base.Wire;
+import org.evenmatch.metadata.file.FindFiles;
+import org.evenmatch.metadata.file.MarkCheckpoint;
 import org.junit.jupiter.api.Test;
 
 final class CompactedFilesTest {

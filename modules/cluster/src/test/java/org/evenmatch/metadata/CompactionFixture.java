@@ -18,7 +18,14 @@ import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSink;
 import org.evenmatch.files.FileWork;
 import org.evenmatch.files.MemoryFiles;
+import org.evenmatch.metadata.batch.BeginUpload;
+import org.evenmatch.metadata.batch.ConfirmBatch;
+import org.evenmatch.metadata.batch.PinnedSnapshot;
 import org.evenmatch.metadata.legacy.TidyDatasets;
+import org.evenmatch.metadata.run.CommitRun;
+import org.evenmatch.metadata.run.FinishCompaction;
+import org.evenmatch.metadata.run.StartCompaction;
+import org.evenmatch.metadata.run.StartRun;
 import org.evenmatch.partition.PartitionStore;
 import org.evenmatch.runtime.LocalRunner;
 import org.evenmatch.task.Flow;
@@ -29,8 +36,8 @@ public final class CompactionFixture {
 
   private static final RunFigures NONE = RunFigures.NONE;
 
-  final MemoryFiles files;
-  ClusterState state;
+  public final MemoryFiles files;
+  public ClusterState state;
 
   /** That of the next loads. With 0 they are as those of format 4. */
   long fingerprint;
@@ -129,14 +136,14 @@ public final class CompactionFixture {
   }
 
   /** Does what the leader and the store do by themselves. */
-  void tidy() {
+  public void tidy() {
     if (state.datasets().mayRelease()) {
       new TidyDatasets(List.of()).apply(state);
     }
     files.names().stream().filter(state.files()::isGarbage).forEach(files::lose);
   }
 
-  void restart() {
+  public void restart() {
     state = Wire.decode(Wire.encode(state), ClusterState.class);
   }
 
@@ -144,7 +151,7 @@ public final class CompactionFixture {
     return new CurrentSnapshot(DATASET).read(state);
   }
 
-  Snapshot of(String job) {
+  public Snapshot of(String job) {
     return new PinnedSnapshot(job).read(state);
   }
 
@@ -152,7 +159,7 @@ public final class CompactionFixture {
     return state.files().locations().namesWhere(_ -> true).size();
   }
 
-  Map<String, String> read(Snapshot snapshot) {
+  public Map<String, String> read(Snapshot snapshot) {
     return TestSnapshots.read(files, snapshot, 2);
   }
 

@@ -8,6 +8,11 @@ import java.util.List;
 import java.util.Map;
 import org.evenmatch.base.Wire;
 import org.evenmatch.metadata.MemberTable.Standing;
+import org.evenmatch.metadata.member.AdmitMember;
+import org.evenmatch.metadata.member.FinishDrain;
+import org.evenmatch.metadata.member.ForgetComputeNodes;
+import org.evenmatch.metadata.member.RemoveDrained;
+import org.evenmatch.metadata.member.StartDrain;
 import org.junit.jupiter.api.Test;
 
 class ComputeMembersTest {

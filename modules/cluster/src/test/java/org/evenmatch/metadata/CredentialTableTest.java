@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import org.evenmatch.base.Wire;
+import org.evenmatch.metadata.batch.UnlessOvertaken;
+import org.evenmatch.metadata.member.ChangeCredentials;
 import org.junit.jupiter.api.Test;
 
 class CredentialTableTest {

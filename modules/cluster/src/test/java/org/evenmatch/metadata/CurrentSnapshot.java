@@ -1,6 +1,7 @@
 package org.evenmatch.metadata;
 
 import org.evenmatch.dataset.Snapshot;
+import org.evenmatch.metadata.batch.CurrentBatches;
 
 /** A data set as it is now. Nothing pins it, so a later change may take its files away. */
 public record CurrentSnapshot(String dataset) implements Query<Snapshot> {

@@ -9,7 +9,15 @@ import org.evenmatch.base.Wire;
 import org.evenmatch.dataset.Batch;
 import org.evenmatch.metadata.Ancestry.Position;
 import org.evenmatch.metadata.DatasetTable.Upload;
+import org.evenmatch.metadata.batch.BeginUpload;
+import org.evenmatch.metadata.batch.DropDatasetOnce;
+import org.evenmatch.metadata.file.FindFiles;
 import org.evenmatch.metadata.legacy.CommitBatch;
+import org.evenmatch.metadata.run.AbortRun;
+import org.evenmatch.metadata.run.CountCompactions;
+import org.evenmatch.metadata.run.DropRun;
+import org.evenmatch.metadata.run.StartCompaction;
+import org.evenmatch.metadata.run.StartRun;
 import org.junit.jupiter.api.Test;
 
 /** Histories that go on from one state must not share a name for any run. */

@@ -11,6 +11,13 @@ import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.evenmatch.base.Wire;
 import org.evenmatch.dataset.Batch;
 import org.evenmatch.metadata.DatasetTable.Upload;
+import org.evenmatch.metadata.batch.BeginUpload;
+import org.evenmatch.metadata.batch.DropDatasetOnce;
+import org.evenmatch.metadata.batch.UndoBatch;
+import org.evenmatch.metadata.run.AbortRun;
+import org.evenmatch.metadata.run.DropRun;
+import org.evenmatch.metadata.run.StartOnce;
+import org.evenmatch.metadata.run.StartRun;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 

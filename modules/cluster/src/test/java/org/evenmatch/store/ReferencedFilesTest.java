@@ -10,9 +10,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.evenmatch.files.FileRef;
-import org.evenmatch.metadata.ListReferences;
 import org.evenmatch.metadata.Reference;
-import org.evenmatch.metadata.SwapReferences;
+import org.evenmatch.metadata.reference.ListReferences;
+import org.evenmatch.metadata.reference.SwapReferences;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 

@@ -16,7 +16,7 @@ import java.util.stream.IntStream;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSource;
 import org.evenmatch.membership.Cluster.Peer;
-import org.evenmatch.metadata.ChangeCopies;
+import org.evenmatch.metadata.file.ChangeCopies;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;

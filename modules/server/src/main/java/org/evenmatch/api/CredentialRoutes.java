@@ -8,9 +8,9 @@ import org.evenmatch.base.Failure;
 import org.evenmatch.base.MemoryUse;
 import org.evenmatch.dataset.NameRules;
 import org.evenmatch.format.ReadOptions;
-import org.evenmatch.metadata.ChangeCredentials;
 import org.evenmatch.metadata.CredentialTable;
 import org.evenmatch.metadata.Metadata;
+import org.evenmatch.metadata.member.ChangeCredentials;
 import org.evenmatch.service.load.Caller;
 import org.jspecify.annotations.Nullable;
 

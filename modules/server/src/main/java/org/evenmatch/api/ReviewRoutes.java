@@ -23,7 +23,7 @@ import org.evenmatch.catalogue.search.PublishedRecords;
 import org.evenmatch.catalogue.table.ByteSlice;
 import org.evenmatch.dataset.override.Decision;
 import org.evenmatch.entity.EntitySet;
-import org.evenmatch.metadata.ListOverrides;
+import org.evenmatch.metadata.batch.ListOverrides;
 
 /** The short lists and single records that a person reviews. Each answer takes bounded work. */
 final class ReviewRoutes {

@@ -8,14 +8,14 @@ import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.durability.FindMember;
 import org.evenmatch.membership.Cluster.Peer;
-import org.evenmatch.metadata.CountShortFiles;
-import org.evenmatch.metadata.DrainMember;
-import org.evenmatch.metadata.FindStranded;
-import org.evenmatch.metadata.FinishDrain;
 import org.evenmatch.metadata.Member;
-import org.evenmatch.metadata.RemoveDrained;
-import org.evenmatch.metadata.StartDrain;
-import org.evenmatch.metadata.TakesWork;
+import org.evenmatch.metadata.file.CountShortFiles;
+import org.evenmatch.metadata.file.FindStranded;
+import org.evenmatch.metadata.member.DrainMember;
+import org.evenmatch.metadata.member.FinishDrain;
+import org.evenmatch.metadata.member.RemoveDrained;
+import org.evenmatch.metadata.member.StartDrain;
+import org.evenmatch.metadata.member.TakesWork;
 
 /** Empties a node and takes it out of the cluster, without a moment of too few copies. */
 public final class Decommission {

@@ -10,7 +10,7 @@ import org.evenmatch.format.marc.MarcRevisions;
 import org.evenmatch.job.JobFile;
 import org.evenmatch.job.JobSpec;
 import org.evenmatch.match.OlderMarc;
-import org.evenmatch.metadata.DatasetFields;
+import org.evenmatch.metadata.batch.DatasetFields;
 
 /** Checks a job file against its data set: the fields must exist, and be read as they are today. */
 final class JobCheck {

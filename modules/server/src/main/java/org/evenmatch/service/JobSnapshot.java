@@ -11,11 +11,11 @@ import org.evenmatch.dataset.RecordLookup;
 import org.evenmatch.dataset.Snapshot;
 import org.evenmatch.dataset.override.Decision;
 import org.evenmatch.files.FileWork;
-import org.evenmatch.metadata.BatchesAround;
-import org.evenmatch.metadata.CountCompactions;
-import org.evenmatch.metadata.ListOverrides;
 import org.evenmatch.metadata.Metadata;
-import org.evenmatch.metadata.PinnedSnapshot;
+import org.evenmatch.metadata.batch.BatchesAround;
+import org.evenmatch.metadata.batch.ListOverrides;
+import org.evenmatch.metadata.batch.PinnedSnapshot;
+import org.evenmatch.metadata.run.CountCompactions;
 import org.evenmatch.record.RecordChunk;
 import org.jspecify.annotations.Nullable;
 

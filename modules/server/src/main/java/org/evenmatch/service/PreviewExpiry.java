@@ -4,8 +4,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import org.evenmatch.membership.Leadership;
-import org.evenmatch.metadata.DropRun;
 import org.evenmatch.metadata.RunInfo;
+import org.evenmatch.metadata.run.DropRun;
 
 /**
  * The leader's duty to drop ended previews and exports that nobody has collected, as they pin their

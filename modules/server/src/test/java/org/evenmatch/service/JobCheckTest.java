@@ -16,7 +16,7 @@ import org.evenmatch.dataset.Segment;
 import org.evenmatch.dataset.Snapshot;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.job.JobSpec;
-import org.evenmatch.metadata.DatasetFields;
+import org.evenmatch.metadata.batch.DatasetFields;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 

@@ -12,7 +12,7 @@ import org.evenmatch.client.Client;
 import org.evenmatch.client.RecordsRead;
 import org.evenmatch.format.output.OutputFormat;
 import org.evenmatch.local.TestCluster;
-import org.evenmatch.metadata.ListRuns;
+import org.evenmatch.metadata.run.ListRuns;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 

@@ -12,7 +12,7 @@ import org.evenmatch.base.Wire;
 import org.evenmatch.local.TestCluster;
 import org.evenmatch.match.MatchResult;
 import org.evenmatch.match.Origin;
-import org.evenmatch.metadata.GetRun;
+import org.evenmatch.metadata.run.GetRun;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;

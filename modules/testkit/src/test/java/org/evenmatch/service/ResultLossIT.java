@@ -15,9 +15,9 @@ import org.evenmatch.base.Wire;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.local.TestCluster;
 import org.evenmatch.match.MatchResult;
-import org.evenmatch.metadata.FindFiles;
-import org.evenmatch.metadata.GetRun;
 import org.evenmatch.metadata.Metadata;
+import org.evenmatch.metadata.file.FindFiles;
+import org.evenmatch.metadata.run.GetRun;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 

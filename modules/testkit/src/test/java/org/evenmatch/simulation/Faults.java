@@ -4,13 +4,13 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
 import org.evenmatch.files.FileRef;
-import org.evenmatch.metadata.AbortRun;
 import org.evenmatch.metadata.Command;
-import org.evenmatch.metadata.DropRun;
 import org.evenmatch.metadata.RunFigures;
 import org.evenmatch.metadata.RunInfo;
-import org.evenmatch.metadata.StartOnce;
-import org.evenmatch.metadata.StartRun;
+import org.evenmatch.metadata.run.AbortRun;
+import org.evenmatch.metadata.run.DropRun;
+import org.evenmatch.metadata.run.StartOnce;
+import org.evenmatch.metadata.run.StartRun;
 
 /** The users, who start, cancel and drop runs, and everything that goes wrong with machines. */
 final class Faults {

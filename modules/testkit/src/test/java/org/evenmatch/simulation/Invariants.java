@@ -11,12 +11,12 @@ import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.metadata.AcceptedAttempt;
-import org.evenmatch.metadata.ChangeCopies;
 import org.evenmatch.metadata.Command;
 import org.evenmatch.metadata.FileTable;
-import org.evenmatch.metadata.RewindRun;
 import org.evenmatch.metadata.Run;
 import org.evenmatch.metadata.RunInfo;
+import org.evenmatch.metadata.file.ChangeCopies;
+import org.evenmatch.metadata.run.RewindRun;
 import org.evenmatch.schedule.RunKey;
 import org.evenmatch.schedule.TaskKey;
 

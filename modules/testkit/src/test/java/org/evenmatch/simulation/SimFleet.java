@@ -11,10 +11,10 @@ import org.evenmatch.durability.DurabilityPolicy;
 import org.evenmatch.durability.ExpireMembers;
 import org.evenmatch.durability.Survival;
 import org.evenmatch.membership.Cluster;
-import org.evenmatch.metadata.AdmitMember;
-import org.evenmatch.metadata.ChangeCopies;
 import org.evenmatch.metadata.Command;
 import org.evenmatch.metadata.FileLocations;
+import org.evenmatch.metadata.file.ChangeCopies;
+import org.evenmatch.metadata.member.AdmitMember;
 
 /** Zones and expiry: who is a member, what the status says, and what no entry may take away. */
 final class SimFleet {

@@ -11,10 +11,10 @@ import org.evenmatch.base.Wire;
 import org.evenmatch.dataset.Batch;
 import org.evenmatch.dataset.BatchWriter;
 import org.evenmatch.files.MemoryFiles;
-import org.evenmatch.metadata.BeginUpload;
 import org.evenmatch.metadata.ClusterState;
 import org.evenmatch.metadata.Command;
 import org.evenmatch.metadata.DatasetTable;
+import org.evenmatch.metadata.batch.BeginUpload;
 import org.evenmatch.metadata.legacy.CommitBatch;
 
 /**

@@ -1,9 +1,9 @@
 package org.evenmatch.simulation;
 
-import org.evenmatch.metadata.AgeReaders;
-import org.evenmatch.metadata.HoldRun;
 import org.evenmatch.metadata.ReaderTable;
-import org.evenmatch.metadata.ReleaseRun;
+import org.evenmatch.metadata.run.AgeReaders;
+import org.evenmatch.metadata.run.HoldRun;
+import org.evenmatch.metadata.run.ReleaseRun;
 
 /** Users who read a result while it is dropped, and the clock that ages their holds. */
 final class SimReaders {

@@ -7,10 +7,10 @@ import org.evenmatch.base.Failure;
 import org.evenmatch.durability.DurabilityPolicy;
 import org.evenmatch.files.FileNames;
 import org.evenmatch.files.FileRef;
-import org.evenmatch.metadata.ChangeCopies;
-import org.evenmatch.metadata.CompareCopies;
 import org.evenmatch.metadata.FileLocations;
-import org.evenmatch.metadata.FindFiles;
+import org.evenmatch.metadata.file.ChangeCopies;
+import org.evenmatch.metadata.file.CompareCopies;
+import org.evenmatch.metadata.file.FindFiles;
 import org.evenmatch.store.DiskAudit;
 import org.evenmatch.store.ReplicationPlanner;
 

@@ -5,10 +5,10 @@ import java.util.function.Function;
 import org.evenmatch.dataset.Snapshot;
 import org.evenmatch.dataset.override.Decision;
 import org.evenmatch.membership.Leadership;
-import org.evenmatch.metadata.ListOverrides;
-import org.evenmatch.metadata.PinnedSnapshot;
 import org.evenmatch.metadata.Run;
 import org.evenmatch.metadata.RunInfo;
+import org.evenmatch.metadata.batch.ListOverrides;
+import org.evenmatch.metadata.batch.PinnedSnapshot;
 import org.evenmatch.task.Flow;
 
 /** Makes the flow of a run. The leader calls it on the run's own thread, once for each replay. */

@@ -2,7 +2,7 @@ package org.evenmatch.metadata.legacy;
 
 import org.evenmatch.metadata.ClusterState;
 import org.evenmatch.metadata.Command;
-import org.evenmatch.metadata.DropDatasetOnce;
+import org.evenmatch.metadata.batch.DropDatasetOnce;
 
 /** As {@link DropDatasetOnce}, but a batch number in place of a key spares later batches. */
 public record DropDataset(String dataset, long lastBatch) implements Command<Boolean> {

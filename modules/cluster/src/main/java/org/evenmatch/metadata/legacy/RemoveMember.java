@@ -2,7 +2,7 @@ package org.evenmatch.metadata.legacy;
 
 import org.evenmatch.metadata.ClusterState;
 import org.evenmatch.metadata.Command;
-import org.evenmatch.metadata.RemoveDrained;
+import org.evenmatch.metadata.member.RemoveDrained;
 
 /** As {@link RemoveDrained}, but also if the drain was cancelled. */
 public record RemoveMember(String id) implements Command<Boolean> {

@@ -19,7 +19,7 @@ import org.evenmatch.membership.Cluster;
 import org.evenmatch.membership.Hello;
 import org.evenmatch.membership.Ids;
 import org.evenmatch.membership.Threads;
-import org.evenmatch.metadata.BackupHolds;
+import org.evenmatch.metadata.restore.BackupHolds;
 import org.evenmatch.store.FileStore;
 
 /** Gives out one moment of the cluster, and then the files of that moment. */

@@ -17,7 +17,7 @@ import org.evenmatch.files.FileRef;
 import org.evenmatch.membership.Cluster;
 import org.evenmatch.membership.Hello;
 import org.evenmatch.metadata.ClusterState;
-import org.evenmatch.metadata.Restoration;
+import org.evenmatch.metadata.restore.Restoration;
 import org.evenmatch.store.FileStore;
 
 /** Takes a backup's state and then its files from a caller, and installs them together. */

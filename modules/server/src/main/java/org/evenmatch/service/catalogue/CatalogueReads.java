@@ -5,8 +5,8 @@ import org.evenmatch.base.Failure;
 import org.evenmatch.files.DamagedFile;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSource;
-import org.evenmatch.metadata.FindFiles;
 import org.evenmatch.metadata.Metadata;
+import org.evenmatch.metadata.file.FindFiles;
 import org.evenmatch.store.FileStore;
 
 /**

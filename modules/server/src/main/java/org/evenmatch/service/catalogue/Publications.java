@@ -17,8 +17,8 @@ import org.evenmatch.files.FileSource;
 import org.evenmatch.files.FileWork;
 import org.evenmatch.membership.Cluster;
 import org.evenmatch.membership.SharedQueries;
-import org.evenmatch.metadata.PinnedSnapshot;
-import org.evenmatch.metadata.ReferencesVersion;
+import org.evenmatch.metadata.batch.PinnedSnapshot;
+import org.evenmatch.metadata.reference.ReferencesVersion;
 import org.evenmatch.service.JobSnapshot;
 import org.evenmatch.store.FileStore;
 

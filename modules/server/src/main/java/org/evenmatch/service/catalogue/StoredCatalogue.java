@@ -12,9 +12,9 @@ import org.evenmatch.dataset.NameRules;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.membership.Cluster;
 import org.evenmatch.metadata.BackupTable;
-import org.evenmatch.metadata.ListReferences;
 import org.evenmatch.metadata.Reference;
-import org.evenmatch.metadata.SwapReferences;
+import org.evenmatch.metadata.reference.ListReferences;
+import org.evenmatch.metadata.reference.SwapReferences;
 import org.jspecify.annotations.Nullable;
 
 /**

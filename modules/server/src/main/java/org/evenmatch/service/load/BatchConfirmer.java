@@ -21,15 +21,15 @@ import org.evenmatch.dataset.NameRules;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.metadata.BatchInfo;
 import org.evenmatch.metadata.BatchReceipt;
-import org.evenmatch.metadata.ConfirmBatch;
-import org.evenmatch.metadata.ConfirmBundle;
-import org.evenmatch.metadata.CurrentBatches;
-import org.evenmatch.metadata.CurrentBatchesOfEach;
 import org.evenmatch.metadata.DatasetTable.Upload;
 import org.evenmatch.metadata.Metadata;
 import org.evenmatch.metadata.Refusals;
-import org.evenmatch.metadata.RefuseBatch;
 import org.evenmatch.metadata.StagedBatch;
+import org.evenmatch.metadata.batch.ConfirmBatch;
+import org.evenmatch.metadata.batch.ConfirmBundle;
+import org.evenmatch.metadata.batch.CurrentBatches;
+import org.evenmatch.metadata.batch.CurrentBatchesOfEach;
+import org.evenmatch.metadata.batch.RefuseBatch;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -14,10 +14,10 @@ import org.evenmatch.files.FileSource;
 import org.evenmatch.io.DumpGaps.Idless;
 import org.evenmatch.io.StoredTitles;
 import org.evenmatch.metadata.BatchInfo;
-import org.evenmatch.metadata.CurrentBatches;
-import org.evenmatch.metadata.ListDatasets;
 import org.evenmatch.metadata.Metadata;
 import org.evenmatch.metadata.StagedBatch;
+import org.evenmatch.metadata.batch.CurrentBatches;
+import org.evenmatch.metadata.batch.ListDatasets;
 import org.jspecify.annotations.Nullable;
 
 /** Counts live records, and what a batch would do to them, from the current batches' indexes. */

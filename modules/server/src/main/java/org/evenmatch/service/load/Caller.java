@@ -5,7 +5,7 @@ import org.evenmatch.metadata.Command;
 import org.evenmatch.metadata.KeyedCommand;
 import org.evenmatch.metadata.Metadata;
 import org.evenmatch.metadata.UnlessKeyUsed;
-import org.evenmatch.metadata.UnlessOvertaken;
+import org.evenmatch.metadata.batch.UnlessOvertaken;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -9,8 +9,8 @@ import java.util.stream.Stream;
 import org.evenmatch.dataset.EffectCounter;
 import org.evenmatch.dataset.NameRules;
 import org.evenmatch.io.DumpGaps.Idless;
-import org.evenmatch.metadata.CurrentBatches.LastDump;
 import org.evenmatch.metadata.StagedBatch;
+import org.evenmatch.metadata.batch.CurrentBatches.LastDump;
 import org.jspecify.annotations.Nullable;
 
 /**

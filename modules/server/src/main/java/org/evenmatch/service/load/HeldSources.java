@@ -11,8 +11,8 @@ import org.evenmatch.dataset.Batch;
 import org.evenmatch.dataset.ChunkSlots;
 import org.evenmatch.dataset.ReusableRows;
 import org.evenmatch.files.FileRef;
-import org.evenmatch.metadata.HeldBatches;
 import org.evenmatch.metadata.Metadata;
+import org.evenmatch.metadata.batch.HeldBatches;
 import org.evenmatch.store.ReplicaReport;
 import org.jspecify.annotations.Nullable;
 

@@ -14,11 +14,11 @@ import org.evenmatch.dataset.override.Decision;
 import org.evenmatch.files.FileSource;
 import org.evenmatch.files.FileWork;
 import org.evenmatch.format.InputLimits;
-import org.evenmatch.metadata.ChangeOverrides;
-import org.evenmatch.metadata.CurrentBatches;
-import org.evenmatch.metadata.ListOverrides;
 import org.evenmatch.metadata.Metadata;
 import org.evenmatch.metadata.Refusals;
+import org.evenmatch.metadata.batch.ChangeOverrides;
+import org.evenmatch.metadata.batch.CurrentBatches;
+import org.evenmatch.metadata.batch.ListOverrides;
 import org.jspecify.annotations.Nullable;
 
 /** Makes, forgets and lists the overrides of data sets. Each change is applied once for its key. */

@@ -14,7 +14,7 @@ import org.evenmatch.membership.Cluster;
 import org.evenmatch.membership.Leadership;
 import org.evenmatch.metadata.DatasetTable;
 import org.evenmatch.metadata.PendingRestore;
-import org.evenmatch.metadata.ReleaseBatches;
+import org.evenmatch.metadata.batch.ReleaseBatches;
 import org.evenmatch.rpc.Operation;
 import org.evenmatch.rpc.Rpc;
 import org.slf4j.Logger;

@@ -26,17 +26,17 @@ import org.evenmatch.files.FileWork;
 import org.evenmatch.format.MarcSamples;
 import org.evenmatch.format.ReadOptions;
 import org.evenmatch.format.Reject;
-import org.evenmatch.metadata.AbortRun;
 import org.evenmatch.metadata.BatchFingerprint;
 import org.evenmatch.metadata.BatchReceipt;
 import org.evenmatch.metadata.BatchSummary;
-import org.evenmatch.metadata.BeginUpload;
 import org.evenmatch.metadata.CurrentSnapshot;
 import org.evenmatch.metadata.DatasetTable;
-import org.evenmatch.metadata.ListDatasets;
-import org.evenmatch.metadata.PinnedSnapshot;
 import org.evenmatch.metadata.RunFigures;
-import org.evenmatch.metadata.StartRun;
+import org.evenmatch.metadata.batch.BeginUpload;
+import org.evenmatch.metadata.batch.ListDatasets;
+import org.evenmatch.metadata.batch.PinnedSnapshot;
+import org.evenmatch.metadata.run.AbortRun;
+import org.evenmatch.metadata.run.StartRun;
 import org.junit.jupiter.api.Test;
 
 class DatasetsTest extends DatasetsFixture {

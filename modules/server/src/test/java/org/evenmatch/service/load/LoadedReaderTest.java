@@ -10,7 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import org.evenmatch.format.ReadOptions;
 import org.evenmatch.format.marc.MarcRevisions;
-import org.evenmatch.metadata.DatasetFields;
+import org.evenmatch.metadata.batch.DatasetFields;
 import org.junit.jupiter.api.Test;
 
 /** A batch names the MARC reader for as long as it holds a record that one made. */

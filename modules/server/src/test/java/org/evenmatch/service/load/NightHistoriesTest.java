@@ -18,7 +18,7 @@ import org.evenmatch.entity.IncrementalEntityFlow;
 import org.evenmatch.format.ReadOptions;
 import org.evenmatch.match.IncrementalFlow;
 import org.evenmatch.match.Origin;
-import org.evenmatch.metadata.ChangeOverrides;
+import org.evenmatch.metadata.batch.ChangeOverrides;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 

@@ -10,7 +10,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.evenmatch.files.FileSource;
 import org.evenmatch.format.ReadOptions;
 import org.evenmatch.metadata.BatchReceipt;
-import org.evenmatch.metadata.ListDatasets;
+import org.evenmatch.metadata.batch.ListDatasets;
 import org.evenmatch.rpc.Rpc;
 import org.evenmatch.runtime.MemoryPlan;
 import org.junit.jupiter.api.Test;

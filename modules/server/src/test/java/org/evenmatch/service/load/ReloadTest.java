@@ -28,7 +28,7 @@ import org.evenmatch.format.MarcSamples;
 import org.evenmatch.format.ReadOptions;
 import org.evenmatch.metadata.BatchReceipt;
 import org.evenmatch.metadata.CurrentSnapshot;
-import org.evenmatch.metadata.ReleaseBatches;
+import org.evenmatch.metadata.batch.ReleaseBatches;
 import org.evenmatch.partition.PartitionStore;
 import org.evenmatch.record.LossyOriginals;
 import org.evenmatch.runtime.LocalRunner;

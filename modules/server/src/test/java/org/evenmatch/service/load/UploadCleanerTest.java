@@ -6,8 +6,8 @@ import java.util.concurrent.CompletableFuture;
 import org.evenmatch.membership.Cluster;
 import org.evenmatch.membership.FakeCluster;
 import org.evenmatch.membership.Leadership;
-import org.evenmatch.metadata.BeginUpload;
 import org.evenmatch.metadata.DatasetTable;
+import org.evenmatch.metadata.batch.BeginUpload;
 import org.evenmatch.rpc.LoopbackRpc;
 import org.junit.jupiter.api.Test;
 

@@ -1,0 +1,51 @@
+package org.evenmatch.metadata.batch;
+
+import org.evenmatch.metadata.ClusterState;
+import org.evenmatch.metadata.KeyedCommand;
+import org.evenmatch.metadata.RequestKind;
+
+/**
+ * Removes a data set, and answers whether it existed. A repeat of the key changes nothing, however
+ * late a cut-off node sends it, so it spares what has been loaded since.
+ */
+public record DropDatasetOnce(String dataset, String key) implements KeyedCommand<Boolean> {
+  @Override
+  public Boolean apply(ClusterState state) {
+    Boolean earlier = state.requests().answer(RequestKind.DROP, request());
+    if (earlier != null) {
+      return earlier;
+    }
+    boolean exists = state.datasets().contains(dataset);
+    state.requests().remember(RequestKind.DROP, request(), exists);
+    if (exists) {
+      drop(dataset, Long.MAX_VALUE, state);
+    }
+    return exists;
+  }
+
+  /** Removes the batches up to a number. Jobs keep the snapshots that they pinned. */
+  public static void drop(String dataset, long lastBatch, ClusterState state) {
+    state.datasets().drop(dataset, lastBatch);
+    state.files().held().free(dataset);
+    state.datasets().releaseUnneeded(state.files());
+  }
+
+  @Override
+  public Class<Boolean> answerType() {
+    return Boolean.class;
+  }
+
+  @Override
+  public boolean repeats(ClusterState state) {
+    return state.requests().answer(RequestKind.DROP, request()) != null;
+  }
+
+  @Override
+  public void checkKey(ClusterState state) {
+    state.requests().requireNotForgotten(RequestKind.DROP, request());
+  }
+
+  private String request() {
+    return dataset + "/" + key;
+  }
+}

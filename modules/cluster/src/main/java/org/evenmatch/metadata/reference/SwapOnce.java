@@ -1,0 +1,72 @@
+package org.evenmatch.metadata.reference;
+
+import org.evenmatch.metadata.ClusterState;
+import org.evenmatch.metadata.KeyedCommand;
+import org.evenmatch.metadata.Query;
+import org.evenmatch.metadata.RequestKind;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Applies a {@link SwapReferences} once for a client's key, as a change that {@code
+ * UnlessOvertaken} orders among the others of its scope.
+ *
+ * @param scope what the references stand for; no data set can have this name
+ * @param receipt what the client gets, now and for every repeat
+ */
+public record SwapOnce(String scope, String key, SwapReferences swap, Receipt receipt)
+    implements KeyedCommand<SwapOnce.Answer> {
+  /** Under SCOPE/KEY. */
+  private static final RequestKind<Receipt> KIND = new RequestKind<>("swap", Receipt.class);
+
+  /**
+   * The outcome of a request.
+   *
+   * @param request describes it, so that a key which is used again for another is noticed
+   */
+  public record Receipt(String request, byte[] value) {}
+
+  /** The key's receipt, or null if the key has applied no swap. */
+  public record Answer(@Nullable Receipt receipt) {}
+
+  /** Reads the receipt of a key. */
+  public record Find(String scope, String key) implements Query<Answer> {
+    @Override
+    public Answer read(ClusterState state) {
+      return new Answer(state.requests().answer(KIND, request()));
+    }
+
+    private String request() {
+      return scope + "/" + key;
+    }
+
+    @Override
+    public Class<Answer> answerType() {
+      return Answer.class;
+    }
+  }
+
+  @Override
+  public Answer apply(ClusterState state) {
+    Find find = new Find(scope, key);
+    if (!repeats(state) && swap.apply(state)) {
+      state.datasets().advance(scope, null, state.datasets().sequence(), false);
+      state.requests().remember(KIND, find.request(), receipt);
+    }
+    return find.read(state);
+  }
+
+  @Override
+  public boolean repeats(ClusterState state) {
+    return new Find(scope, key).read(state).receipt() != null;
+  }
+
+  @Override
+  public void checkKey(ClusterState state) {
+    state.requests().requireNotForgotten(KIND, new Find(scope, key).request());
+  }
+
+  @Override
+  public Class<Answer> answerType() {
+    return Answer.class;
+  }
+}

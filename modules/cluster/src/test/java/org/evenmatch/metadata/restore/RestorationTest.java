@@ -1,0 +1,186 @@
+package org.evenmatch.metadata.restore;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.evenmatch.base.Wire;
+import org.evenmatch.dataset.TestSnapshots.Row;
+import org.evenmatch.files.FileRef;
+import org.evenmatch.metadata.BackupTable;
+import org.evenmatch.metadata.ClusterState;
+import org.evenmatch.metadata.Command;
+import org.evenmatch.metadata.CompactionFixture;
+import org.evenmatch.metadata.ReaderTable;
+import org.evenmatch.metadata.RunFigures;
+import org.evenmatch.metadata.RunInfo;
+import org.evenmatch.metadata.batch.DropDatasetOnce;
+import org.evenmatch.metadata.batch.ReleaseBatches;
+import org.evenmatch.metadata.file.FindFiles;
+import org.evenmatch.metadata.run.AgeReaders;
+import org.evenmatch.metadata.run.CommitRun;
+import org.evenmatch.metadata.run.DropRun;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Backups' holds and restores, on the replicated state alone. */
+final class RestorationTest {
+  private static final List<String> HOLDERS = List.of("x", "y", "z");
+  private static final long NOW = 1_800_000_000;
+
+  private CompactionFixture origin;
+  private CompactionFixture target;
+
+  @BeforeEach
+  void load(@TempDir Path one, @TempDir Path other) {
+    origin = new CompactionFixture(one);
+    target = new CompactionFixture(other);
+    target.state.files().locations().requireCopies(3);
+    origin.load("s", true, List.of(new Row("a", "first")));
+  }
+
+  @Test
+  void aBackupKeepsDroppedFilesWhileItIsRenewedAndNoLonger() {
+    String job = commitJob(origin);
+    List<String> files = names(apply(origin, new BackupHolds.Begin("b")));
+    apply(origin, new DropRun(job));
+    apply(origin, new DropDatasetOnce(CompactionFixture.DATASET, "key"));
+    origin.tidy();
+    for (int tick = 0; tick < 3 * ReaderTable.SILENT_TICKS; tick++) {
+      apply(origin, new BackupHolds.Renew("b"));
+      tick();
+    }
+    assertThat(files).hasSizeGreaterThan(1).noneMatch(origin.state.files()::isGarbage);
+
+    for (int tick = 0; tick < ReaderTable.SILENT_TICKS; tick++) {
+      tick();
+    }
+    assertThat(files).allMatch(origin.state.files()::isGarbage);
+    assertThatThrownBy(() -> apply(origin, new BackupHolds.Renew("b")))
+        .hasMessageContaining("no longer holds");
+  }
+
+  @Test
+  void aLateRepeatTakesNoFileAndAnotherBackupInheritsNone() {
+    String job = commitJob(origin);
+    apply(origin, new BackupHolds.Begin("first"));
+    apply(origin, new DropRun(job));
+    apply(origin, new BackupHolds.Begin("first"));
+    assertThat(new BackupHolds.FindFile("first", job + ".result").read(origin.state).holders())
+        .isEqualTo(HOLDERS);
+
+    assertThat(names(apply(origin, new BackupHolds.Begin("second"))))
+        .doesNotContain(job + ".result");
+    apply(origin, new BackupHolds.End("first"));
+    assertThat(origin.state.files().isGarbage(job + ".result")).isTrue();
+  }
+
+  @Test
+  void aRestoreShowsNothingUntilAllFilesHaveTheirCopies() {
+    String job = commitJob(origin);
+    String running = origin.startJob();
+    origin.state.files().adopt(running, List.of(new FileRef(running + ".work", 1, HOLDERS)));
+    apply(origin, new BackupHolds.Begin("another"));
+    BackupHolds.Moment moment = apply(origin, new BackupHolds.Begin("b"));
+
+    Restoration.Plan plan = begin(moment);
+    assertThat(plan.files()).isEqualTo(names(moment)).doesNotContain(running + ".work");
+    send(plan, moment.files().subList(1, moment.files().size()));
+    assertThatThrownBy(() -> finish(plan, false)).hasMessageContaining("has not arrived");
+    assertThat(target.state.datasets().names()).isEmpty();
+    assertThat(target.state.runs().all()).isEmpty();
+    assertThat(new FindFiles(List.of()).read(target.state).deletable()).isFalse();
+
+    assertThat(new Restoration.ListArrived(begin(moment).id()).read(target.state))
+        .hasSize(moment.files().size() - 1);
+    send(plan, moment.files().subList(0, 1));
+    finish(plan, false);
+    finish(plan, false);
+    assertThat(origin.read(target.of(job))).isEqualTo(Map.of("a", "first"));
+    assertThat(target.state.files().holders(job + ".result")).isEqualTo(HOLDERS);
+    assertThat(target.state.runs().get(running).info().state()).isEqualTo(RunInfo.State.FAILED);
+    assertThat(target.state.runs().nextNumber()).isGreaterThan(100 * NOW);
+    assertThat(new BackupTable.WentBack().read(target.state)).isTrue();
+
+    apply(target, new DropRun(job));
+    apply(target, new DropDatasetOnce(CompactionFixture.DATASET, "key"));
+    apply(target, new ReleaseBatches(List.of()));
+    assertThat(plan.files()).allMatch(target.state.files()::isGarbage);
+  }
+
+  @Test
+  void aLoadEndsARestoreAndItsFilesBecomeGarbage() {
+    String job = commitJob(origin);
+    BackupHolds.Moment moment = apply(origin, new BackupHolds.Begin("b"));
+    // Both fixtures number their uploads alike.
+    target.load("s", true, List.of(new Row("b", "dropped")));
+    apply(target, new DropDatasetOnce(CompactionFixture.DATASET, "key"));
+    Restoration.Plan plan = begin(moment);
+    send(plan, moment.files());
+
+    target.load("s", true, List.of(new Row("b", "other")));
+    assertThatThrownBy(() -> finish(plan, false)).hasMessageContaining("not empty");
+    apply(target, new ReleaseBatches(List.of()));
+    FindFiles.Found found = new FindFiles(plan.files()).read(target.state);
+    assertThat(found.garbage()).isEqualTo(plan.files());
+    assertThat(found.deletable()).isTrue();
+    assertThat(commitJob(target)).isNotEqualTo(job);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void credentialsComeBackOnlyIfAskedFor(boolean asked) {
+    origin.state.credentials().add("s", "0".repeat(64));
+    BackupHolds.Moment moment = apply(origin, new BackupHolds.Begin("b"));
+    Restoration.Plan plan = begin(moment);
+    send(plan, moment.files());
+    finish(plan, asked);
+    assertThat(target.state.credentials().find(null, null)).hasSize(asked ? 1 : 0);
+  }
+
+  private Restoration.Plan begin(BackupHolds.Moment moment) {
+    Restoration.Plan plan =
+        Restoration.Plan.of(Wire.decode(moment.state(), ClusterState.class), NOW);
+    plan.commands().forEach(command -> apply(target, command));
+    return plan;
+  }
+
+  private void send(Restoration.Plan plan, List<FileRef> files) {
+    files.forEach(file -> apply(target, new Restoration.AddFile(plan.id(), file.heldBy(HOLDERS))));
+  }
+
+  private void finish(Restoration.Plan plan, boolean credentials) {
+    apply(target, new Restoration.Finish(plan.id(), credentials, NOW));
+  }
+
+  private void tick() {
+    apply(origin, new AgeReaders(origin.state.runs().readers().ticks()));
+  }
+
+  private static String commitJob(CompactionFixture cluster) {
+    String id = cluster.startJob();
+    FileRef file = new FileRef(id + ".result", 1, HOLDERS);
+    apply(
+        cluster,
+        new CommitRun(
+            id, 0, Map.of(), List.of(file), List.of(file.name()), new byte[0], RunFigures.NONE, 0));
+    return id;
+  }
+
+  private static List<String> names(BackupHolds.Moment moment) {
+    return moment.files().stream().map(FileRef::name).toList();
+  }
+
+  /** Passes the command through the log's encoding, and the state through a snapshot's. */
+  private static <R> R apply(CompactionFixture cluster, Command<R> command) {
+    Command<?> logged = Wire.decode(Wire.encode(command), Command.class);
+    R answer = command.answerType().cast(logged.apply(cluster.state));
+    cluster.restart();
+    return answer;
+  }
+}
