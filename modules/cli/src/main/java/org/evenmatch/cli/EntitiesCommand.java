@@ -9,7 +9,7 @@ import org.evenmatch.base.Failure;
 import org.evenmatch.cli.output.Display;
 import org.evenmatch.client.Client;
 import org.evenmatch.client.JobRead;
-import org.evenmatch.entity.LargestEntities.Sized;
+import org.evenmatch.entity.stored.LargestEntities.Sized;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;

@@ -4,6 +4,7 @@ import java.util.List;
 import org.evenmatch.analysis.RunJob;
 import org.evenmatch.dataset.Snapshot;
 import org.evenmatch.dataset.override.Decision;
+import org.evenmatch.entity.component.EntityJob;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.job.EntityRules;
 import org.evenmatch.job.JobFile;
@@ -14,8 +15,8 @@ import org.evenmatch.task.FlowContext;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds a result's entities and commits them as an {@link EntitySet}: the {@link Components} of its
- * matches, of which the {@link ComponentSplitter} then splits those that break one of the job's
+ * Finds a result's entities and commits them as an {@code EntitySet}: the {@code Components} of its
+ * matches, of which the {@code ComponentSplitter} then splits those that break one of the job's
  * rules.
  *
  * @param commonValues the job's table of those, if a level has {@code rarer_than}

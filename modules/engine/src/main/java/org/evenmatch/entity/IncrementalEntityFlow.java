@@ -13,6 +13,14 @@ import org.evenmatch.dataset.Placement;
 import org.evenmatch.dataset.Snapshot;
 import org.evenmatch.dataset.SnapshotPart;
 import org.evenmatch.dataset.override.Decision;
+import org.evenmatch.entity.component.Components;
+import org.evenmatch.entity.component.EntityJob;
+import org.evenmatch.entity.component.IdFilter;
+import org.evenmatch.entity.component.ResultShare;
+import org.evenmatch.entity.patch.FindDirtyComponents;
+import org.evenmatch.entity.patch.FindDirtyRecords;
+import org.evenmatch.entity.patch.SendTouched;
+import org.evenmatch.entity.stored.EntitySet;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.job.JobFile;
 import org.evenmatch.job.JobSpec;
@@ -38,7 +46,7 @@ import org.evenmatch.task.Task;
  * their earlier components are <i>dirty</i>. Any match or override between a dirty record and a
  * clean one would have touched both, or was there before. So the dirty records are whole components
  * now too. The usual stages run on them alone, rules included, and the rows that differ go into
- * {@link PatchedPart patches}.
+ * patches.
  *
  * @param full the same run in full, which takes over wherever that is cheaper or safer
  */

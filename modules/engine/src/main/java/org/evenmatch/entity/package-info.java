@@ -1,15 +1,14 @@
 /**
- * Entities: the connected components of a result's matches, and the files that hold them.
- *
- * <p>{@code EntityStages} runs the steps in order.
+ * The flows that turn a result's matches into entities. {@code EntityStages} runs the steps in
+ * order.
  *
  * <ul>
- *   <li>Components: {@code Components}, {@code FindStars}, {@code ContractLevel}
- *   <li>Rules that split them: {@code ComponentSplitter}, {@code SplitComponents}, {@code
- *       EntityJoiner}
- *   <li>Overrides: {@code ActiveOverrides}, {@code Marks}
- *   <li>Only what has changed: {@code IncrementalEntityFlow}, {@code PatchEntities}
- *   <li>Stored entities: {@code EntitySet}, {@code EntityFile}, {@code EntityExplainer}
+ *   <li>{@code component} finds the connected components of the matches.
+ *   <li>{@code split} applies the job's rules and overrides to them.
+ *   <li>{@code stored} saves and reads the entities.
+ *   <li>{@code patch} changes stored entities for a later job.
+ *   <li>{@code explain} tells why two records share an entity.
+ *   <li>{@code rows} has the bytes that all these tasks exchange.
  * </ul>
  */
 @NullMarked

@@ -3,7 +3,7 @@ package org.evenmatch.train;
 import java.util.Arrays;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
-import org.evenmatch.entity.UnionFind;
+import org.evenmatch.entity.component.UnionFind;
 
 /**
  * The matches found so far, which judge a doubtful class of pairs. Levels alone cannot tell

@@ -26,6 +26,12 @@ import org.evenmatch.dataset.Batch;
 import org.evenmatch.dataset.BatchWriter;
 import org.evenmatch.dataset.Snapshot;
 import org.evenmatch.dataset.override.Decision;
+import org.evenmatch.entity.explain.EntityExplainer;
+import org.evenmatch.entity.explain.EntityExplanation;
+import org.evenmatch.entity.split.ComponentMembers;
+import org.evenmatch.entity.split.ComponentSplitter;
+import org.evenmatch.entity.stored.EntitySet;
+import org.evenmatch.entity.stored.LargestEntitiesTest;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.MemoryFiles;
 import org.evenmatch.job.EntityRules;
@@ -42,7 +48,7 @@ import org.evenmatch.task.Stage;
 import org.jspecify.annotations.Nullable;
 
 /** Made-up records with a job, whose entities come from the flows and from a plain reference. */
-record Books(List<Book> books, EntityRules rules, double minScore, List<Decision> overrides)
+public record Books(List<Book> books, EntityRules rules, double minScore, List<Decision> overrides)
     implements EntityExplainer.Pairs {
   static final Comparator<String> BYTE_ORDER =
       Comparator.comparing(id -> id.getBytes(StandardCharsets.UTF_8), Arrays::compareUnsigned);
@@ -51,15 +57,15 @@ record Books(List<Book> books, EntityRules rules, double minScore, List<Decision
   private static final int MISSING = -1;
 
   /** {@code values} follow {@link #FIELDS}, and are missing where negative. */
-  record Book(String id, @Nullable String source, int[] values) {
-    static Book of(@Nullable String source, String name, int... values) {
+  public record Book(String id, @Nullable String source, int[] values) {
+    public static Book of(@Nullable String source, String name, int... values) {
       return new Book(source == null ? name : source + ":" + name, source, values);
     }
   }
 
   private record Match(int left, int right, double score) {}
 
-  Books(List<Book> books, EntityRules rules, double minScore) {
+  public Books(List<Book> books, EntityRules rules, double minScore) {
     this(books, rules, minScore, List.of());
   }
 
@@ -72,13 +78,13 @@ record Books(List<Book> books, EntityRules rules, double minScore, List<Decision
         .toList();
   }
 
-  static List<Book> chain(int count, IntUnaryOperator edition) {
+  public static List<Book> chain(int count, IntUnaryOperator edition) {
     return IntStream.range(0, count)
         .mapToObj(i -> Book.of(null, "r" + i, i / 2, (i + 1) / 2, 1, 1, edition.applyAsInt(i)))
         .toList();
   }
 
-  String job() {
+  public String job() {
     return """
         dataset: d
         blocking: [[k1], [k2]]
@@ -161,7 +167,7 @@ record Books(List<Book> books, EntityRules rules, double minScore, List<Decision
   }
 
   /** Each record's entity, by the definition. */
-  Map<String, String> expected() {
+  public Map<String, String> expected() {
     return expected(this);
   }
 
@@ -242,12 +248,12 @@ record Books(List<Book> books, EntityRules rules, double minScore, List<Decision
   }
 
   /** Runs the job and then its entities. */
-  EntitySet run(MemoryFiles files, Path scratch, int workers, long memory) {
+  public EntitySet run(MemoryFiles files, Path scratch, int workers, long memory) {
     return run(files, flow(files, scratch, workers), workers, memory);
   }
 
   /** The same, and requires these entities, also if all large components are searched. */
-  EntitySet runAndCompare(
+  public EntitySet runAndCompare(
       MemoryFiles files, Path scratch, int workers, long memory, Map<String, String> expected) {
     EntityFlow flow = flow(files, scratch, workers);
     EntitySet set = run(files, flow, workers, memory);
@@ -264,13 +270,13 @@ record Books(List<Book> books, EntityRules rules, double minScore, List<Decision
     return set;
   }
 
-  static EntitySet run(MemoryFiles files, Flow flow, int workers, long memory) {
+  public static EntitySet run(MemoryFiles files, Flow flow, int workers, long memory) {
     return EntitySet.read(
         files, (FileRef) new LocalFlows(workers, memory, files).run(flow).commit().result());
   }
 
   /** A context that shows each stage when it is submitted. */
-  static FlowContext watched(FlowContext context, Consumer<Stage<?>> stages) {
+  public static FlowContext watched(FlowContext context, Consumer<Stage<?>> stages) {
     return (FlowContext)
         Proxy.newProxyInstance(
             Books.class.getClassLoader(),
@@ -293,12 +299,12 @@ record Books(List<Book> books, EntityRules rules, double minScore, List<Decision
   }
 
   /** Runs the job, and returns the flow of its entities. */
-  EntityFlow flow(MemoryFiles files, Path scratch, int workers) {
+  public EntityFlow flow(MemoryFiles files, Path scratch, int workers) {
     return flow(files, scratch, workers, job());
   }
 
   /** The same with another job file that gives the same scores. */
-  EntityFlow flow(MemoryFiles files, Path scratch, int workers, String job) {
+  public EntityFlow flow(MemoryFiles files, Path scratch, int workers, String job) {
     Snapshot snapshot = snapshot(files, scratch);
     MatchResult result =
         (MatchResult)
@@ -352,7 +358,7 @@ record Books(List<Book> books, EntityRules rules, double minScore, List<Decision
         Column.of(books.stream().map(book -> List.of(book.id())).toList()), fields, new BitSet());
   }
 
-  static Map<String, String> rows(MemoryFiles files, EntitySet set) {
+  public static Map<String, String> rows(MemoryFiles files, EntitySet set) {
     Map<String, String> found = new HashMap<>();
     for (int part = 0; part < set.parts().size(); part++) {
       set.readPart(

@@ -22,7 +22,7 @@ import org.evenmatch.catalogue.review.ShownRecords;
 import org.evenmatch.catalogue.search.PublishedRecords;
 import org.evenmatch.catalogue.table.ByteSlice;
 import org.evenmatch.dataset.override.Decision;
-import org.evenmatch.entity.EntitySet;
+import org.evenmatch.entity.stored.EntitySet;
 import org.evenmatch.metadata.batch.ListOverrides;
 
 /** The short lists and single records that a person reviews. Each answer takes bounded work. */

@@ -10,6 +10,8 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.evenmatch.base.Wire;
 import org.evenmatch.entity.Books.Book;
+import org.evenmatch.entity.component.ContractionLimits;
+import org.evenmatch.entity.stored.EntitySet;
 import org.evenmatch.execution.StageFaults;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.MemoryFiles;

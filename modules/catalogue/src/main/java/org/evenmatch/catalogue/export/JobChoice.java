@@ -6,7 +6,7 @@ import org.evenmatch.catalogue.publish.PublishStages;
 import org.evenmatch.catalogue.table.LayeredTable;
 import org.evenmatch.catalogue.table.RowSender;
 import org.evenmatch.catalogue.table.ShardRange;
-import org.evenmatch.entity.EntitySet;
+import org.evenmatch.entity.stored.EntitySet;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.task.FlowContext;
 import org.evenmatch.task.Stage;

@@ -14,7 +14,7 @@ import org.evenmatch.catalogue.index.IndexStages;
 import org.evenmatch.catalogue.table.LayeredTable;
 import org.evenmatch.catalogue.table.ShardRange;
 import org.evenmatch.catalogue.table.SortedTable;
-import org.evenmatch.entity.EntitySet;
+import org.evenmatch.entity.stored.EntitySet;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.task.Flow;
 import org.evenmatch.task.FlowContext;

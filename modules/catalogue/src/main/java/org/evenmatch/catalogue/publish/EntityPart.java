@@ -5,7 +5,7 @@ import org.evenmatch.base.Failure;
 import org.evenmatch.catalogue.table.ByteSlice;
 import org.evenmatch.catalogue.table.HashSpan;
 import org.evenmatch.catalogue.table.KeyedRow;
-import org.evenmatch.entity.EntitySet;
+import org.evenmatch.entity.stored.EntitySet;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.task.TaskContext;
 

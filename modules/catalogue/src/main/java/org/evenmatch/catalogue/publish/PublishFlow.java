@@ -12,7 +12,7 @@ import org.evenmatch.catalogue.PublishedKeys;
 import org.evenmatch.catalogue.index.IndexStages;
 import org.evenmatch.dataset.Batch;
 import org.evenmatch.dataset.Snapshot;
-import org.evenmatch.entity.EntitySet;
+import org.evenmatch.entity.stored.EntitySet;
 import org.evenmatch.files.FileRange;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSource;

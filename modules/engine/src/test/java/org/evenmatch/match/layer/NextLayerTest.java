@@ -11,7 +11,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.evenmatch.entity.EntityFlow;
-import org.evenmatch.entity.EntitySet;
+import org.evenmatch.entity.stored.EntitySet;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.MemoryFiles;
 import org.evenmatch.match.RandomCatalog;

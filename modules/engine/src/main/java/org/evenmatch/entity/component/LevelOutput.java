@@ -1,0 +1,33 @@
+package org.evenmatch.entity.component;
+
+import java.util.List;
+import java.util.Map;
+import org.evenmatch.task.Stage;
+
+/**
+ * What a task sent on to a level.
+ *
+ * @param unshared the links of which the homes got no copy
+ * @param answers the questions that it answered
+ * @param listed where a scan task's pack has the {@link TileMatches} of each result file
+ */
+public record LevelOutput(
+    long links, long unshared, long questions, long answers, Map<String, int[]> listed) {
+  LevelOutput(long links, long unshared, long questions, long answers) {
+    this(links, unshared, questions, answers, Map.of());
+  }
+
+  static LevelOutput total(List<Stage.Accepted<LevelOutput>> tasks) {
+    return tasks.stream()
+        .map(Stage.Accepted::summary)
+        .reduce(new LevelOutput(0, 0, 0, 0), LevelOutput::plus);
+  }
+
+  private LevelOutput plus(LevelOutput other) {
+    return new LevelOutput(
+        links + other.links,
+        unshared + other.unshared,
+        questions + other.questions,
+        answers + other.answers);
+  }
+}

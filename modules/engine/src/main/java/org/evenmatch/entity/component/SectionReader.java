@@ -1,0 +1,29 @@
+package org.evenmatch.entity.component;
+
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongPredicate;
+import org.evenmatch.result.MaskedFile;
+import org.evenmatch.result.ResultFile;
+import org.evenmatch.task.TaskContext;
+
+/** Reads the sections of result files. */
+public final class SectionReader {
+  private SectionReader() {}
+
+  /** Visits the sections of result files that hold a wanted pair. */
+  public static void forEach(
+      TaskContext context,
+      List<MaskedFile> files,
+      LongPredicate wanted,
+      Consumer<ResultFile.Section> sections) {
+    for (MaskedFile file : files) {
+      for (ResultFile.Section section : ResultFile.read(context.files(), file).sections()) {
+        context.progress(0);
+        if (section.pages().stream().anyMatch(page -> page.select(wanted) != null)) {
+          sections.accept(section);
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,71 @@
+package org.evenmatch.entity.split;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
+import java.util.function.LongPredicate;
+import java.util.stream.IntStream;
+import org.evenmatch.entity.component.EntityJob;
+import org.evenmatch.entity.rows.RecordWriter;
+import org.evenmatch.task.TaskContext;
+import org.evenmatch.task.Work;
+
+/**
+ * Splits those large components of one owner that have few matches and small entities. It scores
+ * only the pairs that a join would bring together, so nobody has to search the result for their
+ * conflicts. Its inputs are the member tables, the records and the matches.
+ *
+ * @param sparse the keys of the components whose matches were sent, in rising order
+ * @param memory the heap for records; fixed, so that every attempt finishes the same components
+ */
+record SplitSparse(int owner, SortMembers.Layout layout, long[] sparse, long memory)
+    implements Work<SplitSparse.Finished> {
+  /** The decision that lists the keys of all finished components, in rising order. */
+  static final String COMPONENTS = "finished-components";
+
+  /** The keys of the components whose entities are found, and whether the owner has others. */
+  record Finished(long[] components, boolean anyOpen) {}
+
+  /** Tests a large component's key. */
+  static LongPredicate isOpen(TaskContext context) {
+    long[] finished = context.decision(COMPONENTS, long[].class);
+    return key -> Arrays.binarySearch(finished, key) < 0;
+  }
+
+  @Override
+  public Finished run(TaskContext context) {
+    RecordWriter out = new RecordWriter(context.output(layout.homes().count()));
+    ComponentMembers members = ComponentMembers.read(context.input(0), layout.kept(true));
+    if (sparse.length == 0) {
+      return new Finished(new long[0], members.size() > 0);
+    }
+    OwnerMemory.reserve(context, members.size(), members.ids().byteSize());
+    ScoredConflicts conflicts =
+        new ScoredConflicts(
+            context,
+            members,
+            records ->
+                SendRecords.read(context.input(1), SendRecords.partition(owner, true), records),
+            component -> Arrays.binarySearch(sparse, key(members, component)) >= 0,
+            memory);
+    if (IntStream.range(0, members.components()).noneMatch(conflicts::answers)) {
+      return new Finished(new long[0], true);
+    }
+    EntityJoiner joiner =
+        new EntityJoiner(members.sources(), members.marks(), conflicts.classes(), conflicts);
+    new MatchRows(EntityJob.of(context), joiner).offerAll(context, context.input(2), owner);
+
+    int[] firsts = joiner.firsts();
+    LongArrayList finished = new LongArrayList();
+    for (int component = 0; component < members.components(); component++) {
+      if (conflicts.answers(component)) {
+        finished.add(key(members, component));
+        members.sendIfSplit(component, firsts, layout.homes(), out);
+      }
+    }
+    return new Finished(finished.toLongArray(), finished.size() < members.components());
+  }
+
+  private long key(ComponentMembers members, int component) {
+    return LargeMembers.key(owner, members.starts()[component]);
+  }
+}

@@ -1,0 +1,47 @@
+package org.evenmatch.entity.split;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
+import java.util.stream.LongStream;
+import org.evenmatch.base.ByteReader;
+import org.evenmatch.base.ByteWriter;
+import org.evenmatch.base.Failure;
+import org.evenmatch.base.KnownIssue;
+import org.evenmatch.job.JobFile;
+import org.junit.jupiter.api.Test;
+
+class OwnerMemoryTest {
+  @Test
+  void aComponentThatWouldFillTheHeapIsRefused() {
+    assertThatThrownBy(() -> OwnerMemory.reserve(null, 5, Runtime.getRuntime().maxMemory()))
+        .isInstanceOfSatisfying(
+            Failure.class, e -> assertThat(e.kind()).isEqualTo(Failure.Kind.BAD_INPUT))
+        .hasMessageContaining("--memory");
+  }
+
+  @Test
+  void theKeysOfAClassCountTowardsTheHeap() {
+    ByteWriter record = new ByteWriter();
+    record.writeVar(0);
+    record.writeVar(100_000);
+    LongStream.range(0, 100_000).forEach(record::writeLong);
+    ComparedRecords records =
+        new ComparedRecords(JobFile.parse("{dataset: d, blocking: [[k]]}").model());
+    records.add(new ByteReader(record.toArray()));
+    // A key takes 8 bytes in a list that grows by copying, and 12 in the index.
+    assertThat(ConflictClasses.heapBytes(records)).isBetween(100_000 * 28L, 100_000 * 29L);
+  }
+
+  @Test
+  @KnownIssue(
+      value = "with rules, the members of a component must fit half of one node's heap",
+      failsAt = "the refusal")
+  void aComponentMayHaveMoreMembersThanOneHeapHolds() {
+    int members = Math.toIntExact(Runtime.getRuntime().maxMemory() / 100);
+    assertThat(catchThrowableOfType(Failure.class, () -> OwnerMemory.reserve(null, members, 0)))
+        .as("the refusal")
+        .isNull();
+  }
+}
