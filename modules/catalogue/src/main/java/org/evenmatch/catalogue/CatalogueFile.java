@@ -8,7 +8,7 @@ import org.evenmatch.base.ByteWriter;
 import org.evenmatch.base.Wire;
 import org.evenmatch.catalogue.table.LayeredTable;
 import org.evenmatch.catalogue.table.SortedTable;
-import org.evenmatch.dataset.StoredFiles;
+import org.evenmatch.dataset.segment.StoredFiles;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSink;
 import org.evenmatch.files.FileSource;

@@ -23,7 +23,7 @@ import org.evenmatch.catalogue.search.NewRecords;
 import org.evenmatch.catalogue.search.PublishedRecords;
 import org.evenmatch.catalogue.search.PublishedRules;
 import org.evenmatch.catalogue.search.WordSearch;
-import org.evenmatch.dataset.Segment;
+import org.evenmatch.dataset.segment.Segment;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSource;
 import org.evenmatch.files.FileWork;

@@ -2,7 +2,7 @@ package org.evenmatch.metadata;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
-import org.evenmatch.dataset.BatchEffect;
+import org.evenmatch.dataset.write.BatchEffect;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -15,7 +15,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.dataset.Batch;
-import org.evenmatch.dataset.Compaction;
+import org.evenmatch.dataset.compact.Compaction;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -3,7 +3,7 @@ package org.evenmatch.metadata;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import org.evenmatch.dataset.Batch;
-import org.evenmatch.dataset.BatchEffect;
+import org.evenmatch.dataset.write.BatchEffect;
 import org.evenmatch.record.LossyOriginals;
 import org.jspecify.annotations.Nullable;
 

@@ -3,7 +3,7 @@ package org.evenmatch.metadata;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.time.Instant;
 import java.util.List;
-import org.evenmatch.dataset.BatchEffect;
+import org.evenmatch.dataset.write.BatchEffect;
 import org.jspecify.annotations.Nullable;
 
 /**

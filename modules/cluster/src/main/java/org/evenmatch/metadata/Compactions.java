@@ -7,9 +7,9 @@ import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
-import org.evenmatch.dataset.Compaction;
-import org.evenmatch.dataset.CompactionPlanner.Candidate;
-import org.evenmatch.dataset.CompactionPlanner.State;
+import org.evenmatch.dataset.compact.Compaction;
+import org.evenmatch.dataset.compact.CompactionPlanner.Candidate;
+import org.evenmatch.dataset.compact.CompactionPlanner.State;
 import org.evenmatch.metadata.BatchList.Entry;
 
 /**

@@ -13,7 +13,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.dataset.Batch;
-import org.evenmatch.dataset.Segment;
+import org.evenmatch.dataset.segment.Segment;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.membership.Threads;
 import org.evenmatch.metadata.DatasetTable;

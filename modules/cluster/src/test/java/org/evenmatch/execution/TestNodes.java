@@ -12,7 +12,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.UnaryOperator;
 import org.evenmatch.base.DiskSpace;
-import org.evenmatch.dataset.BatchWriter;
+import org.evenmatch.dataset.write.BatchWriter;
 import org.evenmatch.execution.coordinator.FlowFactory;
 import org.evenmatch.execution.coordinator.RunClient;
 import org.evenmatch.execution.worker.Worker;

@@ -14,7 +14,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.Wire;
-import org.evenmatch.dataset.BatchWriter;
+import org.evenmatch.dataset.write.BatchWriter;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.MemoryFiles;
 import org.evenmatch.metadata.batch.BeginUpload;

@@ -10,6 +10,10 @@ import java.util.Map;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import org.evenmatch.dataset.index.IndexFile;
+import org.evenmatch.dataset.segment.Part;
+import org.evenmatch.dataset.segment.Segment;
+import org.evenmatch.dataset.segment.SnapshotPart;
 import org.evenmatch.files.FileRef;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.annotation.JsonDeserialize;
@@ -242,7 +246,7 @@ public record Batch(
   }
 
   /** Whether it has rows that a release before 0.5.0 indexed. */
-  boolean lacksChecks() {
+  public boolean lacksChecks() {
     return rows > 0 && index.stream().anyMatch(IndexFile::lacksChecks);
   }
 
@@ -257,26 +261,26 @@ public record Batch(
         || (replaces && source != null && IdRange.ofSource(source).overlaps(range));
   }
 
-  boolean overlaps(IdRange range) {
+  public boolean overlaps(IdRange range) {
     return ids != null && ids.overlaps(range);
   }
 
   /** Each segment with the rows that the batch omits. */
-  List<SnapshotPart.Piece> pieces() {
+  public List<SnapshotPart.Piece> pieces() {
     return omissions != null
         ? omissions.applyTo(segments)
         : segments.stream().map(each -> new SnapshotPart.Piece(each, each.rows(), null)).toList();
   }
 
   /** The first row of each segment. */
-  int[] segmentStarts() {
+  public int[] segmentStarts() {
     return omissions == null
         ? startsOf(segments)
         : omissions.starts().stream().mapToInt(Integer::intValue).toArray();
   }
 
   /** The same for segments whose rows are numbered without a gap. */
-  static int[] startsOf(List<Segment> segments) {
+  public static int[] startsOf(List<Segment> segments) {
     int[] starts = new int[segments.size()];
     for (int i = 1; i < starts.length; i++) {
       starts[i] = starts[i - 1] + segments.get(i - 1).rows();
@@ -285,7 +289,7 @@ public record Batch(
   }
 
   /** The segment that holds a row, given the {@link #segmentStarts}. */
-  static int segmentOf(int[] starts, int row) {
+  public static int segmentOf(int[] starts, int row) {
     int found = Arrays.binarySearch(starts, row);
     return found >= 0 ? found : -found - 2;
   }

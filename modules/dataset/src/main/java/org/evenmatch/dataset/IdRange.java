@@ -10,7 +10,7 @@ public record IdRange(byte[] first, byte[] last) {
   private static final int MAX_BYTES = 128;
 
   /** The range of a column that has at least one id. */
-  static IdRange of(Column ids) {
+  public static IdRange of(Column ids) {
     int first = 0;
     int last = 0;
     for (int row = 1; row < ids.rows(); row++) {
@@ -36,7 +36,7 @@ public record IdRange(byte[] first, byte[] last) {
     return new IdRange(first, last);
   }
 
-  boolean overlaps(IdRange other) {
+  public boolean overlaps(IdRange other) {
     return Arrays.compareUnsigned(first, other.last) <= 0
         && Arrays.compareUnsigned(other.first, last) <= 0;
   }

@@ -2,6 +2,7 @@ package org.evenmatch.dataset;
 
 import java.util.Collection;
 import java.util.List;
+import org.evenmatch.dataset.index.IndexFile;
 import org.jspecify.annotations.Nullable;
 
 /**

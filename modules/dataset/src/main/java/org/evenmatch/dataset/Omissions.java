@@ -7,6 +7,10 @@ import java.util.List;
 import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import org.evenmatch.dataset.segment.DeadRows;
+import org.evenmatch.dataset.segment.Part;
+import org.evenmatch.dataset.segment.Segment;
+import org.evenmatch.dataset.segment.SnapshotPart;
 import org.evenmatch.files.FileSink;
 
 /**
@@ -21,7 +25,7 @@ public record Omissions(List<Integer> starts, List<Integer> counts, List<Part> m
   static final int GROUP = 128;
 
   /** Stores the omitted rows of the segments with these starts. */
-  static Omissions write(List<Integer> starts, IntFunction<BitSet> omitted, FileSink sink) {
+  public static Omissions write(List<Integer> starts, IntFunction<BitSet> omitted, FileSink sink) {
     List<Integer> counts = new ArrayList<>();
     List<Part> masks = new ArrayList<>();
     FileSink listing =
@@ -54,7 +58,7 @@ public record Omissions(List<Integer> starts, List<Integer> counts, List<Part> m
   }
 
   /** With further segments that omit nothing. */
-  Omissions plus(List<Integer> moreStarts) {
+  public Omissions plus(List<Integer> moreStarts) {
     return new Omissions(
         Stream.concat(starts.stream(), moreStarts.stream()).toList(),
         Stream.concat(counts.stream(), moreStarts.stream().map(_ -> 0)).toList(),

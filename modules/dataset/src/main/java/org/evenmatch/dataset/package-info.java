@@ -1,12 +1,14 @@
 /**
- * Stored batches of records, and the snapshots that jobs read from them.
+ * Stored records. A {@code Batch} is what one load stored, and a {@code Snapshot} is the batches of
+ * one moment.
  *
  * <ul>
- *   <li>Writing: {@code BatchWriter}, {@code Batch}, {@code Segment}
- *   <li>The index of ids: {@code IndexFile}, {@code IndexMerge}, {@code RecordLookup}
- *   <li>Reading: {@code Snapshot}, {@code SnapshotParts}, {@code DeadRowResolver}
- *   <li>Comparing two snapshots: {@code SnapshotDiff}
- *   <li>Compaction: {@code CompactionPlanner}, {@code CompactionFlow}
+ *   <li>{@code segment} and {@code index} are the files of a batch.
+ *   <li>{@code write} stores a batch.
+ *   <li>{@code read} and {@code export} read the live records of a snapshot.
+ *   <li>{@code diff} compares two snapshots.
+ *   <li>{@code compact} merges batches.
+ *   <li>{@code override} has users' decisions on pairs.
  * </ul>
  */
 @NullMarked

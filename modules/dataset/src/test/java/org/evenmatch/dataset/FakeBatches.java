@@ -6,6 +6,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
+import org.evenmatch.dataset.index.IndexFile;
+import org.evenmatch.dataset.segment.Segment;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.record.RecordChunk;
 
@@ -22,7 +24,7 @@ public final class FakeBatches {
   }
 
   /** One of up to ten parts of a source, whose ranges of ids are apart. */
-  static Batch part(String source, int part, int rows, Supplier<FileRef> files) {
+  public static Batch part(String source, int part, int rows, Supplier<FileRef> files) {
     return of(
         source, rows, new IdRange(id(source, part + "00000"), id(source, part + "99999")), files);
   }

@@ -9,6 +9,9 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.evenmatch.dataset.read.SnapshotParts;
+import org.evenmatch.dataset.segment.SnapshotPart;
+import org.evenmatch.dataset.write.BatchWriter;
 import org.evenmatch.files.FileSink;
 import org.evenmatch.files.MemoryFiles;
 import org.evenmatch.record.Column;
@@ -90,7 +93,7 @@ public final class TestSnapshots {
   }
 
   /** The same for some parts, which a stage of this name reads. */
-  static Map<String, String> read(
+  public static Map<String, String> read(
       FlowContext flow, String stage, List<SnapshotParts.Placed> parts) {
     return read(flow, stage, parts, "v");
   }

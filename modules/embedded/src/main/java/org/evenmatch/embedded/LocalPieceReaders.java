@@ -9,7 +9,7 @@ import java.util.function.Consumer;
 import org.evenmatch.base.ComputeThreads;
 import org.evenmatch.base.MemoryBudget;
 import org.evenmatch.base.MemoryUse;
-import org.evenmatch.dataset.StoredChunk;
+import org.evenmatch.dataset.write.StoredChunk;
 import org.evenmatch.files.FileSink;
 import org.evenmatch.format.Piece;
 import org.evenmatch.format.PieceReaders;

@@ -5,7 +5,7 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import org.evenmatch.analysis.code.KeyCodec;
 import org.evenmatch.base.ByteReader;
 import org.evenmatch.base.ByteWriter;
-import org.evenmatch.dataset.Chunks;
+import org.evenmatch.dataset.segment.Chunks;
 import org.evenmatch.record.Column;
 
 /**

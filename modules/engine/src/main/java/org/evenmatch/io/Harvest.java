@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.evenmatch.base.Failure;
-import org.evenmatch.dataset.StrongHash;
+import org.evenmatch.dataset.index.StrongHash;
 import org.evenmatch.format.OaiPage;
 import org.jspecify.annotations.Nullable;
 

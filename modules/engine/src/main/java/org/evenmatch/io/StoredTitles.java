@@ -2,8 +2,8 @@ package org.evenmatch.io;
 
 import java.util.List;
 import java.util.Set;
-import org.evenmatch.dataset.RecordLookup;
 import org.evenmatch.dataset.Snapshot;
+import org.evenmatch.dataset.read.RecordLookup;
 import org.evenmatch.files.FileSource;
 import org.evenmatch.files.FileWork;
 

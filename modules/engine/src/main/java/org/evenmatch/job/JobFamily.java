@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import org.evenmatch.dataset.StrongHash;
+import org.evenmatch.dataset.index.StrongHash;
 
 /**
  * Equal for jobs that find the same pairs with the same levels, so that each can build on the

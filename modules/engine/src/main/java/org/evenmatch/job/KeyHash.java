@@ -2,7 +2,7 @@ package org.evenmatch.job;
 
 import com.dynatrace.hash4j.hashing.HashValue128;
 import com.dynatrace.hash4j.hashing.Hashing;
-import org.evenmatch.dataset.StrongHash;
+import org.evenmatch.dataset.index.StrongHash;
 
 /** How a key's text becomes the 128 bits by which a job and its result know it. */
 public enum KeyHash {

@@ -19,9 +19,9 @@ import org.evenmatch.analysis.ShardCounts;
 import org.evenmatch.analysis.SizeClass;
 import org.evenmatch.analysis.change.ChangeKind;
 import org.evenmatch.dataset.Batch;
-import org.evenmatch.dataset.RowReader;
 import org.evenmatch.dataset.Snapshot;
-import org.evenmatch.dataset.SnapshotPart;
+import org.evenmatch.dataset.segment.RowReader;
+import org.evenmatch.dataset.segment.SnapshotPart;
 import org.evenmatch.plan.Planner;
 
 /** Sums up a job's first pass and plan. */

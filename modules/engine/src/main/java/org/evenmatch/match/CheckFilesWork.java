@@ -1,7 +1,7 @@
 package org.evenmatch.match;
 
 import java.util.List;
-import org.evenmatch.dataset.FileShares;
+import org.evenmatch.dataset.read.FileShares;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.task.FlowContext;
 import org.evenmatch.task.Stage;

@@ -9,7 +9,7 @@ import java.util.Set;
 import org.evenmatch.analysis.RunJob;
 import org.evenmatch.analysis.frequency.RenewRebanded;
 import org.evenmatch.dataset.Snapshot;
-import org.evenmatch.dataset.SnapshotDiff;
+import org.evenmatch.dataset.diff.SnapshotDiff;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSource;
 import org.evenmatch.job.CommonValues;

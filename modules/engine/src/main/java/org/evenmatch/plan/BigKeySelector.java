@@ -7,7 +7,7 @@ import org.evenmatch.analysis.BlockTotals;
 import org.evenmatch.analysis.Key;
 import org.evenmatch.analysis.SampleWork;
 import org.evenmatch.analysis.SizeClass;
-import org.evenmatch.dataset.Segment;
+import org.evenmatch.dataset.segment.Segment;
 
 /** Chooses the keys whose blocks are split, from the samples of the input's parts. */
 public final class BigKeySelector {

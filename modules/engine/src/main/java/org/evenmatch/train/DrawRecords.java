@@ -6,7 +6,7 @@ import java.util.function.BiConsumer;
 import org.evenmatch.analysis.ChunkSlicer;
 import org.evenmatch.analysis.RunJob;
 import org.evenmatch.base.ByteWriter;
-import org.evenmatch.dataset.SnapshotPart;
+import org.evenmatch.dataset.segment.SnapshotPart;
 import org.evenmatch.job.JobSpec;
 import org.evenmatch.job.Keys;
 import org.evenmatch.job.PreparedChunk;

@@ -7,7 +7,7 @@ import org.evenmatch.analysis.RunJob;
 import org.evenmatch.analysis.frequency.FrequencyStages;
 import org.evenmatch.base.Failure;
 import org.evenmatch.dataset.Snapshot;
-import org.evenmatch.dataset.SnapshotParts;
+import org.evenmatch.dataset.read.SnapshotParts;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.job.JobSpec;
 import org.evenmatch.job.LinkedSources;

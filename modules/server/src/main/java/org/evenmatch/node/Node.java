@@ -4,7 +4,7 @@ import java.util.ArrayDeque;
 import java.util.Map;
 import org.evenmatch.api.Api;
 import org.evenmatch.base.MemoryBudget;
-import org.evenmatch.dataset.Compaction;
+import org.evenmatch.dataset.compact.Compaction;
 import org.evenmatch.exchange.ExchangeWarmUp;
 import org.evenmatch.execution.ExecutionService;
 import org.evenmatch.execution.coordinator.FlowFactory;

@@ -5,7 +5,7 @@ import com.github.benmanes.caffeine.cache.LoadingCache;
 import java.util.List;
 import java.util.stream.Stream;
 import org.evenmatch.base.Packed;
-import org.evenmatch.dataset.SharedFiles;
+import org.evenmatch.dataset.segment.SharedFiles;
 import org.evenmatch.files.FileRange;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSource;

@@ -2,7 +2,7 @@ package org.evenmatch.service;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.evenmatch.dataset.CraftedIds.colliding;
+import static org.evenmatch.dataset.index.CraftedIds.colliding;
 
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -20,10 +20,10 @@ import java.util.stream.IntStream;
 import org.evenmatch.base.Packed;
 import org.evenmatch.base.Wire;
 import org.evenmatch.dataset.Batch;
-import org.evenmatch.dataset.RecordLookup;
 import org.evenmatch.dataset.Snapshot;
 import org.evenmatch.dataset.TestSnapshots;
 import org.evenmatch.dataset.TestSnapshots.Row;
+import org.evenmatch.dataset.read.RecordLookup;
 import org.evenmatch.entity.EntityFlow;
 import org.evenmatch.entity.explain.EntityExplainer;
 import org.evenmatch.entity.explain.EntityExplanation.Match;

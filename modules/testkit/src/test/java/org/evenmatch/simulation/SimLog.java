@@ -9,7 +9,7 @@ import java.util.function.Consumer;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.Wire;
 import org.evenmatch.dataset.Batch;
-import org.evenmatch.dataset.BatchWriter;
+import org.evenmatch.dataset.write.BatchWriter;
 import org.evenmatch.files.MemoryFiles;
 import org.evenmatch.metadata.ClusterState;
 import org.evenmatch.metadata.Command;

@@ -13,7 +13,7 @@ import org.evenmatch.catalogue.table.RowCursor;
 import org.evenmatch.catalogue.table.RowSender;
 import org.evenmatch.catalogue.table.RowSorter;
 import org.evenmatch.catalogue.table.ShardRange;
-import org.evenmatch.dataset.SnapshotPart;
+import org.evenmatch.dataset.segment.SnapshotPart;
 import org.evenmatch.task.TaskContext;
 import org.evenmatch.task.Work;
 

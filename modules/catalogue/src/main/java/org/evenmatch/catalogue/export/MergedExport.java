@@ -6,7 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import org.evenmatch.base.Failure;
-import org.evenmatch.dataset.IndexedEntries;
+import org.evenmatch.dataset.export.IndexedEntries;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSource;
 import org.evenmatch.format.output.FieldColumn;

@@ -7,7 +7,7 @@ import java.util.TreeSet;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
-import org.evenmatch.dataset.IndexedEntries;
+import org.evenmatch.dataset.export.IndexedEntries;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.io.RecordExport;
 import org.evenmatch.task.Flow;

@@ -10,7 +10,7 @@ import org.evenmatch.catalogue.table.ByteSlice;
 import org.evenmatch.catalogue.table.RowSender;
 import org.evenmatch.catalogue.table.RowSorter;
 import org.evenmatch.catalogue.table.ShardRange;
-import org.evenmatch.dataset.SnapshotPart;
+import org.evenmatch.dataset.segment.SnapshotPart;
 import org.evenmatch.task.TaskContext;
 import org.evenmatch.task.Work;
 import org.jspecify.annotations.Nullable;

@@ -7,7 +7,7 @@ import java.util.Objects;
 import org.evenmatch.base.ByteReader;
 import org.evenmatch.base.ByteWriter;
 import org.evenmatch.base.Packed;
-import org.evenmatch.dataset.StoredFiles;
+import org.evenmatch.dataset.segment.StoredFiles;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSource;
 import org.evenmatch.files.FileWork;

@@ -8,7 +8,7 @@ import java.util.stream.IntStream;
 import org.evenmatch.catalogue.table.HashSpan;
 import org.evenmatch.catalogue.table.LayeredTable;
 import org.evenmatch.catalogue.table.ShardRange;
-import org.evenmatch.dataset.Placement;
+import org.evenmatch.dataset.read.Placement;
 import org.evenmatch.task.FlowContext;
 import org.evenmatch.task.Input;
 import org.evenmatch.task.Stage;

@@ -17,7 +17,7 @@ import org.evenmatch.analysis.Key;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.Waits;
 import org.evenmatch.catalogue.search.PublishedRecords;
-import org.evenmatch.dataset.RecordLookup;
+import org.evenmatch.dataset.read.RecordLookup;
 import org.evenmatch.job.Comparison;
 import org.evenmatch.job.JobSpec;
 import org.evenmatch.job.Keys;

@@ -11,7 +11,7 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.catalogue.search.PublishedRecords;
-import org.evenmatch.dataset.RecordLookup;
+import org.evenmatch.dataset.read.RecordLookup;
 import org.evenmatch.format.marc.MarcOriginal;
 import org.evenmatch.format.whole.WholeField;
 import org.evenmatch.format.whole.WholeRecord;

@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.evenmatch.base.Packed;
-import org.evenmatch.dataset.Segment;
+import org.evenmatch.dataset.segment.Segment;
 import org.evenmatch.files.FileSource;
 import org.evenmatch.record.Column;
 import org.evenmatch.record.RecordChunk;

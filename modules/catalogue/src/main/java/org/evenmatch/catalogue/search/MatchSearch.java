@@ -13,7 +13,7 @@ import java.util.function.Function;
 import org.evenmatch.analysis.Key;
 import org.evenmatch.base.Failure;
 import org.evenmatch.catalogue.index.IndexUnit;
-import org.evenmatch.dataset.Segment;
+import org.evenmatch.dataset.segment.Segment;
 import org.evenmatch.format.output.RowWriter;
 import org.evenmatch.format.output.TableFormat;
 import org.evenmatch.job.JobSpec;

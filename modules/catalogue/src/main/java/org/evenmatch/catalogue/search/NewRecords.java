@@ -14,7 +14,7 @@ import java.util.stream.Collectors;
 import org.apache.commons.io.input.ProxyInputStream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.MemoryBudget;
-import org.evenmatch.dataset.Chunks;
+import org.evenmatch.dataset.segment.Chunks;
 import org.evenmatch.format.ReadOptions;
 import org.evenmatch.format.RecordSink;
 import org.evenmatch.format.read.RecordFiles;

@@ -9,10 +9,10 @@ import org.evenmatch.base.Failure;
 import org.evenmatch.base.Parallel;
 import org.evenmatch.catalogue.PublishedEntities;
 import org.evenmatch.dataset.Batch;
-import org.evenmatch.dataset.RecordLookup;
-import org.evenmatch.dataset.RowReader;
-import org.evenmatch.dataset.Segment;
 import org.evenmatch.dataset.Snapshot;
+import org.evenmatch.dataset.read.RecordLookup;
+import org.evenmatch.dataset.segment.RowReader;
+import org.evenmatch.dataset.segment.Segment;
 import org.evenmatch.files.FileWork;
 
 /**

@@ -3,7 +3,7 @@ package org.evenmatch.catalogue.search;
 import java.util.stream.IntStream;
 import org.evenmatch.analysis.ChunkSlicer;
 import org.evenmatch.base.Failure;
-import org.evenmatch.dataset.Chunks;
+import org.evenmatch.dataset.segment.Chunks;
 import org.evenmatch.job.PreparedChunk;
 import org.evenmatch.job.Preparer;
 import org.evenmatch.record.Column;

@@ -1,7 +1,7 @@
 package org.evenmatch.metadata.batch;
 
 import org.evenmatch.dataset.Batch;
-import org.evenmatch.dataset.BatchEffect;
+import org.evenmatch.dataset.write.BatchEffect;
 import org.evenmatch.metadata.BatchCommit;
 import org.evenmatch.metadata.BatchInfo;
 import org.evenmatch.metadata.BatchKeys;

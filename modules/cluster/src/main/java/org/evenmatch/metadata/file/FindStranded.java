@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import org.evenmatch.dataset.Compaction;
+import org.evenmatch.dataset.compact.Compaction;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.metadata.BatchList;
 import org.evenmatch.metadata.ClusterState;

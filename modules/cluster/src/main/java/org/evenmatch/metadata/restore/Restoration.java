@@ -6,7 +6,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.Wire;
-import org.evenmatch.dataset.StrongHash;
+import org.evenmatch.dataset.index.StrongHash;
 import org.evenmatch.files.FileNames;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.metadata.ClusterState;

@@ -1,7 +1,7 @@
 package org.evenmatch.metadata.run;
 
 import java.util.List;
-import org.evenmatch.dataset.Compaction;
+import org.evenmatch.dataset.compact.Compaction;
 import org.evenmatch.metadata.ClusterState;
 import org.evenmatch.metadata.Command;
 import org.evenmatch.metadata.Compactions;

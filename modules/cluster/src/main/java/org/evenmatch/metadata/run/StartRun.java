@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import org.evenmatch.base.Failure;
-import org.evenmatch.dataset.Compaction;
+import org.evenmatch.dataset.compact.Compaction;
 import org.evenmatch.files.FileNames;
 import org.evenmatch.metadata.ClusterState;
 import org.evenmatch.metadata.Command;

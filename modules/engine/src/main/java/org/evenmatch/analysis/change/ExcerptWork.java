@@ -2,8 +2,8 @@ package org.evenmatch.analysis.change;
 
 import java.util.BitSet;
 import java.util.Map;
-import org.evenmatch.dataset.HashVersions;
-import org.evenmatch.dataset.RowReader;
+import org.evenmatch.dataset.diff.HashVersions;
+import org.evenmatch.dataset.segment.RowReader;
 import org.evenmatch.files.FileRange;
 import org.evenmatch.files.FileSource;
 import org.evenmatch.task.TaskContext;

@@ -2,7 +2,7 @@ package org.evenmatch.analysis.frequency;
 
 import java.util.concurrent.atomic.AtomicLong;
 import org.evenmatch.base.ByteWriter;
-import org.evenmatch.dataset.SnapshotPart;
+import org.evenmatch.dataset.segment.SnapshotPart;
 import org.evenmatch.job.Keys;
 import org.evenmatch.task.TaskContext;
 import org.evenmatch.task.Work;

@@ -2,8 +2,8 @@ package org.evenmatch.entity.component;
 
 import java.util.List;
 import java.util.Set;
-import org.evenmatch.dataset.Placement;
 import org.evenmatch.dataset.Snapshot;
+import org.evenmatch.dataset.read.Placement;
 import org.evenmatch.files.FileSink;
 import org.evenmatch.task.FlowContext;
 

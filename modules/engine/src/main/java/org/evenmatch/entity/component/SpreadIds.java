@@ -4,7 +4,7 @@ import java.util.PrimitiveIterator;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
-import org.evenmatch.dataset.SnapshotPart;
+import org.evenmatch.dataset.segment.SnapshotPart;
 import org.evenmatch.entity.rows.IdView;
 import org.evenmatch.entity.rows.RecordView;
 import org.evenmatch.entity.rows.RecordWriter;

@@ -5,7 +5,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
-import org.evenmatch.dataset.SnapshotPart;
+import org.evenmatch.dataset.segment.SnapshotPart;
 import org.evenmatch.entity.component.EntityJob;
 import org.evenmatch.entity.component.SectionComponents;
 import org.evenmatch.entity.component.SectionReader;

@@ -7,7 +7,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import org.evenmatch.base.ByteReader;
 import org.evenmatch.base.ByteWriter;
-import org.evenmatch.dataset.StrongHash;
+import org.evenmatch.dataset.index.StrongHash;
 import org.evenmatch.record.Column;
 import org.evenmatch.score.measure.Dictionary;
 

@@ -9,7 +9,7 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import org.evenmatch.dataset.SnapshotParts;
+import org.evenmatch.dataset.read.SnapshotParts;
 import org.evenmatch.entity.component.Components;
 import org.evenmatch.entity.component.ResultShare;
 import org.evenmatch.job.EntityRules;

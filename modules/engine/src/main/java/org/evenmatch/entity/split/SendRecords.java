@@ -6,7 +6,7 @@ import java.util.function.Consumer;
 import org.evenmatch.analysis.RunJob;
 import org.evenmatch.base.ByteReader;
 import org.evenmatch.base.ByteWriter;
-import org.evenmatch.dataset.SnapshotPart;
+import org.evenmatch.dataset.segment.SnapshotPart;
 import org.evenmatch.entity.component.EntityJob;
 import org.evenmatch.entity.rows.RecordWriter;
 import org.evenmatch.job.JobSpec;

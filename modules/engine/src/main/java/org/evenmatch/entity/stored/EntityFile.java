@@ -7,7 +7,7 @@ import java.util.stream.IntStream;
 import org.evenmatch.base.ByteReader;
 import org.evenmatch.base.ByteWriter;
 import org.evenmatch.base.Compression;
-import org.evenmatch.dataset.StoredFiles;
+import org.evenmatch.dataset.segment.StoredFiles;
 import org.evenmatch.entity.rows.IdView;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSink;

@@ -17,7 +17,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.evenmatch.base.Parallel;
 import org.evenmatch.base.Wire;
-import org.evenmatch.dataset.StoredFiles;
+import org.evenmatch.dataset.segment.StoredFiles;
 import org.evenmatch.entity.component.TileMatches;
 import org.evenmatch.entity.rows.IdView;
 import org.evenmatch.entity.stored.EntityFile.Listing;

@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.evenmatch.base.Compression;
 import org.evenmatch.base.Failure;
-import org.evenmatch.dataset.FileShares;
+import org.evenmatch.dataset.read.FileShares;
 import org.evenmatch.result.MaskedFile;
 import org.evenmatch.result.PageShape;
 import org.evenmatch.result.ResultFile;

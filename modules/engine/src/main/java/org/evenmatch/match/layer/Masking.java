@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.evenmatch.analysis.RunJob;
 import org.evenmatch.base.Failure;
-import org.evenmatch.dataset.SnapshotParts;
+import org.evenmatch.dataset.read.SnapshotParts;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.job.JobSpec;
 import org.evenmatch.result.Manifest;

@@ -1,7 +1,7 @@
 package org.evenmatch.match.layer;
 
 import java.util.List;
-import org.evenmatch.dataset.SnapshotParts;
+import org.evenmatch.dataset.read.SnapshotParts;
 import org.evenmatch.job.JobFile;
 import org.evenmatch.job.JobSpec;
 import org.evenmatch.result.Histogram;

@@ -8,7 +8,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.evenmatch.analysis.RunJob;
 import org.evenmatch.base.Failure;
-import org.evenmatch.dataset.FileShares;
+import org.evenmatch.dataset.read.FileShares;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.job.JobFile;
 import org.evenmatch.job.JobSpec;

@@ -5,7 +5,7 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import org.evenmatch.analysis.ChunkSlicer;
 import org.evenmatch.analysis.RunJob;
 import org.evenmatch.base.ByteWriter;
-import org.evenmatch.dataset.SnapshotPart;
+import org.evenmatch.dataset.segment.SnapshotPart;
 import org.evenmatch.job.JobSpec;
 import org.evenmatch.job.Keys;
 import org.evenmatch.job.PreparedChunk;

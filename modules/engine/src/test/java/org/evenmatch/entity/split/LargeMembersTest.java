@@ -8,7 +8,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
 import org.evenmatch.base.ByteWriter;
-import org.evenmatch.dataset.CraftedIds;
+import org.evenmatch.dataset.index.CraftedIds;
 import org.evenmatch.entity.rows.IdView;
 import org.junit.jupiter.api.Test;
 

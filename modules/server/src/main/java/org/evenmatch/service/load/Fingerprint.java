@@ -10,7 +10,7 @@ import java.util.TreeMap;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedInputStream;
 import org.evenmatch.base.Failure;
-import org.evenmatch.dataset.StrongHash;
+import org.evenmatch.dataset.index.StrongHash;
 import org.evenmatch.format.ReadOptions;
 import org.evenmatch.format.chunk.HivePartitions;
 import org.evenmatch.metadata.BatchFingerprint;

@@ -5,7 +5,7 @@ import java.io.InputStream;
 import java.nio.file.Path;
 import org.evenmatch.base.ComputeThreads;
 import org.evenmatch.base.MemoryBudget;
-import org.evenmatch.dataset.ChunkSlots;
+import org.evenmatch.dataset.write.ChunkSlots;
 import org.evenmatch.files.FileSink;
 import org.evenmatch.format.Piece;
 import org.evenmatch.io.StoredPiece;

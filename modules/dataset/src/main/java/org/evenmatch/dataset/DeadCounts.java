@@ -1,4 +1,0 @@
-package org.evenmatch.dataset;
-
-/** How many rows a task found dead in each of its segments. It saved a file if there are any. */
-record DeadCounts(int[] rows) {}

@@ -1,4 +1,0 @@
-package org.evenmatch.dataset;
-
-/** The bytes of a pack that hold one segment or index file. */
-public record Extent(int offset, int size) {}

@@ -1,0 +1,26 @@
+package org.evenmatch.dataset.index;
+
+import java.util.List;
+
+/** An inclusive range of the upper halves of id hashes. */
+public record HashRange(long first, long last) {
+  public static final HashRange ALL = new HashRange(Long.MIN_VALUE, Long.MAX_VALUE);
+
+  /** One of some equal ranges that together cover all hashes. */
+  public static HashRange slice(int slice, int slices) {
+    long width = Long.divideUnsigned(-1L, slices);
+    long first = Long.MIN_VALUE + slice * width;
+    return new HashRange(first, slice == slices - 1 ? Long.MAX_VALUE : first + width - 1);
+  }
+
+  boolean holds(long high) {
+    return first <= high && high <= last;
+  }
+
+  /** The files of an index that may hold hashes of this range. */
+  public List<IndexFile> filesOf(List<IndexFile> index) {
+    return index.stream()
+        .filter(file -> file.firstHash() <= last && first <= file.lastHash())
+        .toList();
+  }
+}

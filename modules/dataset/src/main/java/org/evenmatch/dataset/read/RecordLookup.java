@@ -1,0 +1,331 @@
+package org.evenmatch.dataset.read;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BiFunction;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+import org.evenmatch.base.ByteReader;
+import org.evenmatch.base.ByteWriter;
+import org.evenmatch.base.Packed;
+import org.evenmatch.base.Parallel;
+import org.evenmatch.base.Waits;
+import org.evenmatch.dataset.Batch;
+import org.evenmatch.dataset.IdRange;
+import org.evenmatch.dataset.Snapshot;
+import org.evenmatch.dataset.index.HashRange;
+import org.evenmatch.dataset.index.IdHash;
+import org.evenmatch.dataset.index.IndexFile;
+import org.evenmatch.dataset.index.IndexPages;
+import org.evenmatch.dataset.segment.Chunks;
+import org.evenmatch.dataset.segment.RowReader;
+import org.evenmatch.dataset.segment.Segment;
+import org.evenmatch.files.FileRef;
+import org.evenmatch.files.FileSource;
+import org.evenmatch.files.FileWork;
+import org.evenmatch.record.Column;
+import org.evenmatch.record.FieldNames;
+import org.evenmatch.record.Originals;
+import org.evenmatch.record.RecordChunk;
+import org.jspecify.annotations.Nullable;
+
+/** Finds live records by id, through the batches' indexes. */
+public final class RecordLookup {
+  private static final int IDS_AT_ONCE = 8192;
+
+  /** What the answers for segments that are read at once may take together. */
+  private static final int BYTES_AT_ONCE = 4 << 20;
+
+  private record Wanted(String id, IdRange range, IdHash hash) {
+    static Wanted of(String id) {
+      byte[] utf8 = id.getBytes(StandardCharsets.UTF_8);
+      return new Wanted(id, IdRange.of(utf8), IdHash.of(utf8, 0, utf8.length));
+    }
+
+    long high() {
+      return hash.high();
+    }
+  }
+
+  /** Two numbers for each entry found: that of the hash that was asked for, and its position. */
+  record Positions(int[] found) implements Packed {}
+
+  /** Looks for ids in one index file. Their {@link IdHash}es lie end to end, and must rise. */
+  record FindPositions(IndexFile index, byte[] hashes) implements FileWork<Positions> {
+    @Override
+    public FileRef file() {
+      return index.file();
+    }
+
+    @Override
+    public Positions run(FileSource files) {
+      IndexPages pages = new IndexPages(index, files);
+      IntArrayList found = new IntArrayList();
+      IndexPages.Span held = null;
+      byte[] bytes = new byte[0];
+      ByteReader in = new ByteReader(hashes);
+      for (int id = 0; in.hasMore(); id++) {
+        IdHash wanted = IdHash.read(in, true);
+        IndexPages.Span span = pages.holding(new HashRange(wanted.high(), wanted.high()));
+        if (!span.equals(held)) {
+          bytes = pages.read(span);
+          held = span;
+        }
+        for (ByteReader entries = new ByteReader(bytes); entries.hasMore(); ) {
+          IdHash entry = IdHash.read(entries, pages.areChecked());
+          int position = entries.readInt();
+          if (entry.standsFor(wanted)) {
+            found.add(id);
+            found.add(position);
+          }
+        }
+      }
+      return new Positions(found.toIntArray());
+    }
+
+    @Override
+    public Class<Positions> answerType() {
+      return Positions.class;
+    }
+  }
+
+  record Rows(Column ids, Map<String, Column> fields, List<Originals.Page> originals)
+      implements Packed {}
+
+  /**
+   * Reads some rows, or none if they take over {@code mostBytes}.
+   *
+   * @param fields null for all
+   */
+  record ReadRows(Segment segment, int[] rows, @Nullable List<String> fields, int mostBytes)
+      implements FileWork<Rows> {
+    @Override
+    public FileRef file() {
+      return segment.file();
+    }
+
+    @Override
+    public Rows run(FileSource files) {
+      Predicate<String> wanted =
+          fields == null ? name -> !FieldNames.isReserved(name) : Set.copyOf(fields)::contains;
+      RecordChunk chunk = segment.read(files, wanted, rows);
+      List<Originals.Page> originals = chunk.originals().pages(chunk.rows());
+      return Chunks.rawBytes(chunk) + Originals.of(originals).heldBytes() > mostBytes
+          ? new Rows(Column.missing(0), Map.of(), List.of())
+          : new Rows(chunk.ids(), chunk.fields(), originals);
+    }
+
+    @Override
+    public Class<Rows> answerType() {
+      return Rows.class;
+    }
+  }
+
+  private record Probe(int batch, IndexFile file, List<Wanted> wanted) {}
+
+  private record Hit(String id, int batch, int position) {}
+
+  private RecordLookup() {}
+
+  /** The live records among these ids, each as a chunk of one row with all its fields. */
+  public static Map<String, RecordChunk> find(
+      FileWork.Runner runner, Snapshot snapshot, Collection<String> ids) {
+    Map<String, RecordChunk> found = new HashMap<>();
+    visit(
+        runner,
+        snapshot,
+        List.copyOf(ids),
+        null,
+        record -> {
+          found.put(record.ids().text(0), record);
+          return true;
+        });
+    return found;
+  }
+
+  /**
+   * Gives the live records among these ids, in any order and each as a chunk of one row, for as
+   * long as the visitor says yes. It holds about one segment at a time.
+   *
+   * @param ids one that comes twice may be visited twice
+   * @param fields those to read, or null for all but the original
+   * @return whether it came to the end
+   */
+  public static boolean visit(
+      FileWork.Runner runner,
+      Snapshot snapshot,
+      List<String> ids,
+      @Nullable Set<String> fields,
+      Predicate<RecordChunk> visitor) {
+    List<String> names = fields == null ? null : List.copyOf(fields);
+    return groups(ids, IDS_AT_ONCE).stream()
+        .allMatch(
+            some ->
+                groups(locate(runner, snapshot, some), runner.atOnce()).stream()
+                    .allMatch(segments -> read(runner, segments, names, visitor)));
+  }
+
+  /** Those of the ids that a live record has. It reads only the indexes. */
+  public static Set<String> liveIds(FileWork.Runner runner, Snapshot snapshot, List<String> ids) {
+    return groups(ids, IDS_AT_ONCE).stream()
+        .flatMap(some -> live(runner, snapshot, some).stream())
+        .map(Hit::id)
+        .collect(Collectors.toSet());
+  }
+
+  /** The rows of the live records among these ids, by their segment's {@link RowReader#nameOf}. */
+  public static Map<String, IntSet> liveRows(
+      FileWork.Runner runner, Snapshot snapshot, List<String> ids) {
+    Map<String, IntSet> rows = new HashMap<>();
+    for (List<String> some : groups(ids, IDS_AT_ONCE)) {
+      for (Map.Entry<Segment, IntArrayList> found : locate(runner, snapshot, some)) {
+        rows.computeIfAbsent(RowReader.nameOf(found.getKey()), _ -> new IntOpenHashSet())
+            .addAll(found.getValue());
+      }
+    }
+    return rows;
+  }
+
+  /** The batches that hold the live records among these ids. */
+  public static Stream<Batch> holders(FileWork.Runner runner, Snapshot snapshot, List<String> ids) {
+    return groups(ids, IDS_AT_ONCE).stream()
+        .flatMap(some -> live(runner, snapshot, some).stream())
+        .map(Hit::batch)
+        .distinct()
+        .map(snapshot.batches()::get);
+  }
+
+  /** Those of the ids for which a batch has neither a row nor a deletion. */
+  public static List<String> lacking(FileWork.Runner runner, Batch batch, Collection<String> ids) {
+    Set<String> held = latest(runner, List.of(batch), ids).keySet();
+    return ids.stream().filter(id -> !held.contains(id)).toList();
+  }
+
+  /** The last entry of each id that has one. */
+  private static Map<String, Hit> latest(
+      FileWork.Runner runner, List<Batch> batches, Collection<String> ids) {
+    List<Probe> probes = probes(batches, ids);
+    List<List<Hit>> found = Parallel.map(probes, runner.atOnce(), probe -> probe(runner, probe));
+    Map<String, List<Hit>> entries = new HashMap<>();
+    for (int i = 0; i < probes.size(); i++) {
+      for (Hit hit : found.get(i)) {
+        List<Hit> ofId = entries.computeIfAbsent(hit.id(), _ -> new ArrayList<>());
+        if (probes.get(i).file().patch() == null || !ofId.remove(hit)) {
+          ofId.add(hit);
+        }
+      }
+    }
+    Map<String, Hit> latest = new HashMap<>();
+    entries.values().forEach(hits -> hits.forEach(hit -> latest.put(hit.id(), hit)));
+    return latest;
+  }
+
+  private static <T> List<List<T>> groups(List<T> items, int size) {
+    return items.stream().gather(Gatherers.windowFixed(size)).toList();
+  }
+
+  /** The segments that have any of the records, with their rows. */
+  private static List<Map.Entry<Segment, IntArrayList>> locate(
+      FileWork.Runner runner, Snapshot snapshot, List<String> ids) {
+    Map<Segment, IntArrayList> bySegment = new HashMap<>();
+    for (Hit hit : live(runner, snapshot, ids)) {
+      Batch batch = snapshot.batches().get(hit.batch());
+      int[] starts = batch.segmentStarts();
+      int row = IndexFile.row(hit.position());
+      int segment = Batch.segmentOf(starts, row);
+      bySegment
+          .computeIfAbsent(batch.segments().get(segment), _ -> new IntArrayList())
+          .add(row - starts[segment]);
+    }
+    return List.copyOf(bySegment.entrySet());
+  }
+
+  /** The entries of the live records among these ids. */
+  private static List<Hit> live(FileWork.Runner runner, Snapshot snapshot, List<String> ids) {
+    List<ReplacedSources> replaced = ReplacedSources.of(snapshot.batches());
+    return latest(runner, snapshot.batches(), ids).values().stream()
+        .filter(
+            hit ->
+                IndexFile.holdsRow(hit.position()) && !replaced.get(hit.batch()).covers(hit.id()))
+        .toList();
+  }
+
+  /** The index files that may hold any of the ids, from the oldest entries to the latest. */
+  private static List<Probe> probes(List<Batch> batches, Collection<String> ids) {
+    List<Wanted> wanted =
+        ids.stream()
+            .distinct()
+            .map(Wanted::of)
+            .sorted(Comparator.comparingLong(Wanted::high))
+            .toList();
+    List<Probe> probes = new ArrayList<>();
+    for (int number = 0; number < batches.size(); number++) {
+      Batch batch = batches.get(number);
+      List<Wanted> inRange = wanted.stream().filter(id -> batch.overlaps(id.range())).toList();
+      for (IndexFile file : inRange.isEmpty() ? List.<IndexFile>of() : batch.index()) {
+        List<Wanted> inFile =
+            inRange.stream()
+                .filter(id -> file.firstHash() <= id.high() && id.high() <= file.lastHash())
+                .toList();
+        if (!inFile.isEmpty()) {
+          probes.add(new Probe(number, file, inFile));
+        }
+      }
+    }
+    return probes;
+  }
+
+  private static List<Hit> probe(FileWork.Runner runner, Probe probe) {
+    List<Wanted> wanted = probe.wanted();
+    ByteWriter hashes = new ByteWriter();
+    wanted.forEach(id -> id.hash().write(hashes));
+    int[] found = runner.run(new FindPositions(probe.file(), hashes.toArray())).found();
+    List<Hit> hits = new ArrayList<>();
+    for (int at = 0; at < found.length; at += 2) {
+      hits.add(new Hit(wanted.get(found[at]).id(), probe.batch(), found[at + 1]));
+    }
+    return hits;
+  }
+
+  /** Reads the segments at once, and again one by one those whose rows proved too long for that. */
+  private static boolean read(
+      FileWork.Runner runner,
+      List<Map.Entry<Segment, IntArrayList>> segments,
+      @Nullable List<String> fields,
+      Predicate<RecordChunk> visitor) {
+    BiFunction<Map.Entry<Segment, IntArrayList>, Integer, Rows> read =
+        (segment, mostBytes) ->
+            runner.run(
+                new ReadRows(segment.getKey(), segment.getValue().toIntArray(), fields, mostBytes));
+    int share = segments.size() == 1 ? Integer.MAX_VALUE : BYTES_AT_ONCE / segments.size();
+    List<Rows> answers =
+        Parallel.map(segments, segments.size(), segment -> read.apply(segment, share));
+    for (int i = 0; i < segments.size(); i++) {
+      Rows rows = answers.get(i);
+      if (rows.ids().rows() == 0) {
+        rows = read.apply(segments.get(i), Integer.MAX_VALUE);
+      }
+      RecordChunk chunk =
+          new RecordChunk(rows.ids(), rows.fields(), new BitSet(), Originals.of(rows.originals()));
+      for (int row = 0; row < chunk.rows(); row++) {
+        Waits.checkInterrupt();
+        if (!visitor.test(Chunks.select(chunk, new int[] {row}))) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+}

@@ -1,0 +1,236 @@
+package org.evenmatch.dataset.segment;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.evenmatch.base.ByteReader;
+import org.evenmatch.base.ByteWriter;
+import org.evenmatch.base.Compression;
+import org.evenmatch.files.FileRef;
+import org.evenmatch.files.FileSink;
+import org.evenmatch.files.FileSource;
+import org.evenmatch.record.Column;
+import org.evenmatch.record.FieldNames;
+import org.evenmatch.record.Originals;
+import org.evenmatch.record.RecordChunk;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A file that holds up to {@link RecordChunk#MAX_ROWS} records, column by column.
+ *
+ * @param headerBytes the length of the file's directory of columns
+ * @param extent its place in the file, if that is a pack
+ * @param originals what follows the columns and their sample, if any row has an original
+ */
+public record Segment(
+    FileRef file,
+    int rows,
+    int headerBytes,
+    @Nullable Extent extent,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable StoredOriginals originals) {
+  /** The columns end with a copy of one in so many of its records, as {@link Chunks#draw} picks. */
+  public static final int SAMPLE_RATE = 32;
+
+  /** A smaller segment is cheap to read whole. */
+  private static final int LEAST_SAMPLED_ROWS = 4096;
+
+  private static final int MOST_READ_BYTES = 4 << 20;
+  private static final int VERSION = 1;
+
+  /** A column's place in the segment. */
+  private record Frame(String name, int offset, int length) {
+    int end() {
+      return offset + length;
+    }
+  }
+
+  public Segment(FileRef file, int rows, int headerBytes) {
+    this(file, rows, headerBytes, null, null);
+  }
+
+  public Part part() {
+    return new Part(file, extent);
+  }
+
+  public Segment at(Part part) {
+    return new Segment(part.file(), rows, headerBytes, part.extent(), originals);
+  }
+
+  /** Whether each of its rows has its original. */
+  public boolean hasOriginals() {
+    return originals != null && originals.rows() == rows;
+  }
+
+  /** The stored size of all that a job may read. */
+  int columnBytes() {
+    return part().size() - (originals == null ? 0 : originals.bytes());
+  }
+
+  private int offset() {
+    return extent == null ? 0 : extent.offset();
+  }
+
+  /** A source for the columns, which fetches no original. */
+  private FileSource openColumns(FileSource files) {
+    return extent == null && columnBytes() > SharedFiles.CALL_BYTES
+        ? files
+        : new Part(file, new Extent(offset(), columnBytes())).open(files);
+  }
+
+  /** Stores a chunk that has no deletions. */
+  public static Segment write(RecordChunk chunk, FileSink sink) {
+    List<byte[]> pieces = encode(chunk);
+    if (chunk.rows() >= LEAST_SAMPLED_ROWS) {
+      List<byte[]> sample = encode(Chunks.draw(chunk, SAMPLE_RATE));
+      ByteWriter headerBytes = new ByteWriter(Integer.BYTES);
+      headerBytes.writeInt(sample.getFirst().length);
+      pieces.add(headerBytes.toArray());
+      pieces.addAll(sample);
+    }
+    StoredOriginals originals = StoredOriginals.encode(chunk, pieces);
+    ByteWriter file = new ByteWriter(pieces.stream().mapToInt(piece -> piece.length).sum());
+    pieces.forEach(file::write);
+    return new Segment(sink.save(file), chunk.rows(), pieces.getFirst().length, null, originals);
+  }
+
+  /** The header and the frames. */
+  private static List<byte[]> encode(RecordChunk chunk) {
+    ByteWriter out = new ByteWriter();
+    long widest = chunk.fields().values().stream().mapToLong(Chunks::rawBytes).max().orElse(0);
+    ByteWriter scratch = new ByteWriter((int) Math.max(widest, Chunks.rawBytes(chunk.ids())) + 32);
+    List<byte[]> frames = new ArrayList<>();
+    out.writeByte(VERSION);
+    frames.add(compress(chunk.ids(), scratch));
+    out.writeVar(frames.getLast().length);
+    chunk
+        .fields()
+        .forEach(
+            (name, column) -> {
+              if (column.values() > 0) {
+                byte[] utf8 = name.getBytes(StandardCharsets.UTF_8);
+                frames.add(compress(column, scratch));
+                out.writeSized(utf8, 0, utf8.length);
+                out.writeVar(frames.getLast().length);
+              }
+            });
+    frames.addFirst(out.toArray());
+    return frames;
+  }
+
+  /** Decodes the ids and the wanted fields. A field that no row has is left out. */
+  public RecordChunk read(FileSource files, Predicate<String> wanted) {
+    BitSet all = new BitSet();
+    all.set(0, rows);
+    return decode(openColumns(files), 0, headerBytes, wanted, Column::readFrom)
+        .with(readOriginals(files, wanted, all));
+  }
+
+  /** The same for some rows, in their order. Of the originals, only their pages are fetched. */
+  public RecordChunk read(FileSource files, Predicate<String> wanted, int[] some) {
+    BitSet needed = new BitSet();
+    Arrays.stream(some).forEach(row -> needed.set(Objects.checkIndex(row, rows)));
+    Function<ByteReader, Column> reader =
+        RowPicker.suits(some, rows)
+            ? in -> RowPicker.read(in, some)
+            : in -> Column.readFrom(in).select(some, 0, some.length);
+    return decode(openColumns(files), 0, headerBytes, wanted, reader)
+        .with(readOriginals(files, wanted, needed).select(some));
+  }
+
+  /** The same for a set of rows. */
+  public RecordChunk read(FileSource files, Predicate<String> wanted, BitSet some) {
+    return some.cardinality() == rows
+        ? read(files, wanted)
+        : read(files, wanted, some.stream().toArray());
+  }
+
+  private Originals readOriginals(FileSource files, Predicate<String> wanted, BitSet needed) {
+    return originals == null || !wanted.test(FieldNames.ORIGINAL)
+        ? Originals.NONE
+        : originals.read(files, file, offset() + columnBytes(), needed);
+  }
+
+  /** Like {@link #read}, but only of the sample if the segment has one. */
+  public RecordChunk readSample(FileSource files, Predicate<String> wanted) {
+    FileSource source = openColumns(files);
+    ByteReader header = new ByteReader(source.read(file, 0, headerBytes));
+    StoredFiles.checkVersion(file, header.readByte(), VERSION);
+    int end = headerBytes + header.readVarInt();
+    while (header.hasMore()) {
+      header.skip(header.readVarInt());
+      end += header.readVarInt();
+    }
+    if (end == columnBytes()) {
+      return decode(source, 0, headerBytes, wanted, Column::readFrom);
+    }
+    byte[] sample = source.read(file, end, columnBytes() - end);
+    return decode(
+        (_, offset, length) -> Arrays.copyOfRange(sample, offset, offset + length),
+        Integer.BYTES,
+        new ByteReader(sample).readInt(),
+        wanted,
+        Column::readFrom);
+  }
+
+  private RecordChunk decode(
+      FileSource source,
+      int start,
+      int headerLength,
+      Predicate<String> wanted,
+      Function<ByteReader, Column> reader) {
+    ByteReader header = new ByteReader(source.read(file, start, headerLength));
+    StoredFiles.checkVersion(file, header.readByte(), VERSION);
+    List<Frame> frames = new ArrayList<>();
+    frames.add(new Frame("", start + headerLength, header.readVarInt()));
+    for (int offset = frames.getFirst().end(); header.hasMore(); ) {
+      String name = new String(header.readSized(), StandardCharsets.UTF_8);
+      Frame frame = new Frame(name, offset, header.readVarInt());
+      if (wanted.test(name)) {
+        frames.add(frame);
+      }
+      offset = frame.end();
+    }
+    List<Column> columns = readColumns(source, frames, reader);
+    Map<String, Column> fields = new LinkedHashMap<>();
+    for (int at = 1; at < frames.size(); at++) {
+      fields.put(frames.get(at).name(), columns.get(at));
+    }
+    return new RecordChunk(columns.getFirst(), fields, new BitSet());
+  }
+
+  /** Frames that lie close are read together, since each read may be a call to another node. */
+  private List<Column> readColumns(
+      FileSource source, List<Frame> frames, Function<ByteReader, Column> reader) {
+    ByteWriter buffer = new ByteWriter();
+    List<Column> columns = new ArrayList<>();
+    for (int first = 0, end = 1; first < frames.size(); first = end++) {
+      int offset = frames.get(first).offset();
+      while (end < frames.size()
+          && frames.get(end).offset() - frames.get(end - 1).end() <= SharedFiles.CALL_BYTES
+          && frames.get(end).end() - offset <= MOST_READ_BYTES) {
+        end++;
+      }
+      byte[] bytes = source.read(file, offset, frames.get(end - 1).end() - offset);
+      for (Frame frame : frames.subList(first, end)) {
+        columns.add(
+            reader.apply(
+                Compression.decompress(bytes, frame.offset() - offset, frame.length(), buffer)));
+      }
+    }
+    return columns;
+  }
+
+  private static byte[] compress(Column column, ByteWriter scratch) {
+    scratch.truncate(0);
+    column.writeTo(scratch);
+    return Compression.compress(scratch);
+  }
+}
