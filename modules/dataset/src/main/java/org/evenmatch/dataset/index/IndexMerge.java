@@ -11,6 +11,7 @@ public final class IndexMerge {
 
   private static final int BUFFER_BYTES = 4 << 20;
   private static final int READS_AT_ONCE = 16;
+  private static final int STEPS = 16;
 
   /**
    * Takes the ids in ascending order, and an id's entries from the oldest to the latest. Only an
@@ -52,8 +53,18 @@ public final class IndexMerge {
       return;
     }
     LoserTree tree = new LoserTree(Parallel.map(cursors, READS_AT_ONCE, IndexCursor::advance));
-    long lastHash = Long.MIN_VALUE;
-    while (!tree.winner().ended) {
+    for (long lastHash = Long.MIN_VALUE; !tree.winner().ended; ) {
+      lastHash = mergeSome(tree, skimmed, lastHash, visitor);
+    }
+  }
+
+  /**
+   * Goes on after the entry with the given hash, and returns the hash of the last one taken. One
+   * loop over all entries would end before the JVM had optimized it.
+   */
+  private static long mergeSome(LoserTree tree, int skimmed, long hash, Visitor visitor) {
+    long lastHash = hash;
+    for (int step = 0; step < STEPS && !tree.winner().ended; step++) {
       if (tree.winner().rank == skimmed && tree.winner().high > lastHash && tree.skipLead()) {
         continue;
       }
@@ -66,6 +77,7 @@ public final class IndexMerge {
         give(entry, lastOfId, visitor);
       }
     }
+    return lastHash;
   }
 
   /**
