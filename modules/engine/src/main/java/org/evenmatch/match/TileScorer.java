@@ -100,7 +100,7 @@ final class TileScorer {
         (row, rows, column, columns, page) -> {
           long before = pairs.getAsLong();
           pages.accept(row, rows, column, columns, page);
-          context.needs(2 * (sides + scratch + result.histogramBytes()));
+          context.needs(2 * (sides + scratch) + result.histogramBytes());
           context.progress(pairs.getAsLong() - before);
         });
     return pairs.getAsLong() - start;

@@ -41,6 +41,7 @@ final class MatchFile {
   private List<Selected> pages = new ArrayList<>();
   private long matches;
   private long layeredBytes;
+  private long countBytes;
 
   MatchFile(Outcomes outcomes, double threshold) {
     this.outcomes = outcomes;
@@ -53,6 +54,7 @@ final class MatchFile {
         maxScore < threshold ? null : page.select(outcome -> outcomes.score(outcome) >= threshold);
     if (selected != null) {
       pages.add(new Selected(page, selected));
+      countBytes += (Long.BYTES + Integer.BYTES + 1L) * selected.length;
       if (page.shape() instanceof PageShape.Rectangle && !page.codes().isFactored()) {
         layeredBytes += page.codes().packed().length;
       }
@@ -60,6 +62,11 @@ final class MatchFile {
         matches += selected[i] ? page.codes().counts()[i] : 0;
       }
     }
+  }
+
+  /** The heap that the counts of the open file's pages take. Stored, they can be ten times less. */
+  long countBytes() {
+    return countBytes;
   }
 
   void endSection(byte[] packedIds) {
@@ -88,6 +95,7 @@ final class MatchFile {
     sections.clear();
     matches = 0;
     layeredBytes = 0;
+    countBytes = 0;
     return kept;
   }
 

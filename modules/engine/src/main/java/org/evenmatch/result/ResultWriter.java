@@ -28,6 +28,7 @@ public final class ResultWriter {
   private final FileSink sink;
   private final Outcomes outcomes;
   private final long fileBytes;
+  private final long countBytes;
   private final Histogram histogram;
   private final MatchFile matches;
   private final List<WrittenFiles.Content> contents = new ArrayList<>();
@@ -49,6 +50,7 @@ public final class ResultWriter {
   public ResultWriter(FileSink sink, Outcomes outcomes, double threshold, long memory) {
     this.matches = new MatchFile(outcomes, threshold);
     this.fileBytes = Math.min(MOST_FILE_BYTES, memory / 16);
+    this.countBytes = memory / 8;
     this.sink = sink;
     this.outcomes = outcomes;
     this.histogram = new Histogram(outcomes);
@@ -81,7 +83,9 @@ public final class ResultWriter {
     double highest = outcomes.maxScore(codes);
     maxScore = Math.max(maxScore, highest);
     matches.add(new ResultFile.Page(shape, codes), highest);
-    if (pages.size() >= fileBytes / 2) {
+    if (matches.countBytes() >= countBytes) {
+      endFiles();
+    } else if (pages.size() >= fileBytes / 2) {
       endSection();
     }
   }

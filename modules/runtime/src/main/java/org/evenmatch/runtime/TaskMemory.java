@@ -27,6 +27,13 @@ public final class TaskMemory {
    */
   private final Semaphore enlargements;
 
+  /**
+   * One for each share, held from a task's beginning to its end. A task that waits for more memory
+   * gives back its reservation, but not what it has filled. Without its place, a new task would
+   * fill that share again, and so on for each of the node's threads.
+   */
+  private final Semaphore places;
+
   public TaskMemory(MemoryBudget budget) {
     this(budget, HeapReserve::current);
   }
@@ -36,6 +43,7 @@ public final class TaskMemory {
     this.quota = budget.quota(MemoryUse.TASK);
     this.reserves = reserves;
     this.enlargements = new Semaphore(quota.atOnce() - quota.atOnce() / 4, true);
+    this.places = new Semaphore(quota.atOnce(), true);
   }
 
   /** One task's hold on memory. Its waits go through the given function. */
@@ -44,9 +52,11 @@ public final class TaskMemory {
     private @Nullable HeapReserve watched;
     private long asked;
     private int enlargedShares;
+    private boolean hasPlace;
 
     public void begin(Consumer<Runnable> waiting) {
       if (reservation == null) {
+        takePlace(waiting);
         take(quota.share(), waiting);
       }
     }
@@ -105,6 +115,19 @@ public final class TaskMemory {
       giveBack();
       enlargements.release(enlargedShares);
       enlargedShares = 0;
+      places.release(hasPlace ? 1 : 0);
+      hasPlace = false;
+    }
+
+    private void takePlace(Consumer<Runnable> waiting) {
+      hasPlace = !places.hasQueuedThreads() && places.tryAcquire();
+      if (!hasPlace) {
+        waiting.accept(
+            () -> {
+              Waits.acquire(places, 1);
+              hasPlace = true;
+            });
+      }
     }
 
     /** Two tasks that kept their shares while they waited for more would wait for ever. */

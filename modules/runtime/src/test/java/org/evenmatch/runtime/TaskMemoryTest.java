@@ -11,6 +11,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -52,6 +53,34 @@ class TaskMemoryTest {
     try (ExecutorService threads = Executors.newFixedThreadPool(8)) {
       for (Future<Integer> most : threads.invokeAll(Collections.nCopies(8, task))) {
         assertThat(most.get()).isEqualTo(3);
+      }
+    }
+  }
+
+  @Test
+  @Timeout(60)
+  void noNewTaskFillsTheShareOfOneThatWaitsForMore() throws Exception {
+    TaskMemory memory = new TaskMemory(budget);
+    AtomicInteger filled = new AtomicInteger();
+    CountDownLatch queued = new CountDownLatch(9);
+    Callable<Integer> task =
+        () -> {
+          TaskMemory.Lease lease = memory.lease();
+          lease.begin(
+              wait -> {
+                queued.countDown();
+                wait.run();
+              });
+          int shares = filled.incrementAndGet();
+          queued.await();
+          lease.enlarge(11, Runnable::run);
+          filled.decrementAndGet();
+          lease.end();
+          return shares;
+        };
+    try (ExecutorService threads = Executors.newFixedThreadPool(12)) {
+      for (Future<Integer> shares : threads.invokeAll(Collections.nCopies(12, task))) {
+        assertThat(shares.get()).isBetween(1, 3);
       }
     }
   }
