@@ -89,19 +89,25 @@ final class ManifestBuilder {
       int firstPart = parts.size();
       add(accepted.get(number));
       for (Planner.TileTask patch : task) {
+        SplitBlock block = tiles.blocks().get(patch.block());
         for (Planner.Tile tile : patch.tiles()) {
-          tilesByBlock
-              .get(patch.block())
-              .addAll(IntArrayList.of(tile.row(), tile.column(), firstPart, parts.size()));
+          int row = block.remainingNumber(tile.row());
+          int column = block.remainingNumber(tile.column());
+          if (row >= 0) {
+            tilesByBlock
+                .get(patch.block())
+                .addAll(IntArrayList.of(row, column, firstPart, parts.size()));
+          }
         }
       }
     }
     for (int number = 0; number < tilesByBlock.size(); number++) {
       SplitBlock block = tiles.blocks().get(number);
       Key key = block.key();
+      List<Manifest.Run> runs = block.remaining().runs();
       splits.add(
           new Manifest.Split(
-              key.high(), key.low(), block.runs(), tilesByBlock.get(number).toIntArray()));
+              key.high(), key.low(), runs, 0, tilesByBlock.get(number).toIntArray()));
     }
   }
 

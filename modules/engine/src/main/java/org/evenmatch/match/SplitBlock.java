@@ -79,11 +79,19 @@ record SplitBlock(
       switch (mix.kindOf(run.firstSubBlock())) {
         case CAME -> kept.add(run);
         case WENT -> {}
-        case UNCHANGED ->
-            kept.add(new Manifest.Run(run.ranks(), run.firstSubBlock() - mix.went(), run.slices()));
+        case UNCHANGED -> kept.add(run.movedBy(-mix.went()));
       }
     }
     return new StoredBlock(key, members, left, cost, kept);
+  }
+
+  /** A sub-block's number among the {@link #remaining} ones, or -1. */
+  int remainingNumber(int subBlock) {
+    return switch (mix.kindOf(subBlock)) {
+      case CAME -> subBlock;
+      case WENT -> -1;
+      case UNCHANGED -> subBlock - mix.went();
+    };
   }
 
   Block block() {

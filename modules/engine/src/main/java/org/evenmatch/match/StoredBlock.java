@@ -141,12 +141,7 @@ record StoredBlock(
 
   /** These sub-blocks, and then those of others. */
   StoredBlock plus(StoredBlock others) {
-    Stream<Manifest.Run> shifted =
-        others.runs.stream()
-            .map(
-                run ->
-                    new Manifest.Run(
-                        run.ranks(), subBlocks.size() + run.firstSubBlock(), run.slices()));
+    Stream<Manifest.Run> shifted = others.runs.stream().map(run -> run.movedBy(subBlocks.size()));
     return new StoredBlock(
         key,
         Math.addExact(size, others.size),

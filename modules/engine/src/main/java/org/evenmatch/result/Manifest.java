@@ -1,6 +1,7 @@
 package org.evenmatch.result;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -86,10 +87,22 @@ public record Manifest(
       for (Split split : splits) {
         int[] tiles = split.tiles.clone();
         Arrays.setAll(tiles, at -> at % 4 < 2 ? tiles[at] : number.applyAsInt(tiles[at]));
-        moved.add(new Split(split.keyHigh, split.keyLow, split.runs, tiles));
+        moved.add(new Split(split.keyHigh, split.keyLow, split.runs, split.inheritedFrom, tiles));
       }
       int[] starts = IntStream.of(shardStarts).map(number).toArray();
       return new Index(keyHash, firstBuckets, starts, moved, splitsOwnFirst);
+    }
+
+    /** The same index as the layer after some others, without the runs that those name. */
+    Index after(List<Index> below) {
+      RunChains chains = new RunChains();
+      below.forEach(layer -> layer.splits.forEach(chains::follow));
+      return new Index(
+          keyHash,
+          firstBuckets,
+          shardStarts,
+          splits.stream().map(chains::abridge).toList(),
+          splitsOwnFirst);
     }
 
     /** The files of the split blocks' rank lists. */
@@ -109,6 +122,11 @@ public record Manifest(
    * @param slices how many of them are in the sub-block {@code firstSubBlock}, and in each after it
    */
   public record Run(FileRange ranks, int firstSubBlock, int[] slices) {
+    /** The same members, so many sub-blocks further on. */
+    public Run movedBy(int subBlocks) {
+      return new Run(ranks, firstSubBlock + subBlocks, slices);
+    }
+
     int subBlockOf(int rank) {
       int slice = 0;
       for (int end = slices[0]; rank >= end; end += slices[slice]) {
@@ -121,25 +139,38 @@ public record Manifest(
   /**
    * A block that was split.
    *
+   * @param inheritedFrom the first sub-block whose runs only {@link RunChains} gives, or 0 if
+   *     {@code runs} are all
    * @param tiles four numbers a tile: its two sub-blocks, its first part and the part after its
    *     last
    */
-  public record Split(long keyHigh, long keyLow, List<Run> runs, int[] tiles) {
+  public record Split(
+      long keyHigh,
+      long keyLow,
+      List<Run> runs,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) int inheritedFrom,
+      int[] tiles) {
     /** Version 1 stored one run of equal sub-blocks. */
     @JsonCreator
     static Split stored(
         @JsonProperty("keyHigh") long keyHigh,
         @JsonProperty("keyLow") long keyLow,
         @JsonProperty("runs") @Nullable List<Run> runs,
+        @JsonProperty("inheritedFrom") @Nullable Integer inheritedFrom,
         @JsonProperty("subBlockSize") @Nullable Integer subBlockSize,
         @JsonProperty("ranks") @Nullable FileRange ranks,
         @JsonProperty("tiles") int[] tiles) {
       if (ranks == null || subBlockSize == null) {
-        return new Split(keyHigh, keyLow, Objects.requireNonNull(runs), tiles);
+        return new Split(
+            keyHigh,
+            keyLow,
+            Objects.requireNonNull(runs),
+            Objects.requireNonNullElse(inheritedFrom, 0),
+            tiles);
       }
       int[] slices = new int[Math.ceilDiv(ranks.length() / Integer.BYTES, subBlockSize)];
       Arrays.fill(slices, subBlockSize);
-      return new Split(keyHigh, keyLow, List.of(new Run(ranks, 0, slices)), tiles);
+      return new Split(keyHigh, keyLow, List.of(new Run(ranks, 0, slices)), 0, tiles);
     }
   }
 

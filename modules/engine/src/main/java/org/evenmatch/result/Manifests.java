@@ -38,7 +38,7 @@ public final class Manifests {
         throw new IllegalArgumentException("a layer has other weights or keys than those below");
       }
       all.addAll(layer);
-      layers.add(layer.index().renumbered(part -> below + part));
+      layers.add(layer.index().renumbered(part -> below + part).after(parent.layers()));
     }
     return all.build(parent, layers, mask.over(parent.layers(), below), pairs, threshold);
   }

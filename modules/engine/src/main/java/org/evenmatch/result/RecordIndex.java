@@ -108,6 +108,7 @@ public final class RecordIndex {
   public SortedMap<Integer, BitSet> find(FileWork.Runner runner) {
     SortedMap<Integer, BitSet> byPart = new TreeMap<>();
     List<Search> searches = new ArrayList<>();
+    RunChains chains = new RunChains();
     for (int layer = 0; layer < layers.size(); layer++) {
       int[] starts = layers.get(layer).shardStarts();
       byShard
@@ -116,11 +117,11 @@ public final class RecordIndex {
       for (Manifest.Split split : layers.get(layer).splits()) {
         BitSet members = bySplit.get(layer).get(new Key(split.keyHigh(), split.keyLow()));
         if (members != null && !members.isEmpty()) {
-          split.runs().forEach(run -> searches.add(new Search(split, run, members)));
+          chains.follow(split).forEach(run -> searches.add(new Search(split, run, members)));
         }
       }
     }
-    // Every layer names the lists of the earlier ones again, so there are few for many searches.
+    // Every layer inherits the lists of the earlier ones, so there are few for many searches.
     List<FindRanks> works =
         searches.stream()
             .collect(Collectors.groupingBy(search -> search.run.ranks().file().name()))

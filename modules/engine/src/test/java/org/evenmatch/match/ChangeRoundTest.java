@@ -21,6 +21,7 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.evenmatch.analysis.EntryFormat;
 import org.evenmatch.analysis.Key;
 import org.evenmatch.dataset.Batch;
 import org.evenmatch.dataset.BatchWriter;
@@ -28,15 +29,20 @@ import org.evenmatch.dataset.Segment;
 import org.evenmatch.dataset.Snapshot;
 import org.evenmatch.dataset.SnapshotDiff;
 import org.evenmatch.files.FileRef;
+import org.evenmatch.files.FileWork;
 import org.evenmatch.files.MemoryFiles;
 import org.evenmatch.job.JobFile;
 import org.evenmatch.job.JobSpec;
+import org.evenmatch.job.Preparer;
 import org.evenmatch.record.Column;
 import org.evenmatch.record.RecordChunk;
 import org.evenmatch.result.Histogram;
 import org.evenmatch.result.Manifest;
+import org.evenmatch.result.Manifests;
+import org.evenmatch.result.Mask;
 import org.evenmatch.result.MaskedFile;
 import org.evenmatch.result.PairScan;
+import org.evenmatch.result.RecordIndex;
 import org.evenmatch.runtime.LocalFlows;
 import org.evenmatch.score.Outcomes;
 import org.evenmatch.score.RandomLists;
@@ -86,10 +92,13 @@ class ChangeRoundTest {
       }
       MatchPass pass = nights.next(flows);
       Reference came = nights.pairsOfOwnVersions(nights.live, before);
-      assertThat(nights.read(pass.manifest()).equals(came.pairs)).as("the layer").isTrue();
+      assertThat(nights.read(pass.manifest().sources()).equals(came.pairs))
+          .as("the layer")
+          .isTrue();
       Reference went = nights.pairsOfOwnVersions(before, nights.live);
       assertThat(pass.gone().byScore()).isEqualTo(went.scores.byScore());
       assertThat(nights.comparisons.getSum()).isEqualTo(came.pairs.size() + went.pairs.size());
+      nights.checkIndex();
     }
     AnalysisReport found = nights.last.findings();
     nights.first(flows, keys -> keys);
@@ -144,8 +153,30 @@ class ChangeRoundTest {
     nights.next(flows);
     Map<String, Version> before = nights.live;
     nights.change(20);
-    assertThat(nights.read(nights.next(flows).manifest()))
+    assertThat(nights.read(nights.next(flows).manifest().sources()))
         .isEqualTo(nights.pairsOfOwnVersions(nights.live, before).pairs);
+  }
+
+  @Test
+  void aLayerNamesOnlyItsOwnRankLists() {
+    Nights nights = new Nights(Shape.PLAIN, new Random(2), 10);
+    nights.growBlock(1000);
+    LocalFlows flows = new LocalFlows(2, files);
+    nights.first(flows, keys -> keys.subList(0, 1));
+
+    for (int night = 0; night < NIGHTS; night++) {
+      nights.growBlock(3);
+      nights.load(Map.of("g" + night, Optional.empty()));
+      nights.next(flows);
+      nights.checkIndex();
+    }
+
+    assertThat(nights.stacked.layers())
+        .hasSize(1 + NIGHTS)
+        .flatMap(Manifest.Index::splits)
+        .flatMap(Manifest.Split::runs)
+        .map(Manifest.Run::ranks)
+        .doesNotHaveDuplicates();
   }
 
   @Test
@@ -203,6 +234,7 @@ class ChangeRoundTest {
     private Map<String, Version> live = Map.of();
     private Snapshot seen;
     private MatchPass last;
+    private Manifest stacked;
     private LongSummaryStatistics comparisons;
     private int added;
 
@@ -283,13 +315,16 @@ class ChangeRoundTest {
       }
       List<Version> versions =
           rows.values().stream().map(row -> row.orElse(new Version(Map.of()))).toList();
-      Map<String, Column> columns = new LinkedHashMap<>();
-      FIELDS.forEach(field -> columns.put(field, column(versions, field)));
       try (BatchWriter writer = new BatchWriter(files, scratch, 1)) {
-        writer.accept(
-            new RecordChunk(Column.of(ids.stream().map(List::of).toList()), columns, deletions));
+        writer.accept(chunk(ids, versions, deletions));
         batches.add(writer.finish(null, false));
       }
+    }
+
+    private static RecordChunk chunk(List<String> ids, List<Version> versions, BitSet deletions) {
+      Map<String, Column> columns = new LinkedHashMap<>();
+      FIELDS.forEach(field -> columns.put(field, column(versions, field)));
+      return new RecordChunk(Column.of(ids.stream().map(List::of).toList()), columns, deletions);
     }
 
     Snapshot snapshot() {
@@ -298,23 +333,47 @@ class ChangeRoundTest {
 
     void first(LocalFlows flows, UnaryOperator<List<Key>> sampled) {
       run(flows, flow -> MatchPass.full(flow, yaml, job, snapshot(), sampled));
+      stacked = last.manifest();
     }
 
     MatchPass next(LocalFlows flows) {
       StoredAnalysis parent = StoredAnalysis.read(files, last.analysis().save(files)).orElseThrow();
-      return run(
+      run(
           flows,
           flow -> {
             SnapshotDiff diff = SnapshotDiff.of(flow, "diff", seen, snapshot(), job.loadedFields());
             return ChangeRound.of(yaml, job, parent, last.findings(), snapshot(), diff).run(flow);
           });
+      stacked = Manifests.stack(stacked, Mask.NONE, last.manifest(), last.gone());
+      return last;
+    }
+
+    /** The index must name each of the new layer's files for every record with a pair in it. */
+    void checkIndex() {
+      List<String> ids = List.copyOf(live.keySet());
+      RecordIndex index = new RecordIndex(stacked);
+      Preparer preparer = new Preparer(job.keysOnly());
+      for (String id : ids) {
+        RecordChunk row = chunk(List.of(id), List.of(live.get(id)), new BitSet());
+        index.add(EntryFormat.idHash(row.ids(), 0), preparer.prepare(row));
+      }
+      Map<Integer, BitSet> found = index.find(FileWork.Runner.here(files));
+      int parts = stacked.parts().size();
+      for (int part = parts - last.manifest().parts().size(); part < parts; part++) {
+        BitSet missed = new BitSet();
+        read(List.of(stacked.source(part))).stream()
+            .flatMap(pair -> Stream.of(pair.split(" ", -1)).limit(2))
+            .forEach(id -> missed.set(Collections.binarySearch(ids, id)));
+        missed.andNot(found.getOrDefault(part, new BitSet()));
+        assertThat(missed.stream()).as("records that the index misses").isEmpty();
+      }
     }
 
     double balance() {
       return comparisons.getMax() / comparisons.getAverage();
     }
 
-    private MatchPass run(LocalFlows flows, Function<FlowContext, MatchPass> pass) {
+    private void run(LocalFlows flows, Function<FlowContext, MatchPass> pass) {
       LocalFlows.Finished finished =
           flows.run(
               flow -> {
@@ -323,13 +382,12 @@ class ChangeRoundTest {
               });
       comparisons = finished.comparisons().values().stream().mapToLong(n -> n).summaryStatistics();
       seen = snapshot();
-      return last;
     }
 
-    List<String> read(Manifest layer) {
+    List<String> read(List<MaskedFile> parts) {
       Outcomes outcomes = new Outcomes(job.model());
       List<String> pairs = new ArrayList<>();
-      for (MaskedFile part : layer.sources()) {
+      for (MaskedFile part : parts) {
         PairScan scan = new PairScan(part, Double.NEGATIVE_INFINITY, List.of(), 0, 0);
         while (scan != null) {
           PairScan.Answer answer = scan.run(files, () -> outcomes);
