@@ -18,17 +18,12 @@ record BreakEven(AnalysisReport parent, LightCosts costs) {
   /** The nanoseconds of a pair in a block whose cost is not known. */
   private static final double OTHER_PAIR_NANOS = 1;
 
-  /** Ends a change round whose tiles would cost more than a full job. */
-  static final class Passed extends RuntimeException {
-    private static final long serialVersionUID = 1;
-  }
-
-  /** Frees the round's entries and throws {@link Passed}, if a full job is cheaper. */
+  /** Frees the round's entries and throws {@link FullJobNeeded}, if a full job is cheaper. */
   void check(FlowContext flow, AnalysisRound round, List<SplitBlock> blocks) {
     if (isPassed(blocks)) {
       round.hashes().await();
       flow.release(round.stage());
-      throw new Passed();
+      throw new FullJobNeeded("the changes touch most pairs of its largest blocks");
     }
   }
 

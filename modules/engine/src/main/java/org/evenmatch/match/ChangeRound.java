@@ -108,7 +108,7 @@ public record ChangeRound(
   /**
    * The manifest is that of the new layer, and the findings count the whole snapshot.
    *
-   * @throws BreakEven.Passed before it scores any pair, if a full job is cheaper
+   * @throws FullJobNeeded before it scores any pair, if a full job is cheaper
    */
   public MatchPass run(FlowContext flow) {
     flow.phase("analysis");

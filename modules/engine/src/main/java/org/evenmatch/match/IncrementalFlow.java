@@ -62,69 +62,41 @@ public record IncrementalFlow(MatchFlow full, Parent parent, Limits limits) impl
   public Commit run(FlowContext flow) {
     flow.phase("analysis");
     FileRef common = full.count(flow);
+    try {
+      return build(flow, common);
+    } catch (FullJobNeeded needed) {
+      return full.because(needed.reason()).runCounted(flow, common);
+    }
+  }
+
+  private Commit build(FlowContext flow, @Nullable FileRef common) {
     JobSpec older = JobFile.parse(parent.yaml());
     MatchResult.Analysis saved = parent.result().analysis();
     if (saved == null || !JobFamily.of(older).equals(JobFamily.of(full.job()))) {
-      return full.because(Origin.NO_PARENT).runCounted(flow, common);
+      throw new FullJobNeeded(Origin.NO_PARENT);
     }
     Manifest manifest = Manifest.read(flow.files(), parent.result().manifest(), older);
     StoredAnalysis analysis = StoredAnalysis.read(flow.files(), saved.file()).orElse(null);
     if (analysis == null || !manifest.reproducible(full.job())) {
-      return full.because("another release ran " + parent.id()).runCounted(flow, common);
+      throw new FullJobNeeded("another release ran " + parent.id());
+    }
+    if (!LinkedSources.agree(full.job(), parent.snapshot(), full.snapshot())) {
+      throw new FullJobNeeded(
+          "records that were loaded without a source may have changed their source");
     }
 
-    if (!LinkedSources.agree(full.job(), parent.snapshot(), full.snapshot())) {
-      return full.because("records that were loaded without a source may have changed their source")
-          .runCounted(flow, common);
-    }
     RunJob.shareSources(flow, full.job(), parent.snapshot(), full.snapshot());
     RunJob.shareParentsCommonValues(flow, saved.commonValues());
-    boolean rebanded = bandsDiffer(flow.files(), saved.commonValues(), common);
-    long most = (long) Math.ceil(limits.changed() * found().records());
     ReadAhead ahead = new ReadAhead(flow, full.yaml(), analysis, full.snapshot().rows());
     SnapshotDiff diff =
-        SnapshotDiff.upTo(
-                flow,
-                "diff",
-                parent.snapshot(),
-                full.snapshot(),
-                full.job().loadedFields(),
-                most,
-                // Excerpts would lack the neighbours of the renewed records.
-                rebanded ? _ -> null : ahead)
-            .orElse(null);
-    if (diff == null) {
-      return full.because(
-              "more than %s of the records have changed since %s"
-                  .formatted(percent(limits.changed()), parent.id()))
-          .runCounted(flow, common);
-    }
-    Optional<String> worn = diff.isEmpty() ? Optional.empty() : worn(manifest);
-    if (worn.isPresent()) {
-      return full.because(worn.get()).runCounted(flow, common);
-    }
-
-    if (rebanded && diff.changedRecords() + diff.renew(RenewRebanded::new) > most) {
-      return full.because(
-              "more than %s of the records have changed since %s, or have a value that crossed a 'rarer_than'"
-                  .formatted(percent(limits.changed()), parent.id()))
-          .runCounted(flow, common);
-    }
+        findChanges(flow, manifest, ahead, bandsDiffer(flow.files(), saved.commonValues(), common));
 
     // A warning that names keyless batches depends on how the records lie in batches.
     boolean same = diff.isEmpty() && (diff.hasSameBatches() || found().keyless().count() == 0);
-    MatchPass whole;
-    try {
-      whole =
-          same
-              ? reuse(flow, manifest, analysis)
-              : applyChanges(flow, manifest, analysis, diff, ahead);
-    } catch (BreakEven.Passed _) {
-      return full.because(
-              "the changes since %s touch most pairs of its largest blocks".formatted(parent.id()))
-          .runCounted(flow, common);
-    }
-
+    MatchPass whole =
+        same
+            ? reuse(flow, manifest, analysis)
+            : applyChanges(flow, manifest, analysis, diff, ahead);
     FileRef analysisFile = same ? saved.file() : whole.analysis().save(flow.sink());
     return MatchResult.commit(
         flow,
@@ -133,6 +105,33 @@ public record IncrementalFlow(MatchFlow full, Parent parent, Limits limits) impl
         common,
         new Origin(parent.id(), diff.changedRecords(), null),
         ChangedVersions.of(diff));
+  }
+
+  private SnapshotDiff findChanges(
+      FlowContext flow, Manifest manifest, ReadAhead ahead, boolean rebanded) {
+    long most = (long) Math.ceil(limits.changed() * found().records());
+    String tooMany =
+        "more than %s of the records have changed since %s"
+            .formatted(percent(limits.changed()), parent.id());
+    Optional<String> worn = worn(manifest);
+    SnapshotDiff diff =
+        SnapshotDiff.upTo(
+                flow,
+                "diff",
+                parent.snapshot(),
+                full.snapshot(),
+                full.job().loadedFields(),
+                most,
+                // Excerpts would lack the neighbours of the renewed records, or serve no round.
+                rebanded || worn.isPresent() ? _ -> null : ahead)
+            .orElseThrow(() -> new FullJobNeeded(tooMany));
+    if (worn.isPresent() && !diff.isEmpty()) {
+      throw new FullJobNeeded(worn.get());
+    }
+    if (rebanded && diff.changedRecords() + diff.renew(RenewRebanded::new) > most) {
+      throw new FullJobNeeded(tooMany + ", or have a value that crossed a 'rarer_than'");
+    }
+    return diff;
   }
 
   /** Jobs of one family both have a table, or both have none. */
