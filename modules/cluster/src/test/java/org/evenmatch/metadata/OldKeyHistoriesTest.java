@@ -11,6 +11,13 @@ import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.evenmatch.base.Wire;
 import org.evenmatch.dataset.Batch;
 import org.evenmatch.metadata.DatasetTable.Upload;
+import org.evenmatch.metadata.batch.BeginUpload;
+import org.evenmatch.metadata.batch.DropDatasetOnce;
+import org.evenmatch.metadata.batch.UndoBatch;
+import org.evenmatch.metadata.run.AbortRun;
+import org.evenmatch.metadata.run.DropRun;
+import org.evenmatch.metadata.run.StartOnce;
+import org.evenmatch.metadata.run.StartRun;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -37,7 +44,7 @@ class OldKeyHistoriesTest {
     assertThat(once(state, new UndoBatch("d", "a/b", "k")).orThrow().source()).isEqualTo("a/b");
     assertThat(once(state, new DropDatasetOnce("d", "k"))).isFalse();
     for (Map.Entry<String, String> job : Map.of("k", "job-1", "live", "job-2").entrySet()) {
-      FindRun.Answer answer = once(state, start(job.getKey(), JOB));
+      RequestedRun answer = once(state, start(job.getKey(), JOB));
       assertThat(answer.id()).isEqualTo(job.getValue());
       assertThat(answer.isOf(JOB)).isTrue();
     }

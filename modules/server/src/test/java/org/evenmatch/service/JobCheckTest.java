@@ -11,12 +11,12 @@ import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.Wire;
 import org.evenmatch.dataset.Batch;
-import org.evenmatch.dataset.IndexFile;
-import org.evenmatch.dataset.Segment;
 import org.evenmatch.dataset.Snapshot;
+import org.evenmatch.dataset.index.IndexFile;
+import org.evenmatch.dataset.segment.Segment;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.job.JobSpec;
-import org.evenmatch.metadata.DatasetFields;
+import org.evenmatch.metadata.batch.DatasetFields;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 

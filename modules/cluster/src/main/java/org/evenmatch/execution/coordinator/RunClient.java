@@ -5,19 +5,20 @@ import java.time.InstantSource;
 import java.util.List;
 import org.evenmatch.base.Failure;
 import org.evenmatch.membership.Cluster;
-import org.evenmatch.metadata.AbortRun;
-import org.evenmatch.metadata.DropRun;
-import org.evenmatch.metadata.FindRun;
-import org.evenmatch.metadata.GetRun;
-import org.evenmatch.metadata.GetRunFigures;
 import org.evenmatch.metadata.Kinship;
-import org.evenmatch.metadata.ListRuns;
+import org.evenmatch.metadata.RequestedRun;
 import org.evenmatch.metadata.RunFigures;
 import org.evenmatch.metadata.RunInfo;
-import org.evenmatch.metadata.StartIfFew;
-import org.evenmatch.metadata.StartOnce;
-import org.evenmatch.metadata.StartRun;
 import org.evenmatch.metadata.UnlessKeyUsed;
+import org.evenmatch.metadata.run.AbortRun;
+import org.evenmatch.metadata.run.DropRun;
+import org.evenmatch.metadata.run.FindRun;
+import org.evenmatch.metadata.run.GetRun;
+import org.evenmatch.metadata.run.GetRunFigures;
+import org.evenmatch.metadata.run.ListRuns;
+import org.evenmatch.metadata.run.StartIfFew;
+import org.evenmatch.metadata.run.StartOnce;
+import org.evenmatch.metadata.run.StartRun;
 import org.evenmatch.rpc.Operation;
 import org.jspecify.annotations.Nullable;
 
@@ -66,7 +67,7 @@ public final class RunClient {
   }
 
   /** The same, but the log chooses the input, and the key outlasts a drop of its run. */
-  public FindRun.Answer startOnce(
+  public RequestedRun startOnce(
       String requestKey, String kind, String dataset, byte[] input, Kinship kinship) {
     StartRun start = new StartRun(requestKey, kind, dataset, false, input, now());
     return cluster.metadata().submit(new UnlessKeyUsed<>(new StartOnce(start, kinship)));

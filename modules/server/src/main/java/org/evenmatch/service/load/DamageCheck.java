@@ -6,11 +6,11 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.evenmatch.dataset.EffectCounter;
 import org.evenmatch.dataset.NameRules;
+import org.evenmatch.dataset.write.EffectCounter;
 import org.evenmatch.io.DumpGaps.Idless;
-import org.evenmatch.metadata.CurrentBatches.LastDump;
 import org.evenmatch.metadata.StagedBatch;
+import org.evenmatch.metadata.batch.CurrentBatches.LastDump;
 import org.jspecify.annotations.Nullable;
 
 /**

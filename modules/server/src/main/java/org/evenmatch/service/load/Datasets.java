@@ -25,13 +25,13 @@ import org.apache.commons.io.input.BoundedInputStream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.MemoryBudget;
 import org.evenmatch.base.MemoryUse;
-import org.evenmatch.dataset.BatchWriter;
-import org.evenmatch.dataset.BundleSink;
-import org.evenmatch.dataset.ChunkSlots;
-import org.evenmatch.dataset.FirstIds;
 import org.evenmatch.dataset.NameRules;
-import org.evenmatch.dataset.ReusableRows;
-import org.evenmatch.dataset.StoredChunk;
+import org.evenmatch.dataset.write.BatchWriter;
+import org.evenmatch.dataset.write.BundleSink;
+import org.evenmatch.dataset.write.ChunkSlots;
+import org.evenmatch.dataset.write.FirstIds;
+import org.evenmatch.dataset.write.ReusableRows;
+import org.evenmatch.dataset.write.StoredChunk;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSink;
 import org.evenmatch.files.FileSource;
@@ -42,19 +42,20 @@ import org.evenmatch.format.Reject;
 import org.evenmatch.format.read.DeletionFiles;
 import org.evenmatch.membership.Cluster;
 import org.evenmatch.membership.Ids;
-import org.evenmatch.metadata.BatchLimit;
 import org.evenmatch.metadata.BatchReceipt;
-import org.evenmatch.metadata.BeginUpload;
-import org.evenmatch.metadata.DatasetPosition;
 import org.evenmatch.metadata.DatasetTable.Upload;
-import org.evenmatch.metadata.DropDatasetOnce;
-import org.evenmatch.metadata.FindStagedBatch;
-import org.evenmatch.metadata.HadPosition;
-import org.evenmatch.metadata.ListDatasets;
-import org.evenmatch.metadata.ReleaseBatches;
 import org.evenmatch.metadata.StagedBatch;
-import org.evenmatch.metadata.UndoBatch;
+import org.evenmatch.metadata.UndoAnswer;
 import org.evenmatch.metadata.UploadIds;
+import org.evenmatch.metadata.batch.BatchLimit;
+import org.evenmatch.metadata.batch.BeginUpload;
+import org.evenmatch.metadata.batch.DatasetPosition;
+import org.evenmatch.metadata.batch.DropDatasetOnce;
+import org.evenmatch.metadata.batch.FindStagedBatch;
+import org.evenmatch.metadata.batch.HadPosition;
+import org.evenmatch.metadata.batch.ListDatasets;
+import org.evenmatch.metadata.batch.ReleaseBatches;
+import org.evenmatch.metadata.batch.UndoBatch;
 import org.evenmatch.record.RecordChunk;
 import org.evenmatch.rpc.Rpc;
 import org.evenmatch.store.FileStore;
@@ -360,7 +361,7 @@ public final class Datasets {
   }
 
   /** Takes back a source's latest batch. */
-  public UndoBatch.Receipt undo(String dataset, String source, Caller caller) {
+  public UndoAnswer.Receipt undo(String dataset, String source, Caller caller) {
     NameRules.checkBatch(dataset, source);
     UndoBatch undo = new UndoBatch(dataset, source, caller.key());
     return caller.submit(cluster.metadata(), dataset, source, undo).orThrow();

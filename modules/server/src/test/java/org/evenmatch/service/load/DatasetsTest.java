@@ -20,22 +20,23 @@ import java.util.concurrent.FutureTask;
 import java.util.stream.Collectors;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.evenmatch.base.Failure;
-import org.evenmatch.dataset.RecordLookup;
 import org.evenmatch.dataset.TestSnapshots;
+import org.evenmatch.dataset.read.RecordLookup;
 import org.evenmatch.files.FileWork;
 import org.evenmatch.format.MarcSamples;
 import org.evenmatch.format.ReadOptions;
 import org.evenmatch.format.Reject;
-import org.evenmatch.metadata.AbortRun;
 import org.evenmatch.metadata.BatchFingerprint;
 import org.evenmatch.metadata.BatchReceipt;
-import org.evenmatch.metadata.BeginUpload;
+import org.evenmatch.metadata.BatchSummary;
 import org.evenmatch.metadata.CurrentSnapshot;
 import org.evenmatch.metadata.DatasetTable;
-import org.evenmatch.metadata.ListDatasets;
-import org.evenmatch.metadata.PinnedSnapshot;
 import org.evenmatch.metadata.RunFigures;
-import org.evenmatch.metadata.StartRun;
+import org.evenmatch.metadata.batch.BeginUpload;
+import org.evenmatch.metadata.batch.ListDatasets;
+import org.evenmatch.metadata.batch.PinnedSnapshot;
+import org.evenmatch.metadata.run.AbortRun;
+import org.evenmatch.metadata.run.StartRun;
 import org.junit.jupiter.api.Test;
 
 class DatasetsTest extends DatasetsFixture {
@@ -259,7 +260,7 @@ class DatasetsTest extends DatasetsFixture {
     assertThat(listed.fields()).containsExactly("v");
     assertThat(listed.counts().records()).isEqualTo(2);
     assertThat(listed.sources()).extracting(ListDatasets.Source::name).containsExactly("x", "y");
-    assertThat(listed.batches()).extracting(ListDatasets.Item::source).containsExactly("y", "x");
+    assertThat(listed.batches()).extracting(BatchSummary::source).containsExactly("y", "x");
     assertThat(
             RecordLookup.find(
                 FileWork.Runner.here(files),
