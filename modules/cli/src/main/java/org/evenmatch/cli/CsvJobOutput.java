@@ -52,7 +52,7 @@ final class CsvJobOutput implements JobOutput {
   }
 
   @Override
-  public void forEachPair(double minScore, PairConsumer pairs) {
+  public void forEachPair(double minScore, PairSink pairs) {
     forEachRow(
         "pairs",
         minScore,

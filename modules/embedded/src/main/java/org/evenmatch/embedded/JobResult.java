@@ -52,7 +52,12 @@ import org.jspecify.annotations.Nullable;
  * A job's pairs and entities, which can be read until its {@link Engine} is closed. Rows come in
  * any order, on the calling thread.
  */
-public final class JobResult implements JobOutput {
+public final class JobResult {
+  /** Takes a pair. The left id comes before the right one in UTF-8 byte order. */
+  public interface PairConsumer {
+    void accept(String left, String right, double score);
+  }
+
   private final EngineResources workspace;
   private final Snapshot snapshot;
   private final List<Decision> overrides;
@@ -103,11 +108,7 @@ public final class JobResult implements JobOutput {
     return pairs.sum();
   }
 
-  /**
-   * Visits those pairs. With negative infinity, they are all that share a key. The left id comes
-   * before the right one in UTF-8 byte order.
-   */
-  @Override
+  /** Visits those pairs. With negative infinity, they are all that share a key. */
   public void forEachPair(double minScore, PairConsumer pairs) {
     readPairs(
         minScore,
@@ -134,7 +135,6 @@ public final class JobResult implements JobOutput {
    * Gives every record's id with that of its entity, if pairs from {@code minScore} on are matches.
    * The first call for a limit computes the entities.
    */
-  @Override
   public void forEachEntity(double minScore, BiConsumer<String, String> records) {
     readEntities(
         entities(minScore),
@@ -177,7 +177,19 @@ public final class JobResult implements JobOutput {
    * Measures all pairs, and the entities at the threshold, as the command {@code evaluate} does.
    */
   public Evaluation evaluate(Path labels) throws IOException {
-    return Evaluator.evaluate(this, new Labels(labels, List.of()), threshold(), true, null);
+    JobOutput output =
+        new JobOutput() {
+          @Override
+          public void forEachPair(double minScore, PairSink pairs) {
+            JobResult.this.forEachPair(minScore, pairs::accept);
+          }
+
+          @Override
+          public void forEachEntity(double minScore, BiConsumer<String, String> records) {
+            JobResult.this.forEachEntity(minScore, records);
+          }
+        };
+    return Evaluator.evaluate(output, new Labels(labels, List.of()), threshold(), true, null);
   }
 
   /** Whether all records have their MARC originals, so that they can be merged as MARC. */

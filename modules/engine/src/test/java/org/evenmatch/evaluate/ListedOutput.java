@@ -9,7 +9,7 @@ record ListedOutput(List<Pair> pairs, Map<String, String> entities) implements J
   record Pair(String left, String right, double score) {}
 
   @Override
-  public void forEachPair(double minScore, PairConsumer sink) {
+  public void forEachPair(double minScore, PairSink sink) {
     pairs.stream()
         .filter(pair -> pair.score >= minScore)
         .forEach(pair -> sink.accept(pair.left, pair.right, pair.score));

@@ -133,7 +133,7 @@ final class LabelRoutes {
   private JobOutput output(CommittedJob job, int entityParts) {
     return new JobOutput() {
       @Override
-      public void forEachPair(double minScore, PairConsumer pairs) {
+      public void forEachPair(double minScore, PairSink pairs) {
         Results.Filter filter = new Results.Filter(minScore, List.of());
         for (int part = 0, parts = services.results().parts(job, filter); part < parts; part++) {
           services
