@@ -1,16 +1,14 @@
 package org.evenmatch.catalogue.publish;
 
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
-import org.evenmatch.base.ByteReader;
+import org.evenmatch.base.BloomFilter;
 import org.evenmatch.base.ByteWriter;
 import org.evenmatch.catalogue.table.ByteSlice;
 import org.evenmatch.catalogue.table.HashSpan;
 import org.evenmatch.catalogue.table.RowSender;
 import org.evenmatch.catalogue.table.ShardRange;
 import org.evenmatch.files.FileRef;
-import org.evenmatch.files.FileSource;
 import org.evenmatch.task.TaskContext;
 import org.evenmatch.task.Work;
 
@@ -22,8 +20,7 @@ import org.evenmatch.task.Work;
 public record TouchedFilter(List<FileRef> slices) {
   public static final TouchedFilter EVERYTHING = new TouchedFilter(List.of());
 
-  private static final int SLICE_BYTES = 256 << 10;
-  private static final int BITS_PER_KEY = 5;
+  private static final int SLICE_WORDS = 32 << 10;
 
   /** Up to so many keys get a word each. Beyond, four share one, as every worker reads them all. */
   private static final long FEW_KEYS = 1 << 20;
@@ -53,20 +50,20 @@ public record TouchedFilter(List<FileRef> slices) {
   record Build(int words, ShardRange keys) implements Work<Boolean> {
     @Override
     public Boolean run(TaskContext context) {
-      byte[] bits = new byte[words * Long.BYTES];
+      BloomFilter filter = new BloomFilter(words);
       for (int partition = keys.first(); partition < keys.end(); partition++) {
         RowSender.receive(
             context,
             0,
             partition,
-            row -> {
-              int at = offset(row.hash(), bits);
-              ByteWriter.setLong(bits, at, ByteReader.longAt(bits, at) | mask(row.hash()));
-            });
+            row ->
+                filter.add(HashSpan.partOf(row.hash(), words), BloomFilter.fiveBits(row.hash())));
       }
-      for (int from = 0; from < bits.length; from += SLICE_BYTES) {
-        byte[] slice = Arrays.copyOfRange(bits, from, Math.min(bits.length, from + SLICE_BYTES));
-        context.spreadingSink().save(slice, slice.length);
+      for (int from = 0; from < words; from += SLICE_WORDS) {
+        int to = Math.min(words, from + SLICE_WORDS);
+        ByteWriter slice = new ByteWriter((to - from) * Long.BYTES);
+        filter.write(slice, from, to);
+        context.spreadingSink().save(slice);
       }
       return true;
     }
@@ -76,29 +73,16 @@ public record TouchedFilter(List<FileRef> slices) {
     if (slices.isEmpty()) {
       return _ -> true;
     }
-    byte[] bits =
-        context.cached("touched", byte[].class, () -> read(context.files()), all -> all.length);
+    int words = slices.stream().mapToInt(FileRef::size).sum() / Long.BYTES;
+    BloomFilter filter =
+        context.cached(
+            "touched",
+            BloomFilter.class,
+            () -> BloomFilter.ofSlices(words, slices.stream().map(context.files()::read)),
+            BloomFilter::heapBytes);
     return first -> {
       long hash = first.hash();
-      return (~ByteReader.longAt(bits, offset(hash, bits)) & mask(hash)) == 0;
+      return filter.mayHave(HashSpan.partOf(hash, filter.words()), BloomFilter.fiveBits(hash));
     };
-  }
-
-  private byte[] read(FileSource files) {
-    ByteWriter all = new ByteWriter(slices.stream().mapToInt(FileRef::size).sum());
-    slices.forEach(slice -> all.write(files.read(slice)));
-    return all.array();
-  }
-
-  private static int offset(long hash, byte[] bits) {
-    return HashSpan.partOf(hash, bits.length / Long.BYTES) * Long.BYTES;
-  }
-
-  private static long mask(long hash) {
-    long mask = 0;
-    for (int bit = 0; bit < BITS_PER_KEY; bit++) {
-      mask |= 1L << (hash >>> (6 * bit));
-    }
-    return mask;
   }
 }

@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import org.evenmatch.base.BloomFilter;
 import org.evenmatch.base.ByteReader;
 import org.evenmatch.base.ByteWriter;
 import org.evenmatch.files.FileRef;
@@ -33,7 +34,7 @@ public final class KeyFilter {
           "key-filter-" + slices.getFirst().name(),
           KeyFilter.class,
           () -> new KeyFilter(this, context.files()),
-          filter -> (long) Long.BYTES * filter.words.length + COVER_BYTES * filter.covers.size());
+          filter -> filter.bloom.heapBytes() + COVER_BYTES * filter.covers.size());
     }
   }
 
@@ -45,26 +46,25 @@ public final class KeyFilter {
   private static final int MOST_SPARSE_WORDS = 1 << 17;
 
   private final NumberedKeys numbered;
-  private final long[] words;
+  private final BloomFilter bloom;
   private final Int2IntOpenHashMap covers = new Int2IntOpenHashMap();
 
   KeyFilter(Stored stored, FileSource files) {
     numbered = stored.numbered();
     covers.defaultReturnValue(NumberedKeys.NO_COVER);
-    long[] all = {};
+    BloomFilter all = new BloomFilter(0);
     int next = 0;
     for (FileRef slice : stored.slices()) {
       ByteReader in = new ByteReader(files.read(slice));
       int count = in.readVarInt();
-      all = next == 0 ? new long[count * stored.slices().size()] : all;
-      for (int word = 0; word < count; word++) {
-        all[next++] = in.readLong();
-      }
+      all = next == 0 ? new BloomFilter(count * stored.slices().size()) : all;
+      all.read(in, next, next + count);
+      next += count;
       while (in.hasMore()) {
         covers.put(in.readInt(), in.readVarInt());
       }
     }
-    words = all;
+    bloom = all;
   }
 
   /** A filter that these hashes pass, those of big keys too, and next to no others. */
@@ -85,13 +85,13 @@ public final class KeyFilter {
 
   /** Makes one slice from each of its hashes with that hash's cover. */
   static ByteWriter slice(Int2IntOpenHashMap covers, int slices, int wordsEach) {
-    long[] words = new long[wordsEach];
+    BloomFilter words = new BloomFilter(wordsEach);
     ByteWriter covered = new ByteWriter();
     // Covers only save time, so they may not outgrow the words by much.
     int room = Math.max(LEAST_COVERS, wordsEach / 2);
     for (Int2IntMap.Entry entry : covers.int2IntEntrySet()) {
       int hash = entry.getIntKey();
-      words[range(hash, slices * wordsEach) % wordsEach] |= bits(hash);
+      words.add(range(hash, slices * wordsEach) % wordsEach, pattern(hash));
       if (entry.getIntValue() != NumberedKeys.NO_COVER && room-- > 0) {
         covered.writeInt(hash);
         covered.writeVar(entry.getIntValue());
@@ -99,7 +99,7 @@ public final class KeyFilter {
     }
     ByteWriter out = new ByteWriter();
     out.writeVar(wordsEach);
-    Arrays.stream(words).forEach(out::writeLong);
+    words.write(out, 0, wordsEach);
     out.write(covered.array(), 0, covered.size());
     return out;
   }
@@ -137,7 +137,7 @@ public final class KeyFilter {
 
   /** The bits of a hash that its word lacks. */
   private long lacking(int hash) {
-    return bits(hash) & ~words[range(hash, words.length)];
+    return bloom.lacking(range(hash, bloom.words()), pattern(hash));
   }
 
   boolean passesAny(int[] hashes, int from, int to) {
@@ -149,13 +149,7 @@ public final class KeyFilter {
     return false;
   }
 
-  /** Five bits of a word. A shift uses only the low six bits of its distance. */
-  private static long bits(int hash) {
-    int mixed = HashCommon.murmurHash3(hash);
-    return 1L << mixed
-        | 1L << (mixed >>> 6)
-        | 1L << (mixed >>> 12)
-        | 1L << (mixed >>> 18)
-        | 1L << (mixed >>> 24);
+  private static long pattern(int hash) {
+    return BloomFilter.fiveBits(HashCommon.murmurHash3(hash));
   }
 }

@@ -2,16 +2,14 @@ package org.evenmatch.entity.component;
 
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
-import org.evenmatch.base.ByteReader;
+import org.evenmatch.base.BloomFilter;
 import org.evenmatch.base.ByteWriter;
 import org.evenmatch.entity.rows.IdView;
 import org.evenmatch.entity.rows.RecordWriter;
 import org.evenmatch.files.FileRef;
-import org.evenmatch.files.FileSource;
 import org.evenmatch.task.FlowContext;
 import org.evenmatch.task.Stage;
 import org.evenmatch.task.Task;
@@ -38,7 +36,7 @@ public record IdFilter(List<FileRef> slices, int wordsEach) {
   record Build(int slice, int slices, int wordsEach) implements Work<Boolean> {
     @Override
     public Boolean run(TaskContext context) {
-      long[] words = new long[wordsEach];
+      BloomFilter words = new BloomFilter(wordsEach);
       TaskContext.Partitions input = context.input(0);
       for (int i = 0; i < PARTITIONS / slices; i++) {
         RecordWriter.readEach(
@@ -47,12 +45,12 @@ public record IdFilter(List<FileRef> slices, int wordsEach) {
             in -> {
               long hash = in.readLong();
               long other = HashCommon.murmurHash3(hash);
-              words[word(hash, wordsEach)] |= bits(hash);
-              words[word(other, wordsEach)] |= bits(other);
+              words.add(word(hash, wordsEach), BloomFilter.sixBits(hash));
+              words.add(word(other, wordsEach), BloomFilter.sixBits(other));
             });
       }
       ByteWriter out = new ByteWriter(Long.BYTES * wordsEach);
-      Arrays.stream(words).forEach(out::writeLong);
+      words.write(out, 0, wordsEach);
       context.spreadingSink().save(out);
       return true;
     }
@@ -96,46 +94,30 @@ public record IdFilter(List<FileRef> slices, int wordsEach) {
     if (filter == null) {
       return _ -> true;
     }
-    long[] words =
+    BloomFilter words =
         context.cached(
             filter.slices.getFirst().name(),
-            long[].class,
-            () -> filter.read(context.files()),
-            all -> (long) Long.BYTES * all.length);
+            BloomFilter.class,
+            () ->
+                BloomFilter.ofSlices(
+                    filter.slices.size() * filter.wordsEach,
+                    filter.slices.stream().map(context.files()::read)),
+            BloomFilter::heapBytes);
     int slices = filter.slices.size();
     int wordsEach = filter.wordsEach;
     return id -> {
       long hash = id.hash();
       int first = IdView.partition(hash, slices) * wordsEach;
-      if ((bits(hash) & ~words[first + word(hash, wordsEach)]) != 0) {
+      if (!words.mayHave(first + word(hash, wordsEach), BloomFilter.sixBits(hash))) {
         return false;
       }
       long other = HashCommon.murmurHash3(hash);
-      return (bits(other) & ~words[first + word(other, wordsEach)]) == 0;
+      return words.mayHave(first + word(other, wordsEach), BloomFilter.sixBits(other));
     };
-  }
-
-  private long[] read(FileSource files) {
-    long[] words = new long[slices.size() * wordsEach];
-    int next = 0;
-    for (FileRef slice : slices) {
-      for (ByteReader in = new ByteReader(files.read(slice)); in.hasMore(); ) {
-        words[next++] = in.readLong();
-      }
-    }
-    return words;
   }
 
   /** A hash's upper six bits choose the slice, the next ones the word, and the lowest its bits. */
   private static int word(long hash, int words) {
     return IdView.partition(hash * PARTITIONS, words);
-  }
-
-  private static long bits(long hash) {
-    long bits = 0;
-    for (int shift = 0; shift < 36; shift += 6) {
-      bits |= 1L << (int) (hash >>> shift);
-    }
-    return bits;
   }
 }
