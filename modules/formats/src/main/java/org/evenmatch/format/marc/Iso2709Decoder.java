@@ -12,6 +12,7 @@ import java.util.function.IntPredicate;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.evenmatch.base.ByteReader;
+import org.evenmatch.base.ByteSearch;
 import org.evenmatch.format.BadRecord;
 import org.evenmatch.format.Marc8Evidence;
 import org.evenmatch.format.Marc8Evidence.Verdict;

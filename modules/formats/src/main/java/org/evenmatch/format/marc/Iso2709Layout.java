@@ -6,6 +6,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.evenmatch.base.ByteReader;
+import org.evenmatch.base.ByteSearch;
 import org.evenmatch.format.BadRecord;
 import org.jspecify.annotations.Nullable;
 import org.marc4j.Constants;

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import org.evenmatch.base.ByteSearch;
 import org.evenmatch.base.Failure;
 import org.evenmatch.format.BadRecord;
 import org.evenmatch.format.InputLimits;

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.evenmatch.base.ByteReader;
+import org.evenmatch.base.ByteSearch;
 import org.evenmatch.base.ByteWriter;
 import org.evenmatch.format.whole.WholeField;
 import org.evenmatch.format.whole.WholeRecord;

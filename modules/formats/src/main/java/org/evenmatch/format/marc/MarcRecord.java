@@ -3,6 +3,7 @@ package org.evenmatch.format.marc;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import org.evenmatch.base.ByteReader;
+import org.evenmatch.base.ByteSearch;
 import org.evenmatch.base.ByteWriter;
 import org.jspecify.annotations.Nullable;
 import org.marc4j.Constants;

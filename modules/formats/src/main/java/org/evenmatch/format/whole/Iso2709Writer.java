@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.evenmatch.base.ByteSearch;
 import org.evenmatch.base.ByteWriter;
 import org.evenmatch.base.Failure;
 
@@ -95,7 +96,8 @@ final class Iso2709Writer {
   }
 
   private static boolean hasTerminator(WholeField field) {
-    return field.next(RECORD_END, FIELD_END, field.from) < field.to;
+    return ByteSearch.indexOfEither(field.bytes, RECORD_END, FIELD_END, field.from, field.to)
+        < field.to;
   }
 
   private static WholeField withoutTerminators(WholeField field) {

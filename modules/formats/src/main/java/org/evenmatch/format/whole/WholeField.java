@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import org.evenmatch.base.ByteReader;
+import org.evenmatch.base.ByteSearch;
 
 /**
  * An immutable MARC field. Its content is a slice of valid UTF-8, laid out as in ISO 2709 but
@@ -17,8 +17,6 @@ public final class WholeField {
 
   /** A subfield. A code beyond the Basic Multilingual Plane runs on into the text. */
   public record Subfield(char code, String text) {}
-
-  private static final long ONES = 0x0101010101010101L;
 
   private final String tag;
   private final int number;
@@ -134,20 +132,7 @@ public final class WholeField {
 
   /** The place of the first delimiter from {@code start} on, or the content's end. */
   int nextDelimiter(int start) {
-    return next(DELIMITER, DELIMITER, start);
-  }
-
-  /** The same for either of two ASCII characters. It looks at eight bytes at a time. */
-  int next(int one, int other, int start) {
-    for (int at = start; at < to; at += Long.BYTES) {
-      long word = ByteReader.paddedLongAt(bytes, at);
-      long found =
-          (((word ^ (ONES * one)) - ONES) | ((word ^ (ONES * other)) - ONES)) & ~word & (ONES << 7);
-      if (found != 0) {
-        return Math.min(to, at + Long.numberOfTrailingZeros(found) / Byte.SIZE);
-      }
-    }
-    return to;
+    return ByteSearch.indexOf(bytes, DELIMITER, start, to);
   }
 
   @Override

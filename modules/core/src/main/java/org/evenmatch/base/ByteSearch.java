@@ -1,19 +1,17 @@
-package org.evenmatch.format.marc;
-
-import org.evenmatch.base.ByteReader;
+package org.evenmatch.base;
 
 /** Looks at eight bytes at a time. */
-final class ByteSearch {
-  static final long HIGH_BITS = 0x8080808080808080L;
+public final class ByteSearch {
+  public static final long HIGH_BITS = 0x8080808080808080L;
   private static final long ONES = 0x0101010101010101L;
 
   /** The text "00000000". */
-  static final long ZEROS = ONES * '0';
+  public static final long ZEROS = ONES * '0';
 
   private ByteSearch() {}
 
   /** The decimal number that a word spells, or -1 if it has another character. */
-  static int eightDigits(long word) {
+  public static int eightDigits(long word) {
     long digits = word - ZEROS;
     if (((digits | (word + ONES * (0x7F - '9'))) & HIGH_BITS) != 0) {
       return -1;
@@ -24,19 +22,19 @@ final class ByteSearch {
   }
 
   /** The high bit of each byte of the word that equals an ASCII character. */
-  static long matches(long word, int character) {
+  public static long matches(long word, int character) {
     long difference = word ^ (ONES * character);
     return ~(((difference & ~HIGH_BITS) + ~HIGH_BITS) | difference) & HIGH_BITS;
   }
 
   /** The same, but cheaper, as bits above the lowest may be set wrongly. */
-  static long mayMatch(long word, int character) {
+  public static long mayMatch(long word, int character) {
     long difference = word ^ (ONES * character);
     return (difference - ONES) & ~difference & HIGH_BITS;
   }
 
   /** The first place of an ASCII character other than NUL, or {@code to}. */
-  static int indexOf(byte[] bytes, int character, int from, int to) {
+  public static int indexOf(byte[] bytes, int character, int from, int to) {
     for (int at = from; at < to; at += Long.BYTES) {
       long found = mayMatch(ByteReader.paddedLongAt(bytes, at), character);
       if (found != 0) {
@@ -46,8 +44,20 @@ final class ByteSearch {
     return to;
   }
 
-  /** The same for a character that is probably far off. */
-  static int distantIndexOf(byte[] bytes, int character, int from, int to) {
+  /** The same for either of two characters. */
+  public static int indexOfEither(byte[] bytes, int one, int other, int from, int to) {
+    for (int at = from; at < to; at += Long.BYTES) {
+      long word = ByteReader.paddedLongAt(bytes, at);
+      long found = mayMatch(word, one) | mayMatch(word, other);
+      if (found != 0) {
+        return Math.min(to, at + (Long.numberOfTrailingZeros(found) >>> 3));
+      }
+    }
+    return to;
+  }
+
+  /** The same for one character that is probably far off. */
+  public static int distantIndexOf(byte[] bytes, int character, int from, int to) {
     int at = from;
     while (at <= to - 4 * Long.BYTES
         && (mayMatch(ByteReader.longAt(bytes, at), character)
@@ -61,7 +71,7 @@ final class ByteSearch {
   }
 
   /** Whether the bytes hold an ASCII text. */
-  static boolean contains(byte[] bytes, String text, int from, int to) {
+  public static boolean contains(byte[] bytes, String text, int from, int to) {
     int last = to - text.length() + 1;
     for (int at = from; (at = indexOf(bytes, text.charAt(0), at, last)) < last; at++) {
       int same = 1;
