@@ -1,7 +1,6 @@
 package org.evenmatch.membership;
 
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -12,12 +11,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongSupplier;
-import java.util.function.Predicate;
 import org.evenmatch.membership.Cluster.Peer;
 import org.evenmatch.membership.MembershipTracker.Contact;
 import org.evenmatch.metadata.Member;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Decides which members count as up. It does no I/O: it takes heartbeats and the results of the
@@ -46,7 +42,6 @@ final class FailureDetector {
    */
   record Check(Member member, boolean probe, boolean call, long startedAt) {}
 
-  private static final Logger LOG = LoggerFactory.getLogger(FailureDetector.class);
   private static final long NEVER = Long.MAX_VALUE / 4;
   private static final long LONG_AGO = -NEVER;
   private static final long SUSPECT_AFTER = 1500;
@@ -54,7 +49,7 @@ final class FailureDetector {
   /** A direct call may take this long, and a heartbeat period more. */
   private static final long ANSWER = 2500;
 
-  private static final long CHECK_EVERY = 1000;
+  static final long CHECK_EVERY = 1000;
 
   /** Time-outs grow by twice the recent lateness, which counts up to here. */
   private static final long MOST_LATENESS = 7500;
@@ -199,99 +194,13 @@ final class FailureDetector {
             .findFirst()
             .orElse(0L);
     entries.values().forEach(entry -> entry.expire(common));
-    exclude(linkTimeout() + 2 * common);
+    LinkJudge.exclude(entries.values(), tolerate, linkTimeout() + 2 * common);
     return entries.values().stream()
         .filter(Entry::needsCheck)
         .sorted(Comparator.comparingLong(entry -> entry.checkedAt))
         .limit(CHECKS_PER_TICK)
         .map(Entry::startCheck)
         .toList();
-  }
-
-  /**
-   * Leaves out as few members as greedy choice finds, so that all others can exchange data. One
-   * dead link would hold up every job.
-   */
-  private void exclude(long timeout) {
-    List<DeadLink<Entry>> links = links();
-    for (Entry entry : entries.values()) {
-      if (entry.excluded && entry.state == State.ALIVE) {
-        entry.excluded =
-            links.stream()
-                .filter(link -> link.age() >= CHECK_EVERY)
-                .anyMatch(
-                    link ->
-                        (link.from().equals(entry) && link.to().up())
-                            || (link.to().equals(entry) && link.from().up()));
-      }
-    }
-    // The leader's own probes can only count against the other end.
-    links.removeIf(
-        link ->
-            !link.from().up()
-                || !link.to().up()
-                || !(link.from().steady(timeout) && (link.to().steady(timeout) || link.probed())));
-    long spare = entries.values().stream().filter(e -> e.up() && e.stores()).count() - tolerate - 1;
-    while (true) {
-      if (spare <= 0) {
-        links.removeIf(DeadLink::joinsStorageNodes);
-      }
-      if (links.stream().noneMatch(link -> link.age() >= timeout)) {
-        break;
-      }
-      Entry worst = DeadLink.worst(links, timeout);
-      spare -= worst.stores() ? 1 : 0;
-      worst.excluded = true;
-      List<DeadLink<Entry>> its =
-          links.stream()
-              .filter(link -> link.from().equals(worst) || link.to().equals(worst))
-              .toList();
-      LOG.warn(
-          "node {} counts as down while it cannot exchange data with all others: {}",
-          worst,
-          its.stream().limit(5).map(link -> link.from() + " to " + link.to()).toList());
-      links.removeAll(its);
-    }
-    entries.values().stream()
-        .filter(entry -> entry.excluded && entry.state == State.ALIVE && entry.stores())
-        .limit(Math.max(0, -spare))
-        .forEach(entry -> entry.excluded = false);
-  }
-
-  /** The members' reports and this node's failing probes, unless the fault is probably its own. */
-  private List<DeadLink<Entry>> links() {
-    List<Entry> running = entries.values().stream().filter(Entry::running).toList();
-    List<DeadLink<Entry>> links = new ArrayList<>();
-    if (running.stream().allMatch(e -> e.unreached.isEmpty() && e.slowSince == NEVER)) {
-      return links;
-    }
-    Map<String, Entry> byBoot = HashMap.newHashMap(running.size());
-    running.forEach(entry -> byBoot.put(entry.boot, entry));
-    for (Entry from : running) {
-      from.unreached.forEach(
-          (boot, age) -> {
-            Entry to = byBoot.get(boot);
-            if (to != null && !to.equals(from)) {
-              links.add(new DeadLink<>(from, to, age, false));
-            }
-          });
-    }
-    List<Entry> voters = running.stream().filter(entry -> entry.voter).toList();
-    for (Entry leader : running.stream().filter(Entry::leads).toList()) {
-      if (most(voters, Entry::prompt) && most(running, Entry::prompt)) {
-        running.stream()
-            .filter(to -> to.slowSince != NEVER && !to.equals(leader))
-            .forEach(to -> links.add(new DeadLink<>(leader, to, to.slowFor(), true)));
-      }
-      if (most(voters, voter -> voter.unreached.containsKey(leader.boot))) {
-        links.removeIf(link -> link.to().equals(leader) || link.from().equals(leader));
-      }
-    }
-    return links;
-  }
-
-  private static boolean most(List<Entry> entries, Predicate<Entry> test) {
-    return 2 * entries.stream().filter(test).count() > entries.size();
   }
 
   synchronized Peer describe(Member member, boolean draining) {
@@ -351,7 +260,7 @@ final class FailureDetector {
   }
 
   /** What is known of one member's process. */
-  private final class Entry implements DeadLink.End {
+  final class Entry implements DeadLink.End {
     Member member;
     String boot = "";
     State state = State.STARTING;
@@ -397,6 +306,10 @@ final class FailureDetector {
     @Override
     public boolean leads() {
       return member.address().equals(self);
+    }
+
+    boolean alive() {
+      return state == State.ALIVE;
     }
 
     boolean running() {
