@@ -1,7 +1,6 @@
 package org.evenmatch.metadata;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -19,7 +18,6 @@ import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.dataset.Batch;
 import org.evenmatch.dataset.Snapshot;
-import org.evenmatch.files.FileNames;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.metadata.BatchList.Entry;
 import org.evenmatch.metadata.ChangeOrder.Mark;
@@ -47,9 +45,6 @@ public final class DatasetTable extends OldKeyHistories.OfDatasets {
    * {@code lastChange} is the number of the data set's last change by then; null before format 6.
    */
   public record Pin(String dataset, long sequence, @Nullable Long lastChange) {}
-
-  /** A staged batch whose counts are up to date. */
-  public record Counted(StagedBatch staged, BatchInfo info) {}
 
   @JsonProperty private long sequence;
 
@@ -209,7 +204,7 @@ public final class DatasetTable extends OldKeyHistories.OfDatasets {
     return position <= sequence && (gap == null || position >= gap.getValue());
   }
 
-  private long batchNumber() {
+  long batchNumber() {
     return sequence - skipped;
   }
 
@@ -266,99 +261,6 @@ public final class DatasetTable extends OldKeyHistories.OfDatasets {
     files.open(upload.id());
     uploads.put(upload.id(), upload);
     starts.putIfAbsent(upload.id(), sequence);
-  }
-
-  /** Adds a batch, unless one with the upload's key was added before. */
-  public BatchReceipt commit(
-      BatchCommit commit, @Nullable BatchInfo info, List<String> unknownIds, ClusterState state) {
-    FileTable files = state.files();
-    Upload upload = commit.upload();
-    Batch batch = commit.batch();
-    Optional<BatchReceipt> earlier = BatchKeys.receipt(state, upload);
-    if (earlier.isPresent()) {
-      abandon(upload.id(), files);
-      return earlier.get();
-    }
-    requireOpen(upload);
-    if (pins.containsKey(upload.id())) {
-      requireKnown(upload.dataset());
-    }
-    long start = keepFiles(upload, batch.files(), files);
-    return add(commit, start, info, unknownIds, state);
-  }
-
-  /** Adds batches whose files are all of one upload. */
-  public void commitAll(Upload upload, List<Counted> batches, ClusterState state) {
-    requireOpen(upload);
-    List<FileRef> used =
-        batches.stream()
-            .flatMap(each -> each.staged().batch().files().stream())
-            .distinct()
-            .toList();
-    long start = keepFiles(upload, used, state.files());
-    for (Counted each : batches) {
-      StagedBatch own = each.staged();
-      BatchCommit commit =
-          new BatchCommit(
-              own.upload(),
-              own.batch(),
-              own.rejected(),
-              0,
-              own.fingerprint(),
-              0,
-              own.digest(),
-              own.lossyOriginals());
-      add(commit, start, each.info(), List.of(), state);
-    }
-  }
-
-  /**
-   * Closes an upload with some of its files, and returns the sequence at which it began. Only an
-   * upload with {@code HeldBatches} may name files of others.
-   */
-  private long keepFiles(Upload upload, List<FileRef> kept, FileTable files) {
-    List<FileRef> own = new ArrayList<>();
-    for (FileRef file : kept) {
-      if (FileNames.owner(file.name()).equals(upload.id())
-          || !pins.containsKey(heldPin(upload.id()))) {
-        own.add(file);
-      } else if (files.find(file.name()).isEmpty()) {
-        throw Failure.notNow("file " + file.name() + " is no longer kept; send the dump again");
-      }
-    }
-    files.adopt(upload.id(), own);
-    files.close(upload.id(), own.stream().map(FileRef::name).toList());
-    long start = starts.getOrDefault(upload.id(), sequence);
-    forget(upload.id());
-    return start;
-  }
-
-  private BatchReceipt add(
-      BatchCommit commit,
-      long start,
-      @Nullable BatchInfo info,
-      List<String> unknownIds,
-      ClusterState state) {
-    Upload upload = commit.upload();
-    Batch batch = commit.batch();
-    advance(upload.dataset(), batch.source(), start, batch.removes());
-    state.files().closeUploadsBefore(Math.max(0, sequence - OPENING_CHANGES));
-    BatchReceipt receipt = BatchReceipt.of(commit, batchNumber(), info, unknownIds);
-    Batch stored = batch.withFiles(file -> new FileRef(file.name(), file.size(), List.of()));
-    BatchFingerprint fingerprint = commit.fingerprint();
-    mayRelease |=
-        entries
-            .computeIfAbsent(upload.dataset(), _ -> new BatchList())
-            .add(
-                upload.id(),
-                stored,
-                sequence,
-                batchNumber(),
-                info,
-                fingerprint != null && fingerprint.coversRest() ? fingerprint.content() : null,
-                commit.digest());
-    BatchKeys.save(state, upload, receipt);
-    return receipt;
   }
 
   /** Gives up an upload that has not been committed, so that it never will be. */
@@ -455,7 +357,17 @@ public final class DatasetTable extends OldKeyHistories.OfDatasets {
     }
   }
 
-  private void forget(String upload) {
+  /** The sequence at which an open upload began. */
+  long startOf(String upload) {
+    return starts.getOrDefault(upload, sequence);
+  }
+
+  /** Adds to a data set, which may be new. The addition tells whether it has removed any batch. */
+  void addTo(String dataset, Predicate<BatchList> addition) {
+    mayRelease |= addition.test(entries.computeIfAbsent(dataset, _ -> new BatchList()));
+  }
+
+  void forget(String upload) {
     uploads.remove(upload);
     starts.remove(upload);
     staged.remove(upload);

@@ -3,6 +3,7 @@ package org.evenmatch.metadata.batch;
 import org.evenmatch.dataset.Batch;
 import org.evenmatch.dataset.write.BatchEffect;
 import org.evenmatch.metadata.BatchCommit;
+import org.evenmatch.metadata.BatchCommitter;
 import org.evenmatch.metadata.BatchInfo;
 import org.evenmatch.metadata.BatchKeys;
 import org.evenmatch.metadata.BatchReceipt;
@@ -80,7 +81,7 @@ public record ConfirmBatch(
             batch.rows() - staged.batch().rows(),
             staged.digest(),
             staged.lossyOriginals());
-    return new Answer(table.commit(commit, kept, staged.unknownIds(), state), null);
+    return new Answer(new BatchCommitter(state).commit(commit, kept, staged.unknownIds()), null);
   }
 
   /**

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import org.evenmatch.metadata.BatchCommitter;
 import org.evenmatch.metadata.BatchKeys;
 import org.evenmatch.metadata.BatchReceipt;
 import org.evenmatch.metadata.ClusterState;
@@ -24,12 +25,12 @@ public record ConfirmBundle(DatasetTable.Upload upload, List<ConfirmBatch> batch
   @Override
   public Answer apply(ClusterState state) {
     if (!state.files().isClosed(upload.id())) {
-      List<DatasetTable.Counted> due =
+      List<BatchCommitter.Counted> due =
           batches.stream()
               .filter(batch -> batch.isDue(state))
-              .map(batch -> new DatasetTable.Counted(batch.staged(), batch.info()))
+              .map(batch -> new BatchCommitter.Counted(batch.staged(), batch.info()))
               .toList();
-      state.datasets().commitAll(upload, due, state);
+      new BatchCommitter(state).commitAll(upload, due);
     }
     Map<String, BatchReceipt> receipts = new TreeMap<>();
     for (ConfirmBatch batch : batches) {

@@ -3,6 +3,7 @@ package org.evenmatch.metadata.legacy;
 import java.util.List;
 import org.evenmatch.dataset.Batch;
 import org.evenmatch.metadata.BatchCommit;
+import org.evenmatch.metadata.BatchCommitter;
 import org.evenmatch.metadata.BatchFingerprint;
 import org.evenmatch.metadata.BatchReceipt;
 import org.evenmatch.metadata.ClusterState;
@@ -22,7 +23,7 @@ public record CommitBatch(
   public BatchReceipt apply(ClusterState state) {
     BatchCommit commit =
         new BatchCommit(upload, batch, rejected, unknown, fingerprint, 0, null, null);
-    return state.datasets().commit(commit, null, List.of(), state);
+    return new BatchCommitter(state).commit(commit, null, List.of());
   }
 
   @Override

@@ -1,0 +1,116 @@
+package org.evenmatch.metadata;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.evenmatch.base.Failure;
+import org.evenmatch.dataset.Batch;
+import org.evenmatch.files.FileNames;
+import org.evenmatch.files.FileRef;
+import org.evenmatch.metadata.DatasetTable.Upload;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Ends an upload by adding its batches to the {@link DatasetTable}, with their files and receipts.
+ */
+public final class BatchCommitter {
+  private final ClusterState state;
+  private final DatasetTable table;
+
+  public BatchCommitter(ClusterState state) {
+    this.state = state;
+    table = state.datasets();
+  }
+
+  /** A staged batch whose counts are up to date. */
+  public record Counted(StagedBatch staged, BatchInfo info) {}
+
+  /** Adds a batch, unless one with the upload's key was added before. */
+  public BatchReceipt commit(
+      BatchCommit commit, @Nullable BatchInfo info, List<String> unknownIds) {
+    FileTable files = state.files();
+    Upload upload = commit.upload();
+    Batch batch = commit.batch();
+    Optional<BatchReceipt> earlier = BatchKeys.receipt(state, upload);
+    if (earlier.isPresent()) {
+      table.abandon(upload.id(), files);
+      return earlier.get();
+    }
+    table.requireOpen(upload);
+    if (table.pinOf(upload.id()).isPresent()) {
+      table.requireKnown(upload.dataset());
+    }
+    long start = keepFiles(upload, batch.files(), files);
+    return add(commit, start, info, unknownIds);
+  }
+
+  /** Adds batches whose files are all of one upload. */
+  public void commitAll(Upload upload, List<Counted> batches) {
+    table.requireOpen(upload);
+    List<FileRef> used =
+        batches.stream()
+            .flatMap(each -> each.staged().batch().files().stream())
+            .distinct()
+            .toList();
+    long start = keepFiles(upload, used, state.files());
+    for (Counted each : batches) {
+      StagedBatch own = each.staged();
+      BatchCommit commit =
+          new BatchCommit(
+              own.upload(),
+              own.batch(),
+              own.rejected(),
+              0,
+              own.fingerprint(),
+              0,
+              own.digest(),
+              own.lossyOriginals());
+      add(commit, start, each.info(), List.of());
+    }
+  }
+
+  /**
+   * Closes an upload with some of its files, and returns the sequence at which it began. Only an
+   * upload with {@code HeldBatches} may name files of others.
+   */
+  private long keepFiles(Upload upload, List<FileRef> kept, FileTable files) {
+    List<FileRef> own = new ArrayList<>();
+    for (FileRef file : kept) {
+      if (FileNames.owner(file.name()).equals(upload.id())
+          || table.pinOf(DatasetTable.heldPin(upload.id())).isEmpty()) {
+        own.add(file);
+      } else if (files.find(file.name()).isEmpty()) {
+        throw Failure.notNow("file " + file.name() + " is no longer kept; send the dump again");
+      }
+    }
+    files.adopt(upload.id(), own);
+    files.close(upload.id(), own.stream().map(FileRef::name).toList());
+    long start = table.startOf(upload.id());
+    table.forget(upload.id());
+    return start;
+  }
+
+  private BatchReceipt add(
+      BatchCommit commit, long start, @Nullable BatchInfo info, List<String> unknownIds) {
+    Upload upload = commit.upload();
+    Batch batch = commit.batch();
+    table.advance(upload.dataset(), batch.source(), start, batch.removes());
+    state.files().closeUploadsBefore(Math.max(0, table.sequence() - DatasetTable.OPENING_CHANGES));
+    BatchReceipt receipt = BatchReceipt.of(commit, table.batchNumber(), info, unknownIds);
+    Batch stored = batch.withFiles(file -> new FileRef(file.name(), file.size(), List.of()));
+    BatchFingerprint fingerprint = commit.fingerprint();
+    table.addTo(
+        upload.dataset(),
+        list ->
+            list.add(
+                upload.id(),
+                stored,
+                table.sequence(),
+                table.batchNumber(),
+                info,
+                fingerprint != null && fingerprint.coversRest() ? fingerprint.content() : null,
+                commit.digest()));
+    BatchKeys.save(state, upload, receipt);
+    return receipt;
+  }
+}
