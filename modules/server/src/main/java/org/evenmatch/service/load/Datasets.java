@@ -1,71 +1,49 @@
 package org.evenmatch.service.load;
 
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.SequenceInputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.BitSet;
-import java.util.HashSet;
 import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
-import org.apache.commons.io.input.BoundedInputStream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.MemoryBudget;
-import org.evenmatch.base.MemoryUse;
 import org.evenmatch.dataset.NameRules;
-import org.evenmatch.dataset.write.BatchWriter;
-import org.evenmatch.dataset.write.BundleSink;
 import org.evenmatch.dataset.write.ChunkSlots;
 import org.evenmatch.dataset.write.FirstIds;
-import org.evenmatch.dataset.write.ReusableRows;
-import org.evenmatch.dataset.write.StoredChunk;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSink;
 import org.evenmatch.files.FileSource;
-import org.evenmatch.format.InputLimits;
 import org.evenmatch.format.ReadOptions;
 import org.evenmatch.format.RecordSink;
 import org.evenmatch.format.Reject;
 import org.evenmatch.format.read.DeletionFiles;
 import org.evenmatch.membership.Cluster;
-import org.evenmatch.membership.Ids;
 import org.evenmatch.metadata.BatchReceipt;
-import org.evenmatch.metadata.DatasetTable.Upload;
 import org.evenmatch.metadata.StagedBatch;
 import org.evenmatch.metadata.UndoAnswer;
-import org.evenmatch.metadata.UploadIds;
-import org.evenmatch.metadata.batch.BatchLimit;
-import org.evenmatch.metadata.batch.BeginUpload;
 import org.evenmatch.metadata.batch.DatasetPosition;
 import org.evenmatch.metadata.batch.DropDatasetOnce;
 import org.evenmatch.metadata.batch.FindStagedBatch;
 import org.evenmatch.metadata.batch.HadPosition;
 import org.evenmatch.metadata.batch.ListDatasets;
-import org.evenmatch.metadata.batch.ReleaseBatches;
 import org.evenmatch.metadata.batch.UndoBatch;
 import org.evenmatch.record.RecordChunk;
 import org.evenmatch.rpc.Rpc;
 import org.evenmatch.store.FileStore;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Loads, deletes, lists and drops. Each batch is applied whole, and once for each key. */
 public final class Datasets {
-  private static final Logger LOG = LoggerFactory.getLogger(Datasets.class);
 
   /**
    * The percentage of a source's records that a replacing batch may remove, unless it says more.
@@ -73,18 +51,6 @@ public final class Datasets {
   public static final double MAX_SHRINK = 10;
 
   private static final Duration BETWEEN_LOADS = Duration.ofSeconds(2);
-  private static final Duration ADMISSION = Duration.ofSeconds(20);
-
-  /**
-   * A bundle takes no more sources once it has stored this much, as one command lists its files.
-   */
-  private static final int BUNDLE_BYTES = 512 << 20;
-
-  /** Or once its different field names have so many characters, as one command holds them all. */
-  private static final int BUNDLE_NAME_CHARACTERS = 1 << 20;
-
-  /** A smaller dump in a bundle is stored again, as that costs less than listing older files. */
-  private static final int LEAST_REUSING_BYTES = 4 << 10;
 
   /**
    * What loads need of the store.
@@ -120,24 +86,14 @@ public final class Datasets {
     }
   }
 
-  private interface UploadWork<T> {
-    T apply(Upload upload, BeginUpload.Answer begun) throws IOException;
-  }
-
   private final Cluster cluster;
-  private final Rpc rpc;
-  private final Storage storage;
-  private final PieceService pieces;
-  private final StoredVersions stored;
+  private final UploadRunner uploads;
+  private final BatchStager stager;
   private final BatchCounter counter;
   private final BatchConfirmer confirmer;
   private final Path scratch;
   private final MemoryBudget budget;
-  private final ChunkSlots slots;
   private final OwnUploads active = new OwnUploads();
-
-  /** A recent {@link #position}, which is all that an upload's id needs. */
-  private volatile long seenPosition;
 
   /**
    * Starts the service.
@@ -156,15 +112,15 @@ public final class Datasets {
       MemoryBudget budget,
       Duration cleanerPause) {
     this.cluster = cluster;
-    this.rpc = rpc;
-    this.storage = storage;
     this.scratch = scratch;
     this.budget = budget;
-    slots = new ChunkSlots(budget);
-    stored = new StoredVersions(storage, scratch, slots);
+    ChunkSlots slots = new ChunkSlots(budget);
+    StoredVersions stored = new StoredVersions(storage, scratch, slots);
     counter = new BatchCounter(cluster.metadata(), storage.files(), stored);
     confirmer = new BatchConfirmer(cluster.metadata(), counter, storage.restore());
-    pieces = new PieceService(rpc, storage, scratch, slots, active);
+    stager =
+        new BatchStager(cluster, rpc, storage, scratch, budget, slots, stored, counter, active);
+    uploads = new UploadRunner(cluster, budget, active);
     rpc.serve(UploadCleaner.ACTIVE, _ -> new UploadCleaner.Active(active.ids()));
     cluster.whileLeading(
         "upload-cleaner",
@@ -206,78 +162,16 @@ public final class Datasets {
       throws IOException {
     NameRules.checkBatch(dataset, null);
     NameRules.token("a bundle's Idempotency-Key", caller.key());
-    return uploading(
+    return uploads.run(
         dataset,
         null,
         "bundle " + caller.key(),
         maxShrink != null,
         (upload, _) -> {
-          BundleSink sink = new BundleSink(storage.sink(upload.id()));
-          HeldSources held = held(upload);
-          Map<String, StagedBatch> staged = new LinkedHashMap<>();
-          Set<String> fields = new HashSet<>();
-          long nameCharacters = 0;
-          long finishedBytes = 0;
-          for (int n = 0; files.hasNext(); n++) {
-            File file = files.next();
-            String source = sourceOfLatest.get();
-            if (n == InputLimits.BUNDLED_SOURCES || staged.containsKey(source)) {
-              throw Failure.badInput(
-                  "a bundle holds up to %d sources, each once"
-                      .formatted(InputLimits.BUNDLED_SOURCES));
-            }
-            if (sink.isFull()) {
-              finishedBytes += sink.bytes();
-              locate(staged, sink.finish());
-              sink = new BundleSink(storage.sink(upload.id()));
-            }
-            if (finishedBytes + sink.bytes() > BUNDLE_BYTES
-                || nameCharacters > BUNDLE_NAME_CHARACTERS) {
-              continue;
-            }
-            Upload own =
-                new Upload(upload.id() + "/" + n, dataset, caller.key() + "." + n, upload.node());
-            BoundedInputStream bytes =
-                BoundedInputStream.builder()
-                    .setInputStream(file.bytes())
-                    .setMaxCount(InputLimits.BUNDLED_FILE_BYTES + 1)
-                    .setPropagateClose(false)
-                    .get();
-            byte[] head = bytes.readNBytes(LEAST_REUSING_BYTES);
-            InputStream whole = new SequenceInputStream(new ByteArrayInputStream(head), bytes);
-            Iterator<File> one = List.of(new File(file.name(), whole)).iterator();
-            try {
-              NameRules.checkBatch(dataset, source);
-              BatchRequest request =
-                  BatchRequest.load(options.withSource(source), maxShrink, one, null, scratch);
-              StagedBatch written;
-              try (ReusableRows reusable =
-                      head.length < LEAST_REUSING_BYTES
-                          ? null
-                          : held.open(request, InputLimits.BUNDLED_SOURCES - n - 1);
-                  BatchWriter writer = new BatchWriter(sink, scratch, slots, reusable)) {
-                written = request.write(own, writer, null, stored, titles(own, request), budget);
-              }
-              if (bytes.getCount() > InputLimits.BUNDLED_FILE_BYTES) {
-                continue;
-              }
-              staged.put(source, written);
-              for (String field : written.batch().fields()) {
-                nameCharacters += fields.add(field) ? field.length() : 0;
-              }
-            } catch (Failure failure) {
-              if (failure.kind() != Failure.Kind.BAD_INPUT) {
-                throw failure;
-              }
-            }
-          }
-          locate(staged, sink.finish());
+          Map<String, StagedBatch> staged =
+              stager.writeBundle(upload, caller.key(), options, maxShrink, files, sourceOfLatest);
           return confirmer.confirmBundle(upload, staged, caller.position());
         });
-  }
-
-  private static void locate(Map<String, StagedBatch> staged, List<FileRef> files) {
-    staged.replaceAll((_, each) -> each.with(BundleSink.locate(each.batch(), files), List.of()));
   }
 
   /** Removes the ids that a list or a table holds, as one batch. */
@@ -325,7 +219,7 @@ public final class Datasets {
           staged.fingerprint(),
           staged.digest());
     } catch (Failure failure) {
-      abandon(staged.upload());
+      uploads.abandon(staged.upload());
       throw failure;
     }
   }
@@ -378,7 +272,7 @@ public final class Datasets {
   private BatchReceipt store(String dataset, Caller caller, BatchRequest request)
       throws IOException {
     NameRules.checkBatch(dataset, request.options().source());
-    return uploading(
+    return uploads.run(
         dataset,
         request.options().source(),
         request.deleted() != null ? "delete " + caller.key() : caller.key(),
@@ -387,86 +281,14 @@ public final class Datasets {
           BatchReceipt earlier = begun.earlier();
           if (earlier != null) {
             // The client may have lost the rejects along with the first answer.
-            Fingerprint again = request.readAgain(titles(upload, request), budget);
+            Fingerprint again = request.readAgain(stager.titles(upload, request), budget);
             return Fingerprint.check(earlier, again.value(), again.digest());
           }
-          StagedBatch staged = write(request, upload, begun.before().sourceExists());
+          StagedBatch staged = stager.write(request, upload, begun.before().sourceExists());
           BatchReceipt receipt =
               confirmer.confirm(staged, caller, request.deleted(), begun.before());
           return Fingerprint.check(receipt, staged.fingerprint(), staged.digest());
         });
-  }
-
-  /** Runs the work of an upload, which gets the receipt of its key if that is applied already. */
-  private <T> T uploading(
-      String dataset, @Nullable String source, String key, boolean dumps, UploadWork<T> work)
-      throws IOException {
-    try (var _ = admit()) {
-      while (true) {
-        Upload upload =
-            new Upload(
-                UploadIds.of(seenPosition, Ids.next()), dataset, key, cluster.self().member().id());
-        active.add(upload.id());
-        try {
-          BeginUpload.Answer begun =
-              cluster.metadata().submit(new BeginUpload(upload, source, false, dumps));
-          seenPosition = begun.before().position();
-          if (!begun.closed()) {
-            return work.apply(upload, begun);
-          }
-        } catch (Overtaken staged) {
-          throw staged;
-        } catch (IOException | RuntimeException e) {
-          Thread.startVirtualThread(() -> abandon(upload));
-          throw e;
-        } finally {
-          active.remove(upload.id());
-        }
-      }
-    }
-  }
-
-  private StagedBatch write(BatchRequest request, Upload upload, boolean sourceExists)
-      throws IOException {
-    BatchLimit limit = new BatchLimit(cluster.peers().stream().map(Cluster.Peer::member).toList());
-    FileSink files = storage.sink(upload.id());
-    FileSink counted =
-        (content, length) -> {
-          limit.count();
-          return files.save(content, length);
-        };
-    Consumer<StoredChunk> countPiece = _ -> limit.count();
-    try (ReusableRows reusable = sourceExists ? held(upload).open(request, 0) : null;
-        BatchWriter writer = new BatchWriter(counted, scratch, slots, reusable);
-        PieceDispatcher readers =
-            new PieceDispatcher(
-                cluster,
-                rpc,
-                pieces,
-                upload.id(),
-                countPiece.andThen(writer::append),
-                writer.known(request.maxShrink() != null))) {
-      StagedBatch staged =
-          request.write(upload, writer, readers, stored, titles(upload, request), budget);
-      limit.check(staged.batch().parts().size());
-      return staged;
-    }
-  }
-
-  private HeldSources held(Upload upload) {
-    return new HeldSources(cluster.metadata(), storage, scratch, slots, upload.id());
-  }
-
-  private Predicate<String> titles(Upload upload, BatchRequest request) {
-    return id -> counter.hasTitle(upload.dataset(), request.options().source(), id);
-  }
-
-  private void abandon(Upload upload) {
-    try {
-      cluster.metadata().submit(new ReleaseBatches(List.of(upload.id())));
-    } catch (Failure failure) {
-      LOG.debug("Left {} for the leader to close", upload.id(), failure);
-    }
   }
 
   private static Path emptied(Path folder) {
@@ -479,14 +301,5 @@ public final class Datasets {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-  }
-
-  private MemoryBudget.Reservation admit() {
-    MemoryBudget.Reservation reservation = budget.tryReserve(MemoryUse.LOAD, ADMISSION);
-    if (reservation == null) {
-      throw Failure.notNow(
-          cluster.self().member().name() + " is busy with all the work that its memory allows");
-    }
-    return reservation;
   }
 }
