@@ -1,9 +1,6 @@
 package org.evenmatch.format.chunk;
 
 import java.nio.ByteBuffer;
-import java.nio.CharBuffer;
-import java.nio.charset.CharsetEncoder;
-import java.nio.charset.CoderResult;
 import java.nio.charset.StandardCharsets;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
@@ -22,7 +19,6 @@ import org.evenmatch.format.RecordSink;
 import org.evenmatch.format.Reject;
 import org.evenmatch.record.Column;
 import org.evenmatch.record.ColumnBuilder;
-import org.evenmatch.record.FieldNames;
 import org.evenmatch.record.Originals;
 import org.evenmatch.record.RecordChunk;
 import org.evenmatch.record.Text;
@@ -43,7 +39,7 @@ public final class ChunkBuilder {
 
     private final RepeatedValues repeats = new RepeatedValues();
 
-    private Field(String name) {
+    Field(String name) {
       this.name = name;
     }
 
@@ -69,16 +65,12 @@ public final class ChunkBuilder {
   private RecordIds idRules;
   private final LongIds longIds;
 
-  /** An id column with a name of its own, such as isbn, stays usable as a field. */
-  private boolean idIsField;
-
-  private final Map<String, Field> fields = new LinkedHashMap<>();
-  private final Map<String, Field> spellings = new LinkedHashMap<>();
+  private final ValueEncoder encoder = new ValueEncoder();
+  private final FileFields fields;
   private final FolderFields folderFields;
+  private final RowNumbers rowNumbers;
 
-  private final CharsetEncoder encoder = StandardCharsets.UTF_8.newEncoder();
   private final ByteWriter ascii = new ByteWriter(1024);
-  private ByteBuffer encoded = ByteBuffer.allocate(1024);
 
   private int stagedBytes;
   private int stagedValues;
@@ -99,8 +91,10 @@ public final class ChunkBuilder {
     this.sink = sink;
     faults = new FileFaults(fileName, sink);
     idField = new Field(options.idField());
+    fields = new FileFields(idField, encoder);
     idRules = new RecordIds(options, state.onceIds());
     longIds = new LongIds(state.hasExactLongId(), sink.doubtedIds());
+    rowNumbers = new RowNumbers(sink);
     folderFields = new FolderFields(this, state);
     state.names().forEach(this::field);
   }
@@ -109,7 +103,7 @@ public final class ChunkBuilder {
   public static ChunkBuilder of(Piece piece, RecordSink sink) {
     ChunkBuilder records = new ChunkBuilder(piece.file(), piece.options(), sink, piece.state());
     if (!piece.format().isMarc()) {
-      records.folderFields().addAll(piece.file());
+      records.folderFields.addAll(piece.file());
     }
     return records;
   }
@@ -118,12 +112,7 @@ public final class ChunkBuilder {
   public ReaderState state(
       long count, ReaderState.@Nullable Table table, ReaderState.@Nullable Marc marc) {
     return new ReaderState(
-        count,
-        List.copyOf(spellings.keySet()),
-        idRules.seenOnce(),
-        longIds.hasExact(),
-        table,
-        marc);
+        count, fields.spellings(), idRules.seenOnce(), longIds.hasExact(), table, marc);
   }
 
   public String fileName() {
@@ -163,43 +152,20 @@ public final class ChunkBuilder {
 
   /** The field with this name, which the file has from now on. */
   public Field field(String name) {
-    Field known = spellings.get(name);
+    Field known = fields.bySpelling(name);
     if (known != null) {
       return known;
     }
     Field field = register(name);
     folderFields.withdraw(field);
     field.spelling = field.isNamed() ? field.spelling : name;
-    spellings.put(name, field);
+    fields.addSpelling(name, field);
     return field;
   }
 
   /** The same, for a name that does not stand in the file. */
   Field register(String name) {
-    if (name.codePointCount(0, name.length()) > InputLimits.FIELD_NAME_LENGTH) {
-      throw new BadRecord(
-          "a field name is over the limit of " + InputLimits.FIELD_NAME_LENGTH + " characters");
-    }
-    if (spellings.size() + folderFields.size() >= InputLimits.FIELDS) {
-      throw new BadRecord("the file is over the limit of " + InputLimits.FIELDS + " fields");
-    }
-    if (!encoder.reset().canEncode(name)) {
-      throw BadRecord.badText("a field name");
-    }
-    String canonical = FieldNames.canonical(name);
-    Field field = canonical.equals(idField.name) ? idField : fields.get(canonical);
-    if (field == null) {
-      field = new Field(canonical);
-    }
-    if (!canonical.equals("id") || field != idField) {
-      fields.put(canonical, field);
-      idIsField |= field == idField;
-    }
-    return field;
-  }
-
-  FolderFields folderFields() {
-    return folderFields;
+    return fields.register(name, folderFields.size() + (rowNumbers.areWanted() ? 1 : 0));
   }
 
   /** Notes a name that the staged record gives a field. Two would merge into one list. */
@@ -243,22 +209,7 @@ public final class ChunkBuilder {
         return;
       }
     }
-    encode(field, chars, start, length);
-  }
-
-  private void encode(Field field, char[] chars, int start, int length) {
-    if (encoded.capacity() < 3L * length && encoded.capacity() < InputLimits.RECORD_BYTES) {
-      encoded = ByteBuffer.allocate((int) Math.min(6L * length, InputLimits.RECORD_BYTES));
-    }
-    CoderResult result =
-        encoder.reset().encode(CharBuffer.wrap(chars, start, length), encoded.clear(), true);
-    if (result.isOverflow()) {
-      throw BadRecord.tooLarge();
-    }
-    // A lone surrogate is the mark of undecodable bytes, or half of an escaped character.
-    if (result.isError()) {
-      throw BadRecord.badText("the field '" + field.name + "'");
-    }
+    ByteBuffer encoded = encoder.encode(field.name, chars, start, length);
     stage(field, encoded.array(), 0, encoded.position());
   }
 
@@ -295,6 +246,7 @@ public final class ChunkBuilder {
 
   /** Keeps the staged record. */
   public void endRecord() {
+    rowNumbers.stage(this);
     folderFields.stage();
     keep(false);
   }
@@ -310,7 +262,7 @@ public final class ChunkBuilder {
       deletions.set(ids.rows() - 1);
     }
     faults.recordKept();
-    if (!idIsField) {
+    if (!fields.idIsField()) {
       idField.column.clearOpenRow();
     }
     chunkBytes += stagedBytes + (long) Integer.BYTES * (fields.size() + stagedValues);
@@ -324,7 +276,7 @@ public final class ChunkBuilder {
    * @param chunks each has a column of checked values for each of the {@code order}'s fields
    */
   public boolean addChunks(List<Field> order, List<List<Column>> chunks) {
-    if (folderFields.size() > 0) {
+    if (folderFields.size() > 0 || rowNumbers.areWanted()) {
       return false;
     }
     RecordIds rules = idRules.copy();
@@ -339,7 +291,7 @@ public final class ChunkBuilder {
     emitted = true;
     for (int i = 0; i < chunks.size(); i++) {
       Map<String, Column> columns = new LinkedHashMap<>();
-      for (Field field : fields.values()) {
+      for (Field field : fields.all()) {
         columns.put(field.name, chunks.get(i).get(order.indexOf(field)));
       }
       sink.accept(new RecordChunk(allIds.get(i), columns, new BitSet()));
@@ -354,12 +306,12 @@ public final class ChunkBuilder {
 
   /** Drops the staged record. */
   public void discard() {
-    for (Field field : fields.values()) {
+    for (Field field : fields.all()) {
       if (field.lastRecord == record) {
         field.column.clearOpenRow();
       }
     }
-    if (!idIsField) {
+    if (!fields.idIsField()) {
       idField.column.clearOpenRow();
     }
     // The columns keep the room that a large record took, until the next chunk.
@@ -381,7 +333,7 @@ public final class ChunkBuilder {
   /** The fault of a record of sound structure, all of whose readable values are staged. */
   public BadRecord ofStaged(BadRecord fault) {
     Map<String, List<String>> values = new TreeMap<>(Map.of(idField.name, stagedIds()));
-    fields.forEach((name, field) -> values.put(name, staged(field)));
+    fields.all().forEach(field -> values.put(field.name, staged(field)));
     values.values().removeIf(List::isEmpty);
     return fault
         .withId(stagedIds().size() == 1 ? stagedIds().getFirst() : null)
@@ -436,7 +388,7 @@ public final class ChunkBuilder {
   /** Brings a field's column to the staged record. */
   private void catchUp(Field field) {
     field.repeats.startRow();
-    if (field != idField || idIsField) {
+    if (field != idField || fields.idIsField()) {
       endRows(field, ids.rows());
     }
   }
@@ -462,7 +414,7 @@ public final class ChunkBuilder {
       long factor =
           Math.min(RecordChunk.MAX_ROWS / SAMPLE_ROWS, RecordChunk.TARGET_BYTES / chunkBytes + 1);
       ids = ids.enlarged((int) factor);
-      for (Field field : fields.values()) {
+      for (Field field : fields.all()) {
         field.column = closed(field).enlarged((int) factor);
       }
     }
@@ -476,7 +428,7 @@ public final class ChunkBuilder {
 
   private void emit(boolean last) {
     Map<String, Column> columns = new LinkedHashMap<>();
-    for (Field field : fields.values()) {
+    for (Field field : fields.all()) {
       Column column = closed(field).build();
       columns.put(field.name, column);
       field.column = last ? field.column : new ColumnBuilder(column);

@@ -9,8 +9,7 @@ import org.evenmatch.format.chunk.ChunkBuilder.Field;
 
 /**
  * Gives a file's records the {@link HivePartitions} of its path. A folder supplies only the fields
- * that the file lacks, so either all records take a folder's value or none does. It also numbers
- * the rows of a table without ids.
+ * that the file lacks, so either all records take a folder's value or none does.
  */
 final class FolderFields {
   private final ChunkBuilder records;
@@ -19,12 +18,8 @@ final class FolderFields {
   /** Whether the values have gone into earlier records. */
   private boolean used;
 
-  private final boolean numbered;
-  private long rows;
-
   FolderFields(ChunkBuilder records, ReaderState state) {
     this.records = records;
-    numbered = records.sink().numbersRows();
     used = state.count() > 0;
   }
 
@@ -54,14 +49,11 @@ final class FolderFields {
   }
 
   int size() {
-    return supplied.size() + (numbered ? 1 : 0);
+    return supplied.size();
   }
 
   /** Adds the values to the staged record. */
   void stage() {
-    if (numbered) {
-      records.add(records.id(), Long.toString(++rows));
-    }
     if (!supplied.isEmpty()) {
       used = true;
       supplied.forEach((field, values) -> values.forEach(value -> records.add(field, value)));
