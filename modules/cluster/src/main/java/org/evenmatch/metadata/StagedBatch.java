@@ -12,6 +12,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * A batch whose files are stored, with all that a node needs to confirm it.
  *
+ * <p>No command reads {@code maxShrink}, {@code firstIds}, {@code unread}, {@code damage} or {@code
+ * untitled}. The log only keeps them, so that any node can apply the rules of {@code service.load}
+ * to an overtaken batch.
+ *
  * @param deletion whether it is a list of ids to delete
  * @param maxShrink the percentage of its source's records that a replacing batch may remove
  * @param digest of the content that the fingerprint covers, and proof against crafted files
