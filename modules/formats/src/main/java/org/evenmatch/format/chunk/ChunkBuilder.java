@@ -210,7 +210,7 @@ public final class ChunkBuilder {
       }
     }
     ByteBuffer encoded = encoder.encode(field.name, chars, start, length);
-    stage(field, encoded.array(), 0, encoded.position());
+    stage(field, encoded.array(), encoded.arrayOffset(), encoded.position());
   }
 
   /** Adds bytes that should be UTF-8. */
