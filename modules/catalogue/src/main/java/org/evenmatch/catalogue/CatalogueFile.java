@@ -13,7 +13,26 @@ import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSink;
 import org.evenmatch.files.FileSource;
 
-/** A small file that lists the files of some tables. A {@link Catalogue} refers only to these. */
+/**
+ * A small file that lists the files of some tables. A {@link Catalogue} refers only to these.
+ *
+ * <p>The named reference {@code catalogue/DATASET/head} holds the list of a data set's publications
+ * and the cluster's id, as compressed CBOR. Each reference {@code catalogue/DATASET/files/NAME}
+ * keeps one <i>catalogue file</i> and the tables that it lists. For each of the latest two
+ * publications, one of them also keeps the job's snapshot and its stored analysis, without the
+ * files that the analysis lists.
+ *
+ * <p>A catalogue file is a version byte (1) and compressed CBOR. It lists one of these:
+ *
+ * <ul>
+ *   <li>edition: Each record's entity, and each entity's members or successor. Each table is a base
+ *       with overlays, and a key's rows are those of the last layer that has the key. An empty
+ *       value hides the key.
+ *   <li>changes: Each record whose entity or content differs from the publication before
+ *   <li>withdrawals: The ids that a publication issued, with the successors that they get if it is
+ *       reverted
+ * </ul>
+ */
 public sealed interface CatalogueFile {
   int VERSION = 1;
 

@@ -18,6 +18,9 @@ import org.slf4j.LoggerFactory;
  * can still drop data. The spare segment becomes the log's next one by a rename, so no program can
  * take its room. Votes and snapshots need free space: one file is deleted for them when the disk
  * runs short, and another when a new log must be started.
+ *
+ * <p>The spare segment is 4 MiB of zeros. Each of the other two files takes 1 MiB and the size of a
+ * snapshot.
  */
 final class Ballast {
   private static final Logger LOG = LoggerFactory.getLogger(Ballast.class);

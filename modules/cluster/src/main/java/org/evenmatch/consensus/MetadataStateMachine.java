@@ -26,7 +26,17 @@ import org.apache.ratis.util.MD5FileUtil;
 import org.evenmatch.base.SyncedFiles;
 import org.jspecify.annotations.Nullable;
 
-/** The state machine that Ratis drives: it applies entries, and writes and loads snapshots. */
+/**
+ * The state machine that Ratis drives: it applies entries, and writes and loads snapshots.
+ *
+ * <p>An entry is CBOR {@code {format, commands}}. Each command is a byte string holding a CBOR map,
+ * whose {@code @c} is its tag. An entry of over 4 KiB is in a zstd frame. An entry without commands
+ * confirms the leader for a read.
+ *
+ * <p>A voter writes a snapshot every 8,192 entries, or sooner if they took 3 s to apply, which
+ * keeps a start short. It keeps the last two, and deletes the segments that are more than 256
+ * entries older.
+ */
 final class MetadataStateMachine extends BaseStateMachine {
   /** An entry's outcomes. They never leave the leader's process in this form. */
   record Outcomes(List<CommandOutcome> list) implements Message {

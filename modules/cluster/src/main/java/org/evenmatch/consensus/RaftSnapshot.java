@@ -9,7 +9,12 @@ import org.evenmatch.membership.Hello;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.annotation.JsonDeserialize;
 
-/** The voters and the encoded state, stored as one Zstandard frame with a checksum. */
+/**
+ * The voters and the encoded state, stored as one Zstandard frame with a checksum.
+ *
+ * <p>The frame holds CBOR {@code {format, voters, state}}. {@code state} is a byte string with the
+ * tables as CBOR, from format 5 on in a zstd frame of its own.
+ */
 record RaftSnapshot(
     int format, Voters voters, @JsonDeserialize(using = CompressedState.class) byte[] state) {
   RaftSnapshot(Voters voters, byte[] state) {

@@ -24,7 +24,15 @@ import org.evenmatch.metadata.Member;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A node's locked data folder, which knows its node, its cluster and its versions. */
+/**
+ * A node's locked data folder, which knows its node, its cluster and its versions.
+ *
+ * <p>The file {@code identity} has the lines {@code format=}, {@code scoring=}, {@code cluster=}
+ * and {@code node=}. The cluster's id is empty until the node first joins. A restore adds the line
+ * {@code restored=}, with the former id and the generation of the folder's newest log. Logs up to
+ * that generation may start on other addresses. A compute node's file ends with the line {@code
+ * role=compute}.
+ */
 public final class DataFolder implements AutoCloseable {
   /**
    * The folder's latest restore.

@@ -9,6 +9,10 @@ import java.util.List;
  * A generation, and those from whose logs it descends. Empty where nothing is known, as in the
  * folders of formats 1 to 4.
  *
+ * <p>It names up to 63 earlier generations. A node follows only a generation that has all it knows
+ * to be committed, or was forced later. A node keeps its last leader's ancestry in a file, as CBOR
+ * with a checksum. A damaged file counts as none.
+ *
  * @param path oldest first. An ancestor's index is where the next generation left its log, and the
  *     last one's is of an entry that is known to be committed.
  * @param forced the latest generation that an operator started at the risk of a loss, or 0

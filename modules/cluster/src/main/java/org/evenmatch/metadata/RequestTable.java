@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>An answer that makes room leaves a hash for good, so that its request is refused and never
  * applied twice.
+ *
+ * <p>A key's hash has 128 bits. Half is from SHA-256, and half is the XXH3 that stays when the
+ * answer is forgotten.
  */
 public final class RequestTable {
   /** The answers may always take this much, which is half of the smallest state. */

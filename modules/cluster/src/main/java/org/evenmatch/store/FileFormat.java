@@ -15,6 +15,9 @@ import org.evenmatch.files.FileSink;
  *
  * A checksum also covers the version, the file's name and size and the block's number, so a valid
  * block or file in the wrong place is damage too.
+ *
+ * <p>A block has 16 KiB. Its CRC32C takes the version, the size and the block's number as 4 bytes
+ * each, then the name, and then the block.
  */
 final class FileFormat {
   static final int VERSION = 1;

@@ -10,6 +10,9 @@ import org.evenmatch.base.ByteWriter;
 /**
  * One field of some rows. A row has any number of UTF-8 values; none means missing.
  *
+ * <p>A stored column has its rows, each row's value count, each value's length and the total
+ * length, all as {@code var}, and then the values.
+ *
  * @param rowStarts row r has the values {@code rowStarts[r]} up to {@code rowStarts[r + 1]}
  * @param valueStarts value v is the bytes {@code valueStarts[v]} up to {@code valueStarts[v + 1]}
  * @param bytes all values, end to end; like the other arrays it may be longer than needed

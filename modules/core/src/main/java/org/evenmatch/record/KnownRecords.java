@@ -6,6 +6,16 @@ import org.jspecify.annotations.Nullable;
  * The stored records that a reader need not parse again. A <i>digest</i> is 16 bytes of a SHA-256
  * over a record's raw bytes and all else that decides how those are read. So records with one
  * digest have one id and the same values.
+ *
+ * <p>A segment keeps the digests in a column whose name is a space and {@code digest}. In binary
+ * MARC, a digest covers the record's bytes, the load's options, the reader's version and the
+ * release. The last byte is XORed with 1 if the record was clearly MARC-8, with 2 if other records
+ * decided its encoding, and with 4 if its original lacks undecodable bytes. A continued record and
+ * a record without a title have no digest.
+ *
+ * <p>Segments of MARCXML have that column too, as do those from a dump of a table or of JSON Lines.
+ * The digest covers the open elements and the record's characters, or the header and the cells, or
+ * the line. For a line, its second half is XORed with a hash of the field names.
  */
 @FunctionalInterface
 public interface KnownRecords {

@@ -19,6 +19,8 @@ import tools.jackson.databind.ValueSerializer;
 /**
  * Encodes {@link FieldSizes} as {@code [names, sizes]}. A name, or a list of names, that the same
  * document has had before is replaced by its number in the order of appearance.
+ *
+ * <p>The sizes are a byte string of LEB128 numbers. Before format 5, the whole is a map.
  */
 final class FieldSizesCodec {
   private FieldSizesCodec() {}

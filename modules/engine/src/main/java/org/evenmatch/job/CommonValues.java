@@ -20,6 +20,9 @@ import org.evenmatch.files.FileSource;
  * file  := version entry*            sorted by the signed halves of the hash
  * entry := high:8 low:8 band:4
  * </pre>
+ *
+ * <p>The hash is 128 bits of the value's SHA-256. The field's number, in the order of the counted
+ * fields' names, is added to the hash's lower half.
  */
 public final class CommonValues {
   /** Every node that prepares records holds the whole table. */

@@ -32,6 +32,10 @@ import org.jspecify.annotations.Nullable;
  * What a job keeps of its first pass, so that the next job need not repeat it. It holds only for a
  * snapshot with just that job's records, and for the same fields and blocking rules.
  *
+ * <p>It is stored as a version byte (1) and compressed CBOR. That version also covers the files of
+ * key hashes and of sub-blocks, and the code of the entries. A job whose parent has another version
+ * runs in full, and no reader of a result needs these files.
+ *
  * @param numberedKeys so many of the big keys are those of the last full job
  * @param blocks those of their blocks that are stored with all members
  * @param hashes by the name of a segment, its key hashes

@@ -17,6 +17,10 @@ import org.evenmatch.score.Scorer;
  * Counts pairs in a bounded number of entries: by outcome, or if those are too many by score, or if
  * those are too many in bins of scores. It always has the finest level that fits, so the order in
  * which pairs are added does not matter. Pairs of a factored page are known only by their scores.
+ *
+ * <p>A histogram by score is stored with two zero bytes, its level and a sum of hashes of the
+ * outcomes in front. That sum takes a factored page's scores in place of outcomes, and is not
+ * checked in a result with a mask.
  */
 public final class Histogram {
   static final int MOST_ENTRIES = 1 << 16;

@@ -16,6 +16,11 @@ import org.evenmatch.job.Keys;
  * {@link MaskBucket} of each key that its old version had. A part holds the pairs of only a few
  * keys or of one range of keys, so its reader needs only their buckets.
  *
+ * <p>Buckets cut the first 64 bits of the keys' hashes, and a mask file holds consecutive buckets.
+ * A pair is masked if either of its ids is masked in the pair's layer. A file's pair count and
+ * highest score include its masked pairs, as does its match file. The histogram counts only the
+ * pairs that are not masked.
+ *
  * @param records the record versions that it masks
  * @param pieces all buckets, in order
  * @param spans for each part that it applies to, the first and the end of each range of buckets

@@ -15,6 +15,11 @@ import org.jspecify.annotations.Nullable;
  * A manifest as releases up to 0.5.0 stored it. Its version rose with the layout, and also whenever
  * any normalizer was corrected.
  *
+ * <p>Versions 1 to 7 have no version byte and no revisions, and list each file with its highest
+ * score. Version 7 stands for revision 1 of everything. Earlier ones stand for revision 0 of all
+ * normalizers but {@code fold} and {@code prefix}. Before version 6, a key's hash is its XXH3-128.
+ * Version 1 had one run for each block, and no order of ownership among split blocks.
+ *
  * @param histogram before version 3, of any number of outcomes
  * @param firstBuckets null in version 1, which had equal shards
  */

@@ -22,6 +22,24 @@ import org.jspecify.annotations.Nullable;
  * A file of scored pairs. It needs no other file: each section lists its members' ids, and its
  * pages give the outcomes of pairs of those members. A page's scans leave out every pair with a
  * member in the result's {@link Mask}. An open file is for one thread.
+ *
+ * <pre>
+ * file      := version section*                       version 3; earlier ones have no factored pages, and those of version 1 end with their runs
+ * section   := sized(zstd(ids) | 0 planes) pageCount page*
+ * ids       := rows valueCount* valueLength* sized(bytes)
+ * planes    := sized(zstd(length*)) sized(zstd(byte*))*   byte p of each id that has one; from version 2
+ * page      := (rectangle | triangles | listed) codePage
+ * rectangle := firstRow columns firstColumn           members against members, row by row
+ * triangles := firstMember 0 sized(zstd(blockSizes))  small blocks end to end, a byte a size
+ * listed    := 0 0 0 sized(zstd((leftStep rightStep)*))   any pairs, as signed steps from the pair before
+ * </pre>
+ *
+ * <p>Members are numbered by their place in the section's ids, and neighbouring tiles may share
+ * members. A {@link MatchFile} has one listed page in each section.
+ *
+ * <p>Result files and the manifest store outcomes as numbers. So each one's version is the version
+ * of that numbering ({@code Outcomes.VERSION}, now 1) plus the number of other changes. A release
+ * that numbers outcomes differently refuses an older result instead of misreading it.
  */
 public record ResultFile(List<Section> sections) {
   private static final int LAYOUT_CHANGES = 2;

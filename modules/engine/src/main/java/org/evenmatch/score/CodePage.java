@@ -7,6 +7,37 @@ import org.jspecify.annotations.Nullable;
 /**
  * The outcomes of some places, counted and compressed.
  *
+ * <p>A page has up to 16,777,216 places. The result file that holds it carries the version, and
+ * says which pair each place is. All numbers are {@code var}. A page has these parts:
+ *
+ * <ul>
+ *   <li>outcome count: the number of distinct outcomes
+ *   <li>for each outcome: the outcome plus one, then its number of places. 0 marks places without a
+ *       pair: those that another key owns, and those on or below a tile's diagonal
+ *   <li>size: the bytes of the rest
+ *   <li>heads: a size and a Zstandard frame. For each run of at most 8,192 places with one outcome,
+ *       {@code (length - 1) * 2 + new}
+ *   <li>codes: a size and a Zstandard frame. For each run with {@code new} = 1, the index of its
+ *       outcome in the list above
+ * </ul>
+ *
+ * <p>A run with {@code new} = 0 has the outcome of the run before the previous one. Before the
+ * first run, both count as index 0.
+ *
+ * <p>A page that ends there is its runs, end to end. Otherwise the runs form <i>reference rows</i>,
+ * and these parts follow:
+ *
+ * <ul>
+ *   <li>columns: the places of a row. No run crosses the end of a row
+ *   <li>repeats: a size and a Zstandard frame. For each reference row, the number of consecutive
+ *       rows that have it
+ *   <li>layers: up to the page's end, one for each comparison that has exceptions
+ * </ul>
+ *
+ * <p>Layers apply in their order, and leave places without a pair as they are. The page lists every
+ * outcome that arises on the way. Its counts are those after the last layer, so one may be 0.
+ * {@link LayerCode} describes a layer, and {@link FactoredPage} a page whose outcome count is 0.
+ *
  * @param outcomes the distinct outcomes in the page, perhaps {@link Scorer#SKIPPED} among them. A
  *     {@link FactoredPage} has that first, and then rising {@link Outcomes#isScoreCode score codes}
  *     or outcomes.

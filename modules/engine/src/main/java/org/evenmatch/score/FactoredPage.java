@@ -15,6 +15,40 @@ import org.jspecify.annotations.Nullable;
  * A decoded {@link CodePage} that holds its tests' lines instead of its places. It has the model's
  * {@link Ladders}, each test in a {@link LineCode}, and last, like a test, the places that another
  * key owns. Each pair's levels and score follow from these bits alone.
+ *
+ * <p>The page counts its pairs by score, or by outcome if its job's weights do not add up exactly.
+ * It stores the bits from which each pair's levels follow. A <i>signed</i> number n is stored as
+ * {@code 2n} or {@code -2n - 1}. After the outcome count 0 come:
+ *
+ * <ul>
+ *   <li>scores: their number plus one; a step s; the places without a pair; and for each score,
+ *       rising, its signed difference from the one before (or from 0) in units of {@code 2^s /
+ *       256}, then its pairs
+ *   <li>or outcomes: 0, then a size and a Zstandard frame: their number plus one; for each outcome,
+ *       rising, its difference from the one before (or from -1); the places without a pair; and
+ *       each outcome's pairs. All weights in the head are then 0
+ *   <li>size: the bytes of the rest, whose first byte is 0
+ *   <li>head: a size and a Zstandard frame, see below
+ *   <li>lines: a size and a Zstandard frame, with every test's lines in turn
+ * </ul>
+ *
+ * <p>The head has:
+ *
+ * <ul>
+ *   <li>shape: rows; columns; 0, or on a diagonal the first row's column plus one
+ *   <li>weights: a scale k, by {@code 2^k} of which all weights are multiplied; the signed prior;
+ *       the number of comparisons
+ *   <li>each comparison: its levels plus one, and so many times a test and a signed weight. The
+ *       tests are that of the field's presence and then each level's. The weights are each level's
+ *       and then that of {@code else}
+ *   <li>tests: their number. The last marks the places that another key owns
+ *   <li>each test: its number of lines and, unless that is 0, for each row: 0 for no line, 1 for
+ *       the next new line, 2 for the last line that a row had, or n + 2 for the n-th line
+ * </ul>
+ *
+ * <p>A pair lacks a comparison's field if its bit in the presence test is 0. Otherwise it has the
+ * first level whose bit is 1, or else {@code else}. The bits of later levels, and those of places
+ * without a pair, mean nothing.
  */
 final class FactoredPage implements RowSums.Source {
   /** No other page's bytes begin so, as its first stream is never empty. */

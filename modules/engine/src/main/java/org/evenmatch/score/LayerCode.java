@@ -12,6 +12,26 @@ import org.evenmatch.base.Huffman;
  * highest. Those bits are noise, and are stored as they are. The level and the width are one
  * <i>symbol</i> of a Huffman code. Short steps come together, so the width before, as a
  * <i>context</i>, chooses among a few such codes.
+ *
+ * <p>A layer gives each row a <i>list</i> of the columns in which its comparison has another level
+ * than in the reference row.
+ *
+ * <ul>
+ *   <li>rows: a size and a Zstandard frame. For each row 0 if it has the next new list, 1 if it has
+ *       none, and n + 1 if it has the n-th list again
+ *   <li>changes: their count, and for each level what it adds to an outcome, as {@code 2 * change}
+ *       or {@code -2 * change - 1}
+ *   <li>size: the exceptions in all lists
+ *   <li>lengths: four Huffman codes. For each symbol that has a code, {@code 16 * symbols left out
+ *       + length}; then 0
+ *   <li>bits: a byte that is 1 if they are in a Zstandard frame, a size, and the bits, lowest
+ *       first. For each exception its symbol's canonical code, and then {@code width} bits
+ * </ul>
+ *
+ * <p>The lists lie end to end, each as wide as a row. An exception's symbol is {@code 16 * level +
+ * width}, and it lies {@code 2^width} plus its bits places after the one before. Half the width
+ * before, rounded down and at most 3, chooses the code. The first exception counts from place -1,
+ * and uses code 0.
  */
 final class LayerCode {
   /** No list is empty, so a step is less than two rows. */

@@ -9,6 +9,11 @@ import org.jspecify.annotations.Nullable;
  * The stored form of one test in a factored page: its distinct lines, and which of them each row
  * has. A line is a list of columns or plain bits, either by itself or as its difference from the
  * line before.
+ *
+ * <p>A line has a bit for each column, in words of 64. It begins with {@code 4 * count + 2 * plain
+ * + difference}. A plain line has {@code count} words of eight bytes, from the last word down. Any
+ * other has {@code count} columns from the highest down, each as the number of columns skipped,
+ * starting at the end of the last word. A difference is XORed with the test's line before.
  */
 final class LineCode {
   /** The number of a line without bits. */

@@ -24,6 +24,12 @@ import org.evenmatch.files.FileWork;
 /**
  * Tells which segments of a publication may have some words, and which rows may have some keys. It
  * only ever rules out: a search must read the units that it does not cover.
+ *
+ * <p>The first file is a version byte (1) and compressed CBOR, and names the up to 256 <i>units</i>
+ * of each other file. A unit is the words or the key hashes of one segment. Each other file is a
+ * {@link PostingsFile}. The name of a unit of words includes the revisions of {@code fold} and
+ * {@code isbn}. A release that changes either reads those segments in full until the next
+ * publication.
  */
 public final class SearchIndex {
   private static final int VERSION = 1;

@@ -14,6 +14,10 @@ import org.evenmatch.base.ByteWriter;
  * <p>Indexes of version 1 have no checks, so their entries stand for every id with their hash.
  * {@code AddChecks} gives their rows checks, but their deletions stay unchecked.
  *
+ * <p>A stored check is one byte for a short id, and for a longer id the byte 18 and the first half
+ * of its SHA-256. The check 0 marks a deletion that compaction took from a file of version 1, or a
+ * row that such a deletion ends.
+ *
  * @param kind {@link #UNCHECKED}, a short id's length plus one, or {@link #LONG}
  */
 public record IdHash(long high, long low, int kind, long checkHigh, long checkLow)

@@ -19,6 +19,14 @@ import org.jspecify.annotations.Nullable;
  * have is not in the index, and every other entry is. So a batch can share most of an older one's
  * index. An id that the patch names is left with one entry at most.
  *
+ * <p>A file has up to 204,800 entries, each with the id's XXH3-128 hash (upper half first), its
+ * check and a 4-byte position. Then come the hash's upper half and the 4-byte offset of every 256th
+ * entry, and last a version byte (2). Version 1 has neither checks nor offsets.
+ *
+ * <p>Entries ascend through a batch's index files by hash, each half signed, then by check, and
+ * then by position. Deletions exist only in the index. An id's last entry in the latest batch that
+ * has it decides its fate.
+ *
  * @param extent its place in the file, if that is a pack
  * @param patch true if it belongs to the patch, and otherwise null
  */

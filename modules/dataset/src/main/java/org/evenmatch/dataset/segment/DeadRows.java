@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * The replaced, deleted and omitted rows of one segment: a slot in a file of them.
  *
+ * <p>The file has a version byte (1), a 4-byte offset for each segment and one for the end, and
+ * then for each segment the gaps between its dead rows as {@code var}.
+ *
  * @param extent its place in the file, if that is a pack
  */
 public record DeadRows(FileRef file, int slot, @Nullable Extent extent) {

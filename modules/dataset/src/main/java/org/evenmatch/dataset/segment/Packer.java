@@ -9,6 +9,10 @@ import org.evenmatch.files.FileSink;
  * Stores the parts that one task writes: a large one in a file of its own, and the small ones end
  * to end in one file, a pack. It gives out stand-ins, which {@link #locate} turns into the real
  * places once the task is accepted.
+ *
+ * <p>A <i>pack</i> holds segments and index files of under 64 KiB end to end, unchanged and with no
+ * directory. The batch gives each one's offset and size. Several batches share a pack, which is
+ * freed with the last of them.
  */
 public final class Packer implements FileSink {
   /** A part of this size or more has its own file. */

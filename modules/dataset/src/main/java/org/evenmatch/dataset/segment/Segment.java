@@ -26,6 +26,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * A file that holds up to {@link RecordChunk#MAX_ROWS} records, column by column.
  *
+ * <p>The file has a version byte (1); the {@code var} length of the ids' frame; for each field its
+ * {@code var} name length, its name and its {@code var} frame length; and then the columns, ids
+ * first, as one zstd frame each. From 4,096 records on a sample may follow: the 4-byte length of
+ * its header, and then a segment of the records whose ids have five leading zero bits in their
+ * XXH3-64 hash.
+ *
  * @param headerBytes the length of the file's directory of columns
  * @param extent its place in the file, if that is a pack
  * @param originals what follows the columns and their sample, if any row has an original

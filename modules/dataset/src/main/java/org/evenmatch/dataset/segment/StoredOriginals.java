@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  * The end of a segment that has {@link Originals}: a directory with each page's rows and size, and
  * then the pages.
  *
+ * <p>The directory has each page's rows and size as {@code var}, with size 0 for rows that have no
+ * original. Each page is one zstd frame of originals, each after its 4-byte length.
+ *
  * @param rows how many of the segment's rows have an original
  * @param bytes the size of the directory and the pages together
  */

@@ -21,6 +21,19 @@ import org.jspecify.annotations.Nullable;
  * <p>Since format 6, as many pages of an <i>index</i> follow the listings. A record that is not its
  * entity's first has an entry in the index page that its own id chooses: the lowest two bytes of
  * the id's hash, and the number of its entity's page.
+ *
+ * <p>A part is a version byte, a 4-byte offset for each page and one for the end, and the pages as
+ * zstd frames. A page holds rows of a record id and an entity id, each after its length as {@code
+ * var}. An empty entity id stands for the record's own.
+ *
+ * <p>The upper bits of the XXH3-64 hash of a record's id choose its part, and the lower half of the
+ * hash of its entity's id chooses its page. So one part gives a record's entity, and one page of
+ * each part gives the members.
+ *
+ * <p>If the job's rules split a component, two more runs of as many pages follow in each part. The
+ * first lists the records of split components, each with its component's first id in place of an
+ * entity id. The second repeats those of them that have a source. From format 6 on, every part has
+ * all three runs. An entry of the index has its high byte first.
  */
 public final class EntityFile {
   private static final int VERSION = 1;

@@ -19,6 +19,9 @@ import org.marc4j.Constants;
  * length, and the form compresses by a quarter better.
  *
  * <p>Bytes that UTF-8 lacks stand for what the form could not hold otherwise.
+ *
+ * <p>0xFC starts a tag that is not three ASCII characters, and 0x1F ends that tag. In text, 0xFD
+ * stands for undecodable bytes, 0xFE for 0x1E and 0xFF for 0x1F. A field ends with 0x1E.
  */
 public final class MarcOriginal {
   static final int TAG_BYTES = 3;
