@@ -42,7 +42,7 @@ final class FailureDetector {
    */
   record Check(Member member, boolean probe, boolean call, long startedAt) {}
 
-  private static final long NEVER = Long.MAX_VALUE / 4;
+  static final long NEVER = Long.MAX_VALUE / 4;
   private static final long LONG_AGO = -NEVER;
   private static final long SUSPECT_AFTER = 1500;
 

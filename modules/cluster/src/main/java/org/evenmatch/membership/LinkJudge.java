@@ -73,7 +73,8 @@ final class LinkJudge {
   private static List<DeadLink<Entry>> links(Collection<Entry> entries) {
     List<Entry> running = entries.stream().filter(Entry::running).toList();
     List<DeadLink<Entry>> links = new ArrayList<>();
-    if (running.stream().allMatch(e -> e.unreached.isEmpty() && e.slowSince == NEVER)) {
+    if (running.stream()
+        .allMatch(e -> e.unreached.isEmpty() && e.slowSince == FailureDetector.NEVER)) {
       return links;
     }
     Map<String, Entry> byBoot = HashMap.newHashMap(running.size());
@@ -91,7 +92,7 @@ final class LinkJudge {
     for (Entry leader : running.stream().filter(Entry::leads).toList()) {
       if (most(voters, Entry::prompt) && most(running, Entry::prompt)) {
         running.stream()
-            .filter(to -> to.slowSince != NEVER && !to.equals(leader))
+            .filter(to -> to.slowSince != FailureDetector.NEVER && !to.equals(leader))
             .forEach(to -> links.add(new DeadLink<>(leader, to, to.slowFor(), true)));
       }
       if (most(voters, voter -> voter.unreached.containsKey(leader.boot))) {
