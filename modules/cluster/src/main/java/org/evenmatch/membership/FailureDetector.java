@@ -263,7 +263,7 @@ final class FailureDetector {
   final class Entry implements DeadLink.End {
     Member member;
     String boot = "";
-    State state = State.STARTING;
+    private State state = State.STARTING;
     boolean voter;
 
     /** Whether it counts as down for its links. That lasts while it is not ALIVE. */
