@@ -184,7 +184,7 @@ final class BatchStager {
     return new HeldSources(cluster.metadata(), storage, scratch, slots, upload.id());
   }
 
-  private Predicate<String> titles(Upload upload, BatchRequest request) {
+  Predicate<String> titles(Upload upload, BatchRequest request) {
     return id -> counter.hasTitle(upload.dataset(), request.options().source(), id);
   }
 }
