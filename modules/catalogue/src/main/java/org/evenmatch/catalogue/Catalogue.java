@@ -15,6 +15,12 @@ import org.evenmatch.files.FileSource;
  * A data set's publications at one moment. It is a small value, and each change gives a new one.
  * Whoever stores it must replace it atomically, and keep its {@link #files}.
  *
+ * <p>A publication has a table of records and a table of entities. Each table is a large
+ * <i>base</i> under a small <i>overlay</i> of later changes, so a night stores little more than
+ * what changed. One log entry replaces the data set's list of publications, unless another change
+ * got in first. A look-up first asks the leader whether any catalogue has changed, and so never
+ * gives an old answer.
+ *
  * @param lastNumber the highest number that was given out, also if all publications are dropped
  * @param publications those that are not trimmed, oldest first
  * @param editions that of the latest publication, and then that of the one before, if it is kept

@@ -92,6 +92,9 @@ paths:
     post:
       operationId: addCredential
       summary: Register a certificate for one source
+      description: >-
+        Give the certificate the subject CN=source,O=Evenmatch, sign it with client.key, and append
+        client.pem to its file. A certificate without such a signature fails the handshake.
       x-changes: true
       parameters:
         - {name: source, in: query, required: true, schema: {type: string}}
@@ -335,7 +338,9 @@ paths:
           multipart/form-data:
             schema:
               type: object
-              description: Each part is named after its source.
+              description: >-
+                Each part is named after its source. Percent-encode a name that has a quote, a backslash,
+                % or =?, as in name*=UTF-8''....
               additionalProperties: {contentMediaType: application/octet-stream}
       responses:
         "200":
@@ -1042,6 +1047,8 @@ paths:
     get:
       operationId: merged
       summary: One record for each entity of the latest publication, as a table or as MARC
+      description: >-
+        Each request for merged or merged/parts merges the records anew.
       parameters:
         - $ref: "#/components/parameters/dataset"
         - $ref: "#/components/parameters/prefer"
@@ -1573,8 +1580,15 @@ components:
           description: >-
             0, unless the result has over 65,536 distinct scores. Then each entry of `scores` counts
             the pairs from its score up to that plus this width.
-        heavy_copies: {type: integer}
-        heavy_copies_lower_bound: {type: integer}
+        heavy_copies:
+          type: integer
+          description: >-
+            Let M be the mean pairs of a worker. This covers the blocks whose n records make over M/64 pairs,
+            and counts each of their records once for every worker that gathered it, counted it or used it
+            in an accepted task. The store's copies and relays do not count.
+        heavy_copies_lower_bound:
+          type: integer
+          description: The sum of max(n, P * sqrt(2 / M)) over those blocks, where P is the pairs that a block owns.
         planned_heavy_copies: {type: integer}
         planned_balance: {type: number}
         fields: {type: array, items: {$ref: "#/components/schemas/FieldCounts"}}
@@ -1611,9 +1625,9 @@ components:
       type: object
       properties:
         name: {type: string}
-        comparisons: {type: integer}
-        busy_seconds: {type: number}
-        bytes_sent: {type: integer}
+        comparisons: {type: integer, description: "The pairs that it scored, also in cancelled or lost attempts. A dead worker keeps its last figures."}
+        busy_seconds: {type: number, description: "Time with a task in flight, fetching and saving included, as a mean over its threads."}
+        bytes_sent: {type: integer, description: "All that the node sent while the job lasted, for other runs and loads too."}
         peers: {type: integer, description: The nodes that it exchanged bytes with during the job.}
     Stage:
       type: object

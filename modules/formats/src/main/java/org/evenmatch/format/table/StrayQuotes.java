@@ -14,6 +14,21 @@ import org.evenmatch.record.Text;
  * <p>These rules are frozen. The same bytes are also one record of RFC 4180, so every further rule
  * trades one error for another (journal/stray-quotes.md). A row that fits the header as it is
  * quoted is never split: it is one record, or its file is refused.
+ *
+ * <p>A <i>whole row</i> is a line with as many values as the header. A comma or semicolon before
+ * one space and more text counts as prose, and makes no whole row. The first of these rules that
+ * applies decides:
+ *
+ * <ul>
+ *   <li>tabs or {@code |}, and quotes that open and close in whole rows, while the quoted reading
+ *       would not fit the header: The quotes are text, and all the rows are read.
+ *   <li>quotes that open and close in whole rows: refused
+ *   <li>quotes that enclose whole rows, and that open or close in a whole row: refused
+ *   <li>quotes that enclose ten whole rows: refused
+ *   <li>no doubled quote, and every record that needs its quotes spans three successive lines with
+ *       the header's number of delimiters: refused
+ *   <li>any other quoted value of several lines: one value, as RFC 4180 says
+ * </ul>
  */
 final class StrayQuotes {
   enum Verdict {
