@@ -58,7 +58,7 @@ record DictionaryColumn(Column lists, int @Nullable [] codes) {
     return gather(lists, codes == null ? rows : at(codes, rows));
   }
 
-  private static int[] at(int[] numbers, int[] indexes) {
+  static int[] at(int[] numbers, int[] indexes) {
     int[] found = new int[indexes.length];
     for (int i = 0; i < found.length; i++) {
       found[i] = numbers[indexes[i]];
@@ -68,6 +68,15 @@ record DictionaryColumn(Column lists, int @Nullable [] codes) {
 
   /** Like {@link Column#select}, but made for short lists that are in cache. */
   private static Column gather(Column lists, int[] order) {
+    if (lists.rows() <= order.length / 2) {
+      int longest = 0;
+      for (int value = 0; value < lists.values() && longest <= Long.BYTES; value++) {
+        longest = Math.max(longest, lists.length(value));
+      }
+      if (longest <= Long.BYTES && !Normalizer.hasLists(lists)) {
+        return gatherWords(lists, order, longest);
+      }
+    }
     int[] firstValues = lists.rowStarts();
     int[] starts = lists.valueStarts();
     int[] rowStarts = new int[order.length + 1];
@@ -86,6 +95,30 @@ record DictionaryColumn(Column lists, int @Nullable [] codes) {
       copy(lists, order, newStarts, bytes);
     }
     return new Column(order.length, rowStarts, newStarts, bytes);
+  }
+
+  /** The same in one pass, for lists of at most one value, which fits a word. Most are flags. */
+  private static Column gatherWords(Column lists, int[] order, int longest) {
+    // By list: its bytes, and then its number of values above its number of bytes.
+    long[] table = new long[2 * lists.rows()];
+    for (int list = 0; list < lists.rows(); list++) {
+      int start = lists.start(lists.rowStarts()[list]);
+      int end = lists.start(lists.rowStarts()[list + 1]);
+      table[2 * list] = ByteReader.paddedLongAt(lists.bytes(), start);
+      table[2 * list + 1] = (long) lists.count(list) << Integer.SIZE | (end - start);
+    }
+    int[] rowStarts = new int[order.length + 1];
+    int[] starts = new int[order.length + 2];
+    byte[] bytes = new byte[Math.multiplyExact(longest, order.length) + SHORT];
+    long sums = 0;
+    for (int row = 0; row < order.length; row++) {
+      ByteWriter.setLong(bytes, (int) sums, table[2 * order[row]]);
+      sums += table[2 * order[row] + 1];
+      int values = (int) (sums >>> Integer.SIZE);
+      rowStarts[row + 1] = values;
+      starts[values] = (int) sums;
+    }
+    return new Column(order.length, rowStarts, starts, bytes);
   }
 
   /** No value and one short value take the same branches. */

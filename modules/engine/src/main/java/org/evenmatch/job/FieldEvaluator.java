@@ -94,7 +94,12 @@ final class FieldEvaluator {
       normalizer = normalizers.computeIfAbsent(step, Normalizers::create);
       normalizerOf[node] = normalizer;
     }
-    return input.with(normalizer.applyToAll(input.lists()));
+    // Two lists stand for all, as only their presence counts.
+    DictionaryColumn few =
+        step.name().equals("present") && input.lists().rows() > 2
+            ? input.merged(Groups.ofPresence(input.lists()))
+            : input;
+    return few.with(normalizer.applyToAll(few.lists()));
   }
 
   /** Most of a catalogue's fields are rare, so whole columns are often empty. */
@@ -146,7 +151,7 @@ final class FieldEvaluator {
       return inputs;
     }
     Groups groups =
-        combinations < 0x1p62 ? Groups.ofNumbers(combinations(rows, inputs, needsAll)) : null;
+        combinations < 0x1p62 ? Groups.ofNumbers(combinations(rows, inputs, needsAll), (long) combinations) : null;
     DictionaryColumn[] aligned = new DictionaryColumn[inputs.length];
     for (int i = 0; i < inputs.length; i++) {
       aligned[i] =
@@ -157,17 +162,20 @@ final class FieldEvaluator {
     return aligned;
   }
 
-  /** Each row's codes as the digits of one number, or -1 if it lacks an input that it needs. */
+  /** Each row's codes as the digits of one number, which is negative if it lacks a needed input. */
   private static long[] combinations(int rows, DictionaryColumn[] inputs, boolean needsAll) {
     long[] numbers = new long[rows];
+    long unit = 1;
     for (DictionaryColumn input : inputs) {
       Column lists = input.lists();
-      int fewest = needsAll ? 1 : 0;
-      for (int row = 0; row < rows; row++) {
-        int code = input.code(row);
-        long lacking = (numbers[row] | (lists.count(code) - fewest)) >> 63;
-        numbers[row] = (numbers[row] * lists.rows() + code) | lacking;
+      long[] terms = new long[lists.rows()];
+      for (int list = 0; list < terms.length; list++) {
+        terms[list] = list * unit | ((lists.count(list) - (needsAll ? 1L : 0)) & Long.MIN_VALUE);
       }
+      for (int row = 0; row < rows; row++) {
+        numbers[row] = (numbers[row] + terms[input.code(row)]) | (numbers[row] & Long.MIN_VALUE);
+      }
+      unit *= terms.length;
     }
     return numbers;
   }

@@ -19,6 +19,9 @@ record Groups(int[] codes, int[] firsts) {
 
   private static final int MOST_PROBES = 8;
 
+  /** A table with a slot for every possible number may be this much longer than the items. */
+  private static final int SLOTS_PER_ITEM = 8;
+
   int count() {
     return firsts.length;
   }
@@ -47,18 +50,87 @@ record Groups(int[] codes, int[] firsts) {
     return new Groups(codes, Arrays.copyOf(firsts, count));
   }
 
+  /** The same for numbers below a limit. All negative ones are equal, and may be changed. */
+  static Groups ofNumbers(long[] numbers, long limit) {
+    if (limit > (long) SLOTS_PER_ITEM * numbers.length) {
+      for (int item = 0; item < numbers.length; item++) {
+        numbers[item] |= numbers[item] >> 63;
+      }
+      return ofNumbers(numbers);
+    }
+    int[] slots = new int[(int) limit + 1];
+    int[] codes = new int[numbers.length];
+    int[] firsts = new int[Math.min(slots.length, numbers.length)];
+    int count = 0;
+    for (int item = 0; item < numbers.length; item++) {
+      int slot = (int) (numbers[item] | numbers[item] >> 63) + 1;
+      if (slots[slot] == 0) {
+        firsts[count] = item;
+        slots[slot] = ++count;
+      }
+      codes[item] = slots[slot] - 1;
+    }
+    return new Groups(codes, Arrays.copyOf(firsts, count));
+  }
+
+  /** Groups a column's rows by whether they have a value. */
+  static Groups ofPresence(Column lists) {
+    int[] rowStarts = lists.rowStarts();
+    int[] codes = new int[lists.rows()];
+    if (codes.length == 0) {
+      return new Groups(codes, codes);
+    }
+    int first = -lists.count(0) >>> 31;
+    for (int row = 0; row < codes.length; row++) {
+      codes[row] = ((rowStarts[row] - rowStarts[row + 1]) >>> 31) ^ first;
+    }
+    int other = 1;
+    while (other < codes.length && codes[other] == 0) {
+      other++;
+    }
+    return new Groups(codes, other < codes.length ? new int[] {0, other} : new int[] {0});
+  }
+
   /** Groups a column's rows by their lists of values. */
   static Groups ofLists(Column lists) {
-    long[] numbers = new long[lists.rows()];
-    for (int row = 0; row < numbers.length; row++) {
-      numbers[row] = number(lists, row);
+    int[] rowStarts = lists.rowStarts();
+    int empty = 0;
+    while (empty < lists.rows() && lists.count(empty) > 0) {
+      empty++;
+    }
+    // The first empty row stands for all, and its place among the listed rows is its own number.
+    int[] rows = new int[Math.min(lists.rows(), lists.values() + 1) + 1];
+    int count = 0;
+    for (int row = 0; row < lists.rows(); row++) {
+      rows[count] = row;
+      count += ((rowStarts[row] - rowStarts[row + 1]) | (row - empty - 1)) >>> 31;
+    }
+    Groups listed = ofLists(lists, rows, count);
+    if (count == lists.rows()) {
+      return listed;
+    }
+    int[] codes = new int[lists.rows()];
+    Arrays.fill(codes, listed.codes[empty]);
+    for (int item = 0; item < count; item++) {
+      codes[rows[item]] = listed.codes[item];
+    }
+    return new Groups(codes, DictionaryColumn.at(rows, listed.firsts));
+  }
+
+  private static Groups ofLists(Column lists, int[] rows, int count) {
+    long[] numbers = new long[count];
+    long any = 0;
+    for (int item = 0; item < count; item++) {
+      numbers[item] = number(lists, rows[item]);
+      any |= numbers[item];
     }
     Groups groups = ofNumbers(numbers);
     boolean collided = false;
-    for (int row = 0; row < numbers.length; row++) {
-      if (numbers[row] < 0 && !equal(lists, row, groups.firsts[groups.codes[row]])) {
+    for (int item = 0; item < count && any < 0; item++) {
+      if (numbers[item] < 0
+          && !equal(lists, rows[item], rows[groups.firsts[groups.codes[item]]])) {
         // No list has this number, whose highest byte is too large for a length.
-        numbers[row] = Long.MAX_VALUE - row;
+        numbers[item] = Long.MAX_VALUE - item;
         collided = true;
       }
     }
