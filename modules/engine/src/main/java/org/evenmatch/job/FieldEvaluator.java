@@ -114,7 +114,7 @@ final class FieldEvaluator {
       return filled[0];
     }
     DictionaryColumn[] aligned = align(rows, Arrays.copyOf(filled, count), false);
-    return aligned[0].with(Normalizer.pool(lists(aligned)));
+    return aligned[0].with(Normalizer.poolClean(lists(aligned)));
   }
 
   private DictionaryColumn join(int node, Column ids, DictionaryColumn[] inputs) {

@@ -49,6 +49,39 @@ interface Normalizer {
     return field.build();
   }
 
+  /**
+   * The same for columns that each have no blank or repeated values. Runs of rows in which only
+   * the fullest column has values are copied at once.
+   */
+  static Column poolClean(Column... inputs) {
+    int rows = inputs[0].rows();
+    Column fullest = inputs[0];
+    int byteSize = 0;
+    int[] allStarts = new int[rows + 1];
+    for (Column input : inputs) {
+      fullest = input.values() > fullest.values() ? input : fullest;
+      byteSize = Math.addExact(byteSize, input.byteSize());
+      int[] rowStarts = input.rowStarts();
+      for (int row = 0; row <= rows; row++) {
+        allStarts[row] += rowStarts[row];
+      }
+    }
+    FieldBuilder field = new FieldBuilder(rows, allStarts[rows], byteSize);
+    int run = 0;
+    for (int row = 0; row < rows; row++) {
+      if (allStarts[row + 1] - allStarts[row] > fullest.count(row)) {
+        field.addRows(fullest, run, row);
+        for (Column input : inputs) {
+          field.addRow(input, row);
+        }
+        field.endRow();
+        run = row + 1;
+      }
+    }
+    field.addRows(fullest, run, rows);
+    return field.build();
+  }
+
   /** Whether some row has several values. */
   static boolean hasLists(Column column) {
     int counts = 0;

@@ -1,5 +1,6 @@
 package org.evenmatch.job;
 
+import org.jspecify.annotations.Nullable;
 import com.ibm.icu.lang.UScript;
 import com.ibm.icu.text.Transliterator;
 import java.util.Map;
@@ -9,13 +10,22 @@ import org.evenmatch.base.ByteReader;
 
 /** Normalizers for the scripts in which one text is commonly typed in several ways. */
 final class Scripts {
+  private static final char LAST_HAN = '\u9FFF';
+
   /** ICU's rules take long to load and to apply, so each character asks once, when it is met. */
   private static final class Simplified {
     private static final Transliterator RULES = Transliterator.getInstance("Hant-Hans");
-    private static final Map<Integer, String> KNOWN = new ConcurrentHashMap<>();
 
-    static String of(int character) {
-      return KNOWN.computeIfAbsent(character, c -> RULES.transliterate(Character.toString(c)));
+    /** By character. Threads fill it alike. */
+    private static final @Nullable String[] KNOWN = new String[LAST_HAN + 1];
+
+    static String of(char character) {
+      String known = KNOWN[character];
+      if (known == null) {
+        known = RULES.transliterate(Character.toString(character));
+        KNOWN[character] = known;
+      }
+      return known;
     }
   }
 
@@ -28,10 +38,14 @@ final class Scripts {
 
   /** Each Han character as a word. */
   static String han(String text) {
-    return text.codePoints()
-        .filter(Scripts::isHan)
-        .mapToObj(Character::toString)
-        .collect(Collectors.joining(" "));
+    StringBuilder words = new StringBuilder();
+    for (int at = 0, c; at < text.length(); at += Character.charCount(c)) {
+      c = text.codePointAt(at);
+      if (isHan(c)) {
+        words.appendCodePoint(c).append(' ');
+      }
+    }
+    return words.substring(0, Math.max(0, words.length() - 1));
   }
 
   /** The next byte that may start a Hebrew, Arabic or Han character. */
@@ -52,7 +66,7 @@ final class Scripts {
     StringBuilder unified = new StringBuilder(text.length());
     for (int i = 0; i < text.length(); i++) {
       char c = text.charAt(i);
-      if (c >= '\u3400' && c <= '\u9FFF') {
+      if (c >= '\u3400' && c <= LAST_HAN) {
         unified.append(Simplified.of(c));
       } else if (!isOptional(c)) {
         unified.append(arabic(c));

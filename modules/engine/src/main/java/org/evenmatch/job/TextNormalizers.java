@@ -53,7 +53,7 @@ final class TextNormalizers {
     for (int i = 0; i < pairs.size(); i += 2) {
       replacements.put(pairs.get(i), pairs.get(i + 1));
     }
-    return Normalizer.ofText(
+    return NormalizerCache.ofText(
         text ->
             Text.words(text)
                 .map(word -> replacements.getOrDefault(word, word))
