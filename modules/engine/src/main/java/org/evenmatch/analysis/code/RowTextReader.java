@@ -7,6 +7,9 @@ import org.evenmatch.record.Column;
 
 /** Cuts {@link RowTexts} into columns, a column at a time. */
 public final class RowTextReader {
+  /** The bits in the head of a missing value, or of a last one of under 15 bytes. */
+  private static final int SHORT_HEADS = 30;
+
   private final int[] references;
   private final Field[] fields;
   private int rows;
@@ -67,7 +70,19 @@ public final class RowTextReader {
     int size = valueStarts[value];
     for (int row = 0; row < count; row++) {
       int at = cursors[row];
-      int head;
+      int head = texts[at];
+      // No value and one short value take the same branch.
+      if ((head & ~SHORT_HEADS) == 0 && size <= bytes.length - RowTexts.SHORT && value + 1 < valueStarts.length) {
+        int values = -head >>> 31;
+        int length = (head >>> 1) - values;
+        RowTexts.copyShort(texts, at + 1, bytes, size);
+        cursors[row] = at + 1 + length;
+        size += length;
+        value += values;
+        valueStarts[value] = size;
+        rowStarts[first + row + 1] = value;
+        continue;
+      }
       do {
         head = texts[at++];
         if (head == 0) {

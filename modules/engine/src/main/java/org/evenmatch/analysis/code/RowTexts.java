@@ -111,6 +111,16 @@ public final class RowTexts {
     for (int row = 0; row < rows; row++) {
       int end = rowStarts[first + row + 1];
       int at = cursors[row];
+      int start = valueStarts[value];
+      int size = valueStarts[end] - start;
+      // No value and one short value take the same branch.
+      if (((SHORT - size) | (value + 1 - end) | (source.length - SHORT - start)) >= 0) {
+        target[at] = (byte) (2 * (size + end - value));
+        copyShort(source, start, target, at + 1);
+        cursors[row] = at + 1 + size;
+        value = end;
+        continue;
+      }
       if (value == end) {
         target[at++] = 0;
       }
@@ -165,10 +175,15 @@ public final class RowTexts {
   /** The target must have room for {@link #SHORT} bytes. */
   static void copy(byte[] source, int from, byte[] target, int at, int length) {
     if (length <= SHORT && from <= source.length - SHORT) {
-      ByteWriter.setLong(target, at, ByteReader.longAt(source, from));
-      ByteWriter.setLong(target, at + Long.BYTES, ByteReader.longAt(source, from + Long.BYTES));
+      copyShort(source, from, target, at);
     } else {
       System.arraycopy(source, from, target, at, length);
     }
+  }
+
+  /** Copies {@link #SHORT} bytes. */
+  static void copyShort(byte[] source, int from, byte[] target, int at) {
+    ByteWriter.setLong(target, at, ByteReader.longAt(source, from));
+    ByteWriter.setLong(target, at + Long.BYTES, ByteReader.longAt(source, from + Long.BYTES));
   }
 }
