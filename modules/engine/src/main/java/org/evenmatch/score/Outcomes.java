@@ -29,6 +29,10 @@ public final class Outcomes {
   private final double prior;
   private final double[][] weights;
   private final long[] units;
+
+  /** For each unit, 2^63 over it, a little less. */
+  private final long[] reciprocals;
+
   private final long count;
 
   /** Refuses a model whose outcomes would not fit. */
@@ -49,6 +53,7 @@ public final class Outcomes {
       unit *= weights[c].length;
     }
     count = unit;
+    reciprocals = Arrays.stream(units).map(each -> Long.MAX_VALUE / each).toArray();
   }
 
   private static double[] weightsByDigit(Comparison comparison) {
@@ -87,11 +92,19 @@ public final class Outcomes {
     }
     double score = prior;
     long rest = outcome;
-    for (double[] own : weights) {
-      score += own[(int) (rest % own.length)];
-      rest /= own.length;
+    for (int c = 0; c < weights.length; c++) {
+      long higher = c + 1 < units.length ? over(outcome, c + 1) : rest / weights[c].length;
+      score += weights[c][(int) (rest - higher * weights[c].length)];
+      rest = higher;
     }
     return score;
+  }
+
+  /** An outcome over a comparison's unit. Below 2^62, the first guess is at most 1 too low. */
+  private long over(long outcome, int comparison) {
+    long guess = Math.multiplyHigh(2 * outcome, reciprocals[comparison]);
+    long unit = units[comparison];
+    return guess + ((unit - 1 - (outcome - guess * unit)) >>> 63);
   }
 
   /** The highest score of a page's pairs, or negative infinity if it has none. */
