@@ -457,7 +457,7 @@ public final class ChunkBuilder {
         || chunkBytes >= RecordChunk.TARGET_BYTES
         || (originals != null && originals.heldBytes() >= RecordChunk.ORIGINAL_BYTES)) {
       emit(false);
-    } else if (ids.rows() == SAMPLE_ROWS && !emitted && !sized) {
+    } else if (ids.rows() == (originals == null ? SAMPLE_ROWS : SAMPLE_ROWS / 8) && !emitted && !sized) {
       sized = true;
       long factor =
           Math.min(RecordChunk.MAX_ROWS / SAMPLE_ROWS, RecordChunk.TARGET_BYTES / chunkBytes + 1);
@@ -492,8 +492,6 @@ public final class ChunkBuilder {
   }
 
   private static void endRows(Field field, int rows) {
-    while (field.column.rows() < rows) {
-      field.column.endRow();
-    }
+    field.column.endRowsUpTo(rows);
   }
 }

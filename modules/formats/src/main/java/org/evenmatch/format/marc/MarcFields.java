@@ -119,7 +119,7 @@ final class MarcFields {
   private static final Pattern DECADE = Pattern.compile("[^0-9]*[0-9]{2,3}-");
 
   /** A rule's field, and its codes without the sign for {@link #EACH}. */
-  private record Step(Target target, String codes, boolean each) {}
+  private record Step(Target target, String codes, int letters, boolean each) {}
 
   private static final Step[] NO_STEPS = {};
 
@@ -146,10 +146,11 @@ final class MarcFields {
     Step[][] byTag = new Step[1000][];
     Arrays.fill(byTag, NO_STEPS);
     for (Rule rule : rules) {
+      String codes = rule.codes().replace(EACH, "");
       Step step =
           new Step(
               values.target(rule.name()),
-              rule.codes().replace(EACH, ""),
+codes, MarcRecord.letters(codes),
               rule.codes().startsWith(EACH));
       for (String tag : rule.tags().split(" ", -1)) {
         int number = Integer.parseInt(tag);
@@ -305,7 +306,7 @@ final class MarcFields {
       if (step.each()) {
         values.putEach(step.target(), record, field, step.codes().charAt(0));
       } else {
-        values.putJoined(step.target(), record, field, step.codes());
+        values.putJoined(step.target(), record, field, step.codes(), step.letters());
       }
     }
   }
@@ -373,12 +374,13 @@ final class MarcFields {
 
   /** Whether a round year only stands for an imprint's decade or century, such as "[189-?]". */
   private static boolean isGuess(MarcRecord record, String year) {
-    return year.endsWith("0")
-        && IntStream.range(0, record.fields())
-            .anyMatch(
-                field ->
-                    isImprint(record.key(field))
-                        && DECADE.matcher(record.joined(field, "c")).lookingAt());
+    for (int field = 0; year.endsWith("0") && field < record.fields(); field++) {
+      String date = isImprint(record.key(field)) ? record.joined(field, "c") : "";
+      if (date.indexOf('-') >= 0 && DECADE.matcher(date).lookingAt()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static boolean isImprint(int key) {
