@@ -136,17 +136,6 @@ public final class ColumnBuilder {
     rowStarts[rows] = values;
   }
 
-  /** Ends the open row and then empty ones, while there are fewer than so many. */
-  public void endRowsUpTo(int count) {
-    if (rows < count) {
-      if (count >= rowStarts.length) {
-        rowStarts = Arrays.copyOf(rowStarts, 2 * count);
-      }
-      Arrays.fill(rowStarts, rows + 1, count + 1, values);
-      rows = count;
-    }
-  }
-
   /** Copies one row of another column and ends it. */
   public void addRow(Column source, int row) {
     for (int value = source.rowStarts()[row]; value < source.rowStarts()[row + 1]; value++) {

@@ -457,7 +457,7 @@ public final class ChunkBuilder {
         || chunkBytes >= RecordChunk.TARGET_BYTES
         || (originals != null && originals.heldBytes() >= RecordChunk.ORIGINAL_BYTES)) {
       emit(false);
-    } else if (ids.rows() == (originals == null ? SAMPLE_ROWS : SAMPLE_ROWS / 8) && !emitted && !sized) {
+    } else if (ids.rows() == SAMPLE_ROWS && !emitted && !sized) {
       sized = true;
       long factor =
           Math.min(RecordChunk.MAX_ROWS / SAMPLE_ROWS, RecordChunk.TARGET_BYTES / chunkBytes + 1);
@@ -492,6 +492,8 @@ public final class ChunkBuilder {
   }
 
   private static void endRows(Field field, int rows) {
-    field.column.endRowsUpTo(rows);
+    while (field.column.rows() < rows) {
+      field.column.endRow();
+    }
   }
 }

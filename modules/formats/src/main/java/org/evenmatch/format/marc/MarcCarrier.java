@@ -8,8 +8,6 @@ import java.util.regex.Pattern;
 final class MarcCarrier {
   static final String TAGS = "006 007 254 338 340 347 530 533 538 753 776 856";
 
-  private static final int FIRST_DATA_TAG = 245;
-
   private static final String PRINT = "print";
   private static final String LARGE_PRINT = "large print";
   private static final String ONLINE = "online";
@@ -92,7 +90,7 @@ final class MarcCarrier {
     }
     soleCarrierType = carrierTypes == 1;
     int extent = record.find(300);
-    if (extent >= 0 && (record.count(extent, 'e') > 0 || record.contains(extent, '+'))) {
+    if (extent >= 0) {
       readAccompanying(extent);
     }
     for (int field = 0; field < record.fields(); field++) {
@@ -102,9 +100,7 @@ final class MarcCarrier {
       }
     }
     for (int field = 0; field < record.fields(); field++) {
-      if (record.key(field) >= FIRST_DATA_TAG) {
-        readData(field);
-      }
+      readData(field);
     }
   }
 
@@ -235,9 +231,9 @@ final class MarcCarrier {
       case 338 -> {
         String code = text(field, "b");
         boolean alone = soleCarrierType && record.count(field, '3') == 0;
-        String worded = ofWords(describe(field, "a"));
-        name(alone ? worded : own(worded));
-        name(alone ? ofCode(code) : own(ofCode(code)));
+        for (String carrier : List.of(ofWords(describe(field, "a")), ofCode(code))) {
+          name(alone ? carrier : own(carrier));
+        }
         hasOtherVersion |= code.equals("nc");
         description +=
             switch (code) {

@@ -119,7 +119,7 @@ final class MarcFields {
   private static final Pattern DECADE = Pattern.compile("[^0-9]*[0-9]{2,3}-");
 
   /** A rule's field, and its codes without the sign for {@link #EACH}. */
-  private record Step(Target target, String codes, int letters, boolean each) {}
+  private record Step(Target target, String codes, boolean each) {}
 
   private static final Step[] NO_STEPS = {};
 
@@ -146,11 +146,10 @@ final class MarcFields {
     Step[][] byTag = new Step[1000][];
     Arrays.fill(byTag, NO_STEPS);
     for (Rule rule : rules) {
-      String codes = rule.codes().replace(EACH, "");
       Step step =
           new Step(
               values.target(rule.name()),
-codes, MarcRecord.letters(codes),
+              rule.codes().replace(EACH, ""),
               rule.codes().startsWith(EACH));
       for (String tag : rule.tags().split(" ", -1)) {
         int number = Integer.parseInt(tag);
@@ -306,7 +305,7 @@ codes, MarcRecord.letters(codes),
       if (step.each()) {
         values.putEach(step.target(), record, field, step.codes().charAt(0));
       } else {
-        values.putJoined(step.target(), record, field, step.codes(), step.letters());
+        values.putJoined(step.target(), record, field, step.codes());
       }
     }
   }
@@ -374,13 +373,12 @@ codes, MarcRecord.letters(codes),
 
   /** Whether a round year only stands for an imprint's decade or century, such as "[189-?]". */
   private static boolean isGuess(MarcRecord record, String year) {
-    for (int field = 0; year.endsWith("0") && field < record.fields(); field++) {
-      String date = isImprint(record.key(field)) ? record.joined(field, "c") : "";
-      if (date.indexOf('-') >= 0 && DECADE.matcher(date).lookingAt()) {
-        return true;
-      }
-    }
-    return false;
+    return year.endsWith("0")
+        && IntStream.range(0, record.fields())
+            .anyMatch(
+                field ->
+                    isImprint(record.key(field))
+                        && DECADE.matcher(record.joined(field, "c")).lookingAt());
   }
 
   private static boolean isImprint(int key) {

@@ -172,7 +172,7 @@ final class MarcRecord {
     int open = -1;
     for (int at = start; at < end; at += Long.BYTES) {
       long word = ByteReader.wordAt(array, at, end);
-      special |= special(word);
+      special |= (word & ByteSearch.HIGH_BITS) | ByteSearch.matches(word, '&');
       for (long found = ByteSearch.matches(word, Constants.US); found != 0; found &= found - 1) {
         int delimiter = at + (Long.numberOfTrailingZeros(found) >>> 3);
         if (open >= 0) {
@@ -296,22 +296,9 @@ final class MarcRecord {
         bytes(), tagStart(field), ends[field] - tagStart(field), StandardCharsets.ISO_8859_1);
   }
 
-  /** Whether one of a data field's subfields is ASCII, and has no character reference. */
-  boolean isPlain(int field, int subfield) {
-    return plain[field] || isPlain(bytes(), start(subfield), end(subfield));
-  }
-
-  private static boolean isPlain(byte[] array, int start, int end) {
-    long special = 0;
-    for (int at = start; at < end; at += Long.BYTES) {
-      special |= special(ByteReader.wordAt(array, at, end));
-    }
-    return special == 0;
-  }
-
-  /** Zero if all eight bytes are plain. */
-  private static long special(long word) {
-    return (word & ByteSearch.HIGH_BITS) | ByteSearch.mayMatch(word, '&');
+  /** Whether a data field is ASCII, and has no character reference. */
+  boolean isPlain(int field) {
+    return plain[field];
   }
 
   /** The first or the second indicator. */
@@ -346,17 +333,6 @@ final class MarcRecord {
     return found;
   }
 
-  /** Whether its code is one of some {@link #letters}. */
-  boolean hasCode(int subfield, int letters) {
-    int letter = codes[subfield] - 'a';
-    return Integer.compareUnsigned(letter, Integer.SIZE) < 0 && (letters >>> letter & 1) != 0;
-  }
-
-  /** A bit for each of some codes, which are small letters. */
-  static int letters(String codes) {
-    return codes.chars().reduce(0, (bits, code) -> bits | 1 << (code - 'a'));
-  }
-
   int start(int subfield) {
     return valueStarts[subfield];
   }
@@ -367,11 +343,6 @@ final class MarcRecord {
 
   String text(int subfield) {
     return MarcOriginal.text(bytes(), valueStarts[subfield], valueEnds[subfield]);
-  }
-
-  /** Whether a field has an ASCII character anywhere. */
-  boolean contains(int field, char character) {
-    return ByteSearch.indexOf(bytes(), character, starts[field], ends[field]) < ends[field];
   }
 
   /** How many subfields of the field have this code. */

@@ -43,11 +43,6 @@ final class MarcValues {
   private final ByteWriter joined = new ByteWriter();
   private final ByteWriter utf16 = new ByteWriter();
 
-  // The latest value that was not plain.
-  private String lastValue = "";
-  private String lastCleaned = "";
-  private long lastHash;
-
   // The record in hand.
   private long fingerprint;
   private boolean bare;
@@ -82,7 +77,7 @@ final class MarcValues {
       if (record.code(at) != code) {
         continue;
       }
-      if (record.isPlain(field, at)) {
+      if (record.isPlain(field)) {
         putPlain(target, record.bytes(), record.start(at), record.end(at));
       } else {
         put(target, record.text(at));
@@ -90,17 +85,17 @@ final class MarcValues {
     }
   }
 
-  /** Gives {@link MarcRecord#joined} as one value. The codes come as text and as bits. */
-  void putJoined(Target target, MarcRecord record, int field, String codes, int letters) {
+  /** Gives {@link MarcRecord#joined} as one value. */
+  void putJoined(Target target, MarcRecord record, int field, String codes) {
+    if (!record.isPlain(field)) {
+      put(target, record.joined(field, codes));
+      return;
+    }
     byte[] bytes = record.bytes();
     joined.truncate(0);
     int last = -1;
     for (int at = record.firstSubfield(field); at < record.firstSubfield(field + 1); at++) {
-      if (record.hasCode(at, letters)) {
-        if (!record.isPlain(field, at)) {
-          put(target, record.joined(field, codes));
-          return;
-        }
+      if (record.hasCode(at, codes)) {
         if (last >= 0) {
           join(bytes, record.start(last), record.end(last));
         }
@@ -138,15 +133,10 @@ final class MarcValues {
       putPlain(target, ascii, 0, length);
       return;
     }
-    // A title's main part and an author are each staged twice in a row.
-    if (!value.equals(lastValue)) {
-      lastValue = value;
-      lastCleaned = clean(value);
-      lastHash = HASHER.hashCharsToLong(lastCleaned);
-    }
-    if (!lastCleaned.isEmpty()) {
-      records.add(target.field(), lastCleaned);
-      count(target, lastHash);
+    String text = clean(value);
+    if (!text.isEmpty()) {
+      records.add(target.field(), text);
+      count(target, HASHER.hashCharsToLong(text));
     }
   }
 
