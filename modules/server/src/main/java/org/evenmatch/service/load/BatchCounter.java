@@ -6,18 +6,18 @@ import java.util.Objects;
 import java.util.function.LongConsumer;
 import org.evenmatch.base.Failure;
 import org.evenmatch.dataset.Batch;
-import org.evenmatch.dataset.BatchEffect;
-import org.evenmatch.dataset.EffectCounter;
 import org.evenmatch.dataset.Snapshot;
+import org.evenmatch.dataset.write.BatchEffect;
+import org.evenmatch.dataset.write.EffectCounter;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSource;
 import org.evenmatch.io.DumpGaps.Idless;
 import org.evenmatch.io.StoredTitles;
 import org.evenmatch.metadata.BatchInfo;
-import org.evenmatch.metadata.CurrentBatches;
-import org.evenmatch.metadata.ListDatasets;
 import org.evenmatch.metadata.Metadata;
 import org.evenmatch.metadata.StagedBatch;
+import org.evenmatch.metadata.batch.CurrentBatches;
+import org.evenmatch.metadata.batch.ListDatasets;
 import org.jspecify.annotations.Nullable;
 
 /** Counts live records, and what a batch would do to them, from the current batches' indexes. */

@@ -8,17 +8,17 @@ import org.evenmatch.base.Failure;
 import org.evenmatch.base.Wire;
 import org.evenmatch.dataset.IdRange;
 import org.evenmatch.dataset.NameRules;
-import org.evenmatch.dataset.RecordLookup;
-import org.evenmatch.dataset.StrongHash;
+import org.evenmatch.dataset.index.StrongHash;
 import org.evenmatch.dataset.override.Decision;
+import org.evenmatch.dataset.read.RecordLookup;
 import org.evenmatch.files.FileSource;
 import org.evenmatch.files.FileWork;
 import org.evenmatch.format.InputLimits;
-import org.evenmatch.metadata.ChangeOverrides;
-import org.evenmatch.metadata.CurrentBatches;
-import org.evenmatch.metadata.ListOverrides;
 import org.evenmatch.metadata.Metadata;
 import org.evenmatch.metadata.Refusals;
+import org.evenmatch.metadata.batch.ChangeOverrides;
+import org.evenmatch.metadata.batch.CurrentBatches;
+import org.evenmatch.metadata.batch.ListOverrides;
 import org.jspecify.annotations.Nullable;
 
 /** Makes, forgets and lists the overrides of data sets. Each change is applied once for its key. */
