@@ -23,6 +23,9 @@ final class StreamSplitter {
   /** Leaves room for a piece whose records are shorter than those so far. */
   private static final int ROWS = RecordChunk.MAX_ROWS * 15 / 16;
 
+  /** The one thread that takes a file in cannot keep more readers busy. */
+  private static final int ENOUGH_PIECES = 8;
+
   private StreamSplitter() {}
 
   @SuppressWarnings(
@@ -48,13 +51,14 @@ final class StreamSplitter {
         boolean waits = offset == 0 && !file.format().isMarc();
         ByteBuffer free = queue.keepAllBut(waits ? 0 : readers.window(buffer.length));
         offset += cut;
+        int most = Math.max(mostBytes(file, offset, readers), filled - cut + 1);
         wanted =
             cut == 0 || (queue.kept() == 0 && file.format().isMarc())
                 ? readers.pieceBytes()
                 : Math.clamp(
                     queue.keptBytes() * ROWS / Math.max(1, queue.rows()),
                     Math.max(readers.pieceBytes() / 16, filled - cut + 1),
-                    readers.pieceBytes());
+                    most);
         byte[] next =
             free != null && free.capacity() >= wanted
                 ? free.array()
@@ -73,5 +77,18 @@ final class StreamSplitter {
           file.at(queue.state(), queue.keptBytes(), null),
           new SequenceInputStream(Collections.enumeration(rest)));
     }
+  }
+
+  /**
+   * A usual piece of MARC fills only a quarter of a chunk, and each costs three synced files. So a
+   * long file gets larger pieces, as long as the memory holds enough of them.
+   */
+  private static int mostBytes(Piece file, long offset, PieceReaders readers) {
+    int larger = 2 * readers.pieceBytes();
+    return file.format().isMarc()
+            && offset >= 2L * larger
+            && readers.window(larger) >= Math.min(ENOUGH_PIECES, readers.window(1))
+        ? larger
+        : readers.pieceBytes();
   }
 }
