@@ -151,7 +151,9 @@ final class FieldEvaluator {
       return inputs;
     }
     Groups groups =
-        combinations < 0x1p62 ? Groups.ofNumbers(combinations(rows, inputs, needsAll), (long) combinations) : null;
+        combinations < 0x1p62
+            ? Groups.ofNumbers(combinations(rows, inputs, needsAll), (long) combinations)
+            : null;
     DictionaryColumn[] aligned = new DictionaryColumn[inputs.length];
     for (int i = 0; i < inputs.length; i++) {
       aligned[i] =

@@ -127,8 +127,7 @@ record Groups(int[] codes, int[] firsts) {
     Groups groups = ofNumbers(numbers);
     boolean collided = false;
     for (int item = 0; item < count && any < 0; item++) {
-      if (numbers[item] < 0
-          && !equal(lists, rows[item], rows[groups.firsts[groups.codes[item]]])) {
+      if (numbers[item] < 0 && !equal(lists, rows[item], rows[groups.firsts[groups.codes[item]]])) {
         // No list has this number, whose highest byte is too large for a length.
         numbers[item] = Long.MAX_VALUE - item;
         collided = true;

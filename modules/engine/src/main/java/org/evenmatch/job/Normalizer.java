@@ -50,8 +50,8 @@ interface Normalizer {
   }
 
   /**
-   * The same for columns that each have no blank or repeated values. Runs of rows in which only
-   * the fullest column has values are copied at once.
+   * The same for columns that each have no blank or repeated values. Runs of rows in which only the
+   * fullest column has values are copied at once.
    */
   static Column poolClean(Column... inputs) {
     int rows = inputs[0].rows();

@@ -1,12 +1,9 @@
 package org.evenmatch.job;
 
-import org.jspecify.annotations.Nullable;
 import com.ibm.icu.lang.UScript;
 import com.ibm.icu.text.Transliterator;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Collectors;
 import org.evenmatch.base.ByteReader;
+import org.jspecify.annotations.Nullable;
 
 /** Normalizers for the scripts in which one text is commonly typed in several ways. */
 final class Scripts {

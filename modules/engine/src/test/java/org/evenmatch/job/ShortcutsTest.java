@@ -131,6 +131,27 @@ class ShortcutsTest {
     }
   }
 
+  @Test
+  void poolingInRunsEqualsPoolingByValues() {
+    Random random = new Random(4);
+    for (int trial = 0; trial < 300; trial++) {
+      int rows = random.nextInt(1, 60);
+      Column[] inputs = new Column[random.nextInt(2, 5)];
+      for (int i = 0; i < inputs.length; i++) {
+        int rarity = 1 << random.nextInt(6);
+        inputs[i] =
+            Normalizer.pool(
+                Column.of(
+                    IntStream.range(0, rows)
+                        .map(_ -> random.nextInt(rarity) == 0 ? random.nextInt(1, 8) : 0)
+                        .mapToObj(size -> random.ints(size, 0, 12).mapToObj(n -> "v" + n).toList())
+                        .toList()));
+      }
+      assertThat(IntStream.range(0, rows).mapToObj(Normalizer.poolClean(inputs)::texts))
+          .isEqualTo(IntStream.range(0, rows).mapToObj(Normalizer.pool(inputs)::texts).toList());
+    }
+  }
+
   /** Rows have none, one and two of the texts in turn. */
   private static void assertSame(Normalizer quick, Normalizer plain, List<String> texts) {
     List<List<String>> rows = new ArrayList<>();

@@ -72,7 +72,9 @@ public final class RowTextReader {
       int at = cursors[row];
       int head = texts[at];
       // No value and one short value take the same branch.
-      if ((head & ~SHORT_HEADS) == 0 && size <= bytes.length - RowTexts.SHORT && value + 1 < valueStarts.length) {
+      if ((head & ~SHORT_HEADS) == 0
+          && size <= bytes.length - RowTexts.SHORT
+          && value + 1 < valueStarts.length) {
         int values = -head >>> 31;
         int length = (head >>> 1) - values;
         RowTexts.copyShort(texts, at + 1, bytes, size);
