@@ -36,10 +36,25 @@ final class AotTraining {
        "error": null, "threads": 1, "parts": [{"nodes": []}], "datasets": [], "jobs": []}
       """;
 
-  /** One in UTF-8 and one in MARC-8, each byte as a character. They share no key. */
+  /** One in UTF-8 and one in MARC-8, each byte as a character. They match. */
   private static final String MARC_RECORDS =
-      "00082nam a2200049   4500001000200000245003000002\0361\03610\037aA rehearsal at the caf\303\251s\036\035"
-          + "00082nam  2200049   4500001000200000245003000002\0362\03610\037aSome words about a caf\342es\036\035";
+      "00112nam a2200061   4500001000200000020001800002245003000020\0361\036  \037a9780571203451\036"
+          + "10\037aA rehearsal at the caf\303\251s\036\035"
+          + "00112nam  2200061   4500001000200000020001800002245003000020\0362\036  \037a9780571203451\036"
+          + "10\037aA rehearsal at the caf\342es\036\035";
+
+  private static final String PEOPLE = "id,name,town\n1,Martha,Ely\n2,Marhta,Ely\n3,Tom,Ely\n";
+
+  private static final String PEOPLE_JOB =
+      """
+      dataset: people
+      blocking: [[town]]
+      compare:
+        - field: name
+          levels: [{exact: true, weight: 2}, {jaro_winkler: 0.9, weight: 1}]
+          else: 0
+      threshold: 1
+      """;
 
   private AotTraining() {}
 
@@ -83,10 +98,19 @@ final class AotTraining {
       Main.run(
           Stream.concat(command.stream(), Stream.of("--cluster", file)).toArray(String[]::new));
     }
-    // Without a pair no scorer is loaded, whose vector classes the cache could not hold.
+    // Without a large block no tiler is made, whose vector classes the cache could not hold.
     Path records =
         Files.writeString(folder.resolve("two.mrc"), MARC_RECORDS, StandardCharsets.ISO_8859_1);
     Main.run("dedupe", records.toString(), "--out", folder.resolve("result").toString());
+    Path table = Files.writeString(folder.resolve("people.csv"), PEOPLE);
+    Path job = Files.writeString(folder.resolve("people.yaml"), PEOPLE_JOB);
+    Main.run(
+        "dedupe",
+        table.toString(),
+        "--job",
+        job.toString(),
+        "--out",
+        folder.resolve("people").toString());
     Main.run("--help");
     System.exit(0);
   }

@@ -30,31 +30,41 @@ final class FastScorer implements Scorer {
   private record Strips(List<Strip> strips, int size, long heapBytes, long scratchBytes)
       implements Rows {}
 
-  private final Tiler<Object> tiler;
+  private final long memory;
+  private final long fewOutcomes;
   private final long tableBytes;
   private final ScoreModel model;
   private final long pairBytes;
+  private double keptScore = Double.POSITIVE_INFINITY;
 
-  /** Made when it is first needed, as most scorers only get tiles. */
+  // Each is made when it is first needed, as most scorers get only pairs or only tiles.
   private @Nullable PairScorer pairs;
+  private @Nullable Tiler<?> tiler;
 
   /** Takes up to three quarters of {@code memory}, most of it only for tiles. */
   FastScorer(ScoreModel model, long memory) {
     this(model, memory, FEW_OUTCOMES);
   }
 
-  /** A tiler is only ever given the strips that its own kind made. */
-  @SuppressWarnings("unchecked")
   FastScorer(ScoreModel model, long memory, long fewOutcomes) {
     tableBytes = memory / 2;
     this.model = model;
     pairBytes = Math.clamp(LEAST_PAIR_BYTES, memory / 8, memory / 2);
-    Measures measures = new Measures(memory / 8);
-    Tiler<?> chosen =
-        new Outcomes(model).count() > fewOutcomes
-            ? new FactoredTiler(model, measures, memory)
-            : new LayeredTiler(model, measures, memory);
-    tiler = (Tiler<Object>) chosen;
+    this.memory = memory;
+    this.fewOutcomes = fewOutcomes;
+  }
+
+  /** A tiler is only ever given the strips that its own kind made. */
+  @SuppressWarnings("unchecked")
+  private Tiler<Object> tiler() {
+    if (tiler == null) {
+      Measures measures = new Measures(memory / 8);
+      tiler =
+          new Outcomes(model).count() > fewOutcomes
+              ? new FactoredTiler(model, measures, memory)
+              : new LayeredTiler(model, measures, memory);
+    }
+    return (Tiler<Object>) tiler;
   }
 
   @Override
@@ -67,7 +77,7 @@ final class FastScorer implements Scorer {
 
   @Override
   public Column[] pack(Column[] fields) {
-    return tiler.pack(fields);
+    return tiler().pack(fields);
   }
 
   @Override
@@ -79,7 +89,7 @@ final class FastScorer implements Scorer {
     long scratchBytes = 0;
     for (int first = 0, most = STRIP; first < size; ) {
       int rows = Math.min(most, size - first);
-      Tiler.Indexed<?> indexed = tiler.index(packed, first, rows);
+      Tiler.Indexed<?> indexed = tiler().index(packed, first, rows);
       if (most > LEAST_STRIP && indexed.tableBytes() > tableBytes) {
         // Tables grow at most with the square of the rows.
         double fitting = rows * Math.sqrt((double) tableBytes / indexed.tableBytes());
@@ -97,20 +107,22 @@ final class FastScorer implements Scorer {
   @Override
   @SuppressWarnings("ReferenceEquality")
   public void scoreTile(Rows left, Rows right, @Nullable Exclusions exclusions, PageSink pages) {
+    tiler().keepFrom(keptScore);
     for (Strip rows : ((Strips) left).strips) {
       for (Strip columns : ((Strips) right).strips) {
         SkippedPairs skips =
             new SkippedPairs(
                 rows.first, columns.first, columns.rows, right.size(), rows == columns, exclusions);
         if ((left != right || rows.first <= columns.first) && skips.leavesPairs(rows.rows)) {
-          tiler.score(
-              rows.indexed,
-              rows.rows,
-              columns.indexed,
-              columns.rows,
-              skips,
-              (first, count, page) ->
-                  pages.accept(rows.first + first, count, columns.first, columns.rows, page));
+          tiler()
+              .score(
+                  rows.indexed,
+                  rows.rows,
+                  columns.indexed,
+                  columns.rows,
+                  skips,
+                  (first, count, page) ->
+                      pages.accept(rows.first + first, count, columns.first, columns.rows, page));
         }
       }
     }
@@ -118,27 +130,27 @@ final class FastScorer implements Scorer {
 
   @Override
   public void keepFrom(double score) {
-    tiler.keepFrom(score);
+    keptScore = score;
   }
 
   @Override
   public int[] order(Column[] fields) {
-    return tiler.order(fields);
+    return tiler().order(fields);
   }
 
   @Override
   public int[] sortFields(Column[] sample, int blockSize) {
-    return tiler.sortFields(sample, blockSize);
+    return tiler().sortFields(sample, blockSize);
   }
 
   @Override
   public int[] sort(Column[] fields, int[] sortFields) {
-    return tiler.sort(fields, sortFields);
+    return tiler().sort(fields, sortFields);
   }
 
   @Override
   public double cost(Column[] fields) {
     int rows = Math.min(STRIP, fields[0].rows());
-    return tiler.cost(pack(fields), (fields[0].rows() - rows) / 2, rows);
+    return tiler().cost(pack(fields), (fields[0].rows() - rows) / 2, rows);
   }
 }
