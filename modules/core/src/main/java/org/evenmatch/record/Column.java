@@ -18,6 +18,9 @@ import org.evenmatch.base.ByteWriter;
  * @param bytes all values, end to end; like the other arrays it may be longer than needed
  */
 public record Column(int rows, int[] rowStarts, int[] valueStarts, byte[] bytes) {
+  /** The JVM optimizes a method after many short calls far sooner than during a long one. */
+  private static final int SIZES_AT_ONCE = 64;
+
   /** A column in which every row is missing. */
   public static Column missing(int rows) {
     return new Column(rows, new int[rows + 1], new int[1], new byte[0]);
@@ -124,13 +127,36 @@ public record Column(int rows, int[] rowStarts, int[] valueStarts, byte[] bytes)
   /** Writes the row count, each row's value count, each value's length, and then the bytes. */
   public void writeTo(ByteWriter out) {
     out.writeVar(rows);
-    for (int row = 0; row < rows; row++) {
-      out.writeVar(count(row));
-    }
-    for (int value = 0; value < values(); value++) {
-      out.writeVar(length(value));
-    }
+    writeSizes(rowStarts, rows, out);
+    writeSizes(valueStarts, values(), out);
     out.writeSized(bytes, 0, byteSize());
+  }
+
+  private static void writeSizes(int[] starts, int count, ByteWriter out) {
+    for (int i = 0; i < count; ) {
+      int written = writeShortSizes(starts, i, Math.min(count - i, SIZES_AT_ONCE), out);
+      i += written;
+      if (written < SIZES_AT_ONCE && i < count) {
+        out.writeVar(starts[i + 1] - starts[i]);
+        i++;
+      }
+    }
+  }
+
+  /** Writes up to so many sizes while each takes one byte, and returns their number. */
+  private static int writeShortSizes(int[] starts, int first, int most, ByteWriter out) {
+    int at = out.size();
+    byte[] target = out.room(most);
+    int count = 0;
+    for (; count < most; count++) {
+      int size = starts[first + count + 1] - starts[first + count];
+      if (size > Byte.MAX_VALUE) {
+        break;
+      }
+      target[at + count] = (byte) size;
+    }
+    out.truncate(at + count);
+    return count;
   }
 
   /** Seldom less than what {@link #writeTo} writes. */

@@ -31,6 +31,7 @@ import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSource;
 import org.evenmatch.format.output.OutputFormat;
 import org.evenmatch.format.output.ParallelRows;
+import org.evenmatch.format.output.RowWriter;
 import org.evenmatch.format.output.TableFormat;
 import org.evenmatch.io.ResultTables;
 import org.evenmatch.match.IncrementalFlow;
@@ -39,7 +40,6 @@ import org.evenmatch.match.MatchResult;
 import org.evenmatch.match.Report;
 import org.evenmatch.match.StoredResult;
 import org.evenmatch.record.Column;
-import org.evenmatch.record.ColumnBuilder;
 import org.evenmatch.result.PairBatch;
 import org.evenmatch.result.PairScans;
 import org.evenmatch.runtime.LocalRunner;
@@ -57,6 +57,9 @@ public final class JobResult {
   public interface PairConsumer {
     void accept(String left, String right, double score);
   }
+
+  /** So many pages of stored entities repay a read. */
+  private static final int ENTITY_PAGES = 4;
 
   private final EngineResources workspace;
   private final Snapshot snapshot;
@@ -151,13 +154,11 @@ public final class JobResult {
     try (ParallelRows rows =
         new ParallelRows(
             format, workspace.streams(), out, to -> ResultTables.openEntities(format, to))) {
-      readEntities(
-          set,
-          (lentIds, lentEntityIds) -> {
-            Column ids = copy(lentIds);
-            Column entityIds = copy(lentEntityIds);
-            rows.add(ids.rows(), to -> ResultTables.writeEntities(ids, entityIds, to));
-          });
+      for (int part = 0; part < set.parts().size(); part++) {
+        for (int page = 0; page < set.pages(); page += ENTITY_PAGES) {
+          rows.add(ParallelRows.PAGE_ROWS, entityRows(set, part, page));
+        }
+      }
       rows.finish();
     }
   }
@@ -167,10 +168,16 @@ public final class JobResult {
     return Objects.requireNonNull(entities(minScore).largest()).first(limit);
   }
 
-  private static Column copy(Column column) {
-    ColumnBuilder copy = new ColumnBuilder(column.rows(), column.values(), column.byteSize());
-    copy.addAll(column);
-    return copy.build();
+  /** The thread that formats these rows also reads them. */
+  private Consumer<RowWriter> entityRows(EntitySet set, int part, int firstPage) {
+    int endPage = Math.min(set.pages(), firstPage + ENTITY_PAGES);
+    return to ->
+        set.readPages(
+            workspace.files(),
+            part,
+            firstPage,
+            endPage,
+            (ids, entityIds) -> ResultTables.writeEntities(ids, entityIds, to));
   }
 
   /**

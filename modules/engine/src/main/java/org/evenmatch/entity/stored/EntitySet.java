@@ -164,13 +164,19 @@ public record EntitySet(
 
   /** Gives one part's record ids and their entities' ids, always in the same order. */
   public void readPart(FileSource files, int part, BiConsumer<Column, Column> rows) {
+    readPages(files, part, 0, pages, rows);
+  }
+
+  /** The same for a run of the part's pages. */
+  public void readPages(
+      FileSource files, int part, int firstPage, int endPage, BiConsumer<Column, Column> rows) {
     ColumnBuilder ids = new ColumnBuilder();
     ColumnBuilder entityIds = new ColumnBuilder();
     part(part)
         .read(
             files,
-            0,
-            pages,
+            firstPage,
+            endPage,
             row -> {
               if (ids.rows() == ROWS_AT_ONCE) {
                 rows.accept(ids.build(), entityIds.build());
