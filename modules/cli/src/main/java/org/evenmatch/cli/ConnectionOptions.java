@@ -30,7 +30,9 @@ final class ConnectionOptions {
   }
 
   Client client(Duration usualPatience) {
-    return open(file(), patience == null ? usualPatience : Duration.ofSeconds(patience));
+    return patience == null
+        ? open(file(), usualPatience)
+        : open(file(), Duration.ofSeconds(patience)).patientFromTheStart();
   }
 
   /** The client with the longer patience that waiting for a job has by default. */

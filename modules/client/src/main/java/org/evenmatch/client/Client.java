@@ -61,6 +61,7 @@ public final class Client implements AutoCloseable {
 
   private final Dialer dialer;
   private final Duration patience;
+  private final Duration firstContact;
 
   /** Keeps the addresses that it learns in the file {@code learned}, if any, for later clients. */
   public Client(SSLContext tls, List<String> addresses, @Nullable Path learned, Duration patience) {
@@ -76,17 +77,24 @@ public final class Client implements AutoCloseable {
       Duration patience) {
     this(
         new Dialer(tls.getSocketFactory(), cluster, new AddressCache(learned, addresses)),
-        patience);
+        patience,
+        FIRST_CONTACT);
   }
 
-  private Client(Dialer dialer, Duration patience) {
+  private Client(Dialer dialer, Duration patience, Duration firstContact) {
     this.dialer = dialer;
     this.patience = patience;
+    this.firstContact = firstContact;
   }
 
   /** A view of this client, on the same connections, that gives up at another time. */
   public Client withPatience(Duration other) {
-    return new Client(dialer, other);
+    return new Client(dialer, other, firstContact);
+  }
+
+  /** A view whose whole patience also holds while no node has answered yet. */
+  public Client patientFromTheStart() {
+    return new Client(dialer, patience, patience);
   }
 
   Duration patience() {
@@ -186,7 +194,7 @@ public final class Client implements AutoCloseable {
           trouble = Objects.requireNonNullElse(e.getMessage(), e.toString());
         }
         Duration limit =
-            dialer.hasConnected() ? patience : Collections.min(List.of(patience, FIRST_CONTACT));
+            dialer.hasConnected() ? patience : Collections.min(List.of(patience, firstContact));
         long pause = Math.min(1_000, 100L * failures++);
         long left = left(since, limit).toMillis();
         // An attempt that begins in the last moment would end well after it.
