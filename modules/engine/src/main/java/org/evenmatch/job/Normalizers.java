@@ -40,6 +40,8 @@ final class Normalizers {
           Map.entry("initial", () -> SpellingNormalizers::initial),
           Map.entry("articles", () -> WordNormalizers::articles),
           words("keywords", WordNormalizers::keywords),
+          words("generic", WordNormalizers::generic),
+          words("ends", WordNormalizers::ends),
           words("repeats", WordNormalizers::repeats),
           words("outline", WordNormalizers::outline),
           words("publisher", WordNormalizers::publisher),

@@ -20,6 +20,8 @@ final class WordNormalizers {
   private static final WordList NO_NAMES =
       WordList.union(ABBREVIATIONS, GPO, GPO_INITIALS, FILLERS, TRADE_WORDS);
   private static final WordList ROLES = Lexicon.wordList("title.roles");
+  private static final WordList FORMS = Lexicon.wordList("title.forms");
+  private static final int GENERIC_WORDS = 5;
   private static final int REPEAT_DISTANCE = Integer.BYTES;
   private static final int STEM = 6;
   private static final int SHORT_WORD = 4;
@@ -49,6 +51,13 @@ final class WordNormalizers {
     }
     words.keepAll(run, words.count());
     if (!words.keptAny()) {
+      words.keepAll(0, words.count());
+    }
+  }
+
+  /** Keeps a title of a few words whose last one names a form of publication. */
+  static void generic(Words words) {
+    if (words.count() <= GENERIC_WORDS && words.isIn(words.count() - 1, FORMS)) {
       words.keepAll(0, words.count());
     }
   }
@@ -102,6 +111,25 @@ final class WordNormalizers {
         words.keep(i, 0, whole ? length : words.prefixLength(i, WORD_START));
       }
     }
+  }
+
+  /** Cuts each word to its first and last letter before a plural's s, if both are from a to z. */
+  static void ends(Words words) {
+    for (int i = 0; i < words.count(); i++) {
+      int last = words.length(i) - 1;
+      last -= last > 1 && words.byteAt(i, last) == 's' ? 1 : 0;
+      if (last > 1 && isSmallLetter(words.byteAt(i, 0)) && isSmallLetter(words.byteAt(i, last))) {
+        words.keep(i, 0, 1);
+        words.runOn();
+        words.keep(i, last, last + 1);
+      } else {
+        words.keep(i);
+      }
+    }
+  }
+
+  private static boolean isSmallLetter(int c) {
+    return c >= 'a' && c <= 'z';
   }
 
   /** The first letters of each word that tells one publisher from another. */

@@ -27,10 +27,13 @@ fields:
   longer_title:  {from: keywords, normalize: [{min_length: 45}, present]}
   wordy_title:   {from: keywords, normalize: [{min_length: 60}]}
   title_names:   {from: title, normalize: [proper_names, letters, fold, publisher, repeats]}
-  title_numbers: {from: all_words, normalize: [numbers]}
-  whole_numbers: {from: all_words, normalize: [thousands, numbers, {default: 1}]}
+  digit_groups:  {from: all_words, normalize: [numbers]}
+  thousands:     {from: all_words, normalize: [thousands, numbers]}
+  title_numbers: {from: [digit_groups, thousands]}
+  whole_numbers: {from: thousands, normalize: [{default: 1}]}
   same_title:    {join: [spelling, whole_numbers]}
-  main_title:    {from: title_main, normalize: [signs, letters, fold, articles, squeeze]}
+  main_words:    {from: title_main, normalize: [signs, letters, fold, articles]}
+  main_title:    {from: main_words, normalize: [squeeze]}
   own_script:    {from: title_original, normalize: [scripts, han]}
   has_script:    {from: own_script, normalize: [present]}
 
@@ -99,6 +102,20 @@ fields:
   one_volume:    {join: [no_set, counted]}
   old_original:  {join: [before_1970, untranslated]}
 
+  # A generic title, such as "Soil survey" or a leaflet's "Fishing", starts many other titles.
+  # Every other title is closed by a mark, so that it starts none.
+  substantial:   {from: [personal, many_pages], normalize: [present]}
+  leaflet:       {from: [substantial, long_title], normalize: &not [{default: 1}, {missing: [yes]}]}
+  form_title:    {from: main_words, normalize: [generic]}
+  stock_title:   {from: [form_title, leaflet]}
+  generic:       {join: [stock_title, pages], normalize: [present]}
+  specific:      {from: generic, normalize: *not}
+  open_title:    {join: [generic, all_words]}
+  closed_title:  {join: [described, all_words, described]}
+  title_start:   {from: [open_title, closed_title]}
+  distinctive:   {from: [specific, substantial], normalize: [present]}
+  two_counts:    {join: [distinctive, pagination]}
+
   # Cards from before 1970 were typed again for the computer, so they have the most slips.
   personal:      {from: surname, normalize: [present]}
   old_personal:  {join: [before_1970, personal]}
@@ -106,9 +123,11 @@ fields:
   few_volumes:   {from: volumes, normalize: [{extract: '^[234]$'}]}
   bindable:      {from: [pages, few_volumes], normalize: [present]}
   old_bindable:  {join: [before_1970, bindable]}
-  old_pages:     {join: [old_personal, pages]}
-  old_many_pages: {join: [before_1970, many_pages]}
-  sure_pages:    {from: [pagination, old_pages, old_many_pages]}
+  old_count:     {join: [before_1970, substantial, pages], normalize: [squeeze]}
+  old_main:      {join: [old_count, main_title]}
+  old_starts:    {join: [old_count, outline]}
+  old_ends:      {join: [old_count, keywords], normalize: [ends]}   # "slt" is a slip for "salt", but "malt" is not
+  sure_pages:    {from: [two_counts, old_starts, old_ends], normalize: [repeats]}
 
   # 1 for one volume and 2 for a set, by a full record's extent or else by the leader. Others get both.
   span:          {from: subunits, normalize: [span]}
@@ -235,6 +254,7 @@ compare:
       - {token_overlap: 1, weight: -1}                        # one record has many more words
       - {field: outline, first_words: true, weight: 0}        # a slip, and no subtitle
       - {field: wordy_title, token_overlap: 0.7, weight: -3}
+      - {field: old_main, exact: true, weight: -10}           # old cards abridge a subtitle in many ways
       - {field: main_title, levenshtein: 1, weight: -18}      # another subtitle needs identifiers
     else: -300
   - field: full                                               # full records copy a title word for word
@@ -257,14 +277,14 @@ compare:
   - field: spelling                                           # agencies' short reports often start alike
     levels:
       - {field: spelling_or_person, exact: true, weight: 0}
+      - {field: title_start, first_words: true, weight: -29}  # a generic title alone, and a fuller one
       - {field: many_pages, within: 10, weight: 0}
       - {field: title_words, first_words: true, weight: -11}
       - {field: outline, token_overlap: 1, weight: -2}        # words left out, or slips
     else: -18                                                 # a word replaced
   - field: title_numbers                                      # "S. 501" is not "S. 502"
     levels:
-      - {token_overlap: 1, weight: 0}
-      - {field: same_title, exact: true, weight: 0}           # "1,000" is "1000", but "3.1" is not "31"
+      - {token_overlap: 1, weight: 0}                         # "1,000" is "1000", but "3.1" is not "31"
     else: -300
   - field: part
     levels:
@@ -324,7 +344,7 @@ compare:
   - field: pages
     levels:
       - {field: full_pages, exact: true, weight: 11}
-      - {field: sure_pages, exact: true, weight: 32}          # two counts, or an old book's one, outweigh a card's slips
+      - {field: sure_pages, token_overlap: 1, weight: 32}     # two counts, or an old book's one if no word is replaced
       - {within: 0, weight: 11}
       - {within: 10, weight: -4}
       - {field: full, exact: true, weight: -38}
