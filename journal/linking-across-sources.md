@@ -53,3 +53,9 @@ Full jobs in one process on four cores of a busy machine, with one level of `lev
 | A million in small blocks, 4 sources | 1.7 million | 3.0, 2.3, 1.6 | 1.25 million | 1.7, 1.5, 2.0 |
 
 Members are grouped by a source only if it has over a sixteenth of a run. With 200 sources, every row of a tile skips other places, so the link costs time there and saves almost no pair.
+
+## The batch's source, considered again
+
+A record `lib1:1` that was loaded without a source could be said to have none. We kept the rule by id, because the data set treats that record as `lib1`'s everywhere else:
+the source's dump replaces or removes it, and `records --source` lists it. A rule by batch would need the source in every member and stored sub-block,
+and a later job would have to see a change in a record whose content is the same. Refusing such a job would stop a night because someone had loaded a corrected export.

@@ -93,3 +93,5 @@ A bare "Flood insurance study" without identifiers still matches every town with
 Closing that gap by a weight costs 11 and 18 true pairs in the two halves, because the sum cannot tell a title of 6,000 records from a title of two.
 With a title's frequency, rare titles could take the trained weights, and common ones today's. The gain is at most the 0.011 between those two rows.
 The invented look-alikes have rare titles too, so keeping them apart would leave less.
+
+[Generic titles](generic-titles.md) later closed this gap without frequency, and parted the bats from the cats.
