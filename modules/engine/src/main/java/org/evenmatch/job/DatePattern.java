@@ -9,8 +9,11 @@ import java.time.format.DateTimeFormatterBuilder;
 import java.time.format.ResolverStyle;
 import java.time.temporal.ChronoField;
 import java.time.temporal.TemporalAccessor;
+import java.time.temporal.TemporalQueries;
 import java.util.List;
 import java.util.Locale;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.evenmatch.record.Text;
 import org.jspecify.annotations.Nullable;
 
@@ -18,10 +21,14 @@ import org.jspecify.annotations.Nullable;
 final class DatePattern {
   private static final LocalDate PROBE = LocalDate.of(2031, 2, 23);
 
+  private static final Pattern MONTH_AFTER_HOUR = Pattern.compile("[Hh][:.]?M");
+
+  private final String pattern;
   private final DateTimeFormatter format;
 
   /** Throws an {@link IllegalArgumentException} for a malformed pattern. */
   DatePattern(String pattern) {
+    this.pattern = pattern;
     format =
         new DateTimeFormatterBuilder()
             .parseCaseInsensitive()
@@ -58,6 +65,20 @@ final class DatePattern {
     } catch (DateTimeException e) {
       return false;
     }
+  }
+
+  /**
+   * True for the usual slips hh without AM or PM, and MM for minutes, with which most times do not
+   * fit. Only for a pattern that {@link #namesADay}.
+   */
+  boolean hasBrokenTime() {
+    TemporalAccessor parts = format.parse(format.format(PROBE.atStartOfDay(ZoneOffset.UTC)));
+    boolean hasTime =
+        Stream.of(ChronoField.values())
+            .anyMatch(field -> field.isTimeBased() && parts.isSupported(field));
+    return hasTime
+        && (parts.query(TemporalQueries.localTime()) == null
+            || MONTH_AFTER_HOUR.matcher(pattern).find());
   }
 
   /** The day as it is written, whatever time and zone follow; null if the text does not fit. */

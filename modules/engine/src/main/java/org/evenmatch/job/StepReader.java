@@ -94,6 +94,8 @@ final class StepReader {
           errors.add(node, what + " is too long");
         } else if (!new DatePattern(format).namesADay()) {
           errors.add(node, what + " needs a year as yyyy, a month as MM and a day as dd");
+        } else if (new DatePattern(format).hasBrokenTime()) {
+          errors.add(node, what + " needs its time as in HH:mm:ss, or as in hh:mm a");
         }
       } catch (IllegalArgumentException e) {
         errors.add(node, what + " is not valid: " + e.getMessage());

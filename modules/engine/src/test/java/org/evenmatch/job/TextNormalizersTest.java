@@ -93,6 +93,9 @@ class TextNormalizersTest {
           {date: yyyy-mm-dd};          needs a year as yyyy
           {date: yyyy-MM-DD};          needs a year as yyyy
           {date: '%Y-%m-%d'};          needs a year as yyyy
+          {date: yyyy-MM-dd hh:mm};    needs its time as in HH:mm:ss
+          {date: yyyy-MM-dd HH:MM};    needs its time as in HH:mm:ss
+          {date: yyyyMMddHHMMss};      needs its time as in HH:mm:ss
           {date: yyyy-MM-ddTHH};       Unknown pattern letter: T
           {lower: true};               takes no value
           """)
