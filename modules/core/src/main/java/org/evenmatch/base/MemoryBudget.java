@@ -119,10 +119,14 @@ public final class MemoryBudget {
       }
     }
 
-    /** Grows towards so many bytes, as far as there is room now. Only for a use's sole holder. */
-    public void grow(long most) {
+    /**
+     * Grows towards so many bytes, as far as there is room now, and returns how many it holds. It
+     * passes waiting requests, so only one holder at a time may use it.
+     */
+    public long grow(long most) {
       synchronized (MemoryBudget.this) {
         set(wanted, bytes + Math.clamp(most - bytes, 0, room(use, false)));
+        return bytes;
       }
     }
 
@@ -148,6 +152,11 @@ public final class MemoryBudget {
 
   public long capacity() {
     return capacity;
+  }
+
+  /** The most that a use may hold together with all earlier ones. */
+  public long ceiling(MemoryUse use) {
+    return ceilings[use.ordinal()];
   }
 
   public Quota quota(MemoryUse use) {

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntPredicate;
+import java.util.function.LongConsumer;
 import java.util.function.ObjLongConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -80,27 +81,36 @@ public final class Labels {
   private final long truePairs;
   private long rows;
   private final long memory;
+  private final LongConsumer reserve;
   private long heapBytes;
   private List<String> header = List.of();
   private LabelColumns columns = new LabelColumns(Kind.TRUE_PAIRS, 0, 1, 1);
 
   /** One source goes before all ids, and two go before those of the first and second column. */
   public Labels(Path file, List<String> sources) throws IOException {
-    this(file.toString(), sources, Long.MAX_VALUE, rows -> SmallTables.read(file, rows));
+    this(file.toString(), sources, Long.MAX_VALUE, _ -> {}, rows -> SmallTables.read(file, rows));
   }
 
-  /** The same from a stream. Labels that need more than {@code memory} bytes are refused. */
-  public Labels(String file, InputStream in, List<String> sources, long memory) throws IOException {
-    this(file, sources, memory, rows -> SmallTables.read(file, in, rows));
+  /**
+   * The same from a stream. Labels that need more than {@code memory} bytes are refused.
+   *
+   * @param reserve is given their {@link #heapBytes} before each row is added, and may throw
+   */
+  public Labels(
+      String file, InputStream in, List<String> sources, long memory, LongConsumer reserve)
+      throws IOException {
+    this(file, sources, memory, reserve, rows -> SmallTables.read(file, in, rows));
   }
 
-  private Labels(String file, List<String> sources, long memory, Table table) throws IOException {
+  private Labels(String file, List<String> sources, long memory, LongConsumer reserve, Table table)
+      throws IOException {
     if (sources.size() > 2) {
       throw Failure.badInput("--source can be given once or twice");
     }
     this.file = file;
     this.sources = sources;
     this.memory = memory;
+    this.reserve = reserve;
     table.read(this::add);
     if (rows == 0) {
       throw Failure.badInput(file + " has no rows below its header");
@@ -319,6 +329,7 @@ public final class Labels {
       throw bad(
           line, "the labels do not fit in the node's memory; send only the rows above this one");
     }
+    reserve.accept(heapBytes);
     int first = addId(row, 0, line);
     if (columns.kind() == Kind.ENTITIES) {
       int entity = entityNames.add(cell(row, columns.label(), line));

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Semaphore;
 import java.util.function.BiConsumer;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.apache.commons.io.IOUtils;
@@ -19,6 +20,7 @@ import org.apache.commons.io.function.Uncheck;
 import org.apache.commons.io.input.CloseShieldInputStream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.MemoryUse;
+import org.evenmatch.evaluate.Evaluation;
 import org.evenmatch.evaluate.Evaluator;
 import org.evenmatch.evaluate.JobOutput;
 import org.evenmatch.evaluate.Labels;
@@ -39,6 +41,9 @@ final class LabelRoutes {
 
   /** What an evaluation holds for each record, if all entities have two. */
   private static final long HEAP_PER_RECORD = 12;
+
+  /** What it holds to find the record and the entity of each id in the labels. */
+  private static final long HEAP_PER_LABELLED_ID = 160;
 
   private final Api.Services services;
   private final Semaphore turn = new Semaphore(1, true);
@@ -77,57 +82,68 @@ final class LabelRoutes {
     Iterator<Datasets.File> files = request.files();
     String jobFile = ApiRequest.text(next(files).bytes());
     Datasets.File file = next(files);
-    try (FileChannel copy =
-        FileChannel.open(
-            Files.createTempFile("labels", null),
-            StandardOpenOption.READ,
-            StandardOpenOption.WRITE,
-            StandardOpenOption.DELETE_ON_CLOSE)) {
-      if (IOUtils.copyLarge(file.bytes(), Channels.newOutputStream(copy), 0, memory() + 1)
-          > memory()) {
-        throw Failure.badInput(
-            file.name() + ": the labels do not fit in the node's memory; send fewer rows");
-      }
-      if (files.hasNext()) {
-        throw wrongParts();
-      }
+    try (FileChannel copy = scratchFile()) {
+      copyLast(file, files, copy);
       TrainingFlow.Request sample;
       try (var _ = new TrainingMemory(request.budget())) {
-        sample = new Trainer(jobFile, reread(request, file.name(), copy)).request();
+        sample = new Trainer(jobFile, reread(request, file.name(), copy, _ -> {})).request();
       }
       return train(
-          request, jobFile, () -> Uncheck.get(() -> reread(request, file.name(), copy)), sample);
+          request,
+          jobFile,
+          () -> Uncheck.get(() -> reread(request, file.name(), copy, _ -> {})),
+          sample);
     }
   }
 
-  /** Reads the request's last file. */
-  private Labels labels(ApiRequest request, Iterator<Datasets.File> files) throws IOException {
-    Datasets.File file = next(files);
-    Labels labels = new Labels(file.name(), file.bytes(), request.all("source"), memory());
-    if (files.hasNext()) {
+  private static FileChannel scratchFile() throws IOException {
+    return FileChannel.open(
+        Files.createTempFile("labels", null),
+        StandardOpenOption.READ,
+        StandardOpenOption.WRITE,
+        StandardOpenOption.DELETE_ON_CLOSE);
+  }
+
+  /** Copies the request's last file, so that a slow caller holds no memory. */
+  private void copyLast(Datasets.File file, Iterator<Datasets.File> rest, FileChannel copy)
+      throws IOException {
+    if (IOUtils.copyLarge(file.bytes(), Channels.newOutputStream(copy), 0, memory() + 1)
+        > memory()) {
+      throw Failure.badInput(
+          file.name() + ": the labels do not fit in the node's memory; send fewer rows");
+    }
+    if (rest.hasNext()) {
       throw wrongParts();
     }
-    return labels;
   }
 
   private Object evaluate(ApiRequest request) throws IOException {
-    Labels labels = labels(request, request.files());
-    return new JobHolds(services.leases(), JobRoutes::job, false)
-        .during(
-            request,
-            (_, run) -> {
-              CommittedJob job = services.results().open(run);
-              double threshold =
-                  Objects.requireNonNullElse(request.number("min_score"), job.spec().threshold());
-              if (HEAP_PER_RECORD * job.result().findings().records() > memory()) {
-                throw Failure.badInput(
-                    job.id()
-                        + " has too many records to evaluate on a node; use the command evaluate");
-              }
-              JobOutput output = output(job, services.entities().prepare(job.id(), threshold));
-              request.takeShare(MemoryUse.EXPORT);
-              return Evaluator.evaluate(output, labels, threshold, request.flag("sweep"), null);
-            });
+    Iterator<Datasets.File> files = request.files();
+    Datasets.File file = next(files);
+    try (FileChannel copy = scratchFile()) {
+      copyLast(file, files, copy);
+      return new JobHolds(services.leases(), JobRoutes::job, false)
+          .during(
+              request,
+              (_, run) -> evaluate(request, services.results().open(run), file.name(), copy));
+    }
+  }
+
+  private Evaluation evaluate(ApiRequest request, CommittedJob job, String name, FileChannel copy) {
+    double threshold =
+        Objects.requireNonNullElse(request.number("min_score"), job.spec().threshold());
+    long forRecords = HEAP_PER_RECORD * job.result().findings().records();
+    if (forRecords > memory()) {
+      throw Failure.badInput(
+          job.id() + " has too many records to evaluate on a node; use the command evaluate");
+    }
+    JobOutput output = output(job, services.entities().prepare(job.id(), threshold));
+    request.takeShare(MemoryUse.EXPORT);
+    try (EvaluationMemory memory = new EvaluationMemory(request.budget())) {
+      Labels labels = Uncheck.get(() -> reread(request, name, copy, memory::need));
+      memory.need(labels.heapBytes() + HEAP_PER_LABELLED_ID * labels.size() + forRecords);
+      return Evaluator.evaluate(output, labels, threshold, request.flag("sweep"), null);
+    }
   }
 
   private JobOutput output(CommittedJob job, int entityParts) {
@@ -194,9 +210,10 @@ final class LabelRoutes {
         .orElseThrow(() -> HttpFailure.conflict("the training has not ended after a day"));
   }
 
-  private Labels reread(ApiRequest request, String name, FileChannel copy) throws IOException {
+  private Labels reread(ApiRequest request, String name, FileChannel copy, LongConsumer reserve)
+      throws IOException {
     InputStream bytes = CloseShieldInputStream.wrap(Channels.newInputStream(copy.position(0)));
-    return new Labels(name, bytes, request.all("source"), memory());
+    return new Labels(name, bytes, request.all("source"), memory(), reserve);
   }
 
   private long memory() {
