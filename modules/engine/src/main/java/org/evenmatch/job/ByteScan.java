@@ -61,15 +61,6 @@ final class ByteScan {
     return spaces & (-1L >>> -length);
   }
 
-  /** A bit for each space among the first bytes, and spare room. */
-  static byte[] spaceBits(byte[] bytes, int size) {
-    byte[] bits = new byte[size / 8 + 16];
-    for (int i = 0; 8 * i < size; i++) {
-      bits[i] = (byte) ((equal(ByteReader.paddedLongAt(bytes, 8 * i), ' ') * GATHER_MARKS) >>> 56);
-    }
-    return bits;
-  }
-
   static int digitsEnd(byte[] bytes, int from, int to) {
     for (int at = from; at < to; at += Long.BYTES) {
       long others = within(ByteReader.paddedLongAt(bytes, at), '0', '9') ^ TOP_BITS;

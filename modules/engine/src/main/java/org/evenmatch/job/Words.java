@@ -1,6 +1,5 @@
 package org.evenmatch.job;
 
-import org.evenmatch.record.Column;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.function.Consumer;
@@ -22,63 +21,10 @@ final class Words {
   /** A normalizer whose result is the words that {@code rewrite} keeps and adds. */
   static Normalizer normalizer(Consumer<Words> rewrite) {
     Words words = new Words();
-    return new Normalizer() {
-      @Override
-      public void apply(byte[] utf8, int offset, int length, FieldBuilder results) {
-        words.rewrite(utf8, offset, length, rewrite, results.bytes());
-        results.endValue();
-      }
-
-      @Override
-      public Column applyToAll(Column input) {
-        return words.rewriteAll(input, rewrite);
-      }
+    return (utf8, offset, length, results) -> {
+      words.rewrite(utf8, offset, length, rewrite, results.bytes());
+      results.endValue();
     };
-  }
-
-  /** Finds the spaces of a whole column in one pass, in which no value's end is a branch. */
-  private Column rewriteAll(Column input, Consumer<Words> rewrite) {
-    byte[] spaces = ByteScan.spaceBits(input.bytes(), input.byteSize());
-    FieldBuilder field = new FieldBuilder(input);
-    int[] rowStarts = input.rowStarts();
-    text = input.bytes();
-    out = field.bytes();
-    for (int row = 0, value = 0; row < input.rows(); row++) {
-      for (; value < rowStarts[row + 1]; value++) {
-        splitByBits(spaces, input.start(value), input.start(value + 1));
-        outStart = out.size();
-        rewrite.accept(this);
-        end();
-        field.endValue();
-      }
-      field.endRow();
-    }
-    return field.build();
-  }
-
-  private void splitByBits(byte[] spaces, int from, int to) {
-    if (starts.length < to - from + 16) {
-      starts = new int[2 * (to - from + 16)];
-    }
-    int[] found = starts;
-    found[0] = from;
-    int next = 1;
-    for (int block = from; block < to; block += 56) {
-      long bits =
-          (ByteReader.longAt(spaces, block >>> 3) >>> (block & 7))
-              & ~(-1L << Math.min(56, to - block));
-      int at = next;
-      next += Long.bitCount(bits);
-      do {
-        for (int i = 0; i < 10; i++) {
-          found[at + i] = block + 1 + Long.numberOfTrailingZeros(bits);
-          bits &= bits - 1;
-        }
-        at += 10;
-      } while (bits != 0);
-    }
-    found[next] = to + 1;
-    count = next;
   }
 
   /**
