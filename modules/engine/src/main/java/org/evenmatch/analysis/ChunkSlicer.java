@@ -22,6 +22,11 @@ public final class ChunkSlicer {
   private static final long BYTES = 512 << 10;
   private static final long KEYS = 1 << 16;
 
+  /** Runs may be up to so many times as long, if the task has so much memory for each time. */
+  private static final int MOST_STRETCH = 4;
+
+  private static final long MEMORY_PER_STRETCH = 8 << 20;
+
   /** A key's hash, and its copies while it is written out. */
   private static final int HEAP_PER_KEY = 80;
 
@@ -33,24 +38,39 @@ public final class ChunkSlicer {
       Preparer preparer,
       RecordChunk chunk,
       BiConsumer<Column, PreparedChunk> listener) {
-    slice(preparer, chunk, () -> context.progress(0), context::needs, listener);
+    slice(preparer, chunk, 1, () -> context.progress(0), context::needs, listener);
+  }
+
+  /**
+   * The same in longer runs, in which more values repeat. Their length depends on the node's
+   * memory, so the task's output must not depend on where a run ends.
+   */
+  static void prepareInLongRuns(
+      TaskContext context,
+      Preparer preparer,
+      RecordChunk chunk,
+      BiConsumer<Column, PreparedChunk> listener) {
+    int stretch = Math.clamp(context.memory() / MEMORY_PER_STRETCH, 1, MOST_STRETCH);
+    slice(preparer, chunk, stretch, () -> context.progress(0), context::needs, listener);
   }
 
   /** The same outside a task. */
   public static void prepare(
       Preparer preparer, RecordChunk chunk, BiConsumer<Column, PreparedChunk> listener) {
-    slice(preparer, chunk, Waits::checkInterrupt, _ -> {}, listener);
+    slice(preparer, chunk, 1, Waits::checkInterrupt, _ -> {}, listener);
   }
 
   private static void slice(
       Preparer preparer,
       RecordChunk chunk,
+      int stretch,
       Runnable check,
       LongConsumer needs,
       BiConsumer<Column, PreparedChunk> listener) {
     long bytes =
         1 + preparer.growth() * chunk.fields().values().stream().mapToLong(Column::byteSize).sum();
-    int rows = Math.clamp(BYTES * chunk.rows() / bytes, 1, ROWS);
+    int mostRows = Math.clamp(stretch * BYTES * chunk.rows() / bytes, 1, stretch * ROWS);
+    int rows = mostRows;
     for (int from = 0; from < chunk.rows(); ) {
       RecordChunk slice = rows(chunk, from, Math.min(chunk.rows(), from + rows));
       PreparedChunk prepared = preparer.prepare(slice, check);
@@ -63,10 +83,7 @@ public final class ChunkSlicer {
       listener.accept(slice.ids(), prepared);
       check.run();
       from += slice.rows();
-      rows =
-          keys < KEYS / 4
-              ? Math.clamp(BYTES * chunk.rows() / bytes, 1, Math.min(ROWS, 2 * rows))
-              : rows;
+      rows = keys < KEYS / 4 ? Math.min(mostRows, 2 * rows) : rows;
     }
   }
 

@@ -177,8 +177,15 @@ final class PartScan {
 
   private void prepare(
       Segment segment, Set<String> read, BitSet rows, BiConsumer<Column, PreparedChunk> listener) {
-    if (!rows.isEmpty()) {
-      ChunkSlicer.prepare(context, preparer, reader.read(segment, read, rows), listener);
+    if (rows.isEmpty()) {
+      return;
+    }
+    RecordChunk chunk = reader.read(segment, read, rows);
+    // What a small record's body leaves out depends on its place in its run.
+    if (layout.code().hasLargeRecords()) {
+      ChunkSlicer.prepareInLongRuns(context, preparer, chunk, listener);
+    } else {
+      ChunkSlicer.prepare(context, preparer, chunk, listener);
     }
   }
 
