@@ -44,6 +44,22 @@ The first 24 MiB of a file keep the small pieces, so that short files still use 
 Longer runs gained the most, although their columns no longer fit the second-level cache. Their length follows the node's memory, while two attempts of a task must write the same bytes.
 A small record's body depends on whether its run kept its first key's text. So only large records get the longer runs.
 
+## Together
+
+Commits 6f7071e4 and ed69d294 ran in turn on the quiet VM, three times each. `benchmarks/cost.py` had five nodes of four threads and 3 GiB on 16 cores, where nodes skip their warm-up.
+The nodes ran scale 0.0004 first, and then scale 0.001. The later commit also has two small changes to index merging and to tasks that wait for memory.
+
+| the nodes' processor seconds | before | after |
+| --- | --- | --- |
+| Load | 36.3 (36.0-37.4) | 37.6 (35.8-37.8) |
+| Job | 78.2 (77.1-79.6) | 72.9 (71.1-76.2) |
+| Its keys stage | 24.7 (24.5-25.1) | 22.7 (21.8-23.3) |
+| Its sample stage | 3.0 (2.4-3.1) | 3.0 (2.7-3.0) |
+| The cluster's first job | 77.5 (77.0-79.7) | 81.7 (76.7-85.7) |
+
+So the job gains 7%, and **the load and a first job gain nothing.** The larger pieces show no gain in time at this scale, not even in the sample stage.
+They stay because they halve the files that the voters must list, and because the real worker spent three quarters of its sample stage on unpacking whole segments.
+
 ## What lost
 
 | design | result |
