@@ -326,8 +326,7 @@ public final class Labels {
       heapBytes += HEAP_PER_CELL + cell.length();
     }
     if (heapBytes > memory) {
-      throw bad(
-          line, "the labels do not fit in the node's memory; send only the rows above this one");
+      throw bad(line, "the labels do not fit in the node's memory; send fewer rows");
     }
     reserve.accept(heapBytes);
     int first = addId(row, 0, line);
