@@ -44,6 +44,8 @@ public final class TestNodes implements AutoCloseable {
   /** The owner under whose name a run's files are saved. */
   public volatile UnaryOperator<String> owner = run -> run;
 
+  public volatile Runnable beforeRead = () -> {};
+
   /** The files whose copies a commit has made sure of. */
   public final Set<FileRef> restored = ConcurrentHashMap.newKeySet();
 
@@ -140,6 +142,7 @@ public final class TestNodes implements AutoCloseable {
   private final class Store implements RunFiles {
     @Override
     public byte[] read(FileRef file, int offset, int length) {
+      beforeRead.run();
       return files.read(file, offset, length);
     }
 

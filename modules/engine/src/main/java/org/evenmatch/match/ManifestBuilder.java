@@ -16,6 +16,7 @@ import org.evenmatch.job.JobSpec;
 import org.evenmatch.job.Revisions;
 import org.evenmatch.plan.Planner;
 import org.evenmatch.result.Histogram;
+import org.evenmatch.result.HistogramSum;
 import org.evenmatch.result.Manifest;
 import org.evenmatch.result.ScoreSummary;
 import org.evenmatch.result.WrittenFiles;
@@ -24,7 +25,6 @@ import org.evenmatch.task.Stage;
 
 /** Lists the accepted files of the match pass, after checking them against the counts. */
 final class ManifestBuilder {
-  private final FileSource files;
   private final JobPlan plan;
   private final int[] shardStarts;
   private final List<Manifest.Part> parts = new ArrayList<>();
@@ -32,14 +32,13 @@ final class ManifestBuilder {
   private final DoubleArrayList maxScores = new DoubleArrayList();
   private final SortedMap<Integer, Manifest.Part> matchFiles = new TreeMap<>();
   private final JobSpec job;
-  private final Histogram histogram;
-  private final Histogram gone;
+  private final HistogramSum histogram;
+  private final HistogramSum gone;
 
   ManifestBuilder(FileSource files, JobPlan plan, JobSpec job) {
     this.job = job;
-    this.histogram = new Histogram(new Outcomes(job.model()));
-    this.gone = new Histogram(new Outcomes(job.model()));
-    this.files = files;
+    this.histogram = new HistogramSum(files, new Outcomes(job.model()));
+    this.gone = new HistogramSum(files, new Outcomes(job.model()));
     this.plan = plan;
     this.shardStarts = new int[plan.small().firstBuckets().length];
   }
@@ -47,15 +46,13 @@ final class ManifestBuilder {
   /** Adds a tile task's pairs to the histogram, which need not wait for the stage's end. */
   void count(Stage.Accepted<MatchSummary> task) {
     List<FileRef> saved = new ArrayList<>(task.files());
-    byte[] logged = task.summary().gone();
-    gone.addEncoded(logged != null ? logged : files.read(saved.removeLast()));
-    logged = task.summary().written().histogram();
-    histogram.addEncoded(logged != null ? logged : files.read(saved.removeLast()));
+    gone.add(task.summary().gone(), saved::removeLast);
+    histogram.add(task.summary().written().histogram(), saved::removeLast);
   }
 
   /** The counted pairs with a version that went. */
   Histogram gone() {
-    return gone;
+    return gone.total();
   }
 
   /** Call this first. */
@@ -112,15 +109,15 @@ final class ManifestBuilder {
   }
 
   Manifest build() {
-    long pairs = plan.pairs() - gone.pairs();
+    long pairs = plan.pairs() - gone().pairs();
     CoverageCheck.requireEqual(
         "pairs in the files", pairs, parts.stream().mapToLong(Manifest.Part::pairs).sum());
-    CoverageCheck.requireEqual("pairs in the histogram", pairs, histogram.pairs());
+    CoverageCheck.requireEqual("pairs in the histogram", pairs, histogram.total().pairs());
     return Manifest.of(
         Revisions.current(job),
         parts,
         new Manifest.Index(job.keyHash(), plan.small().firstBuckets(), shardStarts, splits, true),
-        histogram,
+        histogram.total(),
         maxScores.toDoubleArray(),
         new ScoreSummary.Kept(job.threshold(), matchFiles));
   }

@@ -1,9 +1,7 @@
 package org.evenmatch.result;
 
 import java.util.List;
-import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSink;
-import org.evenmatch.files.FileSource;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,11 +28,6 @@ public record WrittenFiles(List<Content> contents, byte @Nullable [] histogram) 
     }
     sink.save(encoded, encoded.length);
     return new WrittenFiles(contents, null);
-  }
-
-  /** The histogram of the task that saved these files. */
-  public byte[] readHistogram(FileSource files, List<FileRef> saved) {
-    return histogram != null ? histogram : files.read(saved.getLast());
   }
 
   public long pairs() {

@@ -2,6 +2,7 @@ package org.evenmatch.result;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.SortedMap;
@@ -9,10 +10,15 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.evenmatch.base.ByteWriter;
+import org.evenmatch.files.FileRange;
+import org.evenmatch.files.FileRef;
+import org.evenmatch.files.FileSource;
+import org.evenmatch.files.MemoryFiles;
 import org.evenmatch.job.Comparison;
 import org.evenmatch.job.Condition;
 import org.evenmatch.job.ScoreModel;
 import org.evenmatch.score.Outcomes;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -52,6 +58,42 @@ class HistogramTest {
       expected.merge((binned ? Math.floor(score / width) * width : score) + 0.0, 2L, Long::sum);
     }
     assertThat(whole.byScore().equals(expected)).as("the counts by score").isTrue();
+  }
+
+  @Test
+  void aSumReadsItsFilesInFewBatchesOfBoundedSize() {
+    Outcomes outcomes = model(1);
+    MemoryFiles files = new MemoryFiles();
+    List<Integer> batchBytes = new ArrayList<>();
+    FileSource remote =
+        new FileSource() {
+          @Override
+          public byte[] read(FileRef file, int offset, int length) {
+            return readAll(List.of(new FileRange(file, offset, length))).getFirst();
+          }
+
+          @Override
+          public List<byte[]> readAll(List<FileRange> ranges) {
+            batchBytes.add(ranges.stream().mapToInt(FileRange::length).sum());
+            return files.readAll(ranges);
+          }
+        };
+    Histogram task = new Histogram(outcomes);
+    random.longs(5000, 0, 3_486_784_401L).forEach(outcome -> task.add(outcome, 1));
+    byte[] encoded = task.encode();
+    FileRef file = files.sink("job").save(encoded, encoded.length);
+
+    HistogramSum sum = new HistogramSum(remote, outcomes);
+    Histogram expected = new Histogram(outcomes);
+    for (int number = 0; number < 300; number++) {
+      sum.add(number % 10 == 0 ? encoded : null, () -> file);
+      expected.addEncoded(encoded);
+    }
+
+    assertThat(sum.total().encode()).isEqualTo(expected.encode()).isEqualTo(sum.total().encode());
+    assertThat(batchBytes)
+        .hasSize(2)
+        .allMatch(bytes -> bytes < HistogramSum.BATCH_BYTES + encoded.length);
   }
 
   private static byte[] asEarlierReleases(long[] outcomes) {

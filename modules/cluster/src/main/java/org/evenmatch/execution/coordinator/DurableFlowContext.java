@@ -18,8 +18,10 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
+import org.evenmatch.base.Parallel;
 import org.evenmatch.base.Wire;
 import org.evenmatch.files.DamagedFile;
+import org.evenmatch.files.FileRange;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSink;
 import org.evenmatch.files.FileSource;
@@ -51,6 +53,7 @@ import org.slf4j.LoggerFactory;
 final class DurableFlowContext implements FlowContext {
   private static final Logger LOG = LoggerFactory.getLogger(DurableFlowContext.class);
   private static final Duration CHECK_PERIOD = Duration.ofMillis(500);
+  private static final int READS_AT_ONCE = 32;
 
   /**
    * Flows of another format may cut their tasks differently or write other bytes. The last part
@@ -176,8 +179,19 @@ final class DurableFlowContext implements FlowContext {
 
   @Override
   public FileSource files() {
-    return (file, offset, length) ->
-        needing(List.of(file), () -> leader.files.read(file, offset, length));
+    return new FileSource() {
+      @Override
+      public byte[] read(FileRef file, int offset, int length) {
+        return readAll(List.of(new FileRange(file, offset, length))).getFirst();
+      }
+
+      @Override
+      public List<byte[]> readAll(List<FileRange> ranges) {
+        return needing(
+            ranges.stream().map(FileRange::file).toList(),
+            () -> Parallel.map(ranges, READS_AT_ONCE, range -> range.read(leader.files)));
+      }
+    };
   }
 
   @Override

@@ -27,6 +27,7 @@ import org.evenmatch.base.Wire;
 import org.evenmatch.dataset.Batch;
 import org.evenmatch.dataset.TestSnapshots;
 import org.evenmatch.execution.TestNodes;
+import org.evenmatch.files.FileRange;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.metadata.DatasetTable;
 import org.evenmatch.metadata.RunInfo;
@@ -374,6 +375,27 @@ class ExecutionServiceTest {
             });
     assertCommits(id, flow);
     assertThat(kept(id)).map(FileRef::name).contains("test-1.1").doesNotContain("test-1.12");
+  }
+
+  @Test
+  void aFlowsReadsOverlapAndKeepTheirOrder() {
+    nodes = new TestNodes(folder, 1, 0, ROOMY);
+    AtomicInteger begun = new AtomicInteger();
+    nodes.beforeRead =
+        () -> {
+          begun.incrementAndGet();
+          until(() -> begun.get() >= 2);
+        };
+    Flow flow =
+        context -> {
+          FileRef file = context.sink().save(new byte[] {7, 8}, 2);
+          List<FileRange> ranges = List.of(new FileRange(file, 1, 1), new FileRange(file, 0, 1));
+          assertThat(context.files().readAll(ranges))
+              .containsExactly(new byte[] {8}, new byte[] {7});
+          return new Flow.Commit(true, List.of());
+        };
+
+    assertThat(nodes.await(nodes.submit(flow)).state()).isEqualTo(RunInfo.State.COMMITTED);
   }
 
   @Test

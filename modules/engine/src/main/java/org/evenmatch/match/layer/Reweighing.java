@@ -14,6 +14,7 @@ import org.evenmatch.job.JobFile;
 import org.evenmatch.job.JobSpec;
 import org.evenmatch.result.FileWeigher;
 import org.evenmatch.result.Histogram;
+import org.evenmatch.result.HistogramSum;
 import org.evenmatch.result.Manifest;
 import org.evenmatch.result.Manifests;
 import org.evenmatch.result.Manifests.ScoredPart;
@@ -74,16 +75,17 @@ public final class Reweighing {
                 FileWeigher.Summary.class,
                 shares.stream().map(share -> task(share, stale)).toList())
             .await();
-    Histogram histogram = stale.histogram() ? new Histogram(outcomes) : old.histogram(outcomes);
+    HistogramSum counted = new HistogramSum(flow.files(), outcomes);
     List<List<ScoredPart>> parts =
         Stream.<List<ScoredPart>>generate(ArrayList::new).limit(old.parts().size()).toList();
     for (int number = 0; number < done.size(); number++) {
       Stage.Accepted<FileWeigher.Summary> task = done.get(number);
       collect(shares.get(number).items(), task, parts);
       if (stale.histogram()) {
-        histogram.addEncoded(task.summary().written().readHistogram(flow.files(), task.files()));
+        counted.add(task.summary().written().histogram(), task.files()::getLast);
       }
     }
+    Histogram histogram = stale.histogram() ? counted.total() : old.histogram(outcomes);
     if (histogram.pairs() != pairs) {
       throw new Failure(
           Failure.Kind.INTERNAL,
