@@ -8,6 +8,9 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 import org.evenmatch.base.Parallel;
+import org.evenmatch.client.ApiCall;
+import org.evenmatch.client.ChangeSender;
+import org.evenmatch.client.Client;
 import org.evenmatch.local.TestCluster;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -44,7 +47,7 @@ class PublicationsIT {
       load("a", "1,emma\n2,ulysses\n");
       load("b", "3,emma\n");
       String second = run();
-      assertThat(ok("publish", second)).isEqualTo("3");
+      assertThat(publish(second, "night")).isEqualTo(3);
       refused("lacks a load", "publish", first);
       String ulysses = entity("--record", "a:2").path("entity_id").asString();
       assertThat(entity(dune).toString())
@@ -57,6 +60,8 @@ class PublicationsIT {
 
       Stream.of(first, twin, second).forEach(job -> ok("drop", "job", job));
       ok("drop", "dataset", "d");
+      assertThat(publish(second, "night")).as("a repeat after the job's drop").isEqualTo(3);
+      refused("no job " + second, "publish", second);
       assertThat(
               Parallel.map(
                   List.of("once", "once", "once"),
@@ -100,6 +105,15 @@ class PublicationsIT {
 
   private String run() throws IOException {
     return ok("run", Files.writeString(scratch.resolve("job.yaml"), JOB).toString());
+  }
+
+  private int publish(String job, String key) {
+    try (Client client = cluster.connect("cluster.yaml")) {
+      return new ChangeSender(client)
+          .apply(ApiCall.post("jobs", job, "publish").withKey(key))
+          .path("publication")
+          .asInt();
+    }
   }
 
   private JsonNode entity(String... which) {

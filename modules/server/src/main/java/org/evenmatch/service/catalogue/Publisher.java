@@ -93,6 +93,26 @@ public final class Publisher {
   /** Makes a job's entities the next publication of its data set, unless they are the latest. */
   public PublicationInfo publish(String jobId, double maxChurn, Caller caller) {
     Catalogue.checkMaxChurn(maxChurn);
+    String request = "publish " + jobId;
+    try {
+      return publishKept(jobId, maxChurn, caller, request);
+    } catch (Failure failure) {
+      if (failure.kind() != Failure.Kind.NOT_FOUND) {
+        throw failure;
+      }
+      // A key outlasts its job, but only the job told which catalogue has the key's receipt.
+      for (String dataset : StoredCatalogue.datasets(cluster.metadata())) {
+        SwapOnce.Receipt receipt = receipt(dataset, caller);
+        if (receipt != null && receipt.request().equals(request)) {
+          return Objects.requireNonNull(Wire.decode(receipt.value(), Outcome.class).latest());
+        }
+      }
+      throw failure;
+    }
+  }
+
+  private PublicationInfo publishKept(
+      String jobId, double maxChurn, Caller caller, String request) {
     StoredResult result = committed.open(jobId).stored();
     String dataset = result.spec().dataset();
     PinPosition.Answer pin = cluster.metadata().query(new PinPosition(jobId));
@@ -103,7 +123,7 @@ public final class Publisher {
         change(
             dataset,
             caller,
-            "publish " + jobId,
+            request,
             catalogue -> {
               if (catalogue.hasPublished(job)) {
                 return new StoredCatalogue.Next(catalogue);
@@ -188,11 +208,7 @@ public final class Publisher {
     while (true) {
       StoredCatalogue stored = read(dataset);
       // Asked second, so that a refusal never rests on this request's own earlier attempt.
-      SwapOnce.Receipt receipt =
-          cluster
-              .metadata()
-              .query(new SwapOnce.Find(StoredCatalogue.scope(dataset), caller.key()))
-              .receipt();
+      SwapOnce.Receipt receipt = receipt(dataset, caller);
       try {
         receipt =
             receipt != null
@@ -212,6 +228,13 @@ public final class Publisher {
         return Wire.decode(receipt.value(), Outcome.class).latest();
       }
     }
+  }
+
+  private SwapOnce.@Nullable Receipt receipt(String dataset, Caller caller) {
+    return cluster
+        .metadata()
+        .query(new SwapOnce.Find(StoredCatalogue.scope(dataset), caller.key()))
+        .receipt();
   }
 
   private StoredCatalogue read(String dataset) {

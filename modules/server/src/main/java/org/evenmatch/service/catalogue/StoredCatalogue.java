@@ -12,6 +12,7 @@ import org.evenmatch.dataset.NameRules;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.membership.Cluster;
 import org.evenmatch.metadata.BackupTable;
+import org.evenmatch.metadata.Metadata;
 import org.evenmatch.metadata.Reference;
 import org.evenmatch.metadata.reference.ListReferences;
 import org.evenmatch.metadata.reference.SwapReferences;
@@ -26,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * @param seen the position of the references at which it was read
  */
 record StoredCatalogue(Catalogue catalogue, @Nullable String cluster, long seen) {
+  private static final String PREFIX = "catalogue/";
 
   private record Head(String cluster, Catalogue catalogue) {}
 
@@ -39,6 +41,14 @@ record StoredCatalogue(Catalogue catalogue, @Nullable String cluster, long seen)
   static ListReferences query(String dataset) {
     NameRules.checkBatch(dataset, null);
     return new ListReferences(head(dataset), false);
+  }
+
+  /** The data sets that have ever had a publication. */
+  static List<String> datasets(Metadata metadata) {
+    return metadata.query(new ListReferences(PREFIX, false)).references().stream()
+        .map(reference -> reference.name().split("/", -1)[1])
+        .distinct()
+        .toList();
   }
 
   /** Reads the answer to a {@link #query}. */
@@ -109,10 +119,10 @@ record StoredCatalogue(Catalogue catalogue, @Nullable String cluster, long seen)
   }
 
   private static String head(String dataset) {
-    return "catalogue/" + dataset + "/head";
+    return PREFIX + dataset + "/head";
   }
 
   private static String name(String dataset, FileRef file) {
-    return "catalogue/" + dataset + "/files/" + file.name();
+    return PREFIX + dataset + "/files/" + file.name();
   }
 }
