@@ -89,10 +89,22 @@ final class CatalogueRoutes {
 
   private Summary publish(ApiRequest request, Caller caller) {
     String job = JobRoutes.job(request);
-    RunInfo run = services.runs().info(job);
-    JobHolds.requireEnded(run);
     double maxChurn = Objects.requireNonNullElse(request.number("max_churn"), Catalogue.MAX_CHURN);
-    return confirmation(run.dataset(), services.publisher().publish(job, maxChurn, caller));
+    try {
+      RunInfo run = services.runs().info(job);
+      JobHolds.requireEnded(run);
+      return confirmation(run.dataset(), services.publisher().publish(job, maxChurn, caller));
+    } catch (Failure failure) {
+      if (failure.kind() != Failure.Kind.NOT_FOUND) {
+        throw failure;
+      }
+      // A key outlasts its job.
+      return services
+          .publisher()
+          .publishedBefore(job, caller)
+          .map(first -> confirmation(first.dataset(), first.info()))
+          .orElseThrow(() -> failure);
+    }
   }
 
   private Summary revert(ApiRequest request, Caller caller) {

@@ -6,6 +6,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -42,6 +43,9 @@ import org.jspecify.annotations.Nullable;
 public final class Publisher {
   /** The kind of the runs that {@link #flow} drives. */
   public static final String KIND = "publish";
+
+  /** A publication with its data set. */
+  public record Published(String dataset, PublicationInfo info) {}
 
   record Request(FileRef entities, Catalogue.@Nullable Kept previous) {}
 
@@ -93,26 +97,6 @@ public final class Publisher {
   /** Makes a job's entities the next publication of its data set, unless they are the latest. */
   public PublicationInfo publish(String jobId, double maxChurn, Caller caller) {
     Catalogue.checkMaxChurn(maxChurn);
-    String request = "publish " + jobId;
-    try {
-      return publishKept(jobId, maxChurn, caller, request);
-    } catch (Failure failure) {
-      if (failure.kind() != Failure.Kind.NOT_FOUND) {
-        throw failure;
-      }
-      // A key outlasts its job, but only the job told which catalogue has the key's receipt.
-      for (String dataset : StoredCatalogue.datasets(cluster.metadata())) {
-        SwapOnce.Receipt receipt = receipt(dataset, caller);
-        if (receipt != null && receipt.request().equals(request)) {
-          return Objects.requireNonNull(Wire.decode(receipt.value(), Outcome.class).latest());
-        }
-      }
-      throw failure;
-    }
-  }
-
-  private PublicationInfo publishKept(
-      String jobId, double maxChurn, Caller caller, String request) {
     StoredResult result = committed.open(jobId).stored();
     String dataset = result.spec().dataset();
     PinPosition.Answer pin = cluster.metadata().query(new PinPosition(jobId));
@@ -123,7 +107,7 @@ public final class Publisher {
         change(
             dataset,
             caller,
-            request,
+            publishing(jobId),
             catalogue -> {
               if (catalogue.hasPublished(job)) {
                 return new StoredCatalogue.Next(catalogue);
@@ -148,6 +132,18 @@ public final class Publisher {
             });
     runKeys.forEach(runs::discard);
     return Objects.requireNonNull(published);
+  }
+
+  /** What a caller's key has published, for a job that no longer tells its data set. */
+  public Optional<Published> publishedBefore(String jobId, Caller caller) {
+    for (String dataset : StoredCatalogue.datasets(cluster.metadata())) {
+      SwapOnce.Receipt receipt = receipt(dataset, caller);
+      if (receipt != null && receipt.request().equals(publishing(jobId))) {
+        PublicationInfo info = Wire.decode(receipt.value(), Outcome.class).latest();
+        return Optional.of(new Published(dataset, Objects.requireNonNull(info)));
+      }
+    }
+    return Optional.empty();
   }
 
   /** Publishes again what came before the latest publication. */
@@ -228,6 +224,10 @@ public final class Publisher {
         return Wire.decode(receipt.value(), Outcome.class).latest();
       }
     }
+  }
+
+  private static String publishing(String jobId) {
+    return "publish " + jobId;
   }
 
   private SwapOnce.@Nullable Receipt receipt(String dataset, Caller caller) {
