@@ -6,6 +6,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -42,6 +43,9 @@ import org.jspecify.annotations.Nullable;
 public final class Publisher {
   /** The kind of the runs that {@link #flow} drives. */
   public static final String KIND = "publish";
+
+  /** A publication with its data set. */
+  public record Published(String dataset, PublicationInfo info) {}
 
   record Request(FileRef entities, Catalogue.@Nullable Kept previous) {}
 
@@ -103,7 +107,7 @@ public final class Publisher {
         change(
             dataset,
             caller,
-            "publish " + jobId,
+            publishing(jobId),
             catalogue -> {
               if (catalogue.hasPublished(job)) {
                 return new StoredCatalogue.Next(catalogue);
@@ -128,6 +132,18 @@ public final class Publisher {
             });
     runKeys.forEach(runs::discard);
     return Objects.requireNonNull(published);
+  }
+
+  /** What a caller's key has published, for a job that no longer tells its data set. */
+  public Optional<Published> publishedBefore(String jobId, Caller caller) {
+    for (String dataset : StoredCatalogue.datasets(cluster.metadata())) {
+      SwapOnce.Receipt receipt = receipt(dataset, caller);
+      if (receipt != null && receipt.request().equals(publishing(jobId))) {
+        PublicationInfo info = Wire.decode(receipt.value(), Outcome.class).latest();
+        return Optional.of(new Published(dataset, Objects.requireNonNull(info)));
+      }
+    }
+    return Optional.empty();
   }
 
   /** Publishes again what came before the latest publication. */
@@ -188,11 +204,7 @@ public final class Publisher {
     while (true) {
       StoredCatalogue stored = read(dataset);
       // Asked second, so that a refusal never rests on this request's own earlier attempt.
-      SwapOnce.Receipt receipt =
-          cluster
-              .metadata()
-              .query(new SwapOnce.Find(StoredCatalogue.scope(dataset), caller.key()))
-              .receipt();
+      SwapOnce.Receipt receipt = receipt(dataset, caller);
       try {
         receipt =
             receipt != null
@@ -212,6 +224,17 @@ public final class Publisher {
         return Wire.decode(receipt.value(), Outcome.class).latest();
       }
     }
+  }
+
+  private static String publishing(String jobId) {
+    return "publish " + jobId;
+  }
+
+  private SwapOnce.@Nullable Receipt receipt(String dataset, Caller caller) {
+    return cluster
+        .metadata()
+        .query(new SwapOnce.Find(StoredCatalogue.scope(dataset), caller.key()))
+        .receipt();
   }
 
   private StoredCatalogue read(String dataset) {
