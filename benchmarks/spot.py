@@ -56,9 +56,9 @@ class Machines:
 
     def job(self, label, meanwhile=lambda job: None):
         self.await_members()
-        _, seconds = self.fleet.job(label, meanwhile)
+        job, seconds = self.fleet.job(label, meanwhile)
         scored = {int(worker["name"][1:]): worker["comparisons"] for worker in self.report["workers"]}
-        print(f"  {self.report['seconds']}; max/mean comparisons {max_over_mean(list(scored.values())):.2f};",
+        print(f"  {job}: {self.report['seconds']}; max/mean comparisons {max_over_mean(list(scored.values())):.2f};",
               "percent of the pairs by node:", *(f"{100 * scored[node] / self.fleet.pairs:.1f}" for node in sorted(scored)), flush=True)
         return seconds
 

@@ -2,6 +2,7 @@ package org.evenmatch.execution.worker;
 
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 import org.evenmatch.base.Compression;
 import org.evenmatch.base.Failure;
@@ -63,6 +64,8 @@ final class RunningTask extends AbstractTaskContext {
   private long compared;
   private long computingSince;
   private long computedNanos;
+  private final LongAdder readNanos = new LongAdder();
+  private final LongAdder saveNanos = new LongAdder();
   private volatile @Nullable Thread thread;
   private volatile @Nullable String unreadable;
   private volatile WorkerReport.Step step;
@@ -152,11 +155,13 @@ final class RunningTask extends AbstractTaskContext {
       lease.end();
       meter.running(-1);
       LOG.debug(
-          "{} after {} ms: {} fetching its input, {} computing",
+          "{} after {} ms: {} fetching its input, {} reading, {} computing, {} saving",
           cancelled ? "cancelled" : "ended",
           (System.nanoTime() - start) / 1_000_000,
           (fetched - start) / 1_000_000,
-          computedNanos / 1_000_000);
+          readNanos.sum() / 1_000_000,
+          computedNanos / 1_000_000,
+          saveNanos.sum() / 1_000_000);
     }
   }
 
@@ -174,12 +179,12 @@ final class RunningTask extends AbstractTaskContext {
     return new FileSource() {
       @Override
       public byte[] read(FileRef file, int offset, int length) {
-        return waiting(() -> store.read(file, offset, length));
+        return waiting(readNanos, () -> store.read(file, offset, length));
       }
 
       @Override
       public List<byte[]> readAll(List<FileRange> ranges) {
-        return waiting(() -> Parallel.map(ranges, ranges.size(), range -> range.read(store)));
+        return waiting(readNanos, () -> Parallel.map(ranges, ranges.size(), range -> range.read(store)));
       }
     };
   }
@@ -198,7 +203,7 @@ final class RunningTask extends AbstractTaskContext {
     return new FileSink() {
       @Override
       public FileRef save(byte[] content, int length) {
-        FileRef file = waiting(() -> store.save(content, length));
+        FileRef file = waiting(saveNanos, () -> store.save(content, length));
         saved.add(file);
         return file;
       }
@@ -206,7 +211,7 @@ final class RunningTask extends AbstractTaskContext {
       @Override
       public List<FileRef> saveAll(List<byte[]> contents) {
         List<FileRef> files =
-            waiting(() -> Parallel.map(contents, contents.size(), c -> store.save(c, c.length)));
+            waiting(saveNanos, () -> Parallel.map(contents, contents.size(), c -> store.save(c, c.length)));
         saved.addAll(files);
         return files;
       }
@@ -305,6 +310,18 @@ final class RunningTask extends AbstractTaskContext {
         () -> {
           wait.run();
           return true;
+        });
+  }
+
+  private <T> T waiting(LongAdder nanos, Supplier<T> action) {
+    return waiting(
+        () -> {
+          long start = System.nanoTime();
+          try {
+            return action.get();
+          } finally {
+            nanos.add(System.nanoTime() - start);
+          }
         });
   }
 
