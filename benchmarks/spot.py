@@ -56,6 +56,9 @@ class Machines:
 
     def job(self, label, meanwhile=lambda job: None):
         self.await_members()
+        return self.run(label, meanwhile)
+
+    def run(self, label, meanwhile):
         job, seconds = self.fleet.job(label, meanwhile)
         scored = {int(worker["name"][1:]): worker["comparisons"] for worker in self.report["workers"]}
         print(f"  {job}: {self.report['seconds']}; max/mean comparisons {max_over_mean(list(scored.values())):.2f};",
@@ -131,6 +134,28 @@ def vanish(fleet):
     machines.await_members()
 
 
+def herd(fleet):
+    """All compute nodes freeze in one job and are forgotten, join the next at the same moment, and are killed in a third."""
+    def at_once(how):
+        def send(job):
+            fleet.await_progress(job, 0.3)
+            for node in machines.compute_nodes():
+                fleet.processes[node].send_signal(how)
+        return send
+
+    def kill(job):
+        fleet.await_progress(job, 0.3)
+        machines.take_away(machines.compute_nodes())
+
+    machines = with_compute_nodes(fleet)
+    machines.job("calm job")
+    machines.job("all fall silent", at_once(signal.SIGSTOP))
+    until("the leader to forget them", lambda: len(fleet.members()) == SEEDS)
+    machines.run("all join", at_once(signal.SIGCONT))
+    machines.job("all are killed", kill)
+    machines.job("job on the storage nodes")
+
+
 def slow(fleet):
     """One node that does not vote gets a sixth of a node's processor time, in a slice of every 100 ms."""
     def throttle(process, done):
@@ -155,4 +180,4 @@ def slow(fleet):
 
 
 if __name__ == "__main__":
-    main(churn, vanish, slow, description=__doc__)
+    main(churn, vanish, herd, slow, description=__doc__)

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -226,6 +227,8 @@ public final class Scheduler {
       // Before its first message, a worker may hold attempts of an earlier leader.
       if (!worker.usable() || worker.sequence == 0) {
         withoutWork.remove(worker);
+      } else if (feedOverdue(worker, now)) {
+        due.add(worker);
       } else if (!worker.hasRoom(lookaheadNanos())) {
         withoutWork.remove(worker);
         if (feedAhead(worker, now)) {
@@ -326,16 +329,33 @@ public final class Scheduler {
 
   private boolean feed(WorkerState worker, long now) {
     List<RunSchedule> order = inTurn(worker);
-    if (feedOwn(worker, order, (_, _) -> true, now)) {
-      return true;
-    }
+    return feedOwn(worker, order, (_, _) -> true, now)
+        || steal(worker, order, (queues, thief) -> queues.offer(thief, now), (_, _) -> true, now);
+  }
+
+  /** Gives a worker a straggler's task that goes before its own. */
+  private boolean feedOverdue(WorkerState worker, long now) {
+    return steal(
+        worker,
+        inTurn(worker),
+        (queues, thief) -> queues.overdue(thief, now),
+        worker::hasRoomAhead,
+        now);
+  }
+
+  private boolean steal(
+      WorkerState worker,
+      List<RunSchedule> order,
+      BiFunction<WorkerQueues, WorkerQueue, WorkStealer.@Nullable Offer> search,
+      BiPredicate<RunSchedule, TaskState> fits,
+      long now) {
     if (worker.relieved) {
       return false;
     }
     for (RunSchedule run : order) {
       WorkerQueue thief = run.queues.of(worker);
-      WorkStealer.Offer offer = run.queues.offer(thief, now);
-      if (offer != null) {
+      WorkStealer.Offer offer = search.apply(run.queues, thief);
+      if (offer != null && fits.test(run, offer.task())) {
         run.queues.take(offer, thief);
         assign(run, offer.task(), worker, now);
 

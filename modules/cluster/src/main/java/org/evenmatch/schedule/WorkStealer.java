@@ -4,11 +4,13 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Finds work for a worker whose own queue is empty: an unstarted task of the worker that will
- * finish last, or else a second attempt at a task that is far too slow.
+ * finish last, or else a second attempt at a task that is far too slow. A straggler's task also
+ * goes to a worker that has only later stages left.
  */
 final class WorkStealer {
   /** Ratios of speeds, over the run and lately, that noise and wrong estimates seldom reach. */
@@ -96,6 +98,51 @@ final class WorkStealer {
     return null;
   }
 
+  /**
+   * A straggler's task of a stage that the thief has left behind. Stages overlap, so the thief may
+   * not be idle before the run ends, while all that follows from this stage waits for the task.
+   */
+  @Nullable Offer findOverdue(WorkerQueue thief, long now) {
+    if (lastFirst.isEmpty() || !lastFirst.first().straggler) {
+      return null;
+    }
+    int reached = stageReached(thief);
+    return lastFirst.stream()
+        .limit(VICTIMS_TRIED)
+        .filter(victim -> outpaces(thief, victim))
+        .flatMap(victim -> tasksBefore(reached, victim))
+        .filter(offer -> mayTake(offer, thief, now))
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** The order of the earliest stage that keeps all its threads busy, or 0 if none does. */
+  private int stageReached(WorkerQueue queue) {
+    Stream<TaskState> held =
+        queue.worker.held.stream()
+            .filter(attempt -> attempt.run.equals(run))
+            .skip(queue.worker.threads - 1L)
+            .map(attempt -> attempt.task);
+    return Stream.concat(held, queue.queue.stream().limit(1))
+        .mapToInt(task -> task.stage.order)
+        .min()
+        .orElse(0);
+  }
+
+  /** The tasks of earlier stages that only this worker has, the least advanced first. */
+  private Stream<Offer> tasksBefore(int order, WorkerQueue victim) {
+    Stream<Offer> queued =
+        victim.queue.stream()
+            .takeWhile(task -> task.stage.order < order)
+            .map(task -> new Offer(task, victim, false, 0));
+    Stream<Offer> held =
+        victim.worker.held.reversed().stream()
+            .filter(it -> it.run.equals(run) && it.task.stage.order < order)
+            .filter(it -> it.task.ready() && it.task.attempts.size() == 1)
+            .map(it -> new Offer(it.task, victim, it.step == WorkerReport.Step.COMPUTING, 0));
+    return Stream.concat(queued, held).filter(offer -> offer.task.counted);
+  }
+
   private List<Offer> offers(long now) {
     if (offers.isEmpty() || offeredAt != now) {
       offers.clear();
@@ -123,8 +170,13 @@ final class WorkStealer {
         offer.repeat
             ? worker.idle() && (needs + REPEAT_NANOS) * (task.inputs.isEmpty() ? 1 : 2) < offer.left
             : needs < offer.left;
-    return (pays || rescues(offer, thief))
-        && !offer.victim.equals(thief)
+    return (pays || rescues(offer, thief)) && mayTake(offer, thief, now);
+  }
+
+  private boolean mayTake(Offer offer, WorkerQueue thief, long now) {
+    WorkerState worker = thief.worker;
+    TaskState task = offer.task;
+    return !offer.victim.equals(thief)
         && !(outpaces(offer.victim, thief) && !offer.victim.worker.stuck(now))
         && worker.heap > task.tooSmallHeap
         && task.attempts.stream().noneMatch(attempt -> attempt.worker.equals(worker))
@@ -161,7 +213,7 @@ final class WorkStealer {
     return quota.allows(
         thief,
         offer.task,
-        offer.repeat || outpaces(thief, offer.victim) || isFaster(thief, offer.victim));
+        offer.repeat || offer.victim.helpedStraggler || outpaces(thief, offer.victim) || isFaster(thief, offer.victim));
   }
 
   private static boolean isFaster(WorkerQueue thief, WorkerQueue victim) {

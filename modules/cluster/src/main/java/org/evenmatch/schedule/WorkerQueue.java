@@ -30,6 +30,9 @@ final class WorkerQueue {
   /** Whether it is helped before all others. It changes together with {@link #finishAt}. */
   boolean straggler;
 
+  /** Whether it has taken a straggler's task, and so may need help with its own. */
+  boolean helpedStraggler;
+
   /** Whether {@link #finishAt} is out of date. */
   boolean touched;
 

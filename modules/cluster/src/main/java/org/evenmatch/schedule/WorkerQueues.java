@@ -173,11 +173,19 @@ final class WorkerQueues {
   }
 
   WorkStealer.@Nullable Offer offer(WorkerQueue thief, long now) {
+    return updatedStealer(now).find(thief, now);
+  }
+
+  WorkStealer.@Nullable Offer overdue(WorkerQueue thief, long now) {
+    return updatedStealer(now).findOverdue(thief, now);
+  }
+
+  private WorkStealer updatedStealer(long now) {
     for (WorkerQueue queue; (queue = touched.poll()) != null; ) {
       queue.touched = false;
       stealer.update(queue, now);
     }
-    return stealer.find(thief, now);
+    return stealer;
   }
 
   /** Accounts for a task that moves or is repeated. The caller gives it to the thief. */
@@ -185,6 +193,7 @@ final class WorkerQueues {
     TaskState task = offer.task();
     long comparisons = task.comparisons;
     thief.lastVictim = offer.victim();
+    thief.helpedStraggler |= offer.victim().straggler;
     thief.gained += comparisons;
     if (!task.attempts.isEmpty()) {
       // The other worker may score some or all of these pairs too.

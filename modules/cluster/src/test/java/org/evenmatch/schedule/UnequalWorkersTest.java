@@ -21,6 +21,18 @@ class UnequalWorkersTest {
   }
 
   @Test
+  void aCrawlingWorkerDoesNotHoldUpAStageWhileTheOthersHaveLaterWork() {
+    UniformStage cluster = new UniformStage(15);
+    cluster.machines.getLast().speed = 1.0 / 6;
+    RunSchedule run = cluster.submit("run", 2);
+    run.submit("filler", cluster.plans(20), List.of(), true);
+
+    assertThat(cluster.play(run, 100)).isLessThan(5);
+    cluster.playAll(run, 100);
+    assertThat(cluster.maxOverMean()).isLessThan(1.25);
+  }
+
+  @Test
   void joinersShareWhatIsLeftOfARun() {
     UniformStage cluster = new UniformStage(2);
     RunSchedule run = cluster.submit("run", 210);

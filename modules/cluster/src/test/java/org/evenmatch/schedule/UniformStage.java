@@ -84,8 +84,12 @@ final class UniformStage implements Scheduler.Listener {
 
     @Override
     public Assignments.Assignment start(Assignments.Assignment assignment) {
-      queue.add(assignment.priority().urgent() ? 0 : queue.size(), assignment);
-      progress = assignment.priority().urgent() ? 0 : progress;
+      int place = assignment.priority().urgent() ? 0 : queue.size();
+      while (place > 0 && assignment.priority().precedes(queue.get(place - 1).priority())) {
+        place--;
+      }
+      queue.add(place, assignment);
+      progress = place == 0 ? 0 : progress;
       return assignment;
     }
 
@@ -136,7 +140,12 @@ final class UniformStage implements Scheduler.Listener {
   /** Starts a run with this many one-second tasks for each worker. */
   RunSchedule submit(String id, int each) {
     RunSchedule run = scheduler.open(new RunKey(id, 0));
-    List<TaskPlan> plans =
+    run.submit("stage", plans(each), List.of(), false);
+    return run;
+  }
+
+  List<TaskPlan> plans(int each) {
+    return
         machines.stream()
             .flatMap(
                 m ->
@@ -144,8 +153,6 @@ final class UniformStage implements Scheduler.Listener {
                         each, new TaskPlan(() -> new byte[0], List.of(), m.id, PAIRS, SECOND))
                         .stream())
             .toList();
-    run.submit("stage", plans, List.of(), false);
-    return run;
   }
 
   /** Plays until the run has ended or the time has come, and returns the time in seconds. */
