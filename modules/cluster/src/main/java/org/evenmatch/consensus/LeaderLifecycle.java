@@ -15,7 +15,6 @@ import org.evenmatch.consensus.Voters.Voter;
 import org.evenmatch.durability.MemberExpiry;
 import org.evenmatch.membership.Address;
 import org.evenmatch.membership.Cluster;
-import org.evenmatch.membership.ComputeNodeExpiry;
 import org.evenmatch.membership.DataFolder;
 import org.evenmatch.membership.HeartbeatRequest;
 import org.evenmatch.membership.HeartbeatSender;
@@ -189,14 +188,13 @@ final class LeaderLifecycle implements AutoCloseable {
         "checkpoints",
         KEEP_VOTERS,
         () -> checkpoints.saveIfDue(session, ref.generation(), membership.view().peers()));
-    session.repeat(
-        "expiry",
-        MemberExpiry.GAP,
-        new MemberExpiry(session, membership, address -> link.announce(address, () -> {}))::step);
-    var computeNodes =
-        new ComputeNodeExpiry(session, () -> membership.view().peers(), membership::isSilentFor);
-    session.repeat(
-        "compute-nodes", ComputeNodeExpiry.GAP, () -> computeNodes.step(System.nanoTime()));
+    MemberExpiry expiry =
+        new MemberExpiry(
+            session,
+            () -> membership.view().peers(),
+            membership::isSilentFor,
+            address -> link.announce(address, () -> {}));
+    session.repeat("expiry", MemberExpiry.GAP, () -> expiry.step(System.nanoTime()));
     duties.forEach((name, duty) -> start(next, name, duty));
   }
 
