@@ -20,6 +20,9 @@ final class Pace {
   private double usual;
   private boolean straggles;
 
+  /** What the tasks that it has finished as a straggler would have taken elsewhere. */
+  private double evidence;
+
   Pace(WorkerState worker) {
     this.worker = worker;
   }
@@ -28,14 +31,15 @@ final class Pace {
     return straggles;
   }
 
-  /** Notes a finished task and the worker's time that it took. Only this clears a straggler. */
+  /** Notes a finished task and the worker's time that it took. Only this clears a straggler, and a tiny task does not. */
   void finished(TaskState task, double nanos) {
     task.stage.costTimed += task.cost;
     task.stage.threadNanos += nanos * worker.threads;
     double kept = Math.exp(-nanos / MEMORY_NANOS);
     spent = spent * kept + nanos * worker.threads;
     usual = usual * kept + usualNanos(task);
-    straggles = isSlow(spent, usual);
+    evidence = straggles ? evidence + usualNanos(task) : 0;
+    straggles = isSlow(spent, usual) || (straggles && evidence < LEAST_DELAY_NANOS);
   }
 
   /** Judges the worker as if its running tasks ended now, as a straggler may never finish one. */
