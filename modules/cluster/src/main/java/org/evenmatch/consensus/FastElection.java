@@ -18,9 +18,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Calls an election early when the leader's process is gone or hangs. Such an election skips Raft's
- * pre-vote, and Ratis repeats it for as long as it times out. A candidate that reaches only a
- * minority would so take that minority's votes for ever, and must be stopped.
+ * Calls an election early when a group is new, or the leader's process is gone or hangs. Such an
+ * election skips Raft's pre-vote, and Ratis repeats it for as long as it times out. A candidate
+ * that reaches only a minority would so take that minority's votes for ever, and must be stopped.
  */
 final class FastElection {
   /** A voter's place in the log, and for how long it has not heard the leader that it follows. */
@@ -44,6 +44,9 @@ final class FastElection {
 
   private static final Duration ANSWER = Duration.ofMillis(300);
 
+  /** A server that has just started is still loading its code. */
+  private static final Duration FIRST_ANSWER = Duration.ofSeconds(1);
+
   private final Rpc rpc;
   private final LeaderTimeout timeout = new LeaderTimeout();
   private volatile long answeredAt = System.nanoTime();
@@ -66,6 +69,9 @@ final class FastElection {
   /** Takes this node's voting server, and whether the leader answers its heartbeats. */
   void step(RaftReplica replica, boolean led) {
     withdrawIfUnheard(replica);
+    if (replica.standsFirst()) {
+      standOnceMostRun(replica);
+    }
     Voter leader = replica.followed().orElse(null);
     if (leader == null || (led && contact(replica).silentMillis < QUIET_MILLIS)) {
       return;
@@ -87,6 +93,20 @@ final class FastElection {
     }
   }
 
+  /**
+   * Calls a new group's first election, in which the voters would otherwise stand together and
+   * split the vote. A short first time-out is no way to do that: Ratis also allows each round of
+   * that election only so long, and a candidate whose votes take longer starts rounds for ever.
+   */
+  private void standOnceMostRun(RaftReplica replica) {
+    List<Voter> voters = replica.voters().current();
+    Collection<Contact> answers = contacts(voters, FIRST_ANSWER).values();
+    if (answers.stream().noneMatch(it -> it.term > 0)
+        && answers.stream().filter(it -> it.term == 0).count() >= Voters.majority(voters)) {
+      replica.standFirst();
+    }
+  }
+
   private Contact contact(RaftReplica replica) {
     Contact raft = replica.contact();
     long silent = Math.min(raft.silentMillis, Threads.since(answeredAt).toMillis());
@@ -104,7 +124,7 @@ final class FastElection {
       return;
     }
     Map<String, Contact> answers =
-        contacts(voters.current().stream().filter(voter -> !voter.equals(leader)).toList());
+        contacts(voters.current().stream().filter(voter -> !voter.equals(leader)).toList(), ANSWER);
     answers.put(replica.name().id(), own);
     int turn = order(answers, own.term, voters.current().size()).indexOf(replica.name().id());
     if (turn >= 0) {
@@ -116,9 +136,9 @@ final class FastElection {
   }
 
   /** By id, the contacts of those voters that answer. */
-  private Map<String, Contact> contacts(List<Voter> voters) {
+  private Map<String, Contact> contacts(List<Voter> voters, Duration limit) {
     Map<String, Contact> answers = new HashMap<>();
-    Threads.askAll(voters, voter -> rpc.call(voter.address(), CONTACT, voter.id(), ANSWER))
+    Threads.askAll(voters, voter -> rpc.call(voter.address(), CONTACT, voter.id(), limit))
         .forEach((voter, contact) -> answers.put(voter.id(), contact));
     return answers;
   }
@@ -184,7 +204,7 @@ final class FastElection {
         voters.stream()
             .filter(voter -> !voter.id().equals(self) && reach.get(voter) == Address.Reach.ACCEPTS)
             .toList();
-    if (mayWin(replica.contact(), contacts(others).values(), reached, voters.size())) {
+    if (mayWin(replica.contact(), contacts(others, ANSWER).values(), reached, voters.size())) {
       stand(replica, leader);
     }
   }

@@ -56,6 +56,7 @@ final class RaftReplica {
   }
 
   private final LogName name;
+  private final boolean firstVoter;
   private final MetadataStateMachine stateMachine;
   private final RaftServer server;
   private final RaftServer.Division division;
@@ -93,10 +94,9 @@ final class RaftReplica {
     this.name = name;
     stateMachine = new MetadataStateMachine(initialVoters.stable(), onRoleChange);
     group = RaftGroupId.valueOf(name.group());
-    boolean first =
-        initialVoters.current().stream().limit(1).anyMatch(v -> v.id().equals(name.id()));
+    firstVoter = initialVoters.current().stream().limit(1).anyMatch(v -> v.id().equals(name.id()));
     RaftProperties settings =
-        RatisSettings.properties(parent.resolve(name.folder()), setup.listen(), first);
+        RatisSettings.properties(parent.resolve(name.folder()), setup.listen());
     change.accept(settings);
     server =
         RaftServer.newBuilder()
@@ -267,15 +267,29 @@ final class RaftReplica {
 
   /** Stands for election at once, unless the term in which {@code leader} led is over. */
   void succeed(Voter leader) {
+    standAfter(leader.id());
+  }
+
+  /** Stands for election at once, unless this server knows of a leader or a term. */
+  void standFirst() {
+    standAfter(name.id());
+  }
+
+  private void standAfter(String leader) {
     try {
       server.startLeaderElection(
           StartLeaderElectionRequestProto.newBuilder()
-              .setServerRequest(from(leader.id()))
+              .setServerRequest(from(leader))
               .setLeaderLastEntry(lastEntry().toProto())
               .build());
     } catch (IOException e) {
       throw new Failure(Failure.Kind.NOT_NOW, "cannot call an election: " + e, e);
     }
+  }
+
+  /** Whether its group is new, and this is the voter that should call the first election. */
+  boolean standsFirst() {
+    return firstVoter && term() == 0;
   }
 
   boolean isCandidate() {

@@ -43,21 +43,11 @@ final class RatisSettings {
 
   private RatisSettings() {}
 
-  /**
-   * A server's settings.
-   *
-   * @param standsFirst whether it calls a new group's first election. If all did, their pre-votes
-   *     would pass together once the connections are open, and they would split the vote.
-   */
-  static RaftProperties properties(Path folder, Address listen, boolean standsFirst) {
+  static RaftProperties properties(Path folder, Address listen) {
     RaftProperties settings = new RaftProperties();
     RaftServerConfigKeys.setStorageDir(settings, List.of(folder.toFile()));
     network(settings, listen);
     timing(settings);
-    if (standsFirst) {
-      RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMin(settings, millis(500));
-      RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMax(settings, millis(900));
-    }
     storage(settings);
     return settings;
   }

@@ -213,7 +213,10 @@ final class WorkStealer {
     return quota.allows(
         thief,
         offer.task,
-        offer.repeat || offer.victim.helpedStraggler || outpaces(thief, offer.victim) || isFaster(thief, offer.victim));
+        offer.repeat
+            || offer.victim.helpedStraggler
+            || outpaces(thief, offer.victim)
+            || isFaster(thief, offer.victim));
   }
 
   private static boolean isFaster(WorkerQueue thief, WorkerQueue victim) {

@@ -145,14 +145,13 @@ final class UniformStage implements Scheduler.Listener {
   }
 
   List<TaskPlan> plans(int each) {
-    return
-        machines.stream()
-            .flatMap(
-                m ->
-                    Collections.nCopies(
-                        each, new TaskPlan(() -> new byte[0], List.of(), m.id, PAIRS, SECOND))
-                        .stream())
-            .toList();
+    return machines.stream()
+        .flatMap(
+            m ->
+                Collections.nCopies(
+                    each, new TaskPlan(() -> new byte[0], List.of(), m.id, PAIRS, SECOND))
+                    .stream())
+        .toList();
   }
 
   /** Plays until the run has ended or the time has come, and returns the time in seconds. */

@@ -14,6 +14,7 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.util.CodeInjectionForTesting;
 import org.evenmatch.base.Failure;
 import org.evenmatch.membership.Threads;
@@ -32,6 +33,9 @@ final class FaultyLinks {
 
   private static final Map<String, Receiver> RECEIVERS = new ConcurrentHashMap<>();
   private static final ScopedValue<Boolean> REPEATING = ScopedValue.newInstance();
+
+  /** How long every request for a vote in this JVM takes, whether or not it is connected. */
+  static volatile Duration voteDelay = Duration.ZERO;
 
   static {
     for (String call : List.of("requestVote", "appendEntries", "installSnapshot")) {
@@ -74,6 +78,9 @@ final class FaultyLinks {
   }
 
   private static boolean intercept(Object to, Object from, Object... arguments) {
+    if (arguments[arguments.length - 1] instanceof TermIndex && !voteDelay.isZero()) {
+      Threads.sleep(voteDelay);
+    }
     Receiver receiver = RECEIVERS.get(to.toString());
     if (receiver != null && !REPEATING.isBound()) {
       receiver.links.pass(from.toString(), receiver.replica, arguments[arguments.length - 1]);

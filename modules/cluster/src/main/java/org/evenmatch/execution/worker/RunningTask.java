@@ -184,7 +184,8 @@ final class RunningTask extends AbstractTaskContext {
 
       @Override
       public List<byte[]> readAll(List<FileRange> ranges) {
-        return waiting(readNanos, () -> Parallel.map(ranges, ranges.size(), range -> range.read(store)));
+        return waiting(
+            readNanos, () -> Parallel.map(ranges, ranges.size(), range -> range.read(store)));
       }
     };
   }
@@ -211,7 +212,9 @@ final class RunningTask extends AbstractTaskContext {
       @Override
       public List<FileRef> saveAll(List<byte[]> contents) {
         List<FileRef> files =
-            waiting(saveNanos, () -> Parallel.map(contents, contents.size(), c -> store.save(c, c.length)));
+            waiting(
+                saveNanos,
+                () -> Parallel.map(contents, contents.size(), c -> store.save(c, c.length)));
         saved.addAll(files);
         return files;
       }
