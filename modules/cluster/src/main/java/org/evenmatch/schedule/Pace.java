@@ -31,7 +31,10 @@ final class Pace {
     return straggles;
   }
 
-  /** Notes a finished task and the worker's time that it took. Only this clears a straggler, and a tiny task does not. */
+  /**
+   * Notes a finished task and the worker's time that it took. Only this clears a straggler, and a
+   * tiny task does not.
+   */
   void finished(TaskState task, double nanos) {
     task.stage.costTimed += task.cost;
     task.stage.threadNanos += nanos * worker.threads;

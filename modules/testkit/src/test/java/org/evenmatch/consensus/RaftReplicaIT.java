@@ -52,6 +52,7 @@ final class RaftReplicaIT {
     byte[] state = Wire.encode(ClusterState.tolerating(2));
     StoredLog.create(dir, new LogName(1, first.id()), new RaftSnapshot(voters, state).toFile());
     leader = start(first, voters);
+    leader.standFirst();
     while (leader.leadingTerm().isEmpty()) {
       Threads.sleep(Duration.ofMillis(10));
     }
