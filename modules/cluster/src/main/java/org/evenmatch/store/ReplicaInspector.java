@@ -96,7 +96,9 @@ final class ReplicaInspector {
           StoreOperations.Inspect request =
               new StoreOperations.Inspect(node, StoreOperations.names(batch), thorough);
           StoreOperations.Findings found =
-              rpc.call(nodes.address(node), StoreOperations.INSPECT, request, limit);
+              nodes.whileUp(
+                  node,
+                  () -> rpc.call(nodes.address(node), StoreOperations.INSPECT, request, limit));
           found.missing().forEach(name -> problems.put(name, Problem.MISSING));
           found.damaged().forEach(name -> problems.put(name, Problem.DAMAGED));
         } catch (Failure e) {

@@ -13,7 +13,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Gatherers;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.Parallel;
-import org.evenmatch.base.Waits;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.rpc.Operation;
 import org.evenmatch.rpc.Rpc;
@@ -191,13 +190,8 @@ final class ReplicationEnforcer {
     return restoreHere(share);
   }
 
-  /** A node that is cut off only in part may take a call and never finish it. */
   private <Q, A> A call(String node, Operation<Q, A> operation, Q request, Duration limit) {
-    boolean wasUp = nodes.isUp(node);
-    return Waits.unless(
-        () -> wasUp && !nodes.isUp(node),
-        "it has gone down",
-        () -> rpc.call(nodes.address(node), operation, request, limit));
+    return nodes.whileUp(node, () -> rpc.call(nodes.address(node), operation, request, limit));
   }
 
   /** One more copy for each file that is short. */

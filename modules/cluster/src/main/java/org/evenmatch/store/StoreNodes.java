@@ -11,8 +11,10 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.evenmatch.base.Failure;
+import org.evenmatch.base.Waits;
 import org.evenmatch.durability.DurabilityPolicy;
 import org.evenmatch.membership.Cluster;
 import org.evenmatch.membership.Cluster.Peer;
@@ -82,6 +84,15 @@ final class StoreNodes {
         .peer(node)
         .map(peer -> peer.up() || (node.equals(self) && peer.diskFault() == null))
         .orElse(node.equals(self));
+  }
+
+  /**
+   * Makes a call, and gives up if its node goes down. A node that is paused or partly cut off may
+   * take a call and never finish it.
+   */
+  <A> A whileUp(String node, Supplier<A> call) {
+    boolean wasUp = isUp(node);
+    return Waits.unless(() -> wasUp && !isUp(node), "it has gone down", call::get);
   }
 
   /** Whether a node is up and has not failed a call lately. */

@@ -11,6 +11,7 @@ import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.evenmatch.files.FileRef;
@@ -108,6 +109,23 @@ class ReplicaManagerTest {
     Files.delete(fixture.path(second, file));
     assertThat(fixture.store(spare).replicas().trim(List.of(four))).isEmpty();
     assertThat(fixture.goodCopies(file)).hasSize(3);
+  }
+
+  /** The node gets no order to heal while its order to trim is out. */
+  @Test
+  void aTrimStopsWaitingForAWitnessThatGoesDown() {
+    FileRef four = fetchFourth();
+    fixture.paused.add(second);
+    fixture.calls.clear();
+    CompletableFuture<List<String>> trimmed =
+        CompletableFuture.supplyAsync(() -> fixture.store(spare).replicas().trim(List.of(four)));
+    StoreFixture.eventually(
+        "the call",
+        () -> fixture.calls.contains(spare + " " + second + " " + StoreOperations.INSPECT.name()));
+
+    fixture.cluster.setUp(second, false);
+
+    assertThat(trimmed).succeedsWithin(Duration.ofSeconds(15)).isEqualTo(List.of());
   }
 
   @Test
