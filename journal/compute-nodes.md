@@ -42,3 +42,28 @@ Whether a joiner should take costly tasks before it is warm is open, and so is t
 The first version forgot every compute node that had counted as down for ten seconds. A node with a wrong `advertise` address still sends heartbeats, so it joined again at once, and the leader had lost its verdict on the links.
 Beside five storage nodes, such a node was up for 4 to 5 s in every 16 s, and jobs gave it tasks that had to run again. A node must now be silent too, as a storage node must.
 The same node then stayed down for the 45 s until another node took its address. Both are single runs on a busy machine.
+
+## One duty for all dead members
+
+Compute nodes had a duty of their own, which forgot each after ten seconds. Above 256 members, that gave most nodes new neighbours in the middle of a job.
+`MemberExpiry` now serves both roles. Its ten minutes of patience alone would only have put each change off, so all the dead go together once the first is due.
+The few survivors of a mass loss do not wait. A node that joins still moves the grid. Lasting places would mend that, and were not built.
+
+## A herd
+
+`benchmarks/spot.py herd` froze all compute nodes in one job, woke them together in the next, and killed them in a third. Each column is one run on four cores of a busy machine, and every result was exact.
+The second had a grid and three gateways, by `-Devenmatch.directUpTo=20 -Devenmatch.gateways=3`, and so many compute nodes that the storage nodes took no tasks beside them.
+
+| seconds | 40 compute nodes, scale 0.002 | 52, scale 0.003 |
+| --- | --- | --- |
+| First job, cold | 74 | 111 |
+| All fall silent | 41 | 59 |
+| All join | 8 | 26 |
+| All are killed | 16 | 32 |
+| The five storage nodes alone | 7 | 11 |
+
+The times say little, as more nodes brought no more cores. Reading the code for a thousand compute nodes found no wrong answer, but three costs:
+
+- After a mass loss, tasks wait up to 30 s. The leader probes ten nodes a second, and suspects itself when many are late.
+- A save that lags for 2 s starts a further copy. If all five disks are overloaded, that adds up to two thirds to their load.
+- Storage nodes that do not vote send their heartbeats through gateways, which are mostly compute nodes. They may count as down for a moment when those vanish.

@@ -38,4 +38,37 @@ On four cores for all 15 nodes, the old scheduler already gave 1.05. Shared core
 In simulated time, a stage of 1.6 s on 15 workers with such a node took 6.2 s, and now takes under 1.9 s (`UnequalWorkersTest`).
 `TileStage` with 1,000 workers and four seeds is unchanged, except that the case with stalls went from 11.5 to 11.7 s.
 
-A slow storage node still delays the reads and saves that reach it.
+## Nobody is idle when stages overlap
+
+Later jobs took 1.33, 1.63 and 0.94 times as long. A report cannot say why, so each attempt now logs how long it fetched, read, computed and saved, and `benchmarks/stages.py` sums that up.
+I suspected the slow node's copies and partitions. They mattered little: the mean task of tiles waited 32 to 59 ms for saves, against 17 to 21 ms in calm jobs. The node had no vote.
+
+The cause was its tasks. A worker helped only when its own queue was empty, but tiles fill every queue until the job ends.
+So the slow node kept its two tasks of `count`, for which the plan of `light` waits. In one job it also kept its tasks of `light-early`.
+
+Three changes followed, and only the third was timed apart:
+
+1. A worker that has only later stages left takes a straggler's tasks of earlier stages first (696a205a).
+2. Others may then help that worker up to 1.18 times the mean. The usual 1.08 left no room, as 14 workers average 1.07.
+3. A tiny task no longer clears a straggler (77069838). That fault was found by reading, and its gain is lost in the noise.
+
+| second at which the stage ended | `count` | `light-early` | tiles |
+| --- | --- | --- | --- |
+| calm, two jobs | 3.0, 2.3 | 4.3, 3.5 | 8.6, 7.1 |
+| slow node, before | 5.2, 4.3 | 10.8, 6.5 | 11.1, 7.3 |
+| with changes 1 and 2 | 3.5, 2.7 | 4.4, 3.7 | 8.5, 7.0 |
+
+Each row below is one cluster on the quiet machine, with exact results. The nodes were still warming up, so each job is compared with the calm job before it.
+The host was short of processors in all rows but the first, and calm jobs varied by up to 38%. The middle rows ran side by side.
+
+| build | times as long | median |
+| --- | --- | --- |
+| before | 0.99, 1.05, 1.13 | 1.05 |
+| before | 1.29, 1.23, 1.29, 0.97 | 1.26 |
+| changes 1 and 2 | 1.77, 1.08, 0.85, 0.82 | 0.96 |
+| all three | 1.07, 1.04, 1.09, 1.10, 0.93, 1.22 | 1.08 |
+
+So the stages show the gain, but the whole jobs do not prove it. I have no trace of the job at 1.77. The max/mean comparisons were at most 1.18.
+
+What is left: `count` still takes 0.5 s longer, because the slow node's tasks start again only when a helper has done its own. Single saves waited up to 0.6 s.
+In four traced jobs, a calm one too, the last task was a tile of 1.1 to 1.4 s where the mean is 0.4 s. When that tile starts decides more than the slow node does.
