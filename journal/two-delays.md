@@ -22,3 +22,4 @@ With that much data the balancer moves files. A move ends with a trim, which ask
 A node has one routine order at a time, so a node that had asked the paused one healed nothing meanwhile. The vote had no part in it.
 
 A shorter limit would fail sound holders of large files, and a second order for each node would double the load of healing. The call now ends when its node counts as down, as calls for further copies already did.
+Three pauses at that scale then took 13.5 to 14.2 s.
