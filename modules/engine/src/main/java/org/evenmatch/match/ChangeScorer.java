@@ -28,16 +28,8 @@ import org.jspecify.annotations.Nullable;
  * task's result, and those with a version that went are only counted.
  */
 final class ChangeScorer {
-  /**
-   * Members of one kind.
-   *
-   * @param name under which the worker's cache keeps them prepared, if several tiles need them
-   */
-  record Group(ChangeKind kind, Members members, @Nullable String name) {
-    Group(ChangeKind kind, Members members) {
-      this(kind, members, null);
-    }
-
+  /** Members of one kind. */
+  record Group(ChangeKind kind, Members members) {
     Group withPlainLists() {
       return new Group(kind, members.withPlainLists());
     }
@@ -84,7 +76,7 @@ final class ChangeScorer {
       Group plain = changed.withPlainLists();
       return new Listing(List.of(plain), plain.members, true).score();
     }
-    TileScorer.Side side = side(changed);
+    TileScorer.Side side = side(changed.members);
     return tile(changed.kind, side, side);
   }
 
@@ -104,12 +96,12 @@ final class ChangeScorer {
     if (pairs == 0) {
       return 0;
     }
-    if (!costs.repayTile(pairs, members) && !(org.evenmatch.record.X.on('B') && members > 128 && others.members.packedAway() > 0) && !(org.evenmatch.record.X.on('T') && members > 256)) {
+    if (!costs.repayTile(pairs, members)) {
       return list(paired.stream().map(Group::withPlainLists).toList(), others.members);
     }
     // Ranking the many columns would cost more than it saves the few rows.
-    TileScorer.Side columns = others.name != null && org.evenmatch.record.X.on('S') ? side(others) : TileScorer.Side.of(others.members, scorer);
-    return paired.stream().mapToLong(group -> tile(group.kind, side(group), columns)).sum();
+    TileScorer.Side columns = TileScorer.Side.of(others.members, scorer);
+    return paired.stream().mapToLong(group -> tile(group.kind, side(group.members), columns)).sum();
   }
 
   /** Unpacks only as many columns at a time as fit. */
@@ -134,12 +126,6 @@ final class ChangeScorer {
     }
     context.sink().save(encoded, encoded.length);
     return new MatchSummary(written, blocks, gone.pairs(), null);
-  }
-
-  private TileScorer.Side side(Group group) {
-    return group.name == null || !org.evenmatch.record.X.on('S')
-        ? side(group.members)
-        : context.cached("prepared " + group.name, TileScorer.Side.class, () -> side(group.members), TileScorer.Side::heapBytes);
   }
 
   private TileScorer.Side side(Members members) {

@@ -223,7 +223,7 @@ public final class Tests {
     }
     for (int number = 0; number < joins.size(); number++) {
       Join join = joins.get(number);
-      if (!org.evenmatch.record.X.on('C') && fields[join.field].values.size() + fields[join.guest].values.size() > 0) {
+      if (fields[join.field].values.size() + fields[join.guest].values.size() > 0) {
         Object index = join.joiner.index(fields[join.field], fields[join.guest]);
         strip.indexes[number] = index;
         strip.heapBytes += join.joiner.heapBytes(index);
@@ -277,7 +277,6 @@ public final class Tests {
       if (joined[test] == null) {
         int number = joinOfTest[test];
         Join join = joins.get(number);
-        for (Strip s : List.of(left, right)) { if (s.indexes[number] == null) { s.indexes[number] = join.joiner.index(s.fields[join.field], s.fields[join.guest]); } }
         Joiner.ValueLines[] lines =
             join.joiner.join(
                 Objects.requireNonNull(left.indexes[number]),
