@@ -1,5 +1,6 @@
 package org.evenmatch.match;
 
+import org.evenmatch.match.layer.LayerBytes;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
@@ -146,6 +147,9 @@ public record IncrementalFlow(MatchFlow full, Parent parent, Limits limits) impl
   private Optional<String> worn(Manifest manifest) {
     if (manifest.layers().size() >= limits.layers()) {
       return Optional.of("%s has %s layers".formatted(parent.id(), manifest.layers().size()));
+    }
+    if (LayerBytes.of(manifest, parent.result().keptBytes()).areDueToFold()) {
+      return Optional.of("the layers of %s take too much disk".formatted(parent.id()));
     }
     long stored = manifest.parts().stream().mapToLong(Manifest.Part::pairs).sum();
     if (manifest.maskedRecords() > limits.masked() * found().records()
