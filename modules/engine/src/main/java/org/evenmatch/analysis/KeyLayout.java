@@ -36,7 +36,7 @@ public record KeyLayout(
    * Whether entries have stubs, and the parts hold {@link KeptRecords} until they are asked for.
    */
   public boolean keysFirst() {
-    return withFields() && code.paysToSendKeysFirst();
+    return withFields() && (filter == null || !filter.ofFew()) && code.paysToSendKeysFirst();
   }
 
   public boolean isSampled(int bigKey) {

@@ -31,6 +31,8 @@ final class FilterStages {
 
   private static final int MOST_WORDS_PER_SLICE = 1 << 22;
 
+  private static final int FEW_IN = 200;
+
   private FilterStages() {}
 
   /** For the keys of some pieces' one-sided rows, in a snapshot of so many rows. */
@@ -42,8 +44,8 @@ final class FilterStages {
       List<DiffPiece> changed,
       long rows) {
     NumberedKeys numbered = parent.numbered();
-    int slices =
-        1 + (int) (changed.stream().mapToLong(DiffPiece::leastOneSided).sum() / RECORDS_PER_SLICE);
+    long versions = changed.stream().mapToLong(DiffPiece::leastOneSided).sum();
+    int slices = 1 + (int) (versions / RECORDS_PER_SLICE);
     List<Task<ChangedKeyWork.Summary>> senders = new ArrayList<>();
     for (FileShares.Share<DiffPiece> share :
         FileShares.plan(
@@ -81,7 +83,7 @@ final class FilterStages {
         flow.submit(prefix + "filter", FilterWork.Summary.class, builders).await();
     flow.release(sent);
     return new KeyFilter.Stored(
-        numbered, built.stream().map(task -> task.files().getFirst()).toList());
+        numbered, built.stream().map(task -> task.files().getFirst()).toList(), versions <= rows / FEW_IN);
   }
 
   private static long nanos(DiffPiece piece) {

@@ -25,8 +25,13 @@ import org.evenmatch.task.TaskContext;
  * </pre>
  */
 public final class KeyFilter {
-  /** Where a filter is stored. */
-  public record Stored(NumberedKeys numbered, List<FileRef> slices) {
+  /**
+   * Where a filter is stored.
+   *
+   * @param ofFew whether so few records have changed that two more stages would cost more than
+   *     sending their partners whole to each block
+   */
+  public record Stored(NumberedKeys numbered, List<FileRef> slices, boolean ofFew) {
     /** A worker's tasks share one. */
     public KeyFilter open(TaskContext context) {
       return context.cached(
@@ -75,7 +80,7 @@ public final class KeyFilter {
     byte[] slice = slice(covers, 1, words).toArray();
     FileRef unsaved = new FileRef("filter", slice.length, List.of());
     return new KeyFilter(
-        new Stored(new NumberedKeys(new boolean[0]), List.of(unsaved)), (_, _, _) -> slice);
+        new Stored(new NumberedKeys(new boolean[0]), List.of(unsaved), true), (_, _, _) -> slice);
   }
 
   /** Which of so many slices, or of all their words, has a hash. */
