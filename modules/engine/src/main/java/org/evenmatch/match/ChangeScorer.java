@@ -38,6 +38,9 @@ final class ChangeScorer {
   /** A rectangle that is scored pair by pair has pages of about so many places. */
   private static final int PAGE_PLACES = 1 << 16;
 
+  /** With fewer pairs for each column, ranking the columns costs more than it saves. */
+  private static final long RANKED_FROM = 256;
+
   private static final int LOGGED_BYTES = 4096;
 
   private final TaskContext context;
@@ -99,8 +102,7 @@ final class ChangeScorer {
     if (!costs.repayTile(pairs, members)) {
       return list(paired.stream().map(Group::withPlainLists).toList(), others.members);
     }
-    // Ranking the many columns would cost more than it saves the few rows.
-    TileScorer.Side columns = TileScorer.Side.of(others.members, scorer);
+    TileScorer.Side columns = pairs >= RANKED_FROM * others.members.size() ? side(others.members) : TileScorer.Side.of(others.members, scorer);
     return paired.stream().mapToLong(group -> tile(group.kind, side(group.members), columns)).sum();
   }
 
