@@ -1,5 +1,10 @@
 package org.evenmatch.warmup;
 
+import org.jspecify.annotations.Nullable;
+import org.evenmatch.entity.IncrementalEntityFlow;
+import org.evenmatch.match.IncrementalFlow;
+import org.evenmatch.dataset.Batch;
+import java.util.ArrayList;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -31,7 +36,7 @@ import org.evenmatch.runtime.LocalRunner;
 import org.evenmatch.task.Flow;
 
 /**
- * Plays a job and its entities on made-up records, as its leader and as all its workers, so that
+ * Plays a job, its entities and their next night on made-up records, as its leader and as all its workers, so that
  * the first real job finds the code loaded and compiled. Nothing leaves the node.
  */
 final class JobWarmUp implements FileSource, FileSink {
@@ -43,8 +48,18 @@ final class JobWarmUp implements FileSource, FileSink {
   /** So little that the entities take several rounds, as they do on a large cluster. */
   private static final long ENTITY_MEMORY = 128 << 10;
 
+  /** The few changes touch large entities, which would otherwise be found in full. */
+  private static final IncrementalEntityFlow.Limits NO_LIMITS = new IncrementalEntityFlow.Limits(1, 1);
+
+  /** The first warm-up is smaller, and must be short, as even a crowded machine plays it. */
+  private static final int LEAST_ROWS_OF_TWO_NIGHTS = 2500;
+
+  /** A full job, and one that has built on it if the records were enough for that. */
+  record Played(LocalRunner.Finished first, LocalRunner.@Nullable Finished later) {}
+
   private final Map<String, byte[]> contents = new ConcurrentHashMap<>();
   private final AtomicInteger fileCount = new AtomicInteger();
+  private final List<RecordChunk> changes = new ArrayList<>();
   private final PartitionStore partitions;
   private final Path scratch;
   private final int workers;
@@ -64,16 +79,16 @@ final class JobWarmUp implements FileSource, FileSink {
   }
 
   /** Plays the job of the {@link WarmUpRecords}. */
-  LocalRunner.Finished onSmallRecords(int largestBlock, long seed) {
+  Played onSmallRecords(int largestBlock, long seed) {
     try (BatchWriter writer = new BatchWriter(this, scratch, 1)) {
-      writer.accept(WarmUpRecords.make(largestBlock, seed));
+      load(writer, WarmUpRecords.make(largestBlock, seed));
       String rules = workers < MANY_WORKERS ? WarmUpRecords.RULES : "";
       return play(writer, WarmUpRecords.JOB + rules, WarmUpRecords.MIN_SCORE, ENTITY_MEMORY);
     }
   }
 
   /** Loads {@link WarmUpMarc} records, and plays their job. */
-  LocalRunner.Finished onLargeRecords(int largestBlock, long seed) {
+  Played onLargeRecords(int largestBlock, long seed) {
     try (BatchWriter writer = new BatchWriter(this, scratch, 1)) {
       RecordFiles.read(
           "warmup.mrc",
@@ -84,7 +99,7 @@ final class JobWarmUp implements FileSource, FileSink {
             @Override
             public void accept(RecordChunk chunk) {
               giveWay();
-              writer.accept(chunk);
+              load(writer, chunk);
             }
 
             @Override
@@ -98,15 +113,44 @@ final class JobWarmUp implements FileSource, FileSink {
     }
   }
 
-  private LocalRunner.Finished play(
-      BatchWriter records, String job, double minScore, long entityMemory) {
-    Snapshot snapshot = new Snapshot(List.of(records.finish(null, false)));
-    MatchFlow match = new MatchFlow(job, snapshot);
-    LocalRunner.Finished finished = run(match, TASK_MEMORY);
-    Manifest manifest =
-        Manifest.read(this, ((MatchResult) finished.commit().result()).manifest(), match.job());
-    run(new EntityFlow(snapshot, manifest, job, minScore), entityMemory);
-    return finished;
+  private void load(BatchWriter writer, RecordChunk chunk) {
+    writer.accept(chunk);
+    changes.add(WarmUpChanges.of(chunk));
+  }
+
+  private Played play(BatchWriter records, String job, double minScore, long entityMemory) {
+    Batch batch = records.finish(null, false);
+    MatchFlow match = new MatchFlow(job, new Snapshot(List.of(batch)));
+    LocalRunner.Finished first = run(match, TASK_MEMORY);
+    FileRef entities = (FileRef) run(entityFlow(match, first, minScore), entityMemory).commit().result();
+
+    if (batch.rows() < LEAST_ROWS_OF_TWO_NIGHTS) {
+      return new Played(first, null);
+    }
+
+    var parent = new IncrementalFlow.Parent("warm-up", job, resultOf(first), match.snapshot());
+    MatchFlow next = new MatchFlow(job, match.job(), new Snapshot(List.of(batch, storeChanges())));
+    // A fallback would hide a fault.
+    LocalRunner.Finished later = run(new IncrementalFlow(next, parent)::run, TASK_MEMORY);
+    var earlier = new IncrementalEntityFlow.Earlier(parent, List.of(), entities, List.of(resultOf(later)));
+    run(new IncrementalEntityFlow(entityFlow(next, later, minScore), earlier, NO_LIMITS)::run, TASK_MEMORY);
+    return new Played(first, later);
+  }
+
+  private Batch storeChanges() {
+    try (BatchWriter writer = new BatchWriter(this, scratch, 1)) {
+      changes.forEach(writer);
+      return writer.finish(null, false);
+    }
+  }
+
+  private EntityFlow entityFlow(MatchFlow match, LocalRunner.Finished job, double minScore) {
+    Manifest manifest = Manifest.read(this, resultOf(job).manifest(), match.job());
+    return new EntityFlow(match.snapshot(), manifest, match.yaml(), minScore);
+  }
+
+  private static MatchResult resultOf(LocalRunner.Finished job) {
+    return (MatchResult) job.commit().result();
   }
 
   private LocalRunner.Finished run(Flow flow, long taskMemory) {

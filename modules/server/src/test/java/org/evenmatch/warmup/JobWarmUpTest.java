@@ -43,7 +43,7 @@ class JobWarmUpTest {
     PartitionStore partitions = new PartitionStore("a", scratch, 2 << 20);
 
     LocalRunner.Finished job =
-        new JobWarmUp(partitions, scratch, 8, () -> true).onSmallRecords(2000, 1);
+        new JobWarmUp(partitions, scratch, 8, () -> true).onSmallRecords(2000, 1).first();
     assertThat(job.comparisons().values().stream().mapToLong(Long::longValue).sum())
         .isGreaterThan(2_000_000);
     assertThat(partitions.heapUsed()).isZero();
@@ -54,10 +54,10 @@ class JobWarmUpTest {
   @ValueSource(ints = {1, 2})
   void largeRecordsTakeTheStagesOfKeysThatGoFirst(int seed, @TempDir Path scratch) {
     PartitionStore partitions = new PartitionStore("a", scratch, 2 << 20);
-    assertThat(
-            new JobWarmUp(partitions, scratch, 4, () -> true).onLargeRecords(700, seed).timeline())
-        .map(RunEvent::text)
-        .contains("gather", "tiles", "late-entries", "light-early");
+    JobWarmUp.Played played = new JobWarmUp(partitions, scratch, 4, () -> true).onLargeRecords(700, seed);
+
+    assertThat(played.first().timeline()).map(RunEvent::text).contains("gather", "tiles", "late-entries", "light-early");
+    assertThat(played.later().timeline()).map(RunEvent::text).contains("ahead-filter", "change-retire", "change-tiles", "check-mask");
     assertThat(partitions.heapUsed()).isZero();
     assertThat(scratch).isEmptyDirectory();
   }
