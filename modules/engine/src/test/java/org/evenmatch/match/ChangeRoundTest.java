@@ -1,5 +1,7 @@
 package org.evenmatch.match;
 
+import static org.assertj.core.api.Assertions.fail;
+import org.evenmatch.analysis.KeyLayout;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
@@ -106,6 +108,24 @@ class ChangeRoundTest {
         .usingRecursiveComparison()
         .comparingOnlyFields("records", "pairs", "fields", "rules", "keyless")
         .isEqualTo(nights.last.findings());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"LARGE, 3", "WIDE_AND_LARGE, 3", "LARGE, 60"})
+  void thePartnersOfFewChangesTravelWhole(Shape shape, int changes) {
+    Nights nights = new Nights(shape, new Random(changes), 1500);
+    LocalFlows flows = new LocalFlows(3, files);
+    nights.first(flows, keys -> keys);
+
+    for (int night = 0; night < 3; night++) {
+      Map<String, Version> before = nights.live;
+      nights.change(changes);
+      MatchPass pass = nights.next(flows);
+
+      assertThat(nights.read(pass.manifest().sources())).isEqualTo(nights.pairsOfOwnVersions(nights.live, before).pairs);
+      assertThat(pass.gone().byScore()).isEqualTo(nights.pairsOfOwnVersions(before, nights.live).scores.byScore());
+      assertThat(nights.layout.keysFirst()).isEqualTo(changes > 3);
+    }
   }
 
   @Test
@@ -235,6 +255,7 @@ class ChangeRoundTest {
     private Snapshot seen;
     private MatchPass last;
     private Manifest stacked;
+    private KeyLayout layout;
     private LongSummaryStatistics comparisons;
     private int added;
 
@@ -342,7 +363,9 @@ class ChangeRoundTest {
           flows,
           flow -> {
             SnapshotDiff diff = SnapshotDiff.of(flow, "diff", seen, snapshot(), job.loadedFields());
-            return ChangeRound.of(yaml, job, parent, last.findings(), snapshot(), diff).run(flow);
+            MatchPass pass = ChangeRound.of(yaml, job, parent, last.findings(), snapshot(), diff).run(flow);
+layout = flow.decide("change-layout", KeyLayout.class, () -> fail("the round decided it"));
+return pass;
           });
       stacked = Manifests.stack(stacked, Mask.NONE, last.manifest(), last.gone());
       return last;

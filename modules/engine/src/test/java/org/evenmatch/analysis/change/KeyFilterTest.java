@@ -62,6 +62,6 @@ class KeyFilterTest {
     MemoryFiles files = new MemoryFiles();
     List<FileRef> saved =
         sent.stream().map(covers -> files.save(KeyFilter.slice(covers, slices, words))).toList();
-    return new KeyFilter(new KeyFilter.Stored(NUMBERED, saved), files);
+    return new KeyFilter(new KeyFilter.Stored(NUMBERED, saved, true), files);
   }
 }
