@@ -8,7 +8,7 @@ import org.evenmatch.analysis.change.Mix;
 import org.evenmatch.task.FlowContext;
 
 /**
- * Weighs the rest of a change round against a full job, once the round's tiles are counted. Both
+ * Weighs the rest of a change round against a full job: its small blocks before it starts, and its big blocks once their tiles are counted. Both
  * score the pairs that came. Only the round scores those that went, and only the full job handles
  * every record and the pairs that stay.
  *
@@ -17,6 +17,27 @@ import org.evenmatch.task.FlowContext;
 record BreakEven(AnalysisReport parent, LightCosts costs) {
   /** The nanoseconds of a pair in a block whose cost is not known. */
   private static final double OTHER_PAIR_NANOS = 1;
+
+  /** About what a full job's own stages cost, however few the records are. */
+  private static final double START_NANOS = 5e7;
+
+  /**
+   * Throws {@link FullJobNeeded} if a full job is cheaper. Counting the partners would spend most of what could be saved, so this takes the changes to be spread evenly.
+   *
+   * @param blocks see {@link StoredAnalysis#leastTiles}
+   * @param share the versions that came or went, as a share of the records
+   */
+  void forecast(@Nullable BlockTotals blocks, double share) {
+    if (blocks == null || blocks.blocks() == 0) {
+      return;
+    }
+    double touched = -Math.expm1(-share / 2 * blocks.members() / blocks.blocks());
+    long listed = (long) (2 * Math.min(1, share) * blocks.owned());
+    double spared = Math.max(0, parent.records() - touched * blocks.members());
+    if (costs.nanos(0, listed, listed) > START_NANOS + costs.nanos(0, 0, blocks.owned()) + costs.thinMemberNanos() * spared) {
+      throw new FullJobNeeded("the changes touch nearly all blocks");
+    }
+  }
 
   /** Frees the round's entries and throws {@link FullJobNeeded}, if a full job is cheaper. */
   void check(FlowContext flow, AnalysisRound round, List<SplitBlock> blocks) {
@@ -39,7 +60,7 @@ record BreakEven(AnalysisReport parent, LightCosts costs) {
         long left = members(block, mix.changed(), block.subBlocks().size());
         double owned = (double) gone / (BlockTotals.pairsOf(went) + went * left);
         double staying = owned * BlockTotals.pairsOf(left);
-        excess += block.cost() * (gone - staying);
+        excess += block.cost() * (gone - staying) + costs.thinMemberNanos() * block.size();
         otherPairs -= gone + staying;
       }
     }

@@ -119,6 +119,8 @@ public record ChangeRound(
     parts.addAll(PassInput.Scan.of(went, ChangeKind.WENT));
     double share =
         parts.stream().mapToDouble(scan -> scan.part().rows()).sum() / Math.max(1, snapshot.rows());
+    BreakEven breakEven = new BreakEven(found, LightCosts.of(job.model()));
+    breakEven.forecast(parent.leastTiles(), share);
     List<DiffPiece> copies =
         parts.stream()
             .flatMap(scan -> scan.part().pieces().stream())
@@ -140,7 +142,7 @@ public record ChangeRound(
             0,
             filter,
             parent.blocksByKey(),
-            new BreakEven(found, LightCosts.of(job.model())));
+            breakEven);
     return MatchPass.run(
         flow,
         job,

@@ -1,5 +1,7 @@
 package org.evenmatch.match;
 
+import org.evenmatch.analysis.SizeClass;
+import org.evenmatch.analysis.BlockTotals;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -39,13 +41,15 @@ import org.jspecify.annotations.Nullable;
  * @param numberedKeys so many of the big keys are those of the last full job
  * @param blocks those of their blocks that are stored with all members
  * @param hashes by the name of a segment, its key hashes
+ * @param leastTiles the blocks that the last full job scored as tiles, and that a change round scores pair by pair
  */
 public record StoredAnalysis(
     EntryCode code,
     BigKeys big,
     int numberedKeys,
     List<StoredBlock> blocks,
-    Map<String, FileRange> hashes) {
+    Map<String, FileRange> hashes,
+ @Nullable BlockTotals leastTiles) {
   /** It rises with the layout of this record, of the key hashes, of sub-blocks and of the code. */
   private static final int VERSION = 1;
 
@@ -57,7 +61,7 @@ public record StoredAnalysis(
         layout.big(),
         layout.big().size(),
         plan.blocks().stream().map(SplitBlock::remaining).filter(StoredBlock::holdsAll).toList(),
-        allHashes(plan));
+        allHashes(plan), plan.small().owning(plan.small().costs().tileSize(), SizeClass.SMALL + 1));
   }
 
   /** That of a change round which has built on this one. */
@@ -69,7 +73,7 @@ public record StoredAnalysis(
         plan.round().layout().big(),
         numberedKeys,
         List.copyOf(all.values()),
-        allHashes(plan));
+        allHashes(plan), leastTiles);
   }
 
   private static Map<String, FileRange> allHashes(JobPlan plan) {

@@ -111,7 +111,7 @@ class ChangeRoundTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"LARGE, 3", "WIDE_AND_LARGE, 3", "LARGE, 60"})
+  @CsvSource({"LARGE, 2", "WIDE_AND_LARGE, 2", "LARGE, 60"})
   void thePartnersOfFewChangesTravelWhole(Shape shape, int changes) {
     Nights nights = new Nights(shape, new Random(changes), 1500);
     LocalFlows flows = new LocalFlows(3, files);
@@ -124,7 +124,7 @@ class ChangeRoundTest {
 
       assertThat(nights.read(pass.manifest().sources())).isEqualTo(nights.pairsOfOwnVersions(nights.live, before).pairs);
       assertThat(pass.gone().byScore()).isEqualTo(nights.pairsOfOwnVersions(before, nights.live).scores.byScore());
-      assertThat(nights.layout.keysFirst()).isEqualTo(changes > 3);
+      assertThat(nights.layout.keysFirst()).isEqualTo(changes > 2);
     }
   }
 

@@ -1,5 +1,6 @@
 package org.evenmatch.service.load;
 
+import java.util.function.IntFunction;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -102,10 +103,23 @@ class ParentsTest extends NightsFixture {
     assertThat(afterPutting(GIANT, "GIANT").fullBecause()).contains("most pairs of its largest");
   }
 
+  @Test
+  void changesInNearlyEveryBlockMakeAFullJob() throws IOException {
+    int blocks = 2000;
+    afterPutting(60 * blocks, id -> "block " + id % blocks);
+
+    assertThat(afterPutting(blocks, id -> "Block " + id % blocks).parent()).isNotNull();
+    assertThat(afterPutting(6 * blocks, id -> "BLOCK " + id % blocks).fullBecause()).contains("nearly all blocks");
+  }
+
   private Origin afterPutting(int records, String value) throws IOException {
+    return afterPutting(records, _ -> value);
+  }
+
+  private Origin afterPutting(int records, IntFunction<String> value) throws IOException {
     String rows =
         IntStream.range(0, records)
-            .mapToObj(id -> "a member of the giant " + id + "," + value + "\n")
+            .mapToObj(id -> "a member of the giant " + id + "," + value.apply(id) + "\n")
             .collect(Collectors.joining("", "id,v\n", ""));
     datasets.load(
         "d", caller("k" + keys++), ReadOptions.DEFAULT.withSource("g"), null, csv(rows), null);
