@@ -1,5 +1,6 @@
 package org.evenmatch.match;
 
+import org.jspecify.annotations.Nullable;
 import java.util.List;
 import org.evenmatch.analysis.BlockTotals;
 import org.evenmatch.analysis.OwnedPairs;
