@@ -61,7 +61,7 @@ record BreakEven(AnalysisReport parent, LightCosts costs) {
         long left = members(block, mix.changed(), block.subBlocks().size());
         double owned = (double) gone / (BlockTotals.pairsOf(went) + went * left);
         double staying = owned * BlockTotals.pairsOf(left);
-        excess += block.cost() * (gone - staying) + costs.thinMemberNanos() * block.size();
+        excess += block.cost() * (gone - staying);
         otherPairs -= gone + staying;
       }
     }
