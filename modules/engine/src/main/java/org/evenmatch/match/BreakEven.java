@@ -1,17 +1,17 @@
 package org.evenmatch.match;
 
-import org.jspecify.annotations.Nullable;
 import java.util.List;
 import org.evenmatch.analysis.BlockTotals;
 import org.evenmatch.analysis.OwnedPairs;
 import org.evenmatch.analysis.SubBlock;
 import org.evenmatch.analysis.change.Mix;
 import org.evenmatch.task.FlowContext;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Weighs the rest of a change round against a full job: its small blocks before it starts, and its big blocks once their tiles are counted. Both
- * score the pairs that came. Only the round scores those that went, and only the full job handles
- * every record and the pairs that stay.
+ * Weighs the rest of a change round against a full job: its small blocks before it starts, and its
+ * big blocks once their tiles are counted. Both score the pairs that came. Only the round scores
+ * those that went, and only the full job handles every record and the pairs that stay.
  *
  * @param parent the parent's findings
  */
@@ -23,7 +23,8 @@ record BreakEven(AnalysisReport parent, LightCosts costs) {
   private static final double START_NANOS = 5e7;
 
   /**
-   * Throws {@link FullJobNeeded} if a full job is cheaper. Counting the partners would spend most of what could be saved, so this takes the changes to be spread evenly.
+   * Throws {@link FullJobNeeded} if a full job is cheaper. Counting the partners would spend most
+   * of what could be saved, so this takes the changes to be spread evenly.
    *
    * @param blocks see {@link StoredAnalysis#leastTiles}
    * @param share the versions that came or went, as a share of the records
@@ -35,7 +36,8 @@ record BreakEven(AnalysisReport parent, LightCosts costs) {
     double touched = -Math.expm1(-share / 2 * blocks.members() / blocks.blocks());
     long listed = (long) (2 * Math.min(1, share) * blocks.owned());
     double spared = Math.max(0, parent.records() - touched * blocks.members());
-    if (costs.nanos(0, listed, listed) > START_NANOS + costs.nanos(0, 0, blocks.owned()) + costs.thinMemberNanos() * spared) {
+    if (costs.nanos(0, listed, listed)
+        > START_NANOS + costs.nanos(0, 0, blocks.owned()) + costs.thinMemberNanos() * spared) {
       throw new FullJobNeeded("the changes touch nearly all blocks");
     }
   }

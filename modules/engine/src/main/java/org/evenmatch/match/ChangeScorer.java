@@ -102,7 +102,10 @@ final class ChangeScorer {
     if (!costs.repayTile(pairs, members)) {
       return list(paired.stream().map(Group::withPlainLists).toList(), others.members);
     }
-    TileScorer.Side columns = pairs >= RANKED_FROM * others.members.size() ? side(others.members) : TileScorer.Side.of(others.members, scorer);
+    TileScorer.Side columns =
+        pairs >= RANKED_FROM * others.members.size()
+            ? side(others.members)
+            : TileScorer.Side.of(others.members, scorer);
     return paired.stream().mapToLong(group -> tile(group.kind, side(group.members), columns)).sum();
   }
 

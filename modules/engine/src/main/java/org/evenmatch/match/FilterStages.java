@@ -83,7 +83,9 @@ final class FilterStages {
         flow.submit(prefix + "filter", FilterWork.Summary.class, builders).await();
     flow.release(sent);
     return new KeyFilter.Stored(
-        numbered, built.stream().map(task -> task.files().getFirst()).toList(), versions <= rows / FEW_IN);
+        numbered,
+        built.stream().map(task -> task.files().getFirst()).toList(),
+        versions <= rows / FEW_IN);
   }
 
   private static long nanos(DiffPiece piece) {

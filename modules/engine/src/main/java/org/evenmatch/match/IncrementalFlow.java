@@ -1,6 +1,5 @@
 package org.evenmatch.match;
 
-import org.evenmatch.match.layer.LayerBytes;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
@@ -18,6 +17,7 @@ import org.evenmatch.job.JobFamily;
 import org.evenmatch.job.JobFile;
 import org.evenmatch.job.JobSpec;
 import org.evenmatch.job.LinkedSources;
+import org.evenmatch.match.layer.LayerBytes;
 import org.evenmatch.match.layer.NextLayer;
 import org.evenmatch.match.layer.Reweighing;
 import org.evenmatch.result.Histogram;

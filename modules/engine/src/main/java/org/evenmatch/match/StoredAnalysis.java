@@ -1,7 +1,5 @@
 package org.evenmatch.match;
 
-import org.evenmatch.analysis.SizeClass;
-import org.evenmatch.analysis.BlockTotals;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -12,9 +10,11 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.evenmatch.analysis.BigKeys;
+import org.evenmatch.analysis.BlockTotals;
 import org.evenmatch.analysis.EntryCode;
 import org.evenmatch.analysis.Key;
 import org.evenmatch.analysis.KeyLayout;
+import org.evenmatch.analysis.SizeClass;
 import org.evenmatch.analysis.change.NumberedKeys;
 import org.evenmatch.analysis.change.SaveHashesWork;
 import org.evenmatch.base.ByteWriter;
@@ -41,7 +41,8 @@ import org.jspecify.annotations.Nullable;
  * @param numberedKeys so many of the big keys are those of the last full job
  * @param blocks those of their blocks that are stored with all members
  * @param hashes by the name of a segment, its key hashes
- * @param leastTiles the blocks that the last full job scored as tiles, and that a change round scores pair by pair
+ * @param leastTiles the blocks that the last full job scored as tiles, and that a change round
+ *     scores pair by pair
  */
 public record StoredAnalysis(
     EntryCode code,
@@ -49,7 +50,7 @@ public record StoredAnalysis(
     int numberedKeys,
     List<StoredBlock> blocks,
     Map<String, FileRange> hashes,
- @Nullable BlockTotals leastTiles) {
+    @Nullable BlockTotals leastTiles) {
   /** It rises with the layout of this record, of the key hashes, of sub-blocks and of the code. */
   private static final int VERSION = 1;
 
@@ -61,7 +62,8 @@ public record StoredAnalysis(
         layout.big(),
         layout.big().size(),
         plan.blocks().stream().map(SplitBlock::remaining).filter(StoredBlock::holdsAll).toList(),
-        allHashes(plan), plan.small().owning(plan.small().costs().tileSize(), SizeClass.SMALL + 1));
+        allHashes(plan),
+        plan.small().owning(plan.small().costs().tileSize(), SizeClass.SMALL + 1));
   }
 
   /** That of a change round which has built on this one. */
@@ -73,7 +75,8 @@ public record StoredAnalysis(
         plan.round().layout().big(),
         numberedKeys,
         List.copyOf(all.values()),
-        allHashes(plan), leastTiles);
+        allHashes(plan),
+        leastTiles);
   }
 
   private static Map<String, FileRange> allHashes(JobPlan plan) {

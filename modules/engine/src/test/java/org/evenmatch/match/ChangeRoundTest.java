@@ -1,8 +1,7 @@
 package org.evenmatch.match;
 
-import static org.assertj.core.api.Assertions.fail;
-import org.evenmatch.analysis.KeyLayout;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
 
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -25,6 +24,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.evenmatch.analysis.EntryFormat;
 import org.evenmatch.analysis.Key;
+import org.evenmatch.analysis.KeyLayout;
 import org.evenmatch.dataset.Batch;
 import org.evenmatch.dataset.Snapshot;
 import org.evenmatch.dataset.diff.SnapshotDiff;
@@ -122,8 +122,10 @@ class ChangeRoundTest {
       nights.change(changes);
       MatchPass pass = nights.next(flows);
 
-      assertThat(nights.read(pass.manifest().sources())).isEqualTo(nights.pairsOfOwnVersions(nights.live, before).pairs);
-      assertThat(pass.gone().byScore()).isEqualTo(nights.pairsOfOwnVersions(before, nights.live).scores.byScore());
+      assertThat(nights.read(pass.manifest().sources()))
+          .isEqualTo(nights.pairsOfOwnVersions(nights.live, before).pairs);
+      assertThat(pass.gone().byScore())
+          .isEqualTo(nights.pairsOfOwnVersions(before, nights.live).scores.byScore());
       assertThat(nights.layout.keysFirst()).isEqualTo(changes > 2);
     }
   }
@@ -363,9 +365,11 @@ class ChangeRoundTest {
           flows,
           flow -> {
             SnapshotDiff diff = SnapshotDiff.of(flow, "diff", seen, snapshot(), job.loadedFields());
-            MatchPass pass = ChangeRound.of(yaml, job, parent, last.findings(), snapshot(), diff).run(flow);
-layout = flow.decide("change-layout", KeyLayout.class, () -> fail("the round decided it"));
-return pass;
+            MatchPass pass =
+                ChangeRound.of(yaml, job, parent, last.findings(), snapshot(), diff).run(flow);
+            layout =
+                flow.decide("change-layout", KeyLayout.class, () -> fail("the round decided it"));
+            return pass;
           });
       stacked = Manifests.stack(stacked, Mask.NONE, last.manifest(), last.gone());
       return last;

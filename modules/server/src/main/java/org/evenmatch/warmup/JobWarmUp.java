@@ -1,14 +1,10 @@
 package org.evenmatch.warmup;
 
-import org.jspecify.annotations.Nullable;
-import org.evenmatch.entity.IncrementalEntityFlow;
-import org.evenmatch.match.IncrementalFlow;
-import org.evenmatch.dataset.Batch;
-import java.util.ArrayList;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -17,15 +13,18 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import org.evenmatch.base.Failure;
+import org.evenmatch.dataset.Batch;
 import org.evenmatch.dataset.Snapshot;
 import org.evenmatch.dataset.write.BatchWriter;
 import org.evenmatch.entity.EntityFlow;
+import org.evenmatch.entity.IncrementalEntityFlow;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSink;
 import org.evenmatch.files.FileSource;
 import org.evenmatch.format.ReadOptions;
 import org.evenmatch.format.RecordSink;
 import org.evenmatch.format.read.RecordFiles;
+import org.evenmatch.match.IncrementalFlow;
 import org.evenmatch.match.MatchFlow;
 import org.evenmatch.match.MatchResult;
 import org.evenmatch.partition.PartitionStore;
@@ -34,10 +33,11 @@ import org.evenmatch.record.RecordChunk;
 import org.evenmatch.result.Manifest;
 import org.evenmatch.runtime.LocalRunner;
 import org.evenmatch.task.Flow;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Plays a job, its entities and their next night on made-up records, as its leader and as all its workers, so that
- * the first real job finds the code loaded and compiled. Nothing leaves the node.
+ * Plays a job, its entities and their next night on made-up records, as its leader and as all its
+ * workers, so that the first real job finds the code loaded and compiled. Nothing leaves the node.
  */
 final class JobWarmUp implements FileSource, FileSink {
   /** A warm-up for fewer workers also plays the rules that split entities. */
@@ -49,7 +49,8 @@ final class JobWarmUp implements FileSource, FileSink {
   private static final long ENTITY_MEMORY = 128 << 10;
 
   /** The few changes touch large entities, which would otherwise be found in full. */
-  private static final IncrementalEntityFlow.Limits NO_LIMITS = new IncrementalEntityFlow.Limits(1, 1);
+  private static final IncrementalEntityFlow.Limits NO_LIMITS =
+      new IncrementalEntityFlow.Limits(1, 1);
 
   /** The first warm-up is smaller, and must be short, as even a crowded machine plays it. */
   private static final int LEAST_ROWS_OF_TWO_NIGHTS = 2500;
@@ -122,7 +123,8 @@ final class JobWarmUp implements FileSource, FileSink {
     Batch batch = records.finish(null, false);
     MatchFlow match = new MatchFlow(job, new Snapshot(List.of(batch)));
     LocalRunner.Finished first = run(match, TASK_MEMORY);
-    FileRef entities = (FileRef) run(entityFlow(match, first, minScore), entityMemory).commit().result();
+    FileRef entities =
+        (FileRef) run(entityFlow(match, first, minScore), entityMemory).commit().result();
 
     if (batch.rows() < LEAST_ROWS_OF_TWO_NIGHTS) {
       return new Played(first, null);
@@ -132,8 +134,11 @@ final class JobWarmUp implements FileSource, FileSink {
     MatchFlow next = new MatchFlow(job, match.job(), new Snapshot(List.of(batch, storeChanges())));
     // A fallback would hide a fault.
     LocalRunner.Finished later = run(new IncrementalFlow(next, parent)::run, TASK_MEMORY);
-    var earlier = new IncrementalEntityFlow.Earlier(parent, List.of(), entities, List.of(resultOf(later)));
-    run(new IncrementalEntityFlow(entityFlow(next, later, minScore), earlier, NO_LIMITS)::run, TASK_MEMORY);
+    var earlier =
+        new IncrementalEntityFlow.Earlier(parent, List.of(), entities, List.of(resultOf(later)));
+    run(
+        new IncrementalEntityFlow(entityFlow(next, later, minScore), earlier, NO_LIMITS)::run,
+        TASK_MEMORY);
     return new Played(first, later);
   }
 

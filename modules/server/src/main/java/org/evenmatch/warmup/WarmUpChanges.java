@@ -1,8 +1,8 @@
 package org.evenmatch.warmup;
 
-import org.evenmatch.dataset.segment.Chunks;
 import java.util.BitSet;
 import java.util.stream.IntStream;
+import org.evenmatch.dataset.segment.Chunks;
 import org.evenmatch.record.ColumnBuilder;
 import org.evenmatch.record.RecordChunk;
 

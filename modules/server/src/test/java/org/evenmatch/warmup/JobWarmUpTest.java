@@ -54,10 +54,15 @@ class JobWarmUpTest {
   @ValueSource(ints = {1, 2})
   void largeRecordsTakeTheStagesOfKeysThatGoFirst(int seed, @TempDir Path scratch) {
     PartitionStore partitions = new PartitionStore("a", scratch, 2 << 20);
-    JobWarmUp.Played played = new JobWarmUp(partitions, scratch, 4, () -> true).onLargeRecords(700, seed);
+    JobWarmUp.Played played =
+        new JobWarmUp(partitions, scratch, 4, () -> true).onLargeRecords(700, seed);
 
-    assertThat(played.first().timeline()).map(RunEvent::text).contains("gather", "tiles", "late-entries", "light-early");
-    assertThat(played.later().timeline()).map(RunEvent::text).contains("ahead-filter", "change-retire", "change-tiles", "check-mask");
+    assertThat(played.first().timeline())
+        .map(RunEvent::text)
+        .contains("gather", "tiles", "late-entries", "light-early");
+    assertThat(played.later().timeline())
+        .map(RunEvent::text)
+        .contains("ahead-filter", "change-retire", "change-tiles", "check-mask");
     assertThat(partitions.heapUsed()).isZero();
     assertThat(scratch).isEmptyDirectory();
   }

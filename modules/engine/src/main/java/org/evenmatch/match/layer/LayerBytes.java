@@ -22,7 +22,10 @@ public record LayerBytes(int layers, long bytes, long otherBytes) {
   /** For a job that keeps so many bytes in all. */
   public static LayerBytes of(Manifest result, long keptBytes) {
     long bytes =
-        result.parts().stream().skip(result.firstPart(1)).mapToLong(part -> part.file().size()).sum();
+        result.parts().stream()
+            .skip(result.firstPart(1))
+            .mapToLong(part -> part.file().size())
+            .sum();
     return new LayerBytes(result.layers().size() - 1, bytes, keptBytes - bytes);
   }
 

@@ -8,7 +8,12 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class LayerBytesTest {
   @ParameterizedTest
-  @CsvSource({"100000000, 1000000, 62", "100000000, 3000000, 18", "100000000, 50000000, 6", "10000, 5000, 210"})
+  @CsvSource({
+    "100000000, 1000000, 62",
+    "100000000, 3000000, 18",
+    "100000000, 50000000, 6",
+    "10000, 5000, 210"
+  })
   void largerLayersAreFoldedSoonerUnlessTheyAreFewOrTiny(long full, long layer, int due) {
     assertThat(
             IntStream.range(0, 1000)

@@ -1,6 +1,5 @@
 package org.evenmatch.service.load;
 
-import java.util.function.IntFunction;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -9,6 +8,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Random;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.evenmatch.base.Wire;
@@ -109,7 +109,8 @@ class ParentsTest extends NightsFixture {
     afterPutting(60 * blocks, id -> "block " + id % blocks);
 
     assertThat(afterPutting(blocks, id -> "Block " + id % blocks).parent()).isNotNull();
-    assertThat(afterPutting(6 * blocks, id -> "BLOCK " + id % blocks).fullBecause()).contains("nearly all blocks");
+    assertThat(afterPutting(6 * blocks, id -> "BLOCK " + id % blocks).fullBecause())
+        .contains("nearly all blocks");
   }
 
   private Origin afterPutting(int records, String value) throws IOException {
