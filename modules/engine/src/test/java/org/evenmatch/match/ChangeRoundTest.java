@@ -211,7 +211,7 @@ class ChangeRoundTest {
   }
 
   /** What the records are like. */
-  private enum Shape {
+  enum Shape {
     PLAIN(4, false, 0),
     WIDE(400, false, 0),
     LARGE(9, true, 0),
