@@ -132,12 +132,11 @@ final class JobWarmUp implements FileSource, FileSink {
 
     var parent = new IncrementalFlow.Parent("warm-up", job, resultOf(first), match.snapshot());
     MatchFlow next = new MatchFlow(job, match.job(), new Snapshot(List.of(batch, storeChanges())));
-    // A fallback would hide a fault.
-    LocalRunner.Finished later = run(new IncrementalFlow(next, parent)::run, TASK_MEMORY);
+    LocalRunner.Finished later = run(new IncrementalFlow(next, parent), TASK_MEMORY);
     var earlier =
         new IncrementalEntityFlow.Earlier(parent, List.of(), entities, List.of(resultOf(later)));
     run(
-        new IncrementalEntityFlow(entityFlow(next, later, minScore), earlier, NO_LIMITS)::run,
+        new IncrementalEntityFlow(entityFlow(next, later, minScore), earlier, NO_LIMITS),
         TASK_MEMORY);
     return new Played(first, later);
   }
@@ -160,7 +159,8 @@ final class JobWarmUp implements FileSource, FileSink {
 
   private LocalRunner.Finished run(Flow flow, long taskMemory) {
     return new LocalRunner(new LocalRunner.Limits(workers, 1, taskMemory), this, this, partitions)
-        .run(flow, _ -> giveWay());
+        // Without its fallback, which would hide a fault.
+        .run(context -> flow.run(context), _ -> giveWay());
   }
 
   private void giveWay() {
