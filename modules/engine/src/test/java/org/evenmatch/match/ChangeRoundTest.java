@@ -1,6 +1,7 @@
 package org.evenmatch.match;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
 
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -23,6 +24,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.evenmatch.analysis.EntryFormat;
 import org.evenmatch.analysis.Key;
+import org.evenmatch.analysis.KeyLayout;
 import org.evenmatch.dataset.Batch;
 import org.evenmatch.dataset.Snapshot;
 import org.evenmatch.dataset.diff.SnapshotDiff;
@@ -108,6 +110,26 @@ class ChangeRoundTest {
         .isEqualTo(nights.last.findings());
   }
 
+  @ParameterizedTest
+  @CsvSource({"LARGE, 2", "WIDE_AND_LARGE, 2", "LARGE, 60"})
+  void thePartnersOfFewChangesTravelWhole(Shape shape, int changes) {
+    Nights nights = new Nights(shape, new Random(changes), 1500);
+    LocalFlows flows = new LocalFlows(3, files);
+    nights.first(flows, keys -> keys);
+
+    for (int night = 0; night < 3; night++) {
+      Map<String, Version> before = nights.live;
+      nights.change(changes);
+      MatchPass pass = nights.next(flows);
+
+      assertThat(nights.read(pass.manifest().sources()))
+          .isEqualTo(nights.pairsOfOwnVersions(nights.live, before).pairs);
+      assertThat(pass.gone().byScore())
+          .isEqualTo(nights.pairsOfOwnVersions(before, nights.live).scores.byScore());
+      assertThat(nights.layout.keysFirst()).isEqualTo(changes > 2);
+    }
+  }
+
   @Test
   void aBlockThatGrowsIntoAGiantIsSplitEvenly() {
     Nights nights = new Nights(Shape.PLAIN, new Random(1), 300);
@@ -189,7 +211,7 @@ class ChangeRoundTest {
   }
 
   /** What the records are like. */
-  private enum Shape {
+  enum Shape {
     PLAIN(4, false, 0),
     WIDE(400, false, 0),
     LARGE(9, true, 0),
@@ -235,6 +257,7 @@ class ChangeRoundTest {
     private Snapshot seen;
     private MatchPass last;
     private Manifest stacked;
+    private KeyLayout layout;
     private LongSummaryStatistics comparisons;
     private int added;
 
@@ -342,7 +365,11 @@ class ChangeRoundTest {
           flows,
           flow -> {
             SnapshotDiff diff = SnapshotDiff.of(flow, "diff", seen, snapshot(), job.loadedFields());
-            return ChangeRound.of(yaml, job, parent, last.findings(), snapshot(), diff).run(flow);
+            MatchPass pass =
+                ChangeRound.of(yaml, job, parent, last.findings(), snapshot(), diff).run(flow);
+            layout =
+                flow.decide("change-layout", KeyLayout.class, () -> fail("the round decided it"));
+            return pass;
           });
       stacked = Manifests.stack(stacked, Mask.NONE, last.manifest(), last.gone());
       return last;
