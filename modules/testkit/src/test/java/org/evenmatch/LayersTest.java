@@ -1,5 +1,6 @@
 package org.evenmatch;
 
+import static com.tngtech.archunit.base.DescribedPredicate.describe;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -8,6 +9,7 @@ import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import java.time.Instant;
 import java.util.List;
+import org.evenmatch.metadata.Command;
 import org.junit.jupiter.api.Test;
 
 /** Holds the packages to the order that docs/architecture.md gives. */
@@ -95,6 +97,28 @@ class LayersTest {
         .should()
         .dependOnClassesThat()
         .resideInAPackage(legacy)
+        .check(SOURCE);
+  }
+
+  /** The tables are public only because their commands lie in subpackages. */
+  @Test
+  void onlyCommandsWriteToTheTables() {
+    String table = ROOT + "metadata\\.(\\w+Table|Run|BatchList|FileLocations|PendingRestore)";
+    noClasses()
+        .that()
+        .resideOutsideOfPackages(ROOT + "metadata..", ROOT + "consensus..")
+        .and()
+        .doNotImplement(Command.class)
+        .should()
+        .setFieldWhere(
+            describe("it is a table's", set -> set.getTargetOwner().getName().matches(table)))
+        .orShould()
+        .callMethodWhere(
+            describe(
+                "it is a table's and returns nothing",
+                call ->
+                    call.getTargetOwner().getName().matches(table)
+                        && call.getTarget().getRawReturnType().isEquivalentTo(void.class)))
         .check(SOURCE);
   }
 
