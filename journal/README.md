@@ -15,6 +15,7 @@ of its day, and the [manual](../README.md#documentation) describes today's. The 
 | [result-size-estimate](result-size-estimate.md) | A preview scores a sample to size the result | |
 | [memory-of-jobs](memory-of-jobs.md) | A job's memory follows the node's limit | In part: giants no longer pass through one task, see [count-first](count-first.md). Its separate shares, by [one-memory-budget](one-memory-budget.md) |
 | [one-memory-budget](one-memory-budget.md) | One budget with ordered uses and floors, in place of shares that added up to more than the heap | |
+| [tasks-that-wait-for-memory](tasks-that-wait-for-memory.md) | A task keeps its place while it waits for more memory | |
 | [one-local-runner](one-local-runner.md) | One runner for flows outside a cluster | |
 | [one-exchange](one-exchange.md) | Records travel once, and blocks are counted where they land | For big blocks by [count-first](count-first.md) |
 | [pair-ownership](pair-ownership.md) | A pair belongs to its first key by rule and hash | In part: big keys now come first, see [count-first](count-first.md) |
@@ -29,6 +30,7 @@ of its day, and the [manual](../README.md#documentation) describes today's. The 
 | [small-blocks](small-blocks.md) | Small blocks are bound by moving records, not by scoring | |
 | [fold-by-table](fold-by-table.md) | Folding text by table, with ICU as the definition | |
 | [normalizing-marc](normalizing-marc.md) | Normalizers scan bytes, and see each distinct list once | |
+| [ordinary-records](ordinary-records.md) | What a MARC record outside the big blocks costs, and what longer runs and pieces gain | |
 | [result-encoding](result-encoding.md) | Pages hold runs of outcomes | For tiles by [reference-rows](reference-rows.md) |
 | [reference-rows](reference-rows.md) | Tiles are stored as reference rows and exceptions | Its coding of exceptions and its cutting order by [layers](layers.md) |
 | [layers](layers.md) | Rows with the same value share their exceptions; the roofline of a tile | For wide models, by [factored-tiles](factored-tiles.md) |
@@ -58,6 +60,7 @@ of its day, and the [manual](../README.md#documentation) describes today's. The 
 | [training](training.md) | How `train` tells corrupted duplicates from relatives, and its figures beside Splink's | |
 | [linking-across-sources](linking-across-sources.md) | The source is one more earlier key, and a majority vote keeps the balance | |
 | [refitting-the-marc-preset](refitting-the-marc-preset.md) | The open date's giant block, missed copies by kind, and why trained weights were not taken | |
+| [generic-titles](generic-titles.md) | Telling generic titles without counting them, and why a fit under constraints misses F1 0.97 | |
 | [frequency](frequency.md) | Bands as levels, exact counts, and renewing only the records whose value changed its band | |
 
 ## Reading files
@@ -110,6 +113,7 @@ of its day, and the [manual](../README.md#documentation) describes today's. The 
 | [digests-for-text](digests-for-text.md) | Passing over unchanged records in MARCXML, tables and JSON Lines | |
 | [when-a-full-job-is-cheaper](when-a-full-job-is-cheaper.md) | When a later job gives way to a full one | |
 | [roofline-of-a-later-night](roofline-of-a-later-night.md) | A later job's fixed and growing costs, and what each change gained | |
+| [trimming-a-later-job](trimming-a-later-job.md) | Five trials on change rounds, folding by bytes, and giving way when most small blocks are touched | |
 | [fixed-costs-of-entities](fixed-costs-of-entities.md) | Fixed costs outweigh the passes over all ids | |
 
 ## The catalogue
@@ -182,6 +186,7 @@ of its day, and the [manual](../README.md#documentation) describes today's. The 
 | [one-id-for-each-history](one-id-for-each-history.md) | A forced recovery and a restore draw a new cluster id | |
 | [one-durability-policy](one-durability-policy.md) | What a confirmed file needs in zones, and what healed means | |
 | [balancing-and-expiry](balancing-and-expiry.md) | Four balancers that zones defeated, and why a dead member can expire after ten seconds | |
+| [two-delays](two-delays.md) | A short first time-out also cut each round of an election short, and a trim waited for a paused node | |
 | [backups](backups.md) | The caller copies the whole state and its files, and writers need no lock | |
 
 ## Upgrades
@@ -204,6 +209,7 @@ of its day, and the [manual](../README.md#documentation) describes today's. The 
 | [broken-tables-over-http](broken-tables-over-http.md) | A broken table must not look whole to any HTTP client | |
 | [web-page](web-page.md) | A proxy with a secret path for the web page | |
 | [idle-cores-of-dedupe](idle-cores-of-dedupe.md) | `dedupe` reads its files side by side, and writes its tables on all cores | |
+| [where-dedupe-spends-its-time](where-dedupe-spends-its-time.md) | Long loops become short calls, and the JVM's options stay | |
 | [object-storage](object-storage.md) | A bucket is shown as read-only files, and the SDK's defaults are never used | |
 
 ## Testing and measuring
@@ -223,7 +229,7 @@ of its day, and the [manual](../README.md#documentation) describes today's. The 
 | [the-night-in-20-seconds](the-night-in-20-seconds.md) | From 31 s to 20, beside the last release on the same machines | |
 | [roofline-of-a-marc-job](roofline-of-a-marc-job.md) | Each stage of a whole job beside its limit, and the JVM options that did not help | |
 | [outside-the-tiles](outside-the-tiles.md) | What a warm job still compiles, and two stalls of nodes with many threads | |
-| [the-whole-marc-night](the-whole-marc-night.md) | An open question: whether the whole night keeps the cost for a record | |
+| [the-whole-marc-night](the-whole-marc-night.md) | The whole night on 210 machines takes 26 core-hours, where its parts promised 30 | |
 | [later-nights-on-1000-machines](later-nights-on-1000-machines.md) | An open question: placement, pages and layers on 1,000 machines | |
 
 ## The code
@@ -231,6 +237,7 @@ of its day, and the [manual](../README.md#documentation) describes today's. The 
 | entry | decision | superseded |
 | --- | --- | --- |
 | [modules-and-names](modules-and-names.md) | Maven modules that hold the direction of imports, and the field's usual names | |
+| [dividing-flat-packages](dividing-flat-packages.md) | Tables stay together and commands lie by subject; what had to become public | |
 
 ## Old names
 
