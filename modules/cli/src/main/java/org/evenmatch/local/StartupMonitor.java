@@ -21,7 +21,9 @@ final class StartupMonitor {
    */
   private static final Duration BLOCKED = Duration.ofSeconds(20);
 
-  private static final Duration SOME_LOGS_GONE = Duration.ofSeconds(5);
+  /** For what the nodes say of themselves, which no missed answer can falsify. */
+  private static final Duration CONFIRMED = Duration.ofSeconds(5);
+
   private static final Duration PORTS_CLOSING = Duration.ofSeconds(2);
 
   private final AdminClient admin;
@@ -70,7 +72,7 @@ final class StartupMonitor {
   private String obstacle(ClusterReport report) {
     if (!report.strangers().isEmpty()) {
       // A recovery that is under way gives the nodes their new id within moments.
-      if (Threads.passed(SOME_LOGS_GONE, hopefulAt)) {
+      if (Threads.passed(CONFIRMED, hopefulAt)) {
         throw Failure.badInput(report.stranger());
       }
       return report.stranger();
@@ -125,8 +127,7 @@ final class StartupMonitor {
     boolean noLogs = !report.anyLog();
     if (!noLogs && answers.stream().noneMatch(NodeStatus::blocked)) {
       hopefulAt = System.nanoTime();
-    } else if (Threads.passed(
-        answers.stream().allMatch(NodeStatus::holdsLog) ? BLOCKED : SOME_LOGS_GONE, hopefulAt)) {
+    } else if (Threads.passed(noLogs ? CONFIRMED : BLOCKED, hopefulAt)) {
       throw Failure.notNow(
           noLogs
               ? "every voter's log is gone, and empty nodes never form a cluster by themselves;"
