@@ -81,8 +81,7 @@ final class ClusterCreateCommand implements Callable<Integer> {
     String cluster = admin.create(addresses, tolerate, patience);
     ConnectionFiles.write(credentials, credentials, cluster, addresses);
     System.err.println("The cluster is created. To use it:");
-    System.err.println(
-        "  export EVENMATCH_CLUSTER=" + credentials.toAbsolutePath().resolve("cluster.yaml"));
+    System.err.println(ConnectionHint.of(credentials.toAbsolutePath().resolve("cluster.yaml")));
     new AdminClient(credentials, cluster, addresses, List.of())
         .await(patience, report -> report.shortfall(Math.max(nodes, addresses.size())));
     return 0;

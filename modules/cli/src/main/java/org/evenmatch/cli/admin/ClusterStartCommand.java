@@ -73,7 +73,7 @@ final class ClusterStartCommand implements Callable<Integer> {
     int count = cluster.nodes().size();
     System.err.println(
         (count == 1 ? "1 node is" : count + " nodes are") + " serving. To use the cluster:");
-    System.err.println("  export EVENMATCH_CLUSTER=" + cluster.connectionFile());
+    System.err.println(ConnectionHint.of(cluster.connectionFile()));
     return 0;
   }
 }
