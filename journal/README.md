@@ -219,6 +219,7 @@ of its day, and the [manual](../README.md#documentation) describes today's. The 
 | [simulation](simulation.md) | A simulation of the real state machine, scheduler and healing plan | |
 | [fault-harness](fault-harness.md) | Checking the promises from outside, and what that found | In part: [patching-ratis](patching-ratis.md) replaces its guard around Ratis |
 | [outside-the-harness](outside-the-harness.md) | Scripts that checked what the harness leaves out | In part: [patching-ratis](patching-ratis.md) closes the gaps that it found in Ratis |
+| [promises-against-a-model](promises-against-a-model.md) | Later jobs, publications, overrides and backups under faults, against a model written from the manual | |
 | [generator-by-construction](generator-by-construction.md) | A generator whose pair count needs no records | |
 | [the-marc-night](the-marc-night.md) | Unique stems give whole MARC records a known pair count | |
 | [later-nights](later-nights.md) | Each night touches a window of each source's shuffled records | |
