@@ -231,7 +231,7 @@ of its day, and the [manual](../README.md#documentation) describes today's. The 
 | [roofline-of-a-marc-job](roofline-of-a-marc-job.md) | Each stage of a whole job beside its limit, and the JVM options that did not help | |
 | [outside-the-tiles](outside-the-tiles.md) | What a warm job still compiles, and two stalls of nodes with many threads | |
 | [the-whole-marc-night](the-whole-marc-night.md) | The whole night on 210 machines takes 26 core-hours, where its parts promised 30 | |
-| [later-nights-on-1000-machines](later-nights-on-1000-machines.md) | An open question: placement, pages and layers on 1,000 machines | |
+| [later-nights-on-1000-machines](later-nights-on-1000-machines.md) | On 500 machines every job is exact, and misses its time; 1,000 remain an open question | |
 
 ## The code
 
