@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>org.evenmatch</groupId>
   <artifactId>evenmatch</artifactId>
-  <version>0.6.0</version>
+  <version>0.7.0</version>
   <packaging>pom</packaging>
   <name>Evenmatch</name>
   <description>A cluster service that finds records describing the same thing.</description>

@@ -10,7 +10,7 @@ import org.evenmatch.base.Failure;
  * @param scoring the version of normalizers, keys and scores
  */
 public record Hello(String cluster, int format, int scoring) {
-  public static final int FORMAT = 6;
+  public static final int FORMAT = 7;
 
   /** What was stored since this version is read as it is. Only running nodes cannot mix. */
   private static final int OLDEST_STORED = 1;
