@@ -29,6 +29,79 @@ split_by_source() {
   '
 }
 
+# Prints what tells a publication from any other with its number, or nothing if there is none.
+identify() {
+  evenmatch publications "$dataset" |
+    awk -v dataset="$dataset" -v number="$1" '$1 == number { print dataset, $1, $2, $3 }'
+}
+
+# Ends the night unless the cluster still has the very publication that a folder was written from.
+require_known() {
+  local folder=$EXPORTS/$1 known time
+  known=$(identify "$1")
+  if [[ -e $folder/publication ]]; then
+    [[ $known && $known == "$(<"$folder/publication")" ]] && return
+  elif [[ $known ]]; then
+    # A folder of release 0.6.0 names no publication, but cannot be older than its own.
+    read -r _ _ time _ <<<"$known"
+    (($(date -d "$time" +%s) <= $(date -r "$folder" +%s))) && return
+  fi
+  echo "$folder is of a publication that $dataset no longer has, as after a restore, a trim or" \
+    "a new cluster, so no changes can follow it. Move all folders out of $EXPORTS and run the" \
+    "script again. It then exports everything, with which each library must replace what it has." >&2
+  exit 2
+}
+
+# Libraries see a folder only once no power cut can take it back.
+show_finished() {
+  local number
+  if [[ -d $EXPORTS/.finished ]]; then
+    read -r _ number _ <"$EXPORTS/.finished/publication"
+    sync -- "$EXPORTS"
+    mv -T -- "$EXPORTS/.finished" "$EXPORTS/$number"
+  fi
+}
+
+# A folder appears whole, and reaches back to the one before it, so a failed night leaves no gap.
+export_publication() {
+  local number=$1 draft=$EXPORTS/.unfinished since
+  show_finished
+  rm -rf -- "$draft"
+  mkdir -p -- "$EXPORTS"
+  since=$(cd -- "$EXPORTS" && printf '%s\n' 0 * | grep -xE '[0-9]+' | sort -n | tail -n 1)
+  [[ $since == 0 ]] || require_known "$since"
+  [[ $since != "$number" ]] || return 0
+  mkdir -p -- "$draft/changes"
+  identify "$number" >"$draft/publication"
+  echo "$since" >"$draft/since"
+  local span=("$dataset" --publication "$number" --since "$since")
+  evenmatch changes "${span[@]}" | (cd -- "$draft/changes" && split_by_source)
+  evenmatch merged "${span[@]}" --out "$draft/merged.mrc"
+  (cd -- "$draft" && find . -exec sync -- {} +)
+  mv -T -- "$draft" "$EXPORTS/.finished"
+  show_finished
+}
+
+# The list has the oldest job first. Unfinished jobs stay, and so do those that others started.
+drop_old_jobs() {
+  evenmatch jobs | RECORDED=$entities.jobs awk -v dataset="$dataset" -v keep="$keep" '
+    BEGIN { while ((getline line <ENVIRON["RECORDED"]) > 0) own[line] = 1 }
+    ($2 "") != (dataset "") || !(($1 " " $4) in own) { next }
+    $3 == "failed" || $3 == "cancelled" { print $1 }
+    $3 == "committed" { committed[++count] = $1 }
+    END { for (i = 1; i <= count - keep; i++) print committed[i] }
+  ' | while read -r old; do
+    evenmatch drop job "$old" || exit
+  done
+}
+
+# A night whose publication or export fails drops its old jobs too, and keeps its exit code.
+finish() {
+  local code=$?
+  drop_old_jobs || code=$((code > loaded ? code : $?))
+  exit "$code"
+}
+
 # Otherwise a night that runs late could put its dumps and entities on top of the next one's.
 exec 9>"$entities.lock"
 if ! flock -n 9; then
@@ -49,31 +122,12 @@ if [[ $job ]]; then
   evenmatch jobs | awk -v job="$job" '$1 == job { print $1, $4 }' >>"$entities.jobs"
 fi
 ((ran == 0)) || exit "$ran"
+trap finish EXIT
 evenmatch entities "$job" --out "$entities"
 
-# A folder appears whole, and reaches back to the one before it, so a failed night leaves no gap.
 if [[ ${EXPORTS:-} ]]; then
   number=$(evenmatch publish "$job")
-  draft=$EXPORTS/.unfinished
-  rm -rf -- "$draft"
-  if [[ ! -d $EXPORTS/$number ]]; then
-    mkdir -p -- "$draft/changes"
-    since=$(cd -- "$EXPORTS" && printf '%s\n' 0 * | grep -xE '[0-9]+' | sort -n | tail -n 1)
-    evenmatch merged "$dataset" --since "$since" --out "$draft/merged.mrc"
-    evenmatch changes "$dataset" --since "$since" | (cd -- "$draft/changes" && split_by_source)
-    mv -- "$draft" "$EXPORTS/$number"
-  fi
+  export_publication "$number"
 fi
-
-# The list has the oldest job first. Unfinished jobs stay, and so do those that others started.
-evenmatch jobs | RECORDED=$entities.jobs awk -v dataset="$dataset" -v keep="$keep" '
-  BEGIN { while ((getline line <ENVIRON["RECORDED"]) > 0) own[line] = 1 }
-  ($2 "") != (dataset "") || !(($1 " " $4) in own) { next }
-  $3 == "failed" || $3 == "cancelled" { print $1 }
-  $3 == "committed" { committed[++count] = $1 }
-  END { for (i = 1; i <= count - keep; i++) print committed[i] }
-' | while read -r old; do
-  evenmatch drop job "$old"
-done
 
 exit "$loaded"

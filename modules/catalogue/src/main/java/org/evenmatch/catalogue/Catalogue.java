@@ -170,6 +170,15 @@ public record Catalogue(
     return new Catalogue(dataset, lastNumber, kept, editions.stream().limit(kept.size()).toList());
   }
 
+  /** For reading one of the latest two publications as if it were the latest. */
+  public Catalogue upTo(long number) {
+    return new Catalogue(
+        dataset,
+        lastNumber,
+        publications.subList(0, indexOf(number) + 1),
+        List.of(edition(number)));
+  }
+
   /** Forgets all publications and lasting ids. Numbers go on from the last. */
   public Catalogue drop() {
     return new Catalogue(dataset, Math.max(lastNumber, latest().number()), List.of(), List.of());

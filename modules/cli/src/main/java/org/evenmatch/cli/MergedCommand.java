@@ -48,6 +48,9 @@ final class MergedCommand implements Callable<Integer> {
       description = "Only the entities that this source holds.")
   private @Nullable String source;
 
+  @Option(names = "--publication", paramLabel = "N", description = PublishedTable.PUBLICATION)
+  private @Nullable Long publication;
+
   @Mixin private TableOutput output;
   @Mixin private ConnectionOptions connection;
 
@@ -56,6 +59,7 @@ final class MergedCommand implements Callable<Integer> {
     OutputFormat format = output.recordFormat();
     ApiCall merged =
         ApiCall.get("datasets", dataset, "merged", "parts")
+            .with("publication", publication)
             .with("since", since)
             .with("source", source)
             .with("prefer", prefer);

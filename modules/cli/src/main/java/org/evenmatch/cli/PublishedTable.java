@@ -11,13 +11,19 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tools.jackson.databind.JsonNode;
 
-/** What the commands share that write a table of the latest publication. */
+/** What the commands share that write a table of a publication. */
 final class PublishedTable {
+  static final String PUBLICATION =
+      "Read this publication, which must be one of the latest two. Default: the latest.";
+
   @Parameters(index = "0", paramLabel = "DATASET")
   private String dataset;
 
   @Option(names = "--source", paramLabel = "NAME", description = "Only the records of this source.")
   private @Nullable String source;
+
+  @Option(names = "--publication", paramLabel = "N", description = PUBLICATION)
+  private @Nullable Long publication;
 
   @Mixin private TableOutput output;
   @Mixin private ConnectionOptions connection;
@@ -27,7 +33,10 @@ final class PublishedTable {
     TableFormat format = output.format();
     try (Client client = connection.client()) {
       JsonNode layout =
-          client.json(ApiCall.get("datasets", dataset, table, "parts").with("since", since));
+          client.json(
+              ApiCall.get("datasets", dataset, table, "parts")
+                  .with("publication", publication)
+                  .with("since", since));
       ApiCall call =
           ApiCall.get("datasets", dataset, table)
               .with("publication", layout.path("publication").asLong())

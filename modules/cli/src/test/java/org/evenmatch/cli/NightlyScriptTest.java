@@ -5,14 +5,30 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Runs examples/nightly.sh with a stand-in for the command. */
 class NightlyScriptTest {
+  /** Publishes the last of the publications that OUTPUT lists. */
+  private static final String PUBLISHING =
+      """
+      case $1 in
+        publish) echo "$OUTPUT" | awk 'END { print $1 }' ;;
+        publications) echo "$OUTPUT" ;;
+        changes) echo id,old_entity_id,new_entity_id; echo a:1,,e1 ;;
+        merged) for last; do :; done; : >"$last" ;;
+      esac
+      """;
+
   @TempDir private Path temp;
+  private final Map<String, String> settings = new HashMap<>();
 
   @Test
   void theNightGoesOnAfterARefusedDump() throws IOException, InterruptedException {
@@ -48,6 +64,43 @@ class NightlyScriptTest {
     assertThat(Files.readAllLines(temp.resolve("dropped"))).containsExactly("job-4", "job-3");
   }
 
+  @Test
+  void aFolderIsOnTheDiskBeforeItAppears() throws IOException, InterruptedException {
+    settings.put("EXPORTS", "exports");
+    standIn("sync", "shift; printf '%s\\n' \"$@\" >>" + temp.resolve("calls"));
+    standIn("mv", "echo \"to $4\" >>calls; [ \"$4\" != \"$CUT\" ] && exec /bin/mv \"$@\"");
+    settings.put("CUT", "exports/1");
+    assertThat(night(PUBLISHING, "1 2001-01-01T03:00:00Z job-1")).isOne();
+    assertThat(Files.readAllLines(temp.resolve("calls")))
+        .contains(".", "./changes", "./changes/a.csv", "./merged.mrc", "./publication", "./since")
+        .endsWith("to exports/.finished", "exports", "to exports/1");
+
+    // A library may have seen the folder whose last renaming was lost.
+    settings.remove("CUT");
+    assertThat(night(PUBLISHING, "1 2001-01-01T03:00:00Z job-1\n2 2001-01-02T03:00:00Z job-2"))
+        .isZero();
+    assertThat(temp.resolve("exports/1/since")).hasContent("0");
+    assertThat(temp.resolve("exports/2/since")).hasContent("1");
+  }
+
+  @Test
+  void anUnmarkedFolderIsFollowedUnlessItIsOlderThanItsPublication()
+      throws IOException, InterruptedException {
+    settings.put("EXPORTS", "exports");
+    Files.setLastModifiedTime(
+        Files.createDirectories(temp.resolve("exports/1")),
+        FileTime.from(Instant.parse("2001-01-01T03:10:00Z")));
+    assertThat(night(PUBLISHING, "1 2001-01-02T03:00:00Z job-1")).isEqualTo(2);
+    assertThat(night(PUBLISHING, "1 2001-01-01T03:00:00Z job-1\n2 2001-01-02T03:00:00Z job-2"))
+        .isZero();
+    assertThat(temp.resolve("exports/2/since")).hasContent("1");
+  }
+
+  private void standIn(String name, String text) throws IOException {
+    Path program = Files.writeString(temp.resolve(name), "#!/bin/sh\n" + text);
+    Files.setPosixFilePermissions(program, PosixFilePermissions.fromString("rwx------"));
+  }
+
   private List<String> commandsAfter(String output) throws IOException, InterruptedException {
     String program =
         """
@@ -59,8 +112,7 @@ class NightlyScriptTest {
   }
 
   private int night(String standIn, String output) throws IOException, InterruptedException {
-    Path program = Files.writeString(temp.resolve("evenmatch"), "#!/bin/sh\n" + standIn);
-    Files.setPosixFilePermissions(program, PosixFilePermissions.fromString("rwx------"));
+    standIn("evenmatch", standIn);
     String script = Path.of("examples/nightly.sh").toAbsolutePath().toString();
     ProcessBuilder night =
         new ProcessBuilder("bash", script, "d", "job.yaml", "entities.csv", "a.csv", "b.csv")
@@ -68,6 +120,7 @@ class NightlyScriptTest {
     night.environment().put("OUTPUT", output);
     night.environment().merge("PATH", temp.toString(), (rest, first) -> first + ":" + rest);
     night.environment().put("KEEP", "1");
+    night.environment().putAll(settings);
     return night.start().waitFor();
   }
 }

@@ -45,9 +45,9 @@ final class RecordRoutes {
         Route.get("/v1/datasets/{dataset}/records/parts", request -> parts(request, this::begin))
             .taking("source", "format", "reader"),
         Route.get("/v1/datasets/{dataset}/merged", request -> whole(request, this::merge))
-            .taking("prefer", "since", "source", "format", "resume"),
+            .taking("prefer", "publication", "since", "source", "format", "resume"),
         Route.get("/v1/datasets/{dataset}/merged/parts", request -> parts(request, this::merge))
-            .taking("prefer", "since", "source", "format", "reader"),
+            .taking("prefer", "publication", "since", "source", "format", "reader"),
         Route.get("/v1/exports/{export}", request -> holds.during(request, this::download))
             .taking("reader", "format", "part", "resume"),
         new Route("POST", reader, false, true, Set.of(), holds::renew),
@@ -96,10 +96,12 @@ final class RecordRoutes {
   }
 
   private RunInfo merge(ApiRequest request, @Nullable String reader) {
+    String publication = request.optional("publication");
     String since = request.optional("since");
     return merged.begin(
         request.variable("dataset"),
         new MergedExports.Wanted(
+            publication == null ? null : CatalogueRoutes.number("publication", publication),
             since == null ? null : CatalogueRoutes.number("since", since),
             request.optional("source"),
             request.all("prefer"),

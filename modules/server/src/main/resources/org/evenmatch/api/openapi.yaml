@@ -1046,12 +1046,13 @@ paths:
   /v1/datasets/{dataset}/merged:
     get:
       operationId: merged
-      summary: One record for each entity of the latest publication, as a table or as MARC
+      summary: One record for each entity of a publication, as a table or as MARC
       description: >-
         Each request for merged or merged/parts merges the records anew.
       parameters:
         - $ref: "#/components/parameters/dataset"
         - $ref: "#/components/parameters/prefer"
+        - $ref: "#/components/parameters/merged_publication"
         - $ref: "#/components/parameters/merged_since"
         - $ref: "#/components/parameters/holder"
         - $ref: "#/components/parameters/record_format"
@@ -1066,6 +1067,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/dataset"
         - $ref: "#/components/parameters/prefer"
+        - $ref: "#/components/parameters/merged_publication"
         - $ref: "#/components/parameters/merged_since"
         - $ref: "#/components/parameters/holder"
         - $ref: "#/components/parameters/record_format"
@@ -1339,6 +1341,7 @@ components:
       schema: {type: integer, minimum: 0}
     export: {name: export, in: path, required: true, schema: {type: string}}
     prefer: {name: prefer, in: query, description: "The sources whose members become the base, best first", schema: {type: array, items: {type: string}}}
+    merged_publication: {name: publication, in: query, description: The latest publication (the default) or the one before, schema: {type: integer, format: int64}}
     merged_since: {name: since, in: query, description: "Only the entities that differ from this publication, and a deletion for each retired id", schema: {type: integer, minimum: 0}}
     holder: {name: source, in: query, description: Only the entities that this source holds, schema: {type: string}}
     record_format:

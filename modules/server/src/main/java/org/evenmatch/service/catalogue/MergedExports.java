@@ -2,6 +2,7 @@ package org.evenmatch.service.catalogue;
 
 import java.time.InstantSource;
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
 import org.evenmatch.base.Wire;
 import org.evenmatch.catalogue.Catalogue;
@@ -34,7 +35,11 @@ public final class MergedExports {
 
   /** What a reader asks for. See {@link MergeFlow#ofPublished}. */
   public record Wanted(
-      @Nullable Long since, @Nullable String source, List<String> prefer, String format) {}
+      @Nullable Long publication,
+      @Nullable Long since,
+      @Nullable String source,
+      List<String> prefer,
+      String format) {}
 
   record Request(Catalogue catalogue, Wanted wanted) {}
 
@@ -64,11 +69,13 @@ public final class MergedExports {
         OutputFormat.named(wanted.format()));
   }
 
-  /** Waits for a new export of the latest publication, which the reader then holds. */
+  /** Waits for a new export, which the reader then holds. */
   public RunInfo begin(String dataset, Wanted wanted, @Nullable String reader) {
     NameRules.checkSource(wanted.source());
     wanted.prefer().forEach(NameRules::checkSource);
-    Catalogue catalogue = publications.catalogue(dataset);
+    Catalogue all = publications.catalogue(dataset);
+    Catalogue catalogue =
+        all.upTo(Objects.requireNonNullElse(wanted.publication(), all.latest().number()));
     Long since = wanted.since();
     Catalogue needed =
         catalogue.trimBefore(since == null || since == 0 ? catalogue.latest().number() : since);
