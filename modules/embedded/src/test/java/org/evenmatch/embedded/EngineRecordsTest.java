@@ -1,5 +1,6 @@
 package org.evenmatch.embedded;
 
+import java.util.regex.Pattern;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -125,6 +126,31 @@ class EngineRecordsTest {
 
     assertThatThrownBy(() -> merged("marc")).hasMessageContainingAll("entity s:1", "marcxml");
     assertThat(merged("marcxml")).contains(note);
+  }
+
+  @Test
+  void anEntityNeedNotFitInMemory() throws IOException {
+    String holdings = ("=866  \\0$a" + "v.1-99 ".repeat(1280) + "\n").repeat(10);
+    String book =
+        "=LDR  00000nam a2200000 a 4500\n=001  %d\n=022  \\\\$a%d\n=035  \\\\$%s(X)%d\n=245  10$aReport\n%s\n";
+    load(
+        "a.mrk",
+        IntStream.range(1000, 1800)
+            .mapToObj(id -> book.formatted(id, id / 100, id < 1400 ? "a" : "z", id % 400, holdings))
+            .collect(Collectors.joining()),
+        "s");
+    String marc = merged("marc");
+    assertThat(count(marc, "v.1-99 \u001F5s")).isEqualTo(8000);
+    assertThat(count(marc, "\u001Fa(s)")).isEqualTo(800);
+    assertThat(count(marc, "\u001Fz(X)")).isEqualTo(400).isEqualTo(count(marc, "(X)"));
+    String xml = merged("marcxml");
+    assertThat(count(xml, "<record>")).isOne();
+    assertThat(count(xml, "tag=\"866\"")).isEqualTo(8000);
+    assertThat(count(xml, "tag=\"022\"")).isEqualTo(8);
+  }
+
+  private static long count(String text, String part) {
+    return Pattern.compile(part, Pattern.LITERAL).matcher(text).results().count();
   }
 
   private String merged(String format, String... prefer) throws IOException {

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * members.
  */
 abstract sealed class EntityMerger permits MarcMerger, TableMerger {
-  /** The most that the fields, or the members' ids, of one merged record may take. */
+  /** The most that the members' ids in one row of a table may take. */
   private static final int MOST_MEBIBYTES = 64;
 
   private static final int RANK_BYTES = 2 * Long.BYTES;
@@ -32,7 +32,7 @@ abstract sealed class EntityMerger permits MarcMerger, TableMerger {
   final MergePlan plan;
   final Set<String> lists = new TreeSet<>();
   final Set<String> lackingOriginals = new TreeSet<>();
-  private final TaskContext context;
+  final TaskContext context;
   private final Consumer<ByteSlice> frames;
   private final long heap = Runtime.getRuntime().maxMemory();
   private long announced;
@@ -49,13 +49,18 @@ abstract sealed class EntityMerger permits MarcMerger, TableMerger {
   /** Gives what merging needs of each row, or null for a row that lacks its original. */
   abstract IntFunction<@Nullable ByteSlice> contents(RecordChunk chunk);
 
+  /** Ranks members before their fullness does. The lowest makes the base. */
+  int preference(ByteSlice id, ByteSlice content) {
+    return plan.preference(id);
+  }
+
   /** Not negative. The highest makes the base. */
   abstract long fullness(ByteSlice id, ByteSlice content);
 
   /** Adds a member to the open record. The first is its base. */
   abstract void add(ByteSlice id, ByteSlice content);
 
-  /** The size of the open record. */
+  /** The size of the open record's part in memory. */
   abstract long bytes();
 
   /** About the heap that the open record takes, up to the end of its writing. */
@@ -70,7 +75,7 @@ abstract sealed class EntityMerger permits MarcMerger, TableMerger {
 
   final KeyedRow row(ByteSlice entity, ByteSlice id, ByteSlice content) {
     ByteWriter value = new ByteWriter(2 * RANK_BYTES + id.length() + content.length());
-    value.writeLong(Long.reverseBytes(plan.preference(id)));
+    value.writeLong(Long.reverseBytes(preference(id, content)));
     value.writeLong(Long.reverseBytes(~fullness(id, content)));
     id.writeSortable(value);
     content.write(value);

@@ -1,5 +1,12 @@
 package org.evenmatch.catalogue.export;
 
+import java.util.Collections;
+import java.util.Iterator;
+import org.evenmatch.catalogue.merge.Overflow;
+import org.evenmatch.catalogue.merge.PublicFields;
+import org.evenmatch.catalogue.table.RowSorter;
+import org.evenmatch.format.whole.WholeField;
+import org.evenmatch.format.whole.FittedFields;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -23,7 +30,10 @@ import org.jspecify.annotations.Nullable;
 final class MarcMerger extends EntityMerger {
   private static final String OCLC = "oclc";
 
-  static final List<String> FIELDS = List.of(FieldNames.ORIGINAL, OCLC);
+  private static final String TITLE = "title";
+
+  /** A larger record overflows. That orders its fields, so it cannot depend on a node's memory. */
+  private static final int MOST_HEAP_BYTES = 8 << 20;
 
   /** A field's objects, its entry in a set, and its places in the lists that order it. */
   private static final int HEAP_BYTES_PER_FIELD = 160;
@@ -31,53 +41,88 @@ final class MarcMerger extends EntityMerger {
   private final MarcFormat form;
   private final ByteWriter page = new ByteWriter();
   private @Nullable MergedMarc open;
+  private @Nullable Overflow overflow;
 
   MarcMerger(TaskContext context, MergePlan plan, MarcFormat form, Consumer<ByteSlice> frames) {
     super(context, plan, frames);
     this.form = form;
   }
 
+  /** The fields to read. */
+  static List<String> fields(MarcOptions options) {
+    return options.adapt()
+        ? List.of(FieldNames.ORIGINAL, OCLC, TITLE)
+        : List.of(FieldNames.ORIGINAL, OCLC);
+  }
+
+  /** The original and the OCLC numbers, or else an empty original and the title. */
   @Override
   IntFunction<@Nullable ByteSlice> contents(RecordChunk chunk) {
     Column oclc = chunk.field(OCLC);
+    Column title = chunk.field(TITLE);
     return row -> {
       byte[] original = chunk.originals().get(row);
+      Column values = original == null ? title : oclc;
       if (original == null) {
-        lackingOriginals.add(
-            Objects.requireNonNullElse(plan.sourceOf(ByteSlice.of(chunk.ids(), row)), ""));
-        return null;
+        String source = Objects.requireNonNullElse(plan.sourceOf(ByteSlice.of(chunk.ids(), row)), "");
+        if (!plan.mayBeBrief().contains(source)) {
+          lackingOriginals.add(source);
+          return null;
+        }
+        original = new byte[0];
       }
       ByteWriter content = new ByteWriter(original.length + 48);
       content.writeSized(original, 0, original.length);
-      for (int value = oclc.rowStarts()[row]; value < oclc.rowStarts()[row + 1]; value++) {
-        ByteSlice.of(oclc, value).write(content);
+      for (int value = values.rowStarts()[row]; value < values.rowStarts()[row + 1]; value++) {
+        ByteSlice.of(values, value).write(content);
       }
       return ByteSlice.of(content);
     };
   }
 
-  private MarcMember member(ByteSlice id, ByteSlice content) {
+  /** The member as the reader may see it, or for a null reader as it is. */
+  private MarcMember member(ByteSlice id, ByteSlice content, @Nullable String reader) {
     ByteReader in = content.reader();
-    WholeRecord original = MarcOriginal.read(in.readSized());
-    List<String> oclc = new ArrayList<>();
+    byte[] stored = in.readSized();
+    List<String> values = new ArrayList<>();
     while (in.hasMore()) {
-      oclc.add(ByteSlice.read(in).toString());
+      values.add(ByteSlice.read(in).toString());
     }
-    return new MarcMember(id.toString(), plan.sourceOf(id), original, oclc);
+    String source = plan.sourceOf(id);
+    if (stored.length == 0) {
+      WholeRecord brief = MarcMember.brief(String.join(" ; ", values));
+      return new MarcMember(id.toString(), source, brief, List.of());
+    }
+    WholeRecord original = MarcOriginal.read(stored);
+    boolean seesAll = reader == null || reader.equals(source);
+    return new MarcMember(
+        id.toString(), source, seesAll ? original : PublicFields.of(original), values);
+  }
+
+  /** A brief record is the base only if there is no other. */
+  @Override
+  int preference(ByteSlice id, ByteSlice content) {
+    boolean brief = content.reader().readVar() == 0;
+    return super.preference(id, content) + (brief ? plan.prefer().size() + 1 : 0);
   }
 
   @Override
   long fullness(ByteSlice id, ByteSlice content) {
-    return member(id, content).fullness();
+    return member(id, content, null).fullness();
   }
 
   @Override
   void add(ByteSlice id, ByteSlice content) {
+    MarcMember member = member(id, content, plan.marc().library());
     if (open == null) {
-      open = new MergedMarc(member(id, content));
-    } else {
-      open.add(member(id, content));
+      open = new MergedMarc(member, form);
+      return;
     }
+    if (overflow == null && heapBytes() > MOST_HEAP_BYTES) {
+      overflow = new Overflow(new RowSorter(context), this::adapted);
+      open.overflowInto(overflow);
+    }
+    open.add(member);
   }
 
   @Override
@@ -94,17 +139,26 @@ final class MarcMerger extends EntityMerger {
   void write(String entity) {
     WholeRecord record = Objects.requireNonNull(open).record(plan.dataset(), entity);
     open = null;
-    write(record, entity);
+    try (Overflow rest = overflow) {
+      overflow = null;
+      write(record, rest == null ? Collections.emptyIterator() : rest.fields(), entity);
+    }
   }
 
-  private void write(WholeRecord record, String entity) {
-    form.write(record, "entity " + entity, page, this::endFullPage);
+  private void write(WholeRecord record, Iterator<WholeField> more, String entity) {
+    List<WholeField> fields = new ArrayList<>(record.fields().size());
+    record.fields().forEach(field -> fields.addAll(adapted(field)));
+    form.write(new WholeRecord(record.leader(), fields), more, "entity " + entity, page, this::endFullPage);
     endFullPage();
   }
 
   @Override
   void writeDeletion(String entity, @Nullable String successor) {
-    write(MergedMarc.deletion(plan.dataset(), entity, successor), entity);
+    write(MergedMarc.deletion(plan.dataset(), entity, successor), Collections.emptyIterator(), entity);
+  }
+
+  private List<WholeField> adapted(WholeField field) {
+    return plan.marc().adapt() && form == MarcFormat.MARC ? FittedFields.of(field) : List.of(field);
   }
 
   private void endFullPage() {

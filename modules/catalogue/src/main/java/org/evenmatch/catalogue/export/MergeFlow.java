@@ -1,5 +1,12 @@
 package org.evenmatch.catalogue.export;
 
+import java.util.Set;
+import java.util.Map;
+import java.util.TreeSet;
+import java.util.TreeMap;
+import org.evenmatch.format.output.TableFormat;
+import org.evenmatch.dataset.export.SurveyRecords;
+import org.evenmatch.dataset.export.LiveRecordsFlow;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.IntFunction;
@@ -42,23 +49,29 @@ public final class MergeFlow implements Flow {
 
   private static final long MOST_SORTED_BYTES = 24 << 20;
 
+  /** The first MARC reader that kept originals. */
+  private static final int FIRST_WITH_ORIGINALS = 6;
+
   private final String dataset;
   private final EntityChoice choice;
   private final Snapshot snapshot;
   private final List<String> prefer;
   private final OutputFormat format;
+  private final MarcOptions marc;
 
   private MergeFlow(
       String dataset,
       EntityChoice choice,
       Snapshot snapshot,
       List<String> prefer,
-      OutputFormat format) {
+      OutputFormat format,
+      MarcOptions marc) {
     this.dataset = dataset;
     this.choice = choice;
     this.snapshot = snapshot;
     this.prefer = prefer;
     this.format = format;
+    this.marc = marc;
   }
 
   /**
@@ -80,7 +93,7 @@ public final class MergeFlow implements Flow {
         new PublishedChoice(catalogue, since, source),
         snapshot,
         prefer,
-        format);
+        format, MarcOptions.PLAIN);
   }
 
   /** Merges the entities in the result of a job's {@code EntityFlow}. */
@@ -90,13 +103,19 @@ public final class MergeFlow implements Flow {
       Snapshot snapshot,
       List<String> prefer,
       OutputFormat format) {
-    return new MergeFlow(dataset, new JobChoice(entities), snapshot, prefer, format);
+    return new MergeFlow(dataset, new JobChoice(entities), snapshot, prefer, format, MarcOptions.PLAIN);
+  }
+
+  /** The same flow with other options for MARC. */
+  public MergeFlow with(MarcOptions options) {
+    return new MergeFlow(dataset, choice, snapshot, prefer, format, options);
   }
 
   @Override
   public Commit run(FlowContext flow) {
     MergePlan plan = flow.decide(MergePlan.DECISION, MergePlan.class, this::plan);
-    MergedOutput output = new MergedOutput(plan);
+    boolean published = choice instanceof PublishedChoice;
+    MergedOutput output = new MergedOutput(plan, TableMerger.ownColumns(published));
     prefer.forEach(source -> requireKnown(source, output));
     if (output.isRefused()) {
       return output.commit(flow, 0);
@@ -107,8 +126,13 @@ public final class MergeFlow implements Flow {
     Stage<EntityChoice.Counts> chosen = choice.send(flow, stages, ids);
     long members = chosen.await().stream().mapToLong(task -> task.summary().members()).sum();
     long alone = chosen.await().stream().mapToLong(task -> task.summary().alone()).sum();
+    boolean typed = format == TableFormat.PARQUET && published;
+    List<SnapshotParts.Placed> parts =
+        members > 0 || typed ? SnapshotParts.plan(flow, snapshot, snapshot.fields()) : List.of();
+    if (typed) {
+      surveyLists(flow, parts, output);
+    }
     if (members > 0) {
-      List<SnapshotParts.Placed> parts = SnapshotParts.plan(flow, snapshot, snapshot.fields());
       Stage<?> located = locate(flow, stages, new PublishStages.Sent(chosen, ids), members, parts);
       flow.phase("merge");
       merge(flow, stages, located, parts, members - alone, output);
@@ -126,15 +150,48 @@ public final class MergeFlow implements Flow {
   }
 
   private MergePlan plan() {
+    Set<String> sources =
+        snapshot.batches().stream()
+            .flatMap(batch -> Stream.ofNullable(batch.source()))
+            .collect(Collectors.toSet());
     return new MergePlan(
         dataset,
         format.label(),
         prefer,
-        snapshot.batches().stream()
-            .flatMap(batch -> Stream.ofNullable(batch.source()))
-            .collect(Collectors.toSet()),
-        format instanceof OutputFormat.Marc ? MarcMerger.FIELDS : List.copyOf(snapshot.fields()),
-        choice.hasDeletions());
+        sources,
+        format instanceof OutputFormat.Marc
+            ? MarcMerger.fields(marc)
+            : List.copyOf(snapshot.fields()),
+        choice.hasDeletions(),
+        marc,
+        marc.adapt() ? mayBeBrief(sources) : Set.of());
+  }
+
+  /** Brief records stand in for tables among MARC, but not for originals that a reload gives. */
+  private Set<String> mayBeBrief(Set<String> sources) {
+    Map<Integer, Set<String>> byReader = snapshot.marcSources();
+    if (byReader.isEmpty()) {
+      return Set.of();
+    }
+    Set<String> brief = new TreeSet<>(sources);
+    brief.add("");
+    new TreeMap<>(byReader).headMap(FIRST_WITH_ORIGINALS).values().forEach(brief::removeAll);
+    return brief;
+  }
+
+  /** All exports of a publication have the same types of columns, whichever rows they have. */
+  private static void surveyLists(
+      FlowContext flow, List<SnapshotParts.Placed> parts, MergedOutput output) {
+    flow.submit(
+            "survey",
+            SurveyRecords.Names.class,
+            tasks(
+                parts,
+                1,
+                (records, _) -> new SurveyRecords(records, null, LiveRecordsFlow.Survey.LISTS),
+                _ -> List.of()))
+        .await()
+        .forEach(task -> output.addLists(task.summary().names()));
   }
 
   private void requireKnown(String source, MergedOutput output) {

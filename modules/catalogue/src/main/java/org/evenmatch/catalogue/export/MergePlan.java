@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param sources those of the snapshot
  * @param fields the stored fields that the format needs
  * @param deletions whether a table has the columns for them
+ * @param mayBeBrief the sources whose records need no original; "" stands for no source
  */
 record MergePlan(
     String dataset,
@@ -23,7 +24,9 @@ record MergePlan(
     List<String> prefer,
     Set<String> sources,
     List<String> fields,
-    boolean deletions) {
+    boolean deletions,
+    MarcOptions marc,
+    Set<String> mayBeBrief) {
   static final String DECISION = "merge";
 
   static MergePlan of(TaskContext context) {

@@ -1,5 +1,7 @@
 package org.evenmatch.catalogue.export;
 
+import org.evenmatch.format.output.FieldColumn;
+import java.util.stream.Collectors;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -19,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class MergedOutput {
 
   private final MergePlan plan;
+  private final List<String> reserved;
 
   /** The files of each task. A record may go on in the task's next file, so they stay together. */
   private final List<List<FileRef>> files = new ArrayList<>();
@@ -28,7 +31,9 @@ final class MergedOutput {
   private long members;
   private @Nullable String refusal;
 
-  MergedOutput(MergePlan plan) {
+  /** No field gets one of the reserved names. */
+  MergedOutput(MergePlan plan, List<String> reserved) {
+    this.reserved = reserved;
     this.plan = plan;
   }
 
@@ -43,6 +48,10 @@ final class MergedOutput {
     if (!lackingOriginals.isEmpty()) {
       refusal = RecordExport.noOriginals(List.copyOf(lackingOriginals)).getMessage();
     }
+  }
+
+  void addLists(Set<String> fields) {
+    lists.addAll(fields);
   }
 
   void addFiles(Stage<?> stage) {
@@ -65,6 +74,18 @@ final class MergedOutput {
     return files.isEmpty();
   }
 
+  private MergedExport.Head head() {
+    List<FieldColumn> columns = FieldColumn.after(reserved, plan.fields(), lists);
+    return new MergedExport.Head(
+        columns.stream().map(FieldColumn::name).toList(),
+        columns.stream()
+            .filter(FieldColumn::hasLists)
+            .map(FieldColumn::name)
+            .collect(Collectors.toCollection(TreeSet::new)),
+        plan.deletions(),
+        refusal);
+  }
+
   /** Commits the refusal, or else the records, which must have exactly the chosen members. */
   Flow.Commit commit(FlowContext flow, long chosen) {
     if (isRefused()) {
@@ -74,7 +95,7 @@ final class MergedOutput {
           Failure.Kind.INTERNAL, "%d of %d members were merged".formatted(members, chosen));
     }
     List<Object> entries = new ArrayList<>();
-    entries.add(new MergedExport.Head(plan.fields(), lists, plan.deletions(), refusal));
+    entries.add(head());
     ToLongFunction<List<FileRef>> bytes = some -> some.stream().mapToLong(FileRef::size).sum();
     for (List<List<FileRef>> part : IndexedEntries.cut(files, bytes)) {
       entries.add(new MergedExport.PartFiles(part.stream().flatMap(List::stream).toList()));

@@ -23,7 +23,10 @@ enum FieldRole {
           .toList();
 
   static FieldRole of(WholeField field) {
-    return field.number() < 0 ? of(field.tag()) : BY_NUMBER.get(field.number());
+    if (field.number() >= 0) {
+      return BY_NUMBER.get(field.number());
+    }
+    return field.isControl() ? DESCRIPTION : of(field.tag());
   }
 
   static FieldRole of(String tag) {
@@ -42,6 +45,6 @@ enum FieldRole {
 
   /** Whether each library defines this field and its subfields for itself. */
   static boolean isLocal(String tag) {
-    return tag.startsWith("9") || tag.startsWith("09") || tag.startsWith("59");
+    return tag.startsWith("9") || tag.startsWith("09") || tag.startsWith("59") || !tag.chars().allMatch(Character::isDigit);
   }
 }

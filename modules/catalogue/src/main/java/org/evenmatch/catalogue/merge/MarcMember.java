@@ -32,6 +32,13 @@ public record MarcMember(
     return (essentials << 60) | (fields << 32) | bytes;
   }
 
+  /** What stands for the original of a record from a table. Its leader calls it abbreviated. */
+  public static WholeRecord brief(String title) {
+    Subfield text = new Subfield('a', title.isBlank() ? "[No title]" : WholeField.quote(title));
+    return new WholeRecord(
+        "00000nam a22000003u 4500", List.of(WholeField.of("245", "00", List.of(text))));
+  }
+
   /** The id that the library gave the record. */
   String localId() {
     return source == null ? id : id.substring(source.length() + 1);

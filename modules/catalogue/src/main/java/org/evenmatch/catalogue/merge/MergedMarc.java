@@ -1,5 +1,9 @@
 package org.evenmatch.catalogue.merge;
 
+import java.util.Collections;
+import java.util.regex.Pattern;
+import org.evenmatch.format.whole.MarcFormat;
+import org.evenmatch.format.whole.FittedFields;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -18,17 +22,24 @@ import org.jspecify.annotations.Nullable;
 public final class MergedMarc {
   private static final String DELETION_LEADER = "00000dam a2200000uu 4500";
 
+  /** An 005, or the start of one. */
+  private static final Pattern TIME =
+      Pattern.compile("(19|20)[0-9]{2}((0[1-9]|1[0-2])([0-3][0-9]{1,7}(\\.[0-9]{0,6})?)?)?");
+
+  private final MarcFormat form;
   private final String leader;
   private final List<WholeField> description = new ArrayList<>();
   private final List<WholeField> holdings = new ArrayList<>();
   private final SystemNumbers numbers = new SystemNumbers();
   private final LinkNumbers links = new LinkNumbers();
-  private final Set<String> identifiers = new HashSet<>();
+  private final StandardNumbers identifiers = new StandardNumbers();
+  private @Nullable Overflow overflow;
   private String lastChange = "";
   private long copiedBytes;
 
-  public MergedMarc(MarcMember base) {
-    leader = base.original().leader();
+  public MergedMarc(MarcMember base, MarcFormat form) {
+    this.form = form;
+    leader = leader(base.original().leader());
     take(base, MainEntries.once(base.original().fields()), true);
   }
 
@@ -37,14 +48,20 @@ public final class MergedMarc {
     take(member, member.original().fields(), false);
   }
 
-  /** About the number of the record's fields so far. */
+  /** From now on, what members add goes there, and is no part of {@link #record}. */
+  public void overflowInto(Overflow rest) {
+    overflow = rest;
+    numbers.overflowInto(rest);
+  }
+
+  /** About the number of the record's fields in memory. */
   public long fields() {
-    return (long) description.size() + holdings.size() + numbers.count();
+    return (long) description.size() + holdings.size() + numbers.count() + identifiers.count();
   }
 
   /** About the bytes of their content. */
   public long bytes() {
-    return copiedBytes + numbers.length();
+    return copiedBytes + numbers.length() + identifiers.length();
   }
 
   /**
@@ -58,6 +75,7 @@ public final class MergedMarc {
       fields.add(WholeField.of("005", lastChange));
     }
     fields.addAll(numbers.fields());
+    fields.addAll(identifiers.fields());
     fields.addAll(description);
     // Cataloguers order notes and subjects by importance, not by tag, and the sort is stable.
     fields.sort((one, other) -> place(one) - place(other));
@@ -76,6 +94,12 @@ public final class MergedMarc {
     return new WholeRecord(DELETION_LEADER, fields);
   }
 
+  /** Without the base's lengths, and with a status that MARC 21 has for a live record. */
+  private static String leader(String base) {
+    char status = "acnp".indexOf(base.charAt(5)) < 0 ? 'n' : base.charAt(5);
+    return "00000" + status + base.substring(6, 12) + "00000" + base.substring(17);
+  }
+
   private static int place(WholeField field) {
     return field.number() < 0 ? 100 : Math.min(100, field.number());
   }
@@ -87,31 +111,56 @@ public final class MergedMarc {
 
   private void take(MarcMember member, List<WholeField> fields, boolean base) {
     numbers.addOwn(member);
-    String changed = member.original().control("005");
-    if (changed.compareTo(lastChange) > 0) {
+    String changed = member.original().control("005").strip();
+    if (changed.compareTo(lastChange) > 0 && TIME.matcher(changed).matches()) {
       lastChange = changed;
     }
+    int earlier = identifiers.fields().size();
     List<WholeField> kept = select(fields, base);
+    List<WholeField> ownIdentifiers =
+        identifiers.fields().subList(earlier, identifiers.fields().size());
+    int others = kept.size();
+    kept.addAll(ownIdentifiers);
     links.renumber(kept);
+    Collections.copy(ownIdentifiers, kept.subList(others, kept.size()));
+    ownIdentifiers.forEach(field -> copiedBytes += field.length());
     Subfield holder = new Subfield('5', member.holder());
-    for (WholeField field : kept) {
-      copiedBytes += field.length();
-      if (role(field) == FieldRole.HOLDING) {
-        holdings.add(field.plus(holder));
+    for (WholeField field : kept.subList(0, others)) {
+      boolean holding = role(field) == FieldRole.HOLDING;
+      WholeField copy = holding ? field.plus(holder) : base ? field : field.detached();
+      if (overflow != null) {
+        fit(copy, holding).forEach(overflow::add);
       } else {
-        description.add(base ? field : field.detached());
+        copiedBytes += copy.length();
+        (holding ? holdings : description).addAll(fit(copy, holding));
       }
     }
   }
 
-  /** The fields to copy. An 880 shares the fate of the field that it repeats. */
+  /** A holding may be too long only because of its $5, and can always be repeated. */
+  private List<WholeField> fit(WholeField field, boolean holding) {
+    return holding && form == MarcFormat.MARC ? FittedFields.of(field) : List.of(field);
+  }
+
+  /** The fields to copy, but for numbers. An 880 shares the fate of the field that it repeats. */
   private List<WholeField> select(List<WholeField> fields, boolean base) {
     List<WholeField> kept = new ArrayList<>(fields.size());
     Set<String> droppedLinks = new HashSet<>();
     for (WholeField field : fields) {
-      if (keeps(field, base)) {
+      ScriptLink repeats = ScriptLink.repeated(field);
+      FieldRole role = role(field);
+      if (role == FieldRole.SYSTEM_NUMBER) {
+        numbers.add(repeats == null ? field : WholeField.of(repeats.tag(), field.text()));
+      } else if (role != FieldRole.IDENTIFIER) {
+        if (role == FieldRole.HOLDING || (role == FieldRole.DESCRIPTION && base)) {
+          kept.add(field);
+        }
+      } else if ((repeats != null && repeats.occurrence() > 0)
+          || (overflow != null && (field.has('6') || field.has('8')))) {
         kept.add(field);
-      } else if (role(field) == FieldRole.IDENTIFIER) {
+      } else if (overflow != null) {
+        identifiers.pass(field, overflow);
+      } else if (!identifiers.add(field)) {
         ScriptLink link = ScriptLink.of(field);
         if (link != null) {
           droppedLinks.add(field.tag() + link.occurrence());
@@ -121,50 +170,15 @@ public final class MergedMarc {
     if (!droppedLinks.isEmpty()) {
       kept.removeIf(
           field -> {
-            ScriptLink link = repeated(field);
+            ScriptLink link = ScriptLink.repeated(field);
             return link != null && droppedLinks.contains(link.tag() + link.occurrence());
           });
     }
     return kept;
   }
 
-  private boolean keeps(WholeField field, boolean base) {
-    ScriptLink repeats = repeated(field);
-    return switch (role(field)) {
-      case CONTROL -> false;
-      case SYSTEM_NUMBER -> {
-        if (repeats == null) {
-          numbers.add(field);
-        }
-        yield false;
-      }
-      case IDENTIFIER ->
-          (repeats != null && repeats.occurrence() > 0) || identifiers.add(identity(field));
-      case HOLDING -> true;
-      case DESCRIPTION -> base;
-    };
-  }
-
-  /** The link of an 880 to the field that it repeats. */
-  private static @Nullable ScriptLink repeated(WholeField field) {
-    return field.number() == 880 ? ScriptLink.of(field) : null;
-  }
-
   private static FieldRole role(WholeField field) {
-    ScriptLink link = repeated(field);
+    ScriptLink link = ScriptLink.repeated(field);
     return link == null ? FieldRole.of(field) : FieldRole.of(link.tag());
-  }
-
-  /** Equal for fields that state the same numbers, whatever their qualifiers and prices. */
-  private static String identity(WholeField field) {
-    StringBuilder identity = new StringBuilder();
-    for (Subfield subfield : field.subfields()) {
-      if ("68cq".indexOf(subfield.code()) < 0) {
-        String text = subfield.text().strip();
-        String isbns = field.tag().equals("020") ? String.join("", Identifiers.isbns(text)) : "";
-        identity.append('\u001F').append(subfield.code()).append(isbns.isEmpty() ? text : isbns);
-      }
-    }
-    return field.tag() + (identity.isEmpty() ? field.text() : identity);
   }
 }

@@ -42,6 +42,11 @@ record ScriptLink(String tag, int occurrence, String script) {
         : null;
   }
 
+  /** The link of an 880 to the field that it repeats. */
+  static @Nullable ScriptLink repeated(WholeField field) {
+    return field.number() == 880 ? of(field) : null;
+  }
+
   Subfield subfield() {
     return new Subfield('6', tag + (occurrence < 10 ? "-0" : "-") + occurrence + script);
   }

@@ -1,5 +1,6 @@
 package org.evenmatch.catalogue.merge;
 
+import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -15,7 +16,7 @@ import org.evenmatch.job.Identifiers;
 /**
  * The numbers that systems have given to an entity's records. Each is written once, in an 035: in
  * $z if any member lists it as retired, and else in $a. One LCCN stays in the 010, which cannot be
- * repeated.
+ * repeated. Any other subfield, such as an 010 $b or an 035 $9, is kept once as it is.
  */
 final class SystemNumbers {
   private static final String OCLC = "(OCoLC)";
@@ -27,10 +28,19 @@ final class SystemNumbers {
   /** The first 010 with each LCCN. */
   private final Map<String, WholeField> lccns = new LinkedHashMap<>();
 
+  /** The other subfields, each as a field of its own. */
+  private final Map<String, WholeField> others = new LinkedHashMap<>();
+
   private long length;
+  private @Nullable Overflow overflow;
+
+  /** From now on, passes on the numbers that it does not have. */
+  void overflowInto(Overflow rest) {
+    overflow = rest;
+  }
 
   int count() {
-    return current.size() + retired.size() + lccns.size();
+    return current.size() + retired.size() + lccns.size() + others.size();
   }
 
   /** The characters of all numbers. */
@@ -41,30 +51,54 @@ final class SystemNumbers {
   /** Takes the member's id, and its 001 if the id came from elsewhere. */
   void addOwn(MarcMember member) {
     String owner = member.source() == null ? "" : "(" + member.source() + ")";
-    note(current, spelling(WholeField.quote(owner + member.localId())));
-    member.oclc().forEach(number -> note(current, spelling(OCLC + number)));
+    note('a', spelling(WholeField.quote(owner + member.localId())));
+    member.oclc().forEach(number -> note('a', spelling(OCLC + number)));
     String control = member.original().control("001").strip();
     if (!control.isEmpty() && !member.oclc().contains(control)) {
-      note(current, spelling(WholeField.quote(owner + control)));
+      note('a', spelling(WholeField.quote(owner + control)));
     }
   }
 
   /** Takes an 010, an 019 or an 035. */
   void add(WholeField field) {
+    WholeField whole = field.tag().equals("010") ? onlyNumbers(field) : field;
     for (Subfield subfield : field.subfields()) {
       String number = number(field.tag(), subfield);
       if (number.isEmpty()) {
-        continue;
-      }
-      if (subfield.code() == 'z' || field.tag().equals("019")) {
-        note(retired, number);
+        addOther(field, subfield);
+      } else if (subfield.code() == 'z' || field.tag().equals("019")) {
+        note('z', number);
       } else {
-        note(current, number);
-        if (field.tag().equals("010")) {
-          lccns.computeIfAbsent(number, _ -> field.detached());
+        note('a', number);
+        if (field.tag().equals("010") && overflow == null) {
+          lccns.computeIfAbsent(number, _ -> whole);
         }
       }
     }
+  }
+
+  private static WholeField onlyNumbers(WholeField lccn) {
+    List<Subfield> subfields = new ArrayList<>(lccn.subfields());
+    subfields.removeIf(subfield -> number("010", subfield).isEmpty());
+    return WholeField.of("010", lccn.indicators(), subfields);
+  }
+
+  private void addOther(WholeField field, Subfield subfield) {
+    String key = field.tag() + subfield.code() + subfield.text().strip();
+    if (subfield.text().isBlank() || "68".indexOf(subfield.code()) >= 0 || others.containsKey(key)) {
+      return;
+    }
+    WholeField alone = WholeField.of(field.tag(), field.indicators(), List.of(subfield));
+    if (overflow == null) {
+      others.put(key, alone);
+      length += alone.length();
+    } else {
+      overflow.addOnce(key, false, repeatable(alone));
+    }
+  }
+
+  private static WholeField repeatable(WholeField other) {
+    return other.number() == 10 ? WholeField.of("035", other.text()) : other;
   }
 
   List<WholeField> fields() {
@@ -87,11 +121,27 @@ final class SystemNumbers {
         fields.add(field('z', number));
       }
     }
+    for (WholeField other : others.values()) {
+      boolean has010 = !fields.isEmpty() && fields.getFirst().number() == 10;
+      if (other.number() == 10 && !has010) {
+        fields.addFirst(other);
+      } else if (other.number() == 10
+          && fields.getFirst().length() + other.length() < StandardNumbers.MOST_JOINED_BYTES) {
+        fields.set(0, fields.getFirst().plus(other.subfields().getFirst()));
+      } else {
+        fields.add(repeatable(other));
+      }
+    }
     return fields;
   }
 
-  private void note(Set<String> numbers, String number) {
-    length += numbers.add(number) ? number.length() : 0;
+  private void note(char code, String number) {
+    boolean isRetired = code == 'z';
+    if (overflow == null || current.contains(number) || retired.contains(number)) {
+      length += (isRetired ? retired : current).add(number) ? number.length() : 0;
+    } else {
+      overflow.addOnce("035 " + number, isRetired, field(code, number));
+    }
   }
 
   private static WholeField field(char code, String number) {

@@ -1,5 +1,6 @@
 package org.evenmatch.catalogue.merge;
 
+import org.evenmatch.format.whole.MarcFormat;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -189,12 +190,86 @@ class MergedMarcTest {
         .containsExactly("001 e3", "003 books", "787 08$iReplaced by:$w(books)e7");
   }
 
+  @Test
+  void otherNumbersOfSystemsAreKeptOnce() {
+    assertThat(
+            merge(
+                member("a", "010   $bms 1", "019   $aLocal", "035   $9Old1"),
+                member("b", "010   $a85-1$bms 2$bms 1", "035   $a(X)5$9Old1$9Old2")))
+        .endsWith(
+            "010   $a85-1$bms 1$bms 2",
+            "019   $aLocal",
+            "035   $a(a)1",
+            "035   $a(b)1",
+            "035   $a(X)5",
+            "035   $9Old1",
+            "035   $9Old2");
+  }
+
+  @Test
+  void aStandardNumberIsWrittenOnceWithAllThatBelongsToIt() {
+    assertThat(
+            merge(
+                member("a", "020   $a0306406152", "022   $a0378-5955", "028 01$aSXL 1$bDecca"),
+                member("b", "020   $a0306406152$z", "022 0 $a03785955$21", "028 00$asxl1"),
+                member("c", "022   $a0378-5955 (print)$l0378-5955", "028 01$aSXL 1$bLondon"),
+                member("d", "020   $z12$qpbk.", "020   $a9780306406157$z12$z13"),
+                member("e", "016 7 $a5$2DE-101", "016 7 $a5$2DE-600", "088   $a1-23", "088   $a12-3")))
+        .filteredOn(line -> !line.startsWith("00") && !line.startsWith("035"))
+        .containsExactly(
+            "016 7 $a5$2DE-101",
+            "016 7 $a5$2DE-600",
+            "020   $a0306406152$z13",
+            "020   $z12$qpbk.",
+            "022   $a0378-5955$l0378-5955",
+            "028 01$aSXL 1$bDecca",
+            "028 01$aSXL 1$bLondon",
+            "088   $a1-23",
+            "088   $a12-3");
+  }
+
+  @Test
+  void aLongLinkNumberStaysOnlyWhileNoOtherMemberHasIt() {
+    String[] fields = {"853 20$81001$av.", "863 40$81001.1$a5", "852   $822123456789012345"};
+    assertThat(merge(member("a", fields), member("b", fields)))
+        .endsWith(
+            "853 20$81001$av.$5a",
+            "863 40$81001.1$a5$5a",
+            "852   $822123456789012345$5a",
+            "853 20$81$av.$5b",
+            "863 40$81.1$a5$5b",
+            "852   $82$5b");
+  }
+
+  @Test
+  void itemsUnderTagsOfLettersAreKeptOfEveryMember() {
+    String[] fields = {"FMT BK", "Z30 -1$mBOOK"};
+    assertThat(merge(member("a", fields), member("b", fields)))
+        .endsWith("035   $a(b)1", "FMT BK", "Z30 -1$mBOOK$5a", "Z30 -1$mBOOK$5b");
+  }
+
+  @Test
+  void theLeaderAndThe005AreValid() {
+    assertThat(merge(member("a", "005 20240131120000.0"), member("b", "005 unknown")))
+        .contains("005 20240131120000.0");
+    WholeRecord odd = new WholeRecord("00123Qam a2200045 i 4500", List.of());
+    MergedMarc merged = new MergedMarc(new MarcMember("1", null, odd, List.of()), MarcFormat.MARC);
+    assertThat(merged.record("books", "e7").leader()).isEqualTo("00000nam a2200000 i 4500");
+  }
+
+  @Test
+  void aHoldingThatItsSourceMakesTooLongIsRepeated() {
+    String volumes = "v.1, ".repeat(1998);
+    assertThat(merge(member("a", "866  0$a" + volumes + "v.99")))
+        .endsWith("866  0$a" + volumes + "$5a", "866  0$av.99$5a");
+  }
+
   private static MarcMember member(String source, String... lines) {
     return new MarcMember(source + ":1", source, WholeRecords.of(lines), List.of());
   }
 
   private static List<String> merge(MarcMember... members) {
-    MergedMarc merged = new MergedMarc(members[0]);
+    MergedMarc merged = new MergedMarc(members[0], MarcFormat.MARC);
     List.of(members).subList(1, members.length).forEach(merged::add);
     return WholeRecords.lines(merged.record("books", "e7"));
   }

@@ -39,6 +39,9 @@ public record DiffFields(@Nullable List<String> names) {
    * has a column.
    */
   public static final class Digests {
+    /** A hyphen marks each place of a MARC leader that only tells a file's layout or encoding. */
+    private static final String LEADER = "-----xxxx--------xxx----";
+
     private final MessageDigest digest = StrongHash.newDigest();
     private final ByteWriter text = new ByteWriter();
     private final Column ids;
@@ -46,8 +49,15 @@ public record DiffFields(@Nullable List<String> names) {
     private final byte[][] labels;
     private final Originals originals;
     private final byte[] originalLabel;
+    private final boolean exact;
 
+    /** Digests of the rows exactly as they are stored. */
     public Digests(DiffFields fields, RecordChunk chunk) {
+      this(fields, chunk, true);
+    }
+
+    private Digests(DiffFields fields, RecordChunk chunk, boolean exact) {
+      this.exact = exact;
       List<String> present = chunk.fields().keySet().stream().filter(fields::has).sorted().toList();
       ids = chunk.ids();
       originals = fields.has(FieldNames.ORIGINAL) ? chunk.originals() : Originals.NONE;
@@ -55,6 +65,19 @@ public record DiffFields(@Nullable List<String> names) {
           fields.has(FieldNames.ORIGINAL) ? fields.label(FieldNames.ORIGINAL) : new byte[0];
       columns = present.stream().map(chunk::field).toArray(Column[]::new);
       labels = present.stream().map(fields::label).toArray(byte[][]::new);
+    }
+
+    /** Digests that are the same whichever form of MARC a record came in. */
+    static Digests ofContent(DiffFields fields, RecordChunk chunk) {
+      return new Digests(fields, chunk, false);
+    }
+
+    private void blankLayout(int leader) {
+      for (int at = 0; at < LEADER.length(); at++) {
+        if (LEADER.charAt(at) == '-') {
+          text.array()[leader + at] = 0;
+        }
+      }
     }
 
     public void write(int row, ByteWriter out) {
@@ -75,6 +98,9 @@ public record DiffFields(@Nullable List<String> names) {
       if (original != null) {
         text.write(originalLabel);
         text.writeSized(original, 0, original.length);
+        if (!exact && original.length >= LEADER.length()) {
+          blankLayout(text.size() - original.length);
+        }
       }
       digest.update(text.array(), 0, text.size());
       try {

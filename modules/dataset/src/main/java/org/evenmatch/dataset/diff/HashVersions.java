@@ -133,7 +133,7 @@ public record HashVersions(
         rows = read(number, files, oneSided);
       }
       Column ids = rows.chunk().ids();
-      DiffFields.Digests digests = new DiffFields.Digests(fields, rows.chunk());
+      DiffFields.Digests digests = DiffFields.Digests.ofContent(fields, rows.chunk());
       for (int at = 0; at < ids.rows(); at++) {
         long id = IdHash.of(ids.bytes(), ids.start(at), ids.length(at)).brief();
         entry.truncate(0);

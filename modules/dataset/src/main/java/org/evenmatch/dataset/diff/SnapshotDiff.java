@@ -137,7 +137,7 @@ public final class SnapshotDiff {
 
   /** Writes the digest by which a row of a chunk is compared when every column counts. */
   public static ObjIntConsumer<ByteWriter> digests(RecordChunk chunk) {
-    DiffFields.Digests digests = new DiffFields.Digests(DiffFields.of(null), chunk);
+    DiffFields.Digests digests = DiffFields.Digests.ofContent(DiffFields.of(null), chunk);
     return (out, row) -> digests.write(row, out);
   }
 

@@ -1,5 +1,6 @@
 package org.evenmatch.format.whole;
 
+import java.util.Iterator;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -13,7 +14,7 @@ final class Iso2709Writer {
   private static final char RECORD_END = 0x1D;
   private static final char FIELD_END = 0x1E;
   private static final int ENTRY_BYTES = 12;
-  private static final int MOST_FIELD_BYTES = 9_999;
+  static final int MOST_FIELD_BYTES = 9_999;
 
   /** What a record has for its fields and their directory entries. */
   private static final int ROOM = 99_999 - WholeRecord.LEADER_BYTES - 2;
@@ -23,27 +24,35 @@ final class Iso2709Writer {
 
   private Iso2709Writer() {}
 
-  static void write(WholeRecord record, String name, ByteWriter out, Runnable drain) {
+  static void write(
+      WholeRecord record, Iterator<WholeField> more, String name, ByteWriter out, Runnable drain) {
     List<WholeField> fields = new ArrayList<>(record.fields());
     fields.replaceAll(field -> writable(field, name));
-    if (size(fields) <= ROOM) {
+    if (size(fields) <= ROOM && !more.hasNext()) {
       writeOne(record, fields, out);
       return;
     }
     // As library systems do, each continuation repeats the leader and the 001.
     List<WholeField> id = fields.stream().filter(f -> f.tag().equals("001")).limit(1).toList();
-    List<WholeField> ordered = descriptionFirst(fields);
-    for (int from = 0; from < ordered.size(); ) {
-      List<WholeField> part = new ArrayList<>(from == 0 ? List.of() : id);
-      int full = endOfRoom(ordered, from, ROOM - size(part));
-      List<WholeField> withNext = ordered.subList(from, endOfRoom(ordered, full, ROOM));
-      int count = LinkedFields.cut(withNext, full - from);
-      part.addAll(withNext.subList(0, count));
-      if (from > 0) {
+    Iterator<WholeField> own = descriptionFirst(fields).iterator();
+    List<WholeField> ahead = new ArrayList<>();
+    for (boolean first = true; ; first = false) {
+      for (long size = size(ahead); size <= 2 * ROOM && (own.hasNext() || more.hasNext()); ) {
+        ahead.add(own.hasNext() ? own.next() : writable(more.next(), name));
+        size += size(ahead.getLast());
+      }
+      if (ahead.isEmpty()) {
+        return;
+      }
+      List<WholeField> part = new ArrayList<>(first ? List.of() : id);
+      int full = endOfRoom(ahead, 0, ROOM - size(part));
+      int count = LinkedFields.cut(ahead.subList(0, endOfRoom(ahead, full, ROOM)), full);
+      part.addAll(ahead.subList(0, count));
+      ahead.subList(0, count).clear();
+      if (!first) {
         drain.run();
       }
       writeOne(record, part, out);
-      from += count;
     }
   }
 
@@ -71,19 +80,22 @@ final class Iso2709Writer {
   }
 
   private static WholeField writable(WholeField field, String name) {
-    WholeField safe = hasTerminator(field) ? withoutTerminators(field) : field;
+    WholeField safe = withoutTerminators(field);
     if (safe.length() + 1 > MOST_FIELD_BYTES) {
       throw Failure.badInput(
           "%s has a field %s of %d bytes, and ISO 2709 holds at most 9,999; write MARCXML, which is the format marcxml"
               .formatted(name, field.tag(), safe.length() + 1));
     }
-    String tag = field.tag();
-    if (field.number() < 0 && (tag.length() != 3 || !isPrintable(tag))) {
+    if (!holdsTag(field)) {
       throw Failure.badInput(
           "%s has the tag '%s', which ISO 2709 cannot hold; write MARCXML, which is the format marcxml"
-              .formatted(name, tag));
+              .formatted(name, field.tag()));
     }
     return safe;
+  }
+
+  static boolean holdsTag(WholeField field) {
+    return field.number() >= 0 || (field.tag().length() == 3 && isPrintable(field.tag()));
   }
 
   private static boolean isPrintable(String tag) {
@@ -100,7 +112,10 @@ final class Iso2709Writer {
         < field.to;
   }
 
-  private static WholeField withoutTerminators(WholeField field) {
+  static WholeField withoutTerminators(WholeField field) {
+    if (!hasTerminator(field)) {
+      return field;
+    }
     String text = field.text();
     for (char end : new char[] {RECORD_END, FIELD_END}) {
       text = text.replace(String.valueOf(end), MarcFormat.reference(end));

@@ -1,5 +1,7 @@
 package org.evenmatch.format.whole;
 
+import java.util.Iterator;
+import java.util.Collections;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import org.evenmatch.base.ByteWriter;
@@ -56,14 +58,14 @@ public enum MarcFormat {
    * @param name what a refusal calls the record, such as "entity 17"
    */
   public void write(WholeRecord record, String name, ByteWriter out) {
-    write(record, name, out, () -> {});
+    write(record, Collections.emptyIterator(), name, out, () -> {});
   }
 
-  /** The same. Between the pieces of a long record, {@code drain} may empty {@code out}. */
-  public void write(WholeRecord record, String name, ByteWriter out, Runnable drain) {
+  /** The same for a record that goes on with more fields. Between the pieces of a long record, {@code drain} may empty {@code out}. */
+  public void write(WholeRecord record, Iterator<WholeField> more, String name, ByteWriter out, Runnable drain) {
     switch (this) {
-      case MARC -> Iso2709Writer.write(record, name, out, drain);
-      case MARCXML -> MarcXmlEncoder.write(record, out, drain);
+      case MARC -> Iso2709Writer.write(record, more, name, out, drain);
+      case MARCXML -> MarcXmlEncoder.write(record, more, out, drain);
     }
   }
 

@@ -1,5 +1,6 @@
 package org.evenmatch.format.whole;
 
+import java.util.Iterator;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import org.evenmatch.base.ByteWriter;
@@ -16,11 +17,12 @@ final class MarcXmlEncoder {
 
   private MarcXmlEncoder() {}
 
-  static void write(WholeRecord record, ByteWriter out, Runnable drain) {
+  static void write(WholeRecord record, Iterator<WholeField> more, ByteWriter out, Runnable drain) {
     markup("<record><leader>", out);
     text(record.writtenLeader(), 0, WholeRecord.LEADER_BYTES, out);
     markup("</leader>", out);
-    for (WholeField field : record.fields()) {
+    for (Iterator<WholeField> own = record.fields().iterator(); own.hasNext() || more.hasNext(); ) {
+      WholeField field = own.hasNext() ? own.next() : more.next();
       boolean control = field.isControl();
       markup(control ? "<controlfield tag=\"" : "<datafield tag=\"", out);
       byte[] tag = field.tag().getBytes(UTF_8);

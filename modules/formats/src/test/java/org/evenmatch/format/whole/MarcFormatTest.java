@@ -1,5 +1,6 @@
 package org.evenmatch.format.whole;
 
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -94,6 +95,27 @@ class MarcFormatTest {
     assertThat(parts).hasSize(3);
     assertThat(parts.stream().flatMap(part -> lines(part).stream().skip(1)).toList())
         .isEqualTo(lines.subList(1, lines.size()));
+  }
+
+  @Test
+  void fittedFieldsHaveAllTheText() {
+    String text = "東".repeat(5000);
+    List<WholeField> fields =
+        Stream.of(
+                WholeField.of("505", "00\u001Ft" + text + "\u001FrMe"),
+                WholeField.of("008", text),
+                WholeField.of("ITEM", "1 \u001FpBarcode"))
+            .flatMap(field -> FittedFields.of(field).stream())
+            .toList();
+    assertThat(
+            lines(readBack(MarcFormat.MARC, new WholeRecord(WholeRecords.LEADER, fields)).getFirst()))
+        .containsExactly(
+            "505 00$t" + "東".repeat(3331),
+            "505 00$t" + "東".repeat(1669) + "$rMe",
+            "886 1 $a008",
+            "886 1 $b" + "東".repeat(3331),
+            "886 1 $b" + "東".repeat(1669),
+            "886 2 $aITEM$b1 $pBarcode");
   }
 
   private static List<String> lines(Record record) {

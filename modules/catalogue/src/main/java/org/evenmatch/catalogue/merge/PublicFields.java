@@ -1,0 +1,52 @@
+package org.evenmatch.catalogue.merge;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.evenmatch.format.whole.WholeField;
+import org.evenmatch.format.whole.WholeField.Subfield;
+import org.evenmatch.format.whole.WholeRecord;
+
+/** What one library may read of another's record. */
+public final class PublicFields {
+  /** Their first indicator is 1 if they are not private. */
+  private static final Set<String> WITH_PRIVACY = Set.of("361", "541", "542", "561", "583");
+
+  private PublicFields() {}
+
+  /** The record without its private notes, nonpublic notes, costs and local fields. */
+  public static WholeRecord of(WholeRecord record) {
+    List<WholeField> fields = new ArrayList<>(record.fields().size());
+    for (WholeField field : record.fields()) {
+      ScriptLink link = ScriptLink.repeated(field);
+      String tag = link == null ? field.tag() : link.tag();
+      if (isPrivate(tag, field)) {
+        continue;
+      }
+      String codes = nonpublicCodes(tag);
+      List<Subfield> subfields = new ArrayList<>(codes.isEmpty() ? List.of() : field.subfields());
+      if (!subfields.removeIf(subfield -> codes.indexOf(subfield.code()) >= 0)) {
+        fields.add(field);
+      } else if (!subfields.isEmpty()) {
+        fields.add(WholeField.of(field.tag(), field.indicators(), subfields));
+      }
+    }
+    return new WholeRecord(record.leader(), fields);
+  }
+
+  /** Nothing marks what is private in a local field, but 09X has only call numbers. */
+  private static boolean isPrivate(String tag, WholeField field) {
+    return WITH_PRIVACY.contains(tag)
+        ? !field.indicators().startsWith("1")
+        : FieldRole.isLocal(tag) && !tag.startsWith("09");
+  }
+
+  /** $x is the nonpublic note, and $9 is local. An item's $c and $e are its cost and source. */
+  private static String nonpublicCodes(String tag) {
+    return switch (tag) {
+      case "361", "526", "583" -> "x";
+      case "876", "877", "878" -> "x9ce";
+      default -> FieldRole.of(tag) == FieldRole.HOLDING ? "x9" : "";
+    };
+  }
+}
