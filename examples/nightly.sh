@@ -76,7 +76,7 @@ export_publication() {
   echo "$since" >"$draft/since"
   local span=("$dataset" --publication "$number" --since "$since")
   evenmatch changes "${span[@]}" | (cd -- "$draft/changes" && split_by_source)
-  evenmatch merged "${span[@]}" --out "$draft/merged.mrc"
+  evenmatch merged "${span[@]}" --adapt --out "$draft/merged.mrc"
   (cd -- "$draft" && find . -exec sync -- {} +)
   mv -T -- "$draft" "$EXPORTS/.finished"
   show_finished

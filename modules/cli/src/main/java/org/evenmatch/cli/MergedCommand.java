@@ -51,6 +51,12 @@ final class MergedCommand implements Callable<Integer> {
   @Option(names = "--publication", paramLabel = "N", description = PublishedTable.PUBLICATION)
   private @Nullable Long publication;
 
+  @Option(
+      names = "--adapt",
+      description =
+          "Adapt what MARC cannot hold instead of refusing it: repeat a field that is too long, and give a record from a table only its id and title.")
+  private boolean adapt;
+
   @Mixin private TableOutput output;
   @Mixin private ConnectionOptions connection;
 
@@ -62,10 +68,9 @@ final class MergedCommand implements Callable<Integer> {
             .with("publication", publication)
             .with("since", since)
             .with("source", source)
-            .with("prefer", prefer);
-    try (Client client = connection.client();
-        RecordsRead read = new RecordsRead(client, merged, format)) {
-      output.write(read.export());
+            .with("prefer", prefer).with("adapt", adapt ? true : null);
+    try (Client client = connection.client()) {
+      output.writeRecords(client, merged, format);
     }
     return 0;
   }

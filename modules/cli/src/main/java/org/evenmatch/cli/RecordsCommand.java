@@ -37,9 +37,8 @@ final class RecordsCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     OutputFormat format = output.recordFormat();
     ApiCall records = ApiCall.get("datasets", dataset, "records", "parts").with("source", source);
-    try (Client client = connection.client();
-        RecordsRead read = new RecordsRead(client, records, format)) {
-      output.write(read.export());
+    try (Client client = connection.client()) {
+      output.writeRecords(client, records, format);
     }
     return 0;
   }

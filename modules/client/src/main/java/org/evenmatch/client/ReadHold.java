@@ -15,18 +15,32 @@ public final class ReadHold implements AutoCloseable {
   private static final Duration LONGEST_RELEASE = Duration.ofSeconds(1);
 
   private final Client client;
+  private final ApiCall renew;
   private final CountDownLatch closed = new CountDownLatch(1);
   private final Thread holder;
 
   /** Takes the segments of the hold's path. */
   public ReadHold(Client client, String... path) {
     this.client = client;
-    ApiCall renew = ApiCall.post(path);
+    renew = ApiCall.post(path);
     ApiCall release = ApiCall.delete(path);
-    holder = Thread.ofPlatform().daemon().start(() -> hold(renew, release));
+    holder = Thread.ofPlatform().daemon().start(() -> hold(release));
   }
 
-  private void hold(ApiCall renew, ApiCall release) {
+  /** Whether the cluster says that what was held is gone. */
+  boolean hasLapsed() {
+    try {
+      client.json(renew);
+      return false;
+    } catch (Failure failure) {
+      if (failure.kind() != Failure.Kind.NOT_FOUND) {
+        throw failure;
+      }
+      return true;
+    }
+  }
+
+  private void hold(ApiCall release) {
     try {
       while (!closed.await(RENEWAL.toSeconds(), TimeUnit.SECONDS)) {
         send(renew);

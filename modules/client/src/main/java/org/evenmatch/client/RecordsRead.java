@@ -22,6 +22,11 @@ public final class RecordsRead implements AutoCloseable {
     return export;
   }
 
+  /** Asks whether the cluster has freed the records, as it does when their reader is silent. */
+  public boolean hasLapsed() {
+    return hold.hasLapsed();
+  }
+
   @Override
   public void close() {
     hold.close();

@@ -1,5 +1,6 @@
 package org.evenmatch.embedded;
 
+import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -153,6 +154,47 @@ class EngineCatalogueTest {
               () -> text(out -> catalogue.writeMerged(7L, null, List.of(), TableFormat.CSV, out)))
           .hasMessageContaining("no publication 7");
       assertThat(catalogue.publish(job)).isOne();
+    }
+  }
+
+  @Test
+  void anotherFormOfMarcIsNoEdit() throws IOException {
+    try (Engine engine = open()) {
+      EngineCatalogue catalogue = engine.catalogue();
+      OutputFormat xml = OutputFormat.named("marcxml");
+      load(engine, "a", "top");
+      assertThat(catalogue.publish(engine.run(JOB))).isOne();
+      String first = text(out -> catalogue.writeMerged(null, null, List.of(), xml, out));
+      String binary = text(out -> engine.writeRecords("a", OutputFormat.named("marc"), out));
+      engine.load(
+          Files.writeString(folder.resolve("a.mrc"), binary), ReadOptions.DEFAULT.withSource("a"));
+      assertThat(catalogue.changeCounts(catalogue.publish(engine.run(JOB)))).isEmpty();
+      assertThat(text(out -> catalogue.writeMerged(1L, null, List.of(), xml, out)))
+          .doesNotContain("<record>");
+      assertThat(text(out -> catalogue.writeMerged(null, null, List.of(), xml, out)))
+          .isEqualTo(first);
+    }
+  }
+
+  @Test
+  void changesHaveTheColumnsOfTheFullExport() throws IOException {
+    try (Engine engine = open()) {
+      EngineCatalogue catalogue = engine.catalogue();
+      for (String row :
+          List.of(
+              "{\"id\":1,\"title\":\"Annals\",\"issn\":[1,2],\"successor\":\"New\"}",
+              "{\"id\":2,\"title\":\"Bulletin\",\"issn\":3}")) {
+        engine.load(Files.writeString(folder.resolve("a.jsonl"), row), ReadOptions.DEFAULT);
+        var _ = catalogue.publish(engine.run(JOB));
+      }
+      for (Long since : Arrays.asList(null, 1L, 2L)) {
+        assertThat(text(out -> catalogue.writeMerged(since, null, List.of(), TableFormat.CSV, out)))
+            .contains(",title,issn,_successor\n");
+        // In Parquet's schema, the name of a list is followed by the group "list".
+        assertThat(
+                text(out -> catalogue.writeMerged(since, null, List.of(), TableFormat.PARQUET, out)))
+            .containsPattern("(?s)issn.{1,16}list");
+      }
     }
   }
 

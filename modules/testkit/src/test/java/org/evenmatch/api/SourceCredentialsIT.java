@@ -113,6 +113,29 @@ class SourceCredentialsIT {
   }
 
   @Test
+  void aLibraryReadsOnlyItsOwnPrivateNotes() throws IOException {
+    for (String source : List.of("lib", "other")) {
+      Files.writeString(
+          folder.resolve("rare.mrk"),
+          "=LDR  00000nam a2200000 a 4500\n=001  1\n=245  10$aAtlas\n=541  0\\$aDonor of " + source);
+      cluster.run("load", "rare", "rare.mrk", "--source", source).ok();
+    }
+    Files.writeString(
+        folder.resolve("rare.yaml"),
+        "{dataset: rare, blocking: [[title]], threshold: 1, compare: [{field: title, levels: [{exact: true, weight: 5}]}]}");
+    cluster.run("publish", cluster.run("run", "rare.yaml").ok().strip()).ok();
+    ApiCall merged = ApiCall.get("datasets", "rare", "merged").with("format", "marc");
+    assertThat(answer(client, merged)).contains("Donor of lib", "Donor of other");
+    assertThat(answer(library, merged)).contains("Donor of lib").doesNotContain("Donor of other");
+    String begun =
+        client
+            .json(ApiCall.get("datasets", "rare", "merged", "parts").with("format", "marc"))
+            .get("export")
+            .asString();
+    assertThat(answer(library, ApiCall.get("exports", begun))).contains("there is no export");
+  }
+
+  @Test
   void eachSourceHasKeysOfItsOwn() {
     ApiCall own = load("keys", "lib", "1").withKey("night-1");
     JsonNode first = new ChangeSender(library).apply(own);

@@ -39,7 +39,16 @@ class NightlyFeedIT {
       assertThat(night(cluster, "merged", "exit 3")).isEqualTo(3);
       assertThat(cluster.run("jobs").ok()).containsOnlyOnce("committed");
       cluster.run("revert", "d").ok();
+
+      // What one library sends, and ISO 2709 cannot hold, stops nobody's feed.
+      Path table = Files.writeString(temp.resolve("east.csv"), "id,title\n1,Rows\n");
+      cluster.run("load", "d", table.toString(), "--source", "east").ok();
+      Path contents =
+          Files.writeString(
+              temp.resolve("west.mrk"), book(99).strip() + "\n=505  0\\$a" + "Part. ".repeat(2000) + "End");
+      cluster.run("load", "d", contents.toString(), "--source", "west").ok();
       goodNight(cluster);
+      assertThat(String.join("", records.values())).contains("(east)1", "Rows", "Part. End");
     }
   }
 
@@ -91,7 +100,7 @@ class NightlyFeedIT {
             rows(cluster.run("published", "d").ok())
                 .collect(Collectors.toMap(row -> row[0], row -> row[1])));
     Path whole = temp.resolve("whole.mrc");
-    cluster.run("merged", "d", "--out", whole.toString()).ok();
+    cluster.run("merged", "d", "--adapt", "--out", whole.toString()).ok();
     Map<String, String> expected = new TreeMap<>();
     load(whole, expected);
     assertThat(records).isNotEmpty().isEqualTo(expected);

@@ -1,5 +1,6 @@
 package org.evenmatch.service.catalogue;
 
+import org.evenmatch.catalogue.export.MarcOptions;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Objects;
@@ -39,7 +40,13 @@ public final class MergedExports {
       @Nullable Long since,
       @Nullable String source,
       List<String> prefer,
-      String format) {}
+      String format,
+      MarcOptions marc) {
+    /** Format 6 stored no options for MARC. */
+    public Wanted {
+      marc = Objects.requireNonNullElse(marc, MarcOptions.PLAIN);
+    }
+  }
 
   record Request(Catalogue catalogue, Wanted wanted) {}
 
@@ -66,7 +73,7 @@ public final class MergedExports {
         wanted.since(),
         wanted.source(),
         wanted.prefer(),
-        OutputFormat.named(wanted.format()));
+        OutputFormat.named(wanted.format())).with(wanted.marc());
   }
 
   /** Waits for a new export, which the reader then holds. */
@@ -98,6 +105,11 @@ public final class MergedExports {
                 group,
                 whole ? MOST_WHOLE : MOST_PARTIAL)),
         reader);
+  }
+
+  /** The source whose credential began an export, if one did. */
+  public static @Nullable String library(RunInfo run) {
+    return Wire.decode(run.input(), Request.class).wanted().marc().library();
   }
 
   public PartedExport open(RunInfo run) {

@@ -1,0 +1,36 @@
+package org.evenmatch.catalogue.merge;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.evenmatch.format.whole.WholeRecord;
+import org.evenmatch.format.whole.WholeRecords;
+import org.junit.jupiter.api.Test;
+
+class PublicFieldsTest {
+  @Test
+  void onlyWhatIsNotMarkedPrivateOrLocalStays() {
+    WholeRecord record =
+        WholeRecords.of(
+            "090   $aQA76",
+            "541 0 $aDonor",
+            "542 0 $aOwner",
+            "561   $aUnmarked",
+            "583 1 $aBound$xCostly",
+            "590   $aLocal",
+            "650  0$aCats$xHistory",
+            "852   $bMain$xSafe$zAsk$9p12.00",
+            "876   $p123$c12.00$eDonor",
+            "880 0 $6541-00$aДаритель",
+            "880   $6852-00$xСейф$bЗал",
+            "952   $g12.00",
+            "Z30   $p12.00");
+    assertThat(WholeRecords.lines(PublicFields.of(record)))
+        .containsExactly(
+            "090   $aQA76",
+            "583 1 $aBound",
+            "650  0$aCats$xHistory",
+            "852   $bMain$zAsk",
+            "876   $p123",
+            "880   $6852-00$bЗал");
+  }
+}
