@@ -27,7 +27,6 @@ import picocli.CommandLine.Option;
 
 /** The options that say where a table of results goes, and the writing of it. */
 final class TableOutput {
-  private static final int MOST_ATTEMPTS = 3;
   private static final Pattern UNWRITABLE =
       Pattern.compile("(?is).*\\.(parquet\\.gz|tar\\.gz|tgz|tar|zip|bz2|xz|zst|7z|xlsx?|ods)");
 
@@ -79,28 +78,9 @@ final class TableOutput {
     }
   }
 
-  /**
-   * Writes the records that a call stores. If an outage outlasts the hold on them, an output that
-   * appears only when whole is begun again.
-   */
+  /** Writes the records that a call stores. */
   void writeRecords(Client client, ApiCall parts, OutputFormat form) throws IOException {
-    for (int attempt = 1; ; attempt++) {
-      try (RecordsRead read = new RecordsRead(client, parts, form)) {
-        try {
-          write(read.export());
-          return;
-        } catch (Failure failure) {
-          if (failure.kind() != Failure.Kind.NOT_FOUND || !read.hasLapsed()) {
-            throw failure;
-          }
-        }
-      }
-      if (attempt == MOST_ATTEMPTS || !appearsWhole()) {
-        throw Failure.notNow(
-            "the cluster freed this export while it heard nothing of its reader; run the command again");
-      }
-      Display.note("The cluster freed this export during an outage, so it begins again.");
-    }
+    RecordsRead.write(client, parts, form, appearsWhole(), this::write);
   }
 
   private boolean appearsWhole() {

@@ -1,11 +1,16 @@
 package org.evenmatch.client;
 
+import java.io.IOException;
+import org.evenmatch.base.Failure;
+import org.apache.commons.io.function.IOConsumer;
 import java.util.UUID;
 import org.evenmatch.format.output.OutputFormat;
 import tools.jackson.databind.JsonNode;
 
 /** One read of live or merged records. The cluster keeps them until it is closed. */
 public final class RecordsRead implements AutoCloseable {
+  private static final int MOST_ATTEMPTS = 3;
+
   private final Export export;
   private final ReadHold hold;
 
@@ -22,9 +27,28 @@ public final class RecordsRead implements AutoCloseable {
     return export;
   }
 
-  /** Asks whether the cluster has freed the records, as it does when their reader is silent. */
-  public boolean hasLapsed() {
-    return hold.hasLapsed();
+  /**
+   * Begins an export and writes it. An outage may outlast the reader's hold on the records.
+   *
+   * @param repeatable whether a failed writing leaves nothing, so that it can begin again then
+   */
+  public static void write(
+      Client client, ApiCall parts, OutputFormat format, boolean repeatable, IOConsumer<Export> writer)
+      throws IOException {
+    for (int left = repeatable ? MOST_ATTEMPTS : 1; left > 0; left--) {
+      try (RecordsRead read = new RecordsRead(client, parts, format)) {
+        try {
+          writer.accept(read.export);
+          return;
+        } catch (Failure failure) {
+          if (failure.kind() != Failure.Kind.NOT_FOUND || !read.hold.hasLapsed()) {
+            throw failure;
+          }
+        }
+      }
+    }
+    throw Failure.notNow(
+        "the cluster freed this export while it heard nothing of its reader; run the command again");
   }
 
   @Override

@@ -1,6 +1,5 @@
 package org.evenmatch.embedded;
 
-import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,6 +9,7 @@ import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import org.apache.commons.io.function.IOConsumer;
@@ -192,7 +192,8 @@ class EngineCatalogueTest {
             .contains(",title,issn,_successor\n");
         // In Parquet's schema, the name of a list is followed by the group "list".
         assertThat(
-                text(out -> catalogue.writeMerged(since, null, List.of(), TableFormat.PARQUET, out)))
+                text(
+                    out -> catalogue.writeMerged(since, null, List.of(), TableFormat.PARQUET, out)))
             .containsPattern("(?s)issn.{1,16}list");
       }
     }

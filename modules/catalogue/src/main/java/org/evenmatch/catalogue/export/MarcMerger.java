@@ -1,13 +1,8 @@
 package org.evenmatch.catalogue.export;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
-import org.evenmatch.catalogue.merge.Overflow;
-import org.evenmatch.catalogue.merge.PublicFields;
-import org.evenmatch.catalogue.table.RowSorter;
-import org.evenmatch.format.whole.WholeField;
-import org.evenmatch.format.whole.FittedFields;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -16,9 +11,14 @@ import org.evenmatch.base.ByteReader;
 import org.evenmatch.base.ByteWriter;
 import org.evenmatch.catalogue.merge.MarcMember;
 import org.evenmatch.catalogue.merge.MergedMarc;
+import org.evenmatch.catalogue.merge.Overflow;
+import org.evenmatch.catalogue.merge.PublicFields;
 import org.evenmatch.catalogue.table.ByteSlice;
+import org.evenmatch.catalogue.table.RowSorter;
 import org.evenmatch.format.marc.MarcOriginal;
+import org.evenmatch.format.whole.FittedFields;
 import org.evenmatch.format.whole.MarcFormat;
+import org.evenmatch.format.whole.WholeField;
 import org.evenmatch.format.whole.WholeRecord;
 import org.evenmatch.record.Column;
 import org.evenmatch.record.FieldNames;
@@ -64,7 +64,8 @@ final class MarcMerger extends EntityMerger {
       byte[] original = chunk.originals().get(row);
       Column values = original == null ? title : oclc;
       if (original == null) {
-        String source = Objects.requireNonNullElse(plan.sourceOf(ByteSlice.of(chunk.ids(), row)), "");
+        String source =
+            Objects.requireNonNullElse(plan.sourceOf(ByteSlice.of(chunk.ids(), row)), "");
         if (!plan.mayBeBrief().contains(source)) {
           lackingOriginals.add(source);
           return null;
@@ -148,13 +149,21 @@ final class MarcMerger extends EntityMerger {
   private void write(WholeRecord record, Iterator<WholeField> more, String entity) {
     List<WholeField> fields = new ArrayList<>(record.fields().size());
     record.fields().forEach(field -> fields.addAll(adapted(field)));
-    form.write(new WholeRecord(record.leader(), fields), more, "entity " + entity, page, this::endFullPage);
+    form.write(
+        new WholeRecord(record.leader(), fields),
+        more,
+        "entity " + entity,
+        page,
+        this::endFullPage);
     endFullPage();
   }
 
   @Override
   void writeDeletion(String entity, @Nullable String successor) {
-    write(MergedMarc.deletion(plan.dataset(), entity, successor), Collections.emptyIterator(), entity);
+    write(
+        MergedMarc.deletion(plan.dataset(), entity, successor),
+        Collections.emptyIterator(),
+        entity);
   }
 
   private List<WholeField> adapted(WholeField field) {

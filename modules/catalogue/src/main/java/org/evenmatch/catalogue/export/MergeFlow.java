@@ -1,13 +1,10 @@
 package org.evenmatch.catalogue.export;
 
-import java.util.Set;
-import java.util.Map;
-import java.util.TreeSet;
-import java.util.TreeMap;
-import org.evenmatch.format.output.TableFormat;
-import org.evenmatch.dataset.export.SurveyRecords;
-import org.evenmatch.dataset.export.LiveRecordsFlow;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.BiFunction;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
@@ -18,10 +15,13 @@ import org.evenmatch.catalogue.publish.PublishStages;
 import org.evenmatch.catalogue.publish.TouchedFilter;
 import org.evenmatch.catalogue.table.ShardRange;
 import org.evenmatch.dataset.Snapshot;
+import org.evenmatch.dataset.export.LiveRecordsFlow;
+import org.evenmatch.dataset.export.SurveyRecords;
 import org.evenmatch.dataset.read.SnapshotParts;
 import org.evenmatch.dataset.segment.SnapshotPart;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.format.output.OutputFormat;
+import org.evenmatch.format.output.TableFormat;
 import org.evenmatch.task.Flow;
 import org.evenmatch.task.FlowContext;
 import org.evenmatch.task.Input;
@@ -93,7 +93,8 @@ public final class MergeFlow implements Flow {
         new PublishedChoice(catalogue, since, source),
         snapshot,
         prefer,
-        format, MarcOptions.PLAIN);
+        format,
+        MarcOptions.PLAIN);
   }
 
   /** Merges the entities in the result of a job's {@code EntityFlow}. */
@@ -103,7 +104,8 @@ public final class MergeFlow implements Flow {
       Snapshot snapshot,
       List<String> prefer,
       OutputFormat format) {
-    return new MergeFlow(dataset, new JobChoice(entities), snapshot, prefer, format, MarcOptions.PLAIN);
+    return new MergeFlow(
+        dataset, new JobChoice(entities), snapshot, prefer, format, MarcOptions.PLAIN);
   }
 
   /** The same flow with other options for MARC. */

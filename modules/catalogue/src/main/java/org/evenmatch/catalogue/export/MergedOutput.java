@@ -1,16 +1,16 @@
 package org.evenmatch.catalogue.export;
 
-import org.evenmatch.format.output.FieldColumn;
-import java.util.stream.Collectors;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.dataset.export.IndexedEntries;
 import org.evenmatch.files.FileRef;
+import org.evenmatch.format.output.FieldColumn;
 import org.evenmatch.io.RecordExport;
 import org.evenmatch.task.Flow;
 import org.evenmatch.task.FlowContext;

@@ -45,6 +45,9 @@ enum FieldRole {
 
   /** Whether each library defines this field and its subfields for itself. */
   static boolean isLocal(String tag) {
-    return tag.startsWith("9") || tag.startsWith("09") || tag.startsWith("59") || !tag.chars().allMatch(Character::isDigit);
+    return tag.startsWith("9")
+        || tag.startsWith("09")
+        || tag.startsWith("59")
+        || !tag.chars().allMatch(Character::isDigit);
   }
 }

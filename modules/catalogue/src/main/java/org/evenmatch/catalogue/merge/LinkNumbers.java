@@ -1,14 +1,14 @@
 package org.evenmatch.catalogue.merge;
 
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.HashSet;
-import java.util.Map;
-import java.util.HashMap;
-import java.util.Comparator;
 import java.util.function.BiFunction;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.evenmatch.format.whole.WholeField;

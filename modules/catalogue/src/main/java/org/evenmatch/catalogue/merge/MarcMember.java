@@ -1,5 +1,6 @@
 package org.evenmatch.catalogue.merge;
 
+import org.evenmatch.format.whole.WholeField.Subfield;
 import java.util.List;
 import org.evenmatch.format.whole.WholeField;
 import org.evenmatch.format.whole.WholeRecord;

@@ -1,17 +1,16 @@
 package org.evenmatch.catalogue.merge;
 
-import java.util.Collections;
-import java.util.regex.Pattern;
-import org.evenmatch.format.whole.MarcFormat;
-import org.evenmatch.format.whole.FittedFields;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Pattern;
+import org.evenmatch.format.whole.FittedFields;
+import org.evenmatch.format.whole.MarcFormat;
 import org.evenmatch.format.whole.WholeField;
 import org.evenmatch.format.whole.WholeField.Subfield;
 import org.evenmatch.format.whole.WholeRecord;
-import org.evenmatch.job.Identifiers;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,12 +1,12 @@
 package org.evenmatch.catalogue.merge;
 
+import java.util.List;
 import java.util.ArrayDeque;
-import java.util.function.Function;
-import org.evenmatch.base.ByteWriter;
-import org.evenmatch.base.ByteReader;
 import java.util.Iterator;
 import java.util.NoSuchElementException;
-import java.util.function.Supplier;
+import java.util.function.Function;
+import org.evenmatch.base.ByteReader;
+import org.evenmatch.base.ByteWriter;
 import org.evenmatch.catalogue.table.ByteSlice;
 import org.evenmatch.catalogue.table.KeyedRow;
 import org.evenmatch.catalogue.table.RowCursor;

@@ -53,7 +53,8 @@ final class StandardNumbers {
       return note(field.toString(), fields.size()) && fields.add(field.detached());
     }
     Integer known = placeOf(field, numbers.getFirst());
-    boolean joins = known != null && fields.get(known).length() + field.length() < MOST_JOINED_BYTES;
+    boolean joins =
+        known != null && fields.get(known).length() + field.length() < MOST_JOINED_BYTES;
     int place = joins ? Objects.requireNonNull(known) : fields.size();
     String scheme = scheme(field);
     List<Subfield> kept = new ArrayList<>();

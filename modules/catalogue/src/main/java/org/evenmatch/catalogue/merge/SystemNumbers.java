@@ -1,6 +1,5 @@
 package org.evenmatch.catalogue.merge;
 
-import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -12,6 +11,7 @@ import java.util.regex.Pattern;
 import org.evenmatch.format.whole.WholeField;
 import org.evenmatch.format.whole.WholeField.Subfield;
 import org.evenmatch.job.Identifiers;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The numbers that systems have given to an entity's records. Each is written once, in an 035: in
@@ -85,7 +85,9 @@ final class SystemNumbers {
 
   private void addOther(WholeField field, Subfield subfield) {
     String key = field.tag() + subfield.code() + subfield.text().strip();
-    if (subfield.text().isBlank() || "68".indexOf(subfield.code()) >= 0 || others.containsKey(key)) {
+    if (subfield.text().isBlank()
+        || "68".indexOf(subfield.code()) >= 0
+        || others.containsKey(key)) {
       return;
     }
     WholeField alone = WholeField.of(field.tag(), field.indicators(), List.of(subfield));

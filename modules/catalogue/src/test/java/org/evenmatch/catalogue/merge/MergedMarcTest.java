@@ -1,10 +1,10 @@
 package org.evenmatch.catalogue.merge;
 
-import org.evenmatch.format.whole.MarcFormat;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.stream.IntStream;
+import org.evenmatch.format.whole.MarcFormat;
 import org.evenmatch.format.whole.WholeRecord;
 import org.evenmatch.format.whole.WholeRecords;
 import org.junit.jupiter.api.Test;
@@ -214,7 +214,8 @@ class MergedMarcTest {
                 member("b", "020   $a0306406152$z", "022 0 $a03785955$21", "028 00$asxl1"),
                 member("c", "022   $a0378-5955 (print)$l0378-5955", "028 01$aSXL 1$bLondon"),
                 member("d", "020   $z12$qpbk.", "020   $a9780306406157$z12$z13"),
-                member("e", "016 7 $a5$2DE-101", "016 7 $a5$2DE-600", "088   $a1-23", "088   $a12-3")))
+                member(
+                    "e", "016 7 $a5$2DE-101", "016 7 $a5$2DE-600", "088   $a1-23", "088   $a12-3")))
         .filteredOn(line -> !line.startsWith("00") && !line.startsWith("035"))
         .containsExactly(
             "016 7 $a5$2DE-101",

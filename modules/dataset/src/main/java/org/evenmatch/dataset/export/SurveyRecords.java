@@ -15,7 +15,8 @@ import org.evenmatch.task.Work;
 import org.jspecify.annotations.Nullable;
 
 /** Reads live records for what a {@link LiveRecordsFlow.Survey} asks. */
-public record SurveyRecords(SnapshotPart part, @Nullable String source, LiveRecordsFlow.Survey survey)
+public record SurveyRecords(
+    SnapshotPart part, @Nullable String source, LiveRecordsFlow.Survey survey)
     implements Work<SurveyRecords.Names> {
   /** The names of fields or of sources. */
   public record Names(Set<String> names) implements Packed {}

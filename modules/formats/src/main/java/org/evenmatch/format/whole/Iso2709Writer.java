@@ -1,8 +1,8 @@
 package org.evenmatch.format.whole;
 
-import java.util.Iterator;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import org.evenmatch.base.ByteSearch;

@@ -1,9 +1,9 @@
 package org.evenmatch.format.whole;
 
-import java.util.Iterator;
-import java.util.Collections;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.Collections;
+import java.util.Iterator;
 import org.evenmatch.base.ByteWriter;
 
 /**
@@ -61,8 +61,12 @@ public enum MarcFormat {
     write(record, Collections.emptyIterator(), name, out, () -> {});
   }
 
-  /** The same for a record that goes on with more fields. Between the pieces of a long record, {@code drain} may empty {@code out}. */
-  public void write(WholeRecord record, Iterator<WholeField> more, String name, ByteWriter out, Runnable drain) {
+  /**
+   * The same for a record that goes on with more fields. Between the pieces of a long record,
+   * {@code drain} may empty {@code out}.
+   */
+  public void write(
+      WholeRecord record, Iterator<WholeField> more, String name, ByteWriter out, Runnable drain) {
     switch (this) {
       case MARC -> Iso2709Writer.write(record, more, name, out, drain);
       case MARCXML -> MarcXmlEncoder.write(record, more, out, drain);

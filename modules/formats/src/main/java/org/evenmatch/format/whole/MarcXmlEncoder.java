@@ -1,8 +1,8 @@
 package org.evenmatch.format.whole;
 
-import java.util.Iterator;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.Iterator;
 import org.evenmatch.base.ByteWriter;
 
 /** Writes a record as one line of MARCXML, straight from its bytes. */

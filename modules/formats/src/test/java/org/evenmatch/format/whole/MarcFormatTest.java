@@ -1,6 +1,5 @@
 package org.evenmatch.format.whole;
 
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -8,6 +7,7 @@ import java.io.ByteArrayInputStream;
 import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.evenmatch.base.ByteWriter;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -108,7 +108,8 @@ class MarcFormatTest {
             .flatMap(field -> FittedFields.of(field).stream())
             .toList();
     assertThat(
-            lines(readBack(MarcFormat.MARC, new WholeRecord(WholeRecords.LEADER, fields)).getFirst()))
+            lines(
+                readBack(MarcFormat.MARC, new WholeRecord(WholeRecords.LEADER, fields)).getFirst()))
         .containsExactly(
             "505 00$t" + "東".repeat(3331),
             "505 00$t" + "東".repeat(1669) + "$rMe",
