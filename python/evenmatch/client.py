@@ -100,7 +100,11 @@ class Client:
 
     def publish(self, job: str, *, max_churn: float | None = None) -> int:
         """Publishes a job's entities, and returns the publication's number."""
-        answer = self._connection.change(["jobs", job, "publish"], {"max_churn": max_churn})
+        dataset = self._connection.send("GET", ["jobs", job]).json()["dataset"]
+        listed = self._connection.send("GET", ["datasets", dataset, "publications"]).json()
+        seen = max((each["publication"] for each in listed["publications"]), default=0)
+        query = {"max_churn": max_churn, "seen": seen}
+        answer = self._connection.change(["jobs", job, "publish"], query)
         return int(answer["publication"])
 
     def published(self, dataset: str, *, source: str | None = None) -> pa.Table:

@@ -4,12 +4,14 @@ import java.math.BigDecimal;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSource;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A data set's publications at one moment. It is a small value, and each change gives a new one.
@@ -101,8 +103,13 @@ public record Catalogue(
     return new Catalogue(dataset, Math.max(number, lastNumber), publications, editions);
   }
 
-  /** Whether a job is that of the latest publication. Throws BAD_INPUT if it has older records. */
-  public boolean hasPublished(PublishedJob job) {
+  /**
+   * Whether a job is that of the latest publication. Throws BAD_INPUT if it is older than that job,
+   * and had other records or rules.
+   *
+   * @param sameRules whether an edition's job had the same job file and overrides as this one
+   */
+  public boolean hasPublished(PublishedJob job, Predicate<Kept> sameRules) {
     if (!hasPublications()) {
       return false;
     }
@@ -113,7 +120,57 @@ public record Catalogue(
                   + " or use revert to go back")
               .formatted(job.id(), published.id(), latest().number()));
     }
+    if (job.startedBefore(published)
+        && !(job.revisions().equals(published.revisions())
+            && sameRules.test(editions.getFirst()))) {
+      throw Failure.badInput(
+          ("%s started before %s, the job of publication %d, and had other overrides or rules; run"
+                  + " a new job, or use revert to go back")
+              .formatted(job.id(), published.id(), latest().number()));
+    }
     return job.id().equals(published.id());
+  }
+
+  /**
+   * Throws BAD_INPUT if someone has gone back since a publication was the latest. Whoever set out
+   * to publish before that did not know of it.
+   *
+   * @param seen zero if there was none
+   */
+  public void requireNoneTakenBackSince(long seen) {
+    if ((seen != 0 && publications.stream().noneMatch(each -> each.number() == seen))
+        || publications.stream().anyMatch(each -> each.number() > seen && each.reverts() != null)) {
+      throw Failure.badInput(
+          ("publications of %s were reverted or removed while this one was under way. Nothing was"
+                  + " published; look at `evenmatch publications %s`, and publish again if it is right")
+              .formatted(dataset, dataset));
+    }
+  }
+
+  /**
+   * Throws BAD_INPUT unless the latest publication is the one that a caller means to revert.
+   *
+   * @param named the one that the caller names, if any
+   * @param seen the latest when the caller began, if that is known
+   */
+  public void requireRevertOf(@Nullable Long named, @Nullable Long seen) {
+    PublicationInfo latest = latest();
+    long meant = named != null ? named : seen != null ? seen : latest.number();
+    if (meant != latest.number()) {
+      throw Failure.badInput(
+          "only the latest publication of %s can be reverted, and that is not %d but %d%s"
+              .formatted(
+                  dataset,
+                  meant,
+                  latest.number(),
+                  latest.reverts() == null ? "" : ", which took back " + latest.reverts()));
+    }
+    if (named == null && latest.reverts() != null) {
+      throw Failure.badInput(
+          ("publication %1$d has taken back %2$d already; to publish %2$d again, use `evenmatch"
+                  + " revert %3$s %1$d`")
+              .formatted(latest.number(), latest.reverts(), dataset));
+    }
   }
 
   /** Adds an edition that was prepared after the latest publication, unless it churns too much. */

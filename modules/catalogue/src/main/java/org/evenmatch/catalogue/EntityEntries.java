@@ -9,10 +9,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What the table of entities holds under a lasting id: a row for each member, whose value is the
- * member's id, or else one row that names a retired id's successor.
+ * member's id. A retired id has a row for each of its last members instead, and then perhaps one
+ * that names its first successor. Before format 7 it had only that last row.
  */
 public final class EntityEntries {
-  /** No UTF-8 text has this byte, so a successor sorts after all members. */
+  /** No UTF-8 text has this byte or the next, so members sort first. */
+  private static final int FORMER = 0xFE;
+
   private static final int RETIRED = 0xFF;
 
   private EntityEntries() {}
@@ -27,11 +30,30 @@ public final class EntityEntries {
     return new KeyedRow(id.key(), ByteSlice.of(value));
   }
 
-  public static boolean isMember(ByteSlice value) {
-    return !value.isEmpty() && value.reader().readByte() != RETIRED;
+  /** The row of a last member. These sort by hash, so the first ones are a fair sample. */
+  public static KeyedRow former(LastingId id, ByteSlice record) {
+    ByteWriter value = new ByteWriter(32);
+    value.writeByte(FORMER);
+    value.writeByte((int) record.hash());
+    record.write(value);
+    return new KeyedRow(id.key(), ByteSlice.of(value));
   }
 
-  /** Reads a value that is neither a member nor a tombstone. */
+  public static boolean isMember(ByteSlice value) {
+    return !value.isEmpty() && value.reader().readByte() < FORMER;
+  }
+
+  static boolean isFormer(ByteSlice value) {
+    return value.reader().readByte() == FORMER;
+  }
+
+  static ByteSlice formerMember(ByteSlice value) {
+    ByteReader in = value.reader();
+    in.skip(2);
+    return ByteSlice.read(in);
+  }
+
+  /** Reads the value of a {@link #retired} row. */
   static LastingId successor(ByteSlice value) {
     ByteReader in = value.reader();
     in.skip(1);

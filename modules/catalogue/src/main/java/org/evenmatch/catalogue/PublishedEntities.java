@@ -1,10 +1,13 @@
 package org.evenmatch.catalogue;
 
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Spliterator;
 import java.util.Spliterators;
+import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
@@ -15,11 +18,15 @@ import org.evenmatch.catalogue.table.LayeredTable;
 import org.evenmatch.catalogue.table.SortedTable;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSource;
+import org.jspecify.annotations.Nullable;
 
 /** The records and entities of one publication, opened for reading. Any thread may use it. */
 public final class PublishedEntities {
   /** Reads and exports come in parts of about so many rows. */
   private static final long PART_ROWS = 500_000;
+
+  /** Each costs a look-up, so a larger retired entity is judged by a sample. */
+  private static final int MEMBERS_ASKED = 1_000;
 
   /** An entity with its members' ids in UTF-8 byte order, which are read as they are taken. */
   public record Entity(LastingId id, Stream<ByteSlice> members) {}
@@ -87,31 +94,56 @@ public final class PublishedEntities {
   }
 
   public Optional<LastingId> entityOf(String recordId) {
-    ByteSlice id = ByteSlice.of(recordId);
+    return entryOf(ByteSlice.of(recordId)).map(RecordEntry::entity);
+  }
+
+  /** The entity of an id, or for a retired id its successor. */
+  public Optional<Entity> entity(LastingId id) {
+    for (LastingId current = id; current != null; ) {
+      Iterator<ByteSlice> rest = entities.find(files, current.key()).iterator();
+      if (!rest.hasNext()) {
+        break;
+      }
+      ByteSlice first = rest.next();
+      Stream<ByteSlice> values =
+          Stream.concat(
+              Stream.of(first),
+              StreamSupport.stream(
+                  Spliterators.spliteratorUnknownSize(rest, Spliterator.ORDERED), false));
+      if (EntityEntries.isMember(first)) {
+        return Optional.of(new Entity(current, values));
+      }
+      current = successor(values.iterator());
+    }
+    return Optional.empty();
+  }
+
+  /**
+   * The entity that now has most of a retired id's last members, or else the one that took them.
+   */
+  private @Nullable LastingId successor(Iterator<ByteSlice> values) {
+    Map<RecordEntry, Integer> shares = new TreeMap<>(Comparator.comparing(RecordEntry::first));
+    for (int read = 0; values.hasNext() && (read < MEMBERS_ASKED || shares.isEmpty()); read++) {
+      ByteSlice value = values.next();
+      if (!EntityEntries.isFormer(value)) {
+        if (shares.isEmpty()) {
+          return EntityEntries.successor(value);
+        }
+      } else if (read < MEMBERS_ASKED) {
+        entryOf(EntityEntries.formerMember(value))
+            .ifPresent(entry -> shares.merge(entry, 1, Integer::sum));
+      }
+    }
+    return shares.entrySet().stream()
+        .reduce((best, next) -> next.getValue() > best.getValue() ? next : best)
+        .map(best -> best.getKey().entity())
+        .orElse(null);
+  }
+
+  private Optional<RecordEntry> entryOf(ByteSlice id) {
     return records()
         .find(files, id)
         .findFirst()
-        .map(value -> RecordEntry.of(new KeyedRow(id, value)).entity());
-  }
-
-  /** The entity of an id, or for a retired id its successor, followed through later merges. */
-  public Optional<Entity> entity(LastingId id) {
-    for (LastingId current = id; ; ) {
-      Iterator<ByteSlice> values = entities.find(files, current.key()).iterator();
-      if (!values.hasNext()) {
-        return Optional.empty();
-      }
-      ByteSlice first = values.next();
-      if (EntityEntries.isMember(first)) {
-        return Optional.of(
-            new Entity(
-                current,
-                Stream.concat(
-                    Stream.of(first),
-                    StreamSupport.stream(
-                        Spliterators.spliteratorUnknownSize(values, Spliterator.ORDERED), false))));
-      }
-      current = EntityEntries.successor(first);
-    }
+        .map(value -> RecordEntry.of(new KeyedRow(id, value)));
   }
 }

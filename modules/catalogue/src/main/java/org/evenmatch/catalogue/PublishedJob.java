@@ -1,5 +1,7 @@
 package org.evenmatch.catalogue;
 
+import java.util.Optional;
+import org.evenmatch.job.Revisions;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,5 +16,18 @@ public record PublishedJob(
   /** A job without key hashes. */
   public PublishedJob(String id, long position, long lastChange) {
     this(id, position, lastChange, null);
+  }
+
+  /** An id ends in a number, and a later job has a higher one. */
+  boolean startedBefore(PublishedJob other) {
+    return number() < other.number();
+  }
+
+  Optional<Revisions> revisions() {
+    return Optional.ofNullable(keys).map(PublishedKeys::revisions);
+  }
+
+  private long number() {
+    return Long.parseLong(id.substring(id.lastIndexOf('-') + 1));
   }
 }

@@ -135,6 +135,33 @@ class LastingIdsTest {
   }
 
   @Test
+  void aRetiredIdFollowsItsRecordsOutOfAFalseMergeAndBackFromAnAbsence() {
+    TestCatalogue real = new TestCatalogue(scratch, 1 << 20);
+    real.load(
+        "a", IntStream.range(0, 5).mapToObj(i -> TestCatalogue.row("a:" + i, i / 3, 0)).toList());
+    real.publish(100);
+    LastingId retired = real.latest().entityOf("a:4").orElseThrow();
+    for (int group : List.of(0, 1)) {
+      real.load(
+          "a", List.of(TestCatalogue.row("a:3", group, 0), TestCatalogue.row("a:4", group, 0)));
+      real.publish(100);
+    }
+    assertThat(real.latest().entity(retired).orElseThrow().members())
+        .map(Object::toString)
+        .containsExactly("a:3", "a:4");
+
+    LastingId absent = real.latest().entityOf("a:4").orElseThrow();
+    real.load("a", List.of(new TestSnapshots.Row("a:3", null), new TestSnapshots.Row("a:4", null)));
+    real.publish(100);
+    assertThat(real.latest().entity(absent)).isEmpty();
+    real.load("a", List.of(TestCatalogue.row("a:4", 1, 0)));
+    real.publish(100);
+    assertThat(real.latest().entity(absent).orElseThrow().members())
+        .map(Object::toString)
+        .containsExactly("a:4");
+  }
+
+  @Test
   void smallChangesKeepLittleAndLookUpsReadLittle() {
     TestCatalogue real = new TestCatalogue(scratch, 1 << 20);
     real.load(

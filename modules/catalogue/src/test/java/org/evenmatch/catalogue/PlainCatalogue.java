@@ -2,6 +2,7 @@ package org.evenmatch.catalogue;
 
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -16,7 +17,8 @@ final class PlainCatalogue {
   record State(
       Map<String, Integer> entityOf,
       Map<String, String> contents,
-      Map<Integer, Integer> successors) {
+      Map<Integer, Integer> successors,
+      Map<Integer, List<String>> lastMembers) {
     List<String> members(int id) {
       return entityOf.keySet().stream()
           .filter(record -> entityOf.get(record) == id)
@@ -25,14 +27,24 @@ final class PlainCatalogue {
     }
 
     Integer resolve(Integer id) {
-      return id == null || entityOf.containsValue(id) ? id : resolve(successors.get(id));
+      if (id == null || entityOf.containsValue(id)) {
+        return id;
+      }
+      List<Integer> now =
+          lastMembers.get(id).stream().map(entityOf::get).filter(Objects::nonNull).toList();
+      return now.stream()
+          .min(
+              Comparator.comparingInt((Integer each) -> -Collections.frequency(now, each))
+                  .thenComparing(each -> members(each).getFirst()))
+          .orElseGet(() -> resolve(successors.get(id)));
     }
   }
 
   private record Share(int old, List<String> members, long records) {}
 
   /** By number, from the empty state before the first. */
-  final List<State> states = new ArrayList<>(List.of(new State(Map.of(), Map.of(), Map.of())));
+  final List<State> states =
+      new ArrayList<>(List.of(new State(Map.of(), Map.of(), Map.of(), Map.of())));
 
   private int issued;
 
@@ -59,7 +71,11 @@ final class PlainCatalogue {
   }
 
   private void add(Map<String, Integer> entityOf, Map<String, String> contents) {
-    State next = new State(entityOf, contents, new HashMap<>(states.getLast().successors));
+    State last = states.getLast();
+    State next =
+        new State(
+            entityOf, contents, new HashMap<>(last.successors), new HashMap<>(last.lastMembers));
+    entityOf.values().forEach(id -> next.lastMembers.put(id, next.members(id)));
     for (Share share : shares(entityOf.values().stream().distinct().map(next::members).toList())) {
       next.successors.putIfAbsent(share.old, entityOf.get(share.members.getFirst()));
     }

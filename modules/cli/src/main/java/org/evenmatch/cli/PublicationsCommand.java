@@ -37,6 +37,13 @@ final class PublicationsCommand implements Runnable {
 
   @Mixin private ConnectionOptions connection;
 
+  /** The number of a data set's latest publication, or zero. */
+  static long latest(Client client, String dataset) {
+    JsonNode all =
+        client.json(ApiCall.get("datasets", dataset, "publications")).path("publications");
+    return all.path(all.size() - 1).path("publication").asLong(0);
+  }
+
   /** Prints a new publication's number as data, and what it changed as messages. */
   static void announce(JsonNode publication) {
     String number = publication.path("publication").asString();

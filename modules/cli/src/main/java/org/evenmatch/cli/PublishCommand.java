@@ -31,9 +31,12 @@ final class PublishCommand implements Runnable {
   @Override
   public void run() {
     try (Client client = connection.client()) {
-      PublicationsCommand.announce(
-          new ChangeSender(client)
-              .apply(ApiCall.post("jobs", job, "publish").with("max_churn", maxChurn)));
+      String dataset = client.json(ApiCall.get("jobs", job)).path("dataset").asString();
+      ApiCall publish =
+          ApiCall.post("jobs", job, "publish")
+              .with("max_churn", maxChurn)
+              .with("seen", PublicationsCommand.latest(client, dataset));
+      PublicationsCommand.announce(new ChangeSender(client).apply(publish));
     }
   }
 }

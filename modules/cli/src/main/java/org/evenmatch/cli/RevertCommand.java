@@ -12,12 +12,20 @@ import picocli.CommandLine.Parameters;
 @Command(
     description = {
       "Publish again what came before the latest publication, with its ids.",
-      "Prints the new publication's number. A second revert takes back the first."
+      "Prints the new publication's number."
     },
-    footer = "%nExample:%n  evenmatch revert catalog")
+    footer = "%nExample:%n  evenmatch revert catalog 12")
 final class RevertCommand implements Runnable {
-  @Parameters(paramLabel = "DATASET")
+  @Parameters(index = "0", paramLabel = "DATASET")
   private String dataset;
+
+  @Parameters(
+      index = "1",
+      arity = "0..1",
+      paramLabel = "N",
+      description =
+          "The publication to take back, which must be the latest. Default: the latest, unless that is a revert.")
+  private @Nullable Long number;
 
   @Option(
       names = "--idempotency-key",
@@ -30,8 +38,12 @@ final class RevertCommand implements Runnable {
   @Override
   public void run() {
     try (Client client = connection.client()) {
-      PublicationsCommand.announce(
-          new ChangeSender(client).apply(ApiCall.post("datasets", dataset, "revert").withKey(key)));
+      ApiCall revert =
+          ApiCall.post("datasets", dataset, "revert")
+              .with("publication", number)
+              .with("seen", PublicationsCommand.latest(client, dataset))
+              .withKey(key);
+      PublicationsCommand.announce(new ChangeSender(client).apply(revert));
     }
   }
 }

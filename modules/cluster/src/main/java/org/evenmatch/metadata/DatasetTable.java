@@ -273,9 +273,13 @@ public final class DatasetTable extends OldKeyHistories.OfDatasets {
   public void drop(String dataset, long upTo) {
     advance(dataset, null, sequence, true);
     batches(dataset).remove(entry -> entry.added() <= upTo, sequence);
+    mayRelease = true;
+  }
+
+  /** Ends a data set's overrides, as part of the latest change. */
+  public void dropOverrides(String dataset) {
     overrides.drop(dataset, sequence);
     releaseOverrides();
-    mayRelease = true;
   }
 
   /** Takes back a source's latest batch, and returns it. A refusal changes nothing. */

@@ -87,7 +87,7 @@ public final class EngineCatalogue {
     int changes = snapshot.batches().size();
     PublishedJob job =
         new PublishedJob(result.id(), changes, changes, PublishedKeys.of(result.stored()));
-    if (!catalogue.hasPublished(job)) {
+    if (!catalogue.hasPublished(job, kept -> result.hasRulesOf(jobOf(kept)))) {
       PublishFlow.Previous previous =
           catalogue.editions().stream()
               .findFirst()

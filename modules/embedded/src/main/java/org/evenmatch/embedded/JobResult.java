@@ -264,6 +264,10 @@ public final class JobResult {
     return stored;
   }
 
+  boolean hasRulesOf(JobResult other) {
+    return stored.yaml().equals(other.stored.yaml()) && overrides.equals(other.overrides);
+  }
+
   PublishFlow publishFlow(long issue, PublishFlow.@Nullable Previous previous) {
     return new PublishFlow(
         issue,

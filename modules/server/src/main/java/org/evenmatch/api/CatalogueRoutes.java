@@ -21,6 +21,7 @@ import org.evenmatch.catalogue.table.HashSpan;
 import org.evenmatch.io.ResultTables;
 import org.evenmatch.metadata.RunInfo;
 import org.evenmatch.service.catalogue.Publications;
+import org.evenmatch.service.catalogue.Publisher;
 import org.evenmatch.service.load.Caller;
 import org.jspecify.annotations.Nullable;
 
@@ -72,8 +73,9 @@ final class CatalogueRoutes {
   List<Route> routes() {
     return List.of(
         Route.post("/v1/jobs/{job}/publish", datasets.change(this::publish))
-            .taking("max_churn", "position"),
-        Route.post(DATASET + "revert", datasets.change(this::revert)).taking("position"),
+            .taking("max_churn", "seen", "position"),
+        Route.post(DATASET + "revert", datasets.change(this::revert))
+            .taking("publication", "seen", "position"),
         Route.post(DATASET + "trim", datasets.change(this::trim)).taking("before", "position"),
         Route.delete(DATASET + "publications", datasets.change(this::drop)).taking("position"),
         Route.get(DATASET + "publications", this::list),
@@ -90,33 +92,31 @@ final class CatalogueRoutes {
   private Summary publish(ApiRequest request, Caller caller) {
     String job = JobRoutes.job(request);
     double maxChurn = Objects.requireNonNullElse(request.number("max_churn"), Catalogue.MAX_CHURN);
+    Long seen = optionalNumber(request, "seen");
+    RunInfo run;
     try {
-      RunInfo run = services.runs().info(job);
-      JobHolds.requireEnded(run);
-      return confirmation(run.dataset(), services.publisher().publish(job, maxChurn, caller));
+      run = services.runs().info(job);
     } catch (Failure failure) {
       if (failure.kind() != Failure.Kind.NOT_FOUND) {
         throw failure;
       }
       // A key outlasts its job.
-      return services
-          .publisher()
-          .publishedBefore(job, caller)
-          .map(first -> confirmation(first.dataset(), first.info()))
-          .orElseThrow(() -> failure);
+      return summary(
+          services.publisher().publishedBefore(job, maxChurn, caller).orElseThrow(() -> failure));
     }
+    return summary(
+        services.publisher().publish(JobHolds.requireEnded(run), maxChurn, seen, caller));
   }
 
   private Summary revert(ApiRequest request, Caller caller) {
-    return confirmation(dataset(request), services.publisher().revert(dataset(request), caller));
+    Long named = optionalNumber(request, "publication");
+    Long seen = optionalNumber(request, "seen");
+    return summary(services.publisher().revert(dataset(request), named, seen, caller));
   }
 
-  /** A repeated request may find its publication trimmed, and the counts of its sources gone. */
-  private Summary confirmation(String dataset, PublicationInfo info) {
-    boolean kept =
-        services.publications().catalogue(dataset).publications().stream()
-            .anyMatch(each -> each.number() == info.number());
-    return kept ? withSources(info) : Summary.of(info, List.of());
+  private static @Nullable Long optionalNumber(ApiRequest request, String name) {
+    String text = request.optional(name);
+    return text == null ? null : number(name, text);
   }
 
   private Object trim(ApiRequest request, Caller caller) {
@@ -137,14 +137,15 @@ final class CatalogueRoutes {
   }
 
   private Summary describe(ApiRequest request) {
-    return withSources(
-        catalogue(request).get(number("publication", request.variable("publication"))));
+    PublicationInfo info =
+        catalogue(request).get(number("publication", request.variable("publication")));
+    return summary(new Publisher.Published(info, info.sources(services.publications().files())));
   }
 
-  private Summary withSources(PublicationInfo info) {
+  private static Summary summary(Publisher.Published published) {
     return Summary.of(
-        info,
-        info.sources(services.publications().files()).entrySet().stream()
+        published.info(),
+        published.sources().entrySet().stream()
             .map(
                 each ->
                     new OfSource(each.getKey().isEmpty() ? null : each.getKey(), each.getValue()))

@@ -34,6 +34,7 @@ import org.evenmatch.metadata.batch.DatasetFields;
 import org.evenmatch.metadata.batch.PinnedSnapshot;
 import org.evenmatch.metadata.run.FindRun;
 import org.evenmatch.metadata.run.RefuseStart;
+import org.evenmatch.metadata.run.StartOnce;
 import org.evenmatch.task.Flow;
 import org.evenmatch.train.Training;
 import org.evenmatch.train.TrainingFlow;
@@ -100,7 +101,15 @@ public final class Jobs {
    */
   public String submit(String key, String yaml, boolean full) {
     byte[] input = yaml.getBytes(StandardCharsets.UTF_8);
-    return start(key, input, () -> startOrRefuse(key, yaml, input, full));
+    RequestedRun run = start(key, input, () -> startOrRefuse(key, yaml, input, full));
+    Long first = run.fingerprint();
+    if (first != null && first != StartOnce.fingerprintOf(input, !full)) {
+      throw Failure.badInput(
+          "this Idempotency-Key started "
+              + run.id()
+              + " from another job file, or with other options");
+    }
+    return Objects.requireNonNull(run.id());
   }
 
   /**
@@ -157,13 +166,13 @@ public final class Jobs {
       // Its own space of keys, or it would take a job of the same key for itself, and drop it.
       String own = kind + " " + key;
       // The run is dropped with its answer, so a repeat must run it again.
-      String id =
+      RequestedRun run =
           start(
               own,
               input,
               () -> RequestedRun.of(runs.start(own, kind, check(yaml).dataset(), input)));
       try {
-        return readAndDrop(runs.await(id, wait), reader);
+        return readAndDrop(runs.await(Objects.requireNonNull(run.id()), wait), reader);
       } catch (Failure failure) {
         // Another attempt under this key may have collected the run first, and dropped it.
         if (failure.kind() != Failure.Kind.NOT_FOUND) {
@@ -230,7 +239,7 @@ public final class Jobs {
         opened.snapshot().get());
   }
 
-  private String start(String key, byte[] input, Supplier<RequestedRun> starter) {
+  private RequestedRun start(String key, byte[] input, Supplier<RequestedRun> starter) {
     // A repeat gets its run even if the data set has changed since, and no longer fits the file.
     RequestedRun run = cluster.metadata().query(new FindRun(key));
     if (run.id() == null) {
@@ -242,7 +251,7 @@ public final class Jobs {
               + run.id()
               + (run.checksum() == null ? ", which is dropped" : " from another job file"));
     }
-    return Objects.requireNonNull(run.id());
+    return run;
   }
 
   /** The log decides between attempts under one key, of which some may find the job file fit. */

@@ -862,6 +862,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/job"
         - {name: max_churn, in: query, schema: {type: number, minimum: 0, maximum: 100, default: 5}}
+        - {name: seen, in: query, description: "The latest publication when you began, or 0. The request is refused if a publication has been reverted since, or that one removed.", schema: {type: integer, format: int64}}
         - $ref: "#/components/parameters/key"
         - $ref: "#/components/parameters/position"
       responses:
@@ -876,6 +877,8 @@ paths:
       x-changes: true
       parameters:
         - $ref: "#/components/parameters/dataset"
+        - {name: publication, in: query, description: "The one to take back, which must be the latest. It is needed if the latest is itself a revert.", schema: {type: integer, format: int64}}
+        - {name: seen, in: query, description: "Without publication: the latest when you began. The request is refused if another has followed.", schema: {type: integer, format: int64}}
         - $ref: "#/components/parameters/key"
         - $ref: "#/components/parameters/position"
       responses:

@@ -71,6 +71,8 @@ final class PublicationChecker {
         checkPairing(op, at == 0 ? Map.of() : tables.get(at - 1), tables.get(at));
       } else if (at < 2 || !tables.get(at).equals(tables.get(at - 2))) {
         report(Rule.WRONG_PUBLICATION, op + " did not bring back the earlier ids");
+      } else if (!op.about.equals(numbers.get(at - 1))) {
+        report(Rule.WRONG_PUBLICATION, op + " took back another publication than " + op.about);
       }
     }
     checkReads(

@@ -100,7 +100,22 @@ final class PublicationClients {
   private void revert(SplittableRandom random) throws InterruptedException {
     if (numbers.size() >= 2) {
       Thread.sleep(random.nextInt(300));
-      numbers.add(change(Op.Kind.REVERT, 0, root + "revert", "", random).answered("publication"));
+      Op op;
+      do {
+        Op list =
+            insist(
+                () ->
+                    get(
+                        Op.Kind.PREPARE,
+                        Catalog.pick(http.addresses, random),
+                        root + "publications"));
+        String latest =
+            History.JSON.readTree(list.answer).findValuesAsString("publication").getLast();
+        op = outcome(sending(Op.Kind.REVERT, 0, root + "revert?publication=" + latest, "", random));
+        op.about = latest;
+        // Another change came first. If this one lands all the same, the last list shows it.
+      } while (op.exit == 2 && op.message.contains("only the latest publication"));
+      numbers.add(record(op).answered("publication"));
     }
   }
 
@@ -154,27 +169,39 @@ final class PublicationClients {
 
   private Op change(Op.Kind kind, int number, String path, String content, SplittableRandom random)
       throws InterruptedException {
+    return insist(sending(kind, number, path, content, random));
+  }
+
+  private Supplier<Op> sending(
+      Op.Kind kind, int number, String path, String content, SplittableRandom random) {
     Op op = Op.of(kind, "");
     op.batch = number;
     op.key = UUID.randomUUID().toString();
     byte[] bytes = content.getBytes(StandardCharsets.UTF_8);
-    return insist(
-        () -> {
-          if (path.startsWith(root)) {
-            writes.post(op, path, bytes, random);
-          } else {
-            writes.postNow(op, path, bytes, random);
-          }
-          return op;
-        });
+    return () -> {
+      if (path.startsWith(root)) {
+        writes.post(op, path, bytes, random);
+      } else {
+        writes.postNow(op, path, bytes, random);
+      }
+      return op;
+    };
   }
 
   /** Records the last attempt, and ends the client unless that attempt succeeded. */
   private Op insist(Supplier<Op> attempt) throws InterruptedException {
+    return record(outcome(attempt));
+  }
+
+  private Op outcome(Supplier<Op> attempt) throws InterruptedException {
     Op op = attempt.get();
     for (; op.exit == 3 && op.end - stoppedAt < Workload.TIMEOUT.toMillis(); op = attempt.get()) {
       Thread.sleep(300);
     }
+    return op;
+  }
+
+  private Op record(Op op) {
     if (!history.add(op).ok()) {
       throw new CancellationException(op.toString());
     }

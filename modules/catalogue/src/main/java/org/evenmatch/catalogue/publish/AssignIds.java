@@ -138,6 +138,7 @@ record AssignIds(long issue, int shard, ShardRange members, int pairings, Target
         shared.add(member);
         sendRecord(member, entry);
         sendChange(member, id);
+        sendFormer(member, id);
         if (listed != null) {
           out.send(targets.entities(), listed.with(member.id()));
         }
@@ -154,6 +155,17 @@ record AssignIds(long issue, int shard, ShardRange members, int pairings, Target
           || (count == originShare && old.first().compareTo(origin.first()) < 0)) {
         origin = old;
         originShare = count;
+      }
+    }
+
+    /** The old id may be retired now, and a new one is if the publication is reverted. */
+    private void sendFormer(TouchedMember member, @Nullable LastingId id) {
+      RecordEntry published = member.published();
+      if (published != null && !published.entity().equals(id)) {
+        out.send(targets.entities(), EntityEntries.former(published.entity(), member.id()));
+      }
+      if (id != null && id.issue() == task.issue && task.pairings > 0) {
+        out.send(targets.withdrawals(), EntityEntries.former(id, member.id()));
       }
     }
 

@@ -44,8 +44,28 @@ public record PublishFlow(
     @Nullable Previous previous)
     implements Flow {
 
-  /** A publication's edition, with the snapshot of its job. */
-  public record Previous(Catalogue.Kept edition, Snapshot snapshot) {}
+  /**
+   * A publication's edition, with the snapshot of its job. Only the tables of ids are
+   * indispensable.
+   *
+   * @param hasRecords whether the snapshot's files can be read
+   * @param hasIndex the same for the search index
+   */
+  public record Previous(
+      Catalogue.Kept edition, Snapshot snapshot, boolean hasRecords, boolean hasIndex) {
+    public Previous(Catalogue.Kept edition, Snapshot snapshot) {
+      this(edition, snapshot, true, true);
+    }
+  }
+
+  /** Gives the same ids, but counts every record that may have been edited as edited. */
+  @Override
+  public Optional<Flow> fallback(String why) {
+    return Optional.ofNullable(previous)
+        .filter(Previous::hasRecords)
+        .map(whole -> new Previous(whole.edition, whole.snapshot, false, false))
+        .map(ids -> new PublishFlow(issue, jobFile, snapshot, entities, keys, ids));
+  }
 
   @Override
   public Commit run(FlowContext flow) {
@@ -57,14 +77,14 @@ public record PublishFlow(
         IntStream.range(0, count).mapToObj(part -> new EntityPart(entities, part, count)).toList();
     flow.phase("compare");
     List<FileRef> earlierIndex =
-        previous == null
+        previous == null || !previous.hasIndex
             ? List.of()
             : PublishedEntities.open(flow.files(), previous.edition()).index();
     IndexStages index = new IndexStages(flow, snapshot, keyHashes(flow.files()), earlierIndex);
     TouchedEntities touched =
         previous == null
             ? TouchedEntities.all(stages, parts, set.records())
-            : TouchedEntities.since(flow, stages, parts, set.records(), previous, snapshot);
+            : TouchedEntities.since(flow, stages, parts, set.records(), issue, previous, snapshot);
     flow.phase("pair");
     List<Stage<?>> pairings =
         previous == null

@@ -21,11 +21,15 @@ import org.jspecify.annotations.Nullable;
  * Each record whose content differs goes to the changes, as if it stayed in its old entity.
  *
  * <p>Its inputs are the part's regrouped records and, if any content differs, the digests.
+ *
+ * @param lost if the published records cannot be read, what stands for their digests. It equals no
+ *     digest, and no other publication's stand-in.
  */
 record SendTouchedMembers(
     EntityPart part,
     LayeredTable published,
     boolean hasDigests,
+    @Nullable String lost,
     ShardRange members,
     ShardRange changes)
     implements Work<Long> {
@@ -46,12 +50,19 @@ record SendTouchedMembers(
       for (KeyedRow id; (id = RowCursor.first(earlier, regrouped)) != null; ) {
         KeyedRow before = earlier.takeAt(id);
         RecordEntry entry = before == null ? null : RecordEntry.of(before);
-        KeyedRow member = member(id.key(), entry, regrouped.takeAt(id), touched);
+        KeyedRow moved = regrouped.takeAt(id);
+        KeyedRow member = member(id.key(), entry, moved, touched);
         if (member != null) {
           out.send(members, member);
           sent++;
         }
         RecordChange.Content content = DigestVersions.take(digests, id);
+        boolean removed = moved != null && moved.isTombstone();
+        if (lost != null && entry != null && (content != null || removed)) {
+          content =
+              new RecordChange.Content(
+                  ByteSlice.of(lost), content == null ? ByteSlice.EMPTY : content.after());
+        }
         if (content != null) {
           LastingId entity = entry == null ? null : entry.entity();
           out.send(changes, new RecordChange(id.key(), entity, entity, content).row());

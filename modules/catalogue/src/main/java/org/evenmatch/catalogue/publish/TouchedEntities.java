@@ -34,6 +34,24 @@ record TouchedEntities(
   /** A guess at the members that each regrouped record brings along, which sizes the tasks. */
   private static final int MEMBERS_EACH = 20;
 
+  /** The versions of the so many records whose content may differ. */
+  private record Versions(
+      List<SnapshotParts.Placed> went, List<SnapshotParts.Placed> came, long records) {
+    static Versions of(FlowContext flow, PublishFlow.Previous previous, Snapshot snapshot) {
+      if (previous.hasRecords()) {
+        SnapshotDiff diff = SnapshotDiff.of(flow, "content", previous.snapshot(), snapshot, null);
+        return diff.isEmpty()
+            ? new Versions(List.of(), List.of(), 0)
+            : new Versions(diff.went(), diff.came(), diff.changedRecords());
+      }
+      List<SnapshotParts.Placed> came =
+          SnapshotParts.plan(
+              flow, SnapshotDiff.mayDiffer(previous.snapshot(), snapshot), snapshot.fields());
+      return new Versions(
+          List.of(), came, came.stream().mapToLong(each -> each.part().rows()).sum());
+    }
+  }
+
   static TouchedEntities all(PublishStages stages, List<EntityPart> parts, long records) {
     ShardRange members = new ShardRange(0, stages.shards(records));
     Stage<Long> sent =
@@ -53,21 +71,23 @@ record TouchedEntities(
       PublishStages stages,
       List<EntityPart> parts,
       long records,
+      long issue,
       PublishFlow.Previous previous,
       Snapshot snapshot) {
     PublishedEntities published = PublishedEntities.open(flow.files(), previous.edition());
     LayeredTable table = published.records();
     Stage<Long> compared =
         stages.scan("compare", parts, records, table, FindRegrouped::new, _ -> List.of());
+    Versions versions = Versions.of(flow, previous, snapshot);
     Optional<PublishStages.Sent> digests;
-    SnapshotDiff diff = SnapshotDiff.of(flow, "content", previous.snapshot(), snapshot, null);
-    if (diff.isEmpty()) {
+    if (versions.records() == 0) {
       digests = Optional.empty();
     } else {
       flow.decide(
           DigestVersions.COLUMNS, String[].class, () -> columns(previous.snapshot(), snapshot));
-      digests = Optional.of(digest(flow, diff, new ShardRange(0, parts.size())));
+      digests = Optional.of(digest(flow, versions, new ShardRange(0, parts.size())));
     }
+    String lost = previous.hasRecords() ? null : "lost before " + issue;
     long regrouped = PublishStages.sum(compared);
     TouchedFilter filter =
         TouchedFilter.of(
@@ -76,7 +96,7 @@ record TouchedEntities(
     ShardRange members =
         SourceTally.PARTITION.then(
             stages.shards(Math.min(records + regrouped, MEMBERS_EACH * regrouped)));
-    ShardRange contents = members.then(stages.shards(diff.changedRecords() + regrouped));
+    ShardRange contents = members.then(stages.shards(versions.records() + regrouped));
     Stage<Long> sent =
         stages.scan(
             "members",
@@ -84,7 +104,7 @@ record TouchedEntities(
             records,
             table,
             (part, rows) ->
-                new SendTouchedMembers(part, rows, digests.isPresent(), members, contents),
+                new SendTouchedMembers(part, rows, digests.isPresent(), lost, members, contents),
             part ->
                 Stream.concat(
                         Stream.of(
@@ -104,7 +124,7 @@ record TouchedEntities(
         .toArray(String[]::new);
   }
 
-  private static PublishStages.Sent digest(FlowContext flow, SnapshotDiff diff, ShardRange parts) {
+  private static PublishStages.Sent digest(FlowContext flow, Versions diff, ShardRange parts) {
     List<Task<Boolean>> tasks = new ArrayList<>();
     for (boolean came : List.of(false, true)) {
       for (SnapshotParts.Placed versions : came ? diff.came() : diff.went()) {

@@ -3,12 +3,20 @@ package org.evenmatch.metadata.batch;
 import org.evenmatch.metadata.ClusterState;
 import org.evenmatch.metadata.KeyedCommand;
 import org.evenmatch.metadata.RequestKind;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Removes a data set, and answers whether it existed. A repeat of the key changes nothing, however
  * late a cut-off node sends it, so it spares what has been loaded since.
+ *
+ * @param keptBy the overrides stay if a reference's name starts with this; null before format 7
  */
-public record DropDatasetOnce(String dataset, String key) implements KeyedCommand<Boolean> {
+public record DropDatasetOnce(String dataset, String key, @Nullable String keptBy)
+    implements KeyedCommand<Boolean> {
+  public DropDatasetOnce(String dataset, String key) {
+    this(dataset, key, null);
+  }
+
   @Override
   public Boolean apply(ClusterState state) {
     Boolean earlier = state.requests().answer(RequestKind.DROP, request());
@@ -18,14 +26,19 @@ public record DropDatasetOnce(String dataset, String key) implements KeyedComman
     boolean exists = state.datasets().contains(dataset);
     state.requests().remember(RequestKind.DROP, request(), exists);
     if (exists) {
-      drop(dataset, Long.MAX_VALUE, state);
+      boolean kept = keptBy != null && !state.files().named().names(keptBy).isEmpty();
+      drop(dataset, Long.MAX_VALUE, kept, state);
     }
     return exists;
   }
 
   /** Removes the batches up to a number. Jobs keep the snapshots that they pinned. */
-  public static void drop(String dataset, long lastBatch, ClusterState state) {
+  public static void drop(
+      String dataset, long lastBatch, boolean keepsOverrides, ClusterState state) {
     state.datasets().drop(dataset, lastBatch);
+    if (!keepsOverrides) {
+      state.datasets().dropOverrides(dataset);
+    }
     state.files().held().free(dataset);
     state.datasets().releaseUnneeded(state.files());
   }

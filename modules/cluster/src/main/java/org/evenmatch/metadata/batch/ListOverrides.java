@@ -5,6 +5,7 @@ import org.evenmatch.dataset.override.Decision;
 import org.evenmatch.metadata.ClusterState;
 import org.evenmatch.metadata.DatasetTable;
 import org.evenmatch.metadata.Query;
+import org.evenmatch.metadata.reference.CatalogueNames;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,7 +19,7 @@ public record ListOverrides(String dataset, @Nullable String pin, @Nullable Set<
   @Override
   public Decision[] read(ClusterState state) {
     DatasetTable table = state.datasets();
-    if (pin == null) {
+    if (pin == null && state.files().named().names(CatalogueNames.files(dataset)).isEmpty()) {
       table.requireKnown(dataset);
     }
     long position = pin == null ? table.sequence() : table.requirePin(pin).sequence();

@@ -8,7 +8,7 @@ import org.evenmatch.metadata.batch.DropDatasetOnce;
 public record DropDataset(String dataset, long lastBatch) implements Command<Boolean> {
   @Override
   public Boolean apply(ClusterState state) {
-    DropDatasetOnce.drop(dataset, lastBatch, state);
+    DropDatasetOnce.drop(dataset, lastBatch, false, state);
     return true;
   }
 

@@ -1,6 +1,7 @@
 package org.evenmatch.metadata.reference;
 
 import org.evenmatch.metadata.ClusterState;
+import org.evenmatch.metadata.DatasetTable;
 import org.evenmatch.metadata.KeyedCommand;
 import org.evenmatch.metadata.Query;
 import org.evenmatch.metadata.RequestKind;
@@ -11,9 +12,18 @@ import org.jspecify.annotations.Nullable;
  * UnlessOvertaken} orders among the others of its scope.
  *
  * @param scope what the references stand for; no data set can have this name
+ * @param swap null for a refusal, which only binds the key
  * @param receipt what the client gets, now and for every repeat
+ * @param run if not null, the swap fails once this run is dropped
+ * @param releases if not null, the data set whose overrides the references keep no longer
  */
-public record SwapOnce(String scope, String key, SwapReferences swap, Receipt receipt)
+public record SwapOnce(
+    String scope,
+    String key,
+    @Nullable SwapReferences swap,
+    Receipt receipt,
+    @Nullable String run,
+    @Nullable String releases)
     implements KeyedCommand<SwapOnce.Answer> {
   /** Under SCOPE/KEY. */
   private static final RequestKind<Receipt> KIND = new RequestKind<>("swap", Receipt.class);
@@ -25,7 +35,7 @@ public record SwapOnce(String scope, String key, SwapReferences swap, Receipt re
    */
   public record Receipt(String request, byte[] value) {}
 
-  /** The key's receipt, or null if the key has applied no swap. */
+  /** The key's receipt, or null if the key is new. */
   public record Answer(@Nullable Receipt receipt) {}
 
   /** Reads the receipt of a key. */
@@ -48,11 +58,25 @@ public record SwapOnce(String scope, String key, SwapReferences swap, Receipt re
   @Override
   public Answer apply(ClusterState state) {
     Find find = new Find(scope, key);
-    if (!repeats(state) && swap.apply(state)) {
-      state.datasets().advance(scope, null, state.datasets().sequence(), false);
+    if (!repeats(state) && (swap == null || change(swap, state))) {
       state.requests().remember(KIND, find.request(), receipt);
     }
     return find.read(state);
+  }
+
+  private boolean change(SwapReferences references, ClusterState state) {
+    if (run != null) {
+      var _ = state.runs().listed(run);
+    }
+    if (!references.apply(state)) {
+      return false;
+    }
+    DatasetTable datasets = state.datasets();
+    datasets.advance(scope, null, datasets.sequence(), false);
+    if (releases != null && !datasets.contains(releases)) {
+      datasets.dropOverrides(releases);
+    }
+    return true;
   }
 
   @Override

@@ -11,11 +11,8 @@ public record FindRun(String requestKey) implements Query<RequestedRun> {
 
   @Override
   public RequestedRun read(ClusterState state) {
-    return state
-        .runs()
-        .requested(requestKey)
-        .map(run -> RequestedRun.of(run.info))
-        .or(() -> Optional.ofNullable(state.requests().answer(RequestKind.JOB, requestKey)))
+    return Optional.ofNullable(state.requests().answer(RequestKind.JOB, requestKey))
+        .or(() -> state.runs().requested(requestKey).map(run -> RequestedRun.of(run.info)))
         .orElse(new RequestedRun(null, null));
   }
 

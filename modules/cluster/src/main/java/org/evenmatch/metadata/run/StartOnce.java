@@ -1,5 +1,6 @@
 package org.evenmatch.metadata.run;
 
+import org.evenmatch.dataset.index.StrongHash;
 import org.evenmatch.metadata.ClusterState;
 import org.evenmatch.metadata.KeyedCommand;
 import org.evenmatch.metadata.Kinship;
@@ -12,11 +13,21 @@ import org.jspecify.annotations.Nullable;
  * Starts a run whose key outlasts its drop, so that a late repeat starts no second one.
  *
  * @param kinship if given, this entry chooses the run's input run, so no drop can come between
+ * @param fingerprint tells this request from another under the same key; null before format 7
  */
-public record StartOnce(StartRun start, @Nullable Kinship kinship)
+public record StartOnce(StartRun start, @Nullable Kinship kinship, @Nullable Long fingerprint)
     implements KeyedCommand<RequestedRun> {
   public StartOnce(StartRun start) {
-    this(start, null);
+    this(start, null, null);
+  }
+
+  /** A start whose key is bound to its input, and to whether it may build on another run. */
+  public StartOnce(StartRun start, Kinship kinship) {
+    this(start, kinship, fingerprintOf(start.input(), kinship.builds()));
+  }
+
+  public static long fingerprintOf(byte[] input, boolean builds) {
+    return StrongHash.of(input, 0, input.length).getAsLong() + (builds ? 0 : 1);
   }
 
   @Override
@@ -28,7 +39,8 @@ public record StartOnce(StartRun start, @Nullable Kinship kinship)
           kinship == null ? start : kinship.choose(state).map(start::reading).orElse(start);
       RunInfo started = chosen.apply(state);
       state.runs().get(started.id()).kinship = kinship;
-      RequestedRun run = RequestedRun.of(started);
+      RequestedRun run =
+          new RequestedRun(started.id(), RequestedRun.checksumOf(start.input()), fingerprint);
       state.requests().remember(RequestKind.JOB, start.requestKey(), run);
     }
     return find.read(state);

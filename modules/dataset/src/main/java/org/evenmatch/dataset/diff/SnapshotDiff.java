@@ -135,6 +135,11 @@ public final class SnapshotDiff {
     return Optional.of(diff);
   }
 
+  /** The later snapshot's batches outside those that the two share. It takes no file to tell. */
+  public static Snapshot mayDiffer(Snapshot before, Snapshot after) {
+    return ChangedBatches.of(before, after).after();
+  }
+
   /** Writes the digest by which a row of a chunk is compared when every column counts. */
   public static ObjIntConsumer<ByteWriter> digests(RecordChunk chunk) {
     DiffFields.Digests digests = new DiffFields.Digests(DiffFields.of(null), chunk);

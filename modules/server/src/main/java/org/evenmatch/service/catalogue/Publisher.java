@@ -1,20 +1,21 @@
 package org.evenmatch.service.catalogue;
 
 import java.time.InstantSource;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Function;
+import java.util.SortedMap;
 import java.util.stream.Stream;
-import org.evenmatch.base.Failure;
 import org.evenmatch.base.Wire;
 import org.evenmatch.catalogue.Catalogue;
+import org.evenmatch.catalogue.ChangeCounts;
 import org.evenmatch.catalogue.PreparedEdition;
 import org.evenmatch.catalogue.PublicationInfo;
+import org.evenmatch.catalogue.PublishedEntities;
 import org.evenmatch.catalogue.PublishedJob;
 import org.evenmatch.catalogue.PublishedKeys;
 import org.evenmatch.catalogue.publish.PublishFlow;
@@ -25,10 +26,9 @@ import org.evenmatch.match.StoredResult;
 import org.evenmatch.membership.Cluster;
 import org.evenmatch.metadata.Metadata;
 import org.evenmatch.metadata.RunInfo;
+import org.evenmatch.metadata.batch.ListOverrides;
 import org.evenmatch.metadata.batch.PinPosition;
 import org.evenmatch.metadata.batch.PinnedSnapshot;
-import org.evenmatch.metadata.reference.SwapOnce;
-import org.evenmatch.metadata.reference.SwapReferences;
 import org.evenmatch.service.CommittedJobs;
 import org.evenmatch.service.Entities;
 import org.evenmatch.service.load.Caller;
@@ -36,27 +36,24 @@ import org.evenmatch.store.FileStore;
 import org.evenmatch.task.Flow;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Changes catalogues. Each change is worked out from the catalogue as it was read, and applied by
- * one log entry that fails if the catalogue has changed since. So history never forks.
- */
+/** Changes catalogues, through a {@link CatalogueLog}. */
 public final class Publisher {
   /** The kind of the runs that {@link #flow} drives. */
   public static final String KIND = "publish";
 
-  /** A publication with its data set. */
-  public record Published(String dataset, PublicationInfo info) {}
+  /** A publication, with what it changed for each source. */
+  public record Published(PublicationInfo info, SortedMap<String, ChangeCounts> sources) {}
 
-  record Request(FileRef entities, Catalogue.@Nullable Kept previous) {}
-
-  /** The latest publication after a change, if there is one. */
-  private record Outcome(@Nullable PublicationInfo latest) {}
+  /** {@code lostIndex} is null before format 7. */
+  record Request(
+      FileRef entities, Catalogue.@Nullable Kept previous, @Nullable Boolean lostIndex) {}
 
   private final Cluster cluster;
   private final FileStore store;
   private final RunClient runs;
   private final CommittedJobs committed;
   private final Entities entities;
+  private final CatalogueLog log;
   private final InstantSource clock = InstantSource.system();
 
   public Publisher(
@@ -70,6 +67,7 @@ public final class Publisher {
     this.runs = runs;
     this.committed = committed;
     this.entities = entities;
+    log = new CatalogueLog(cluster, store);
   }
 
   /**
@@ -91,87 +89,95 @@ public final class Publisher {
             ? null
             : new PublishFlow.Previous(
                 previous,
-                metadata.query(new PinnedSnapshot(StoredCatalogue.pin(run.dataset(), previous)))));
+                metadata.query(new PinnedSnapshot(StoredCatalogue.pin(run.dataset(), previous))),
+                true,
+                !Boolean.TRUE.equals(request.lostIndex())));
   }
 
-  /** Makes a job's entities the next publication of its data set, unless they are the latest. */
-  public PublicationInfo publish(String jobId, double maxChurn, Caller caller) {
+  /**
+   * Makes a job's entities the next publication of its data set, unless they are the latest.
+   *
+   * @param seen the latest publication when the caller began, if the caller says
+   */
+  public Published publish(RunInfo run, double maxChurn, @Nullable Long seen, Caller caller) {
     Catalogue.checkMaxChurn(maxChurn);
-    StoredResult result = committed.open(jobId).stored();
-    String dataset = result.spec().dataset();
-    PinPosition.Answer pin = cluster.metadata().query(new PinPosition(jobId));
-    PublishedJob job =
-        new PublishedJob(jobId, pin.position(), pin.lastChange(), PublishedKeys.of(result));
+    String id = run.id();
     Set<String> runKeys = new LinkedHashSet<>();
-    PublicationInfo published =
-        change(
-            dataset,
-            caller,
-            publishing(jobId),
+    Optional<Published> published =
+        log.apply(
+            publishing(run.dataset(), id, maxChurn, caller),
             catalogue -> {
-              if (catalogue.hasPublished(job)) {
+              // Unlike the result, the status is gone once a job that has readers is dropped.
+              var _ = runs.status(id);
+              StoredResult result = committed.open(id).stored();
+              PinPosition.Answer pin = cluster.metadata().query(new PinPosition(id));
+              PublishedJob job =
+                  new PublishedJob(id, pin.position(), pin.lastChange(), PublishedKeys.of(result));
+              if (catalogue.hasPublished(job, kept -> sameRules(run, result, kept))) {
                 return new StoredCatalogue.Next(catalogue);
               }
-              // Retries and rivals share a run, and so does a second try with a higher limit.
-              // A restored run is not shared, as a lost publication may have issued its ids.
-              String key =
-                  KIND
-                      + " "
-                      + jobId
-                      + " in "
-                      + cluster.id()
-                      + " after "
-                      + (catalogue.hasPublications()
-                          ? catalogue.latest().number()
-                          : "none " + catalogue.lastNumber());
-              runKeys.add(key);
-              PreparedEdition next = prepare(key, jobId, catalogue);
+              if (seen != null) {
+                catalogue.requireNoneTakenBackSince(seen);
+              }
+              PreparedEdition next = prepare(id, catalogue, runKeys);
               return new StoredCatalogue.Next(
                   catalogue.publish(job, next, maxChurn, clock.millis(), store),
                   filesOf(next, job));
             });
     runKeys.forEach(runs::discard);
-    return Objects.requireNonNull(published);
+    return published.orElseThrow();
   }
 
-  /** What a caller's key has published, for a job that no longer tells its data set. */
-  public Optional<Published> publishedBefore(String jobId, Caller caller) {
-    for (String dataset : StoredCatalogue.datasets(cluster.metadata())) {
-      SwapOnce.Receipt receipt = receipt(dataset, caller);
-      if (receipt != null && receipt.request().equals(publishing(jobId))) {
-        PublicationInfo info = Wire.decode(receipt.value(), Outcome.class).latest();
-        return Optional.of(new Published(dataset, Objects.requireNonNull(info)));
-      }
-    }
-    return Optional.empty();
+  /** The first answer under a caller's key, for a job that no longer tells its data set. */
+  public Optional<Published> publishedBefore(String job, double maxChurn, Caller caller) {
+    return StoredCatalogue.datasets(cluster.metadata()).stream()
+        .flatMap(dataset -> log.earlier(publishing(dataset, job, maxChurn, caller)).stream())
+        .findFirst();
   }
 
-  /** Publishes again what came before the latest publication. */
-  public PublicationInfo revert(String dataset, Caller caller) {
-    return Objects.requireNonNull(
-        change(
-            dataset,
-            caller,
-            "revert",
-            catalogue -> new StoredCatalogue.Next(catalogue.revert(clock.millis()))));
+  /**
+   * Publishes again what came before the latest publication; see {@link Catalogue#requireRevertOf}.
+   */
+  public Published revert(
+      String dataset, @Nullable Long named, @Nullable Long seen, Caller caller) {
+    String words = named == null ? "revert" : "revert " + named;
+    return log.apply(
+            new CatalogueLog.Change(dataset, caller, words, null, true),
+            catalogue -> {
+              catalogue.requireRevertOf(named, seen);
+              return new StoredCatalogue.Next(catalogue.revert(clock.millis()));
+            })
+        .orElseThrow();
   }
 
   /** Forgets the publications before one. */
   public void trim(String dataset, long before, Caller caller) {
-    change(
-        dataset,
-        caller,
-        "trim before " + before,
+    log.apply(
+        new CatalogueLog.Change(dataset, caller, "trim before " + before, null, false),
         catalogue -> new StoredCatalogue.Next(catalogue.trimBefore(before)));
   }
 
-  /** Forgets all publications, and their lasting ids. */
+  /** Forgets all publications and their lasting ids, and the overrides of a dropped data set. */
   public void drop(String dataset, Caller caller) {
-    change(
-        dataset,
-        caller,
-        "drop the publications",
+    log.apply(
+        new CatalogueLog.Change(dataset, caller, "drop the publications", null, false),
         catalogue -> new StoredCatalogue.Next(catalogue.drop()));
+  }
+
+  private static CatalogueLog.Change publishing(
+      String dataset, String job, double maxChurn, Caller caller) {
+    String limit = maxChurn == Catalogue.MAX_CHURN ? "" : " with max_churn " + maxChurn;
+    return new CatalogueLog.Change(dataset, caller, "publish " + job + limit, job, true);
+  }
+
+  private boolean sameRules(RunInfo run, StoredResult result, Catalogue.Kept edition) {
+    String dataset = run.dataset();
+    Metadata metadata = cluster.metadata();
+    return result.yaml().equals(PublishedEntities.open(store, edition).jobFile())
+        && Arrays.equals(
+            metadata.query(new ListOverrides(dataset, run.id(), null)),
+            metadata.query(
+                new ListOverrides(dataset, StoredCatalogue.pin(dataset, edition), null)));
   }
 
   /** An edition also keeps its job's analysis, which numbers the big keys, and common values. */
@@ -187,73 +193,27 @@ public final class Publisher {
     return files;
   }
 
-  private PreparedEdition prepare(String key, String job, Catalogue catalogue) {
-    Request request =
-        new Request(
-            entities.directory(job),
-            catalogue.hasPublications() ? catalogue.editions().getFirst() : null);
+  /** Adds the key of the run to {@code runKeys}. */
+  private PreparedEdition prepare(String job, Catalogue catalogue, Set<String> runKeys) {
+    Catalogue.Kept previous = catalogue.hasPublications() ? catalogue.editions().getFirst() : null;
+    // The run would keep most of the index unread, and so not notice a loss.
+    boolean lostIndex =
+        previous != null
+            && store.check(PublishedEntities.open(store, previous).index()).files().stream()
+                .anyMatch(file -> file.holders().isEmpty());
+    // Retries and rivals share a run, and so does a second try with a higher limit.
+    // A restored run is not shared, as a lost publication may have issued its ids.
+    String key =
+        "%s %s in %s after %s%s"
+            .formatted(
+                KIND,
+                job,
+                cluster.id(),
+                previous == null ? "none " + catalogue.lastNumber() : catalogue.latest().number(),
+                lostIndex ? " without its index" : "");
+    runKeys.add(key);
+    Request request = new Request(entities.directory(job), previous, lostIndex);
     RunInfo run = runs.runChild(key, KIND, job, Wire.encode(request));
     return Wire.decode(CommittedJobs.result(run), PreparedEdition.class);
-  }
-
-  private @Nullable PublicationInfo change(
-      String dataset,
-      Caller caller,
-      String request,
-      Function<Catalogue, StoredCatalogue.Next> step) {
-    while (true) {
-      StoredCatalogue stored = read(dataset);
-      // Asked second, so that a refusal never rests on this request's own earlier attempt.
-      SwapOnce.Receipt receipt = receipt(dataset, caller);
-      try {
-        receipt =
-            receipt != null
-                ? receipt
-                : apply(
-                    stored, step.apply(stored.toChange(cluster, clock.millis())), caller, request);
-      } catch (Failure failure) {
-        // A rival's change may have taken away what this one was reading.
-        if (read(dataset).catalogue().equals(stored.catalogue())) {
-          throw failure;
-        }
-      }
-      if (receipt != null) {
-        if (!receipt.request().equals(request)) {
-          throw Failure.badInput("this Idempotency-Key was used to " + receipt.request());
-        }
-        return Wire.decode(receipt.value(), Outcome.class).latest();
-      }
-    }
-  }
-
-  private static String publishing(String jobId) {
-    return "publish " + jobId;
-  }
-
-  private SwapOnce.@Nullable Receipt receipt(String dataset, Caller caller) {
-    return cluster
-        .metadata()
-        .query(new SwapOnce.Find(StoredCatalogue.scope(dataset), caller.key()))
-        .receipt();
-  }
-
-  private StoredCatalogue read(String dataset) {
-    return StoredCatalogue.of(dataset, cluster.metadata().query(StoredCatalogue.query(dataset)));
-  }
-
-  /** Null if the catalogue has changed since it was read. */
-  private SwapOnce.@Nullable Receipt apply(
-      StoredCatalogue stored, StoredCatalogue.Next next, Caller caller, String request) {
-    Catalogue after = next.catalogue();
-    SwapOnce.Receipt receipt =
-        new SwapOnce.Receipt(
-            request, Wire.encode(new Outcome(after.hasPublications() ? after.latest() : null)));
-    // Even a change without effect is logged, so that its key and its place in the order hold.
-    SwapReferences swap = stored.swapFor(next, cluster.id());
-    store.confirmCopies(swap);
-    String scope = StoredCatalogue.scope(after.dataset());
-    return caller
-        .submit(cluster.metadata(), scope, null, new SwapOnce(scope, caller.key(), swap, receipt))
-        .receipt();
   }
 }

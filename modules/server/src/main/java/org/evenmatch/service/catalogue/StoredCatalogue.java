@@ -14,6 +14,7 @@ import org.evenmatch.membership.Cluster;
 import org.evenmatch.metadata.BackupTable;
 import org.evenmatch.metadata.Metadata;
 import org.evenmatch.metadata.Reference;
+import org.evenmatch.metadata.reference.CatalogueNames;
 import org.evenmatch.metadata.reference.ListReferences;
 import org.evenmatch.metadata.reference.SwapReferences;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +28,6 @@ import org.jspecify.annotations.Nullable;
  * @param seen the position of the references at which it was read
  */
 record StoredCatalogue(Catalogue catalogue, @Nullable String cluster, long seen) {
-  private static final String PREFIX = "catalogue/";
 
   private record Head(String cluster, Catalogue catalogue) {}
 
@@ -40,13 +40,13 @@ record StoredCatalogue(Catalogue catalogue, @Nullable String cluster, long seen)
 
   static ListReferences query(String dataset) {
     NameRules.checkBatch(dataset, null);
-    return new ListReferences(head(dataset), false);
+    return new ListReferences(CatalogueNames.head(dataset), false);
   }
 
   /** The data sets that have ever had a publication. */
   static List<String> datasets(Metadata metadata) {
-    return metadata.query(new ListReferences(PREFIX, false)).references().stream()
-        .map(reference -> reference.name().split("/", -1)[1])
+    return metadata.query(new ListReferences(CatalogueNames.PREFIX, false)).references().stream()
+        .map(reference -> CatalogueNames.datasetOf(reference.name()))
         .distinct()
         .toList();
   }
@@ -93,7 +93,10 @@ record StoredCatalogue(Catalogue catalogue, @Nullable String cluster, long seen)
     List<Reference> puts = new ArrayList<>();
     puts.add(
         new Reference(
-            head(dataset), Wire.compress(new Head(cluster, next.catalogue())), List.of(), null));
+            CatalogueNames.head(dataset),
+            Wire.compress(new Head(cluster, next.catalogue())),
+            List.of(),
+            null));
     Map<FileRef, String> jobs =
         next.catalogue().editions().stream()
             .collect(Collectors.toMap(Catalogue.Kept::file, kept -> kept.job().id()));
@@ -118,11 +121,7 @@ record StoredCatalogue(Catalogue catalogue, @Nullable String cluster, long seen)
     return new SwapReferences(UUID.randomUUID().toString(), seen, puts, removals);
   }
 
-  private static String head(String dataset) {
-    return PREFIX + dataset + "/head";
-  }
-
   private static String name(String dataset, FileRef file) {
-    return PREFIX + dataset + "/files/" + file.name();
+    return CatalogueNames.files(dataset) + file.name();
   }
 }

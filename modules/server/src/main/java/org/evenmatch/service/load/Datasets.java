@@ -37,6 +37,7 @@ import org.evenmatch.metadata.batch.FindStagedBatch;
 import org.evenmatch.metadata.batch.HadPosition;
 import org.evenmatch.metadata.batch.ListDatasets;
 import org.evenmatch.metadata.batch.UndoBatch;
+import org.evenmatch.metadata.reference.CatalogueNames;
 import org.evenmatch.record.RecordChunk;
 import org.evenmatch.rpc.Rpc;
 import org.evenmatch.store.FileStore;
@@ -263,7 +264,8 @@ public final class Datasets {
 
   /** Removes a data set. Its jobs keep their snapshots until they are dropped. */
   public void drop(String dataset, Caller caller) {
-    DropDatasetOnce drop = new DropDatasetOnce(dataset, caller.key());
+    DropDatasetOnce drop =
+        new DropDatasetOnce(dataset, caller.key(), CatalogueNames.files(dataset));
     if (!caller.submit(cluster.metadata(), dataset, null, drop)) {
       throw Failure.notFound("there is no data set named " + dataset);
     }

@@ -1,0 +1,251 @@
+package org.evenmatch.service;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+import org.apache.commons.io.function.Uncheck;
+import org.evenmatch.base.Wire;
+import org.evenmatch.catalogue.Catalogue;
+import org.evenmatch.catalogue.PublishedEntities;
+import org.evenmatch.client.ApiCall;
+import org.evenmatch.client.ChangeSender;
+import org.evenmatch.client.Client;
+import org.evenmatch.files.FileRef;
+import org.evenmatch.files.FileSource;
+import org.evenmatch.local.TestCluster;
+import org.evenmatch.metadata.reference.CatalogueNames;
+import org.evenmatch.metadata.reference.ListReferences;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInfo;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * What a change of the catalogue may not undo, and what may not stop it. Each test has a data set.
+ */
+class CatalogueChangesIT {
+  private static final String BOOKS = "1,emma\n2,emma\n3,dune\n";
+
+  @TempDir static Path scratch;
+  private static TestCluster cluster;
+  private String dataset;
+
+  @BeforeAll
+  static void start() {
+    cluster = TestCluster.start(scratch, 1);
+  }
+
+  @AfterAll
+  static void stop() {
+    cluster.close();
+  }
+
+  @BeforeEach
+  void nameTheDataSet(TestInfo test) {
+    dataset = "d" + Integer.toHexString(test.getDisplayName().hashCode());
+  }
+
+  @Test
+  void anOlderJobWithOtherOverridesOrRulesIsRefused() throws IOException {
+    load("a", BOOKS);
+    String undecided = run(1);
+    ok("override", dataset, "--apart", "a:1", "a:2");
+    String stricter = run(9);
+    ok("publish", run(1));
+
+    refused("started before", "publish", undecided);
+    refused("started before", "publish", stricter);
+  }
+
+  @Test
+  void aDroppedJobIsRefusedWhileItIsStillRead() throws IOException {
+    load("a", BOOKS);
+    String job = run(1);
+    try (Client client = cluster.connect("cluster.yaml")) {
+      client.json(ApiCall.get("jobs", job, "entities", "parts"));
+    }
+    ok("drop", "job", job);
+
+    assertThatThrownBy(() -> change(ApiCall.post("jobs", job, "publish")))
+        .hasMessageContaining("there is no job");
+  }
+
+  @Test
+  void aRevertIsUndoneOnlyByWhoeverKnowsOfIt() throws IOException {
+    load("a", BOOKS);
+    ok("publish", run(1));
+    String bad = run(9);
+    ok("publish", bad);
+    assertThat(ok("revert", dataset)).isEqualTo("3");
+
+    refused("has taken back 2 already", "revert", dataset);
+    refused("not 2 but 3", "revert", dataset, "2");
+    assertThatThrownBy(() -> change(ApiCall.post("jobs", bad, "publish").with("seen", 1)))
+        .hasMessageContaining("were reverted");
+    assertThat(ok("revert", dataset, "3")).isEqualTo("4");
+    ok("publish", run(1));
+    assertThatThrownBy(() -> change(ApiCall.post("datasets", dataset, "revert").with("seen", 4)))
+        .hasMessageContaining("not 4 but 5");
+  }
+
+  @Test
+  void aKeyKeepsItsRefusal() throws IOException {
+    load("a", BOOKS);
+    ok("publish", run(1));
+    refused("the only one", "revert", dataset, "--idempotency-key", "k");
+    ok("publish", run(9));
+
+    refused("the only one", "revert", dataset, "--idempotency-key", "k");
+  }
+
+  @Test
+  void aKeyKeepsItsWholeAnswerAndItsOptions() throws IOException {
+    load("a", BOOKS);
+    ApiCall publish = ApiCall.post("jobs", run(1), "publish").withKey("k");
+    JsonNode first = change(publish);
+    ok("drop", "publications", dataset);
+
+    assertThat(change(publish)).isEqualTo(first);
+    assertThatThrownBy(() -> change(publish.with("max_churn", 50)))
+        .hasMessageContaining("was used to publish");
+  }
+
+  @Test
+  void aJobsKeyIsRefusedForAFullJob() throws IOException {
+    load("a", BOOKS);
+    String job = ok("run", jobFile(1), "--idempotency-key", dataset);
+
+    refused("other options", "run", jobFile(1), "--idempotency-key", dataset, "--full");
+    assertThat(ok("run", jobFile(1), "--idempotency-key", dataset)).isEqualTo(job);
+  }
+
+  @Test
+  void overridesLastAsLongAsTheDataSetOrItsIds() throws IOException {
+    load("a", BOOKS);
+    ok("override", dataset, "--apart", "a:1", "a:2");
+    ok("publish", run(1));
+    ok("drop", "publications", dataset);
+    ok("publish", run(1));
+    String ids = ok("published", dataset);
+
+    ok("drop", "dataset", dataset);
+    assertThat(ok("overrides", dataset)).contains("apart");
+    load("a", BOOKS);
+    ok("publish", run(1));
+    assertThat(ok("published", dataset)).isEqualTo(ids);
+
+    ok("drop", "dataset", dataset);
+    ok("drop", "publications", dataset);
+    load("a", BOOKS);
+    assertThat(ok("overrides", dataset)).doesNotContain("apart");
+  }
+
+  @Test
+  void lostRecordsCostNoIdAndNoEdit() throws IOException {
+    List<Path> earlier = stored();
+    load("a", BOOKS);
+    List<Path> lost = storedSince(earlier);
+    load("b", "1,ulysses\n");
+    ok("publish", run(1));
+    damage(lost);
+
+    load("a", "1,emma\n3,dune messiah\n");
+    ok("publish", run(1));
+
+    assertThat(ok("changes", dataset, "--since", "1").lines().skip(1))
+        .singleElement()
+        .asString()
+        .matches("a:2,.+,");
+    assertThat(ok("merged", dataset, "--since", "1")).contains("messiah").doesNotContain("ulysses");
+  }
+
+  @Test
+  void aLostSearchIndexIsMadeAgain() throws IOException {
+    load("a", BOOKS);
+    ok("publish", run(1));
+    record Head(String cluster, Catalogue catalogue) {}
+    ListReferences.Answer head =
+        cluster.metadataAt("node1").query(new ListReferences(CatalogueNames.head(dataset), false));
+    Catalogue catalogue = Wire.decode(head.references().getFirst().value(), Head.class).catalogue();
+    FileSource disk =
+        (file, offset, length) -> {
+          byte[] stored = Uncheck.get(() -> Files.readAllBytes(store().resolve(file.name())));
+          int start = stored.length - file.size() + offset;
+          return Arrays.copyOfRange(stored, start, start + length);
+        };
+    FileRef postings =
+        PublishedEntities.open(disk, catalogue.editions().getFirst()).index().getLast();
+    damage(List.of(store().resolve(postings.name())));
+
+    ok("publish", run(1));
+
+    assertThat(ok("find", dataset, "title=dune")).contains("a:3");
+  }
+
+  private static Path store() {
+    return cluster.dir().resolve("node1/store/files");
+  }
+
+  private static List<Path> stored() throws IOException {
+    try (Stream<Path> all = Files.list(store())) {
+      return all.toList();
+    }
+  }
+
+  private static List<Path> storedSince(List<Path> earlier) throws IOException {
+    return stored().stream().filter(file -> !earlier.contains(file)).toList();
+  }
+
+  private static void damage(List<Path> files) throws IOException {
+    assertThat(files).isNotEmpty();
+    for (Path file : files) {
+      Files.write(file, new byte[20]);
+    }
+  }
+
+  private void load(String source, String rows) throws IOException {
+    Files.writeString(scratch.resolve("rows.csv"), "id,title\n" + rows);
+    ok("load", dataset, "rows.csv", "--source", source, "--replace", "--max-shrink", "100");
+  }
+
+  private String jobFile(int threshold) throws IOException {
+    String yaml =
+        """
+        dataset: %s
+        blocking: [[title]]
+        threshold: %d
+        compare: [{field: title, levels: [{exact: true, weight: 5}]}]
+        """
+            .formatted(dataset, threshold);
+    return Files.writeString(scratch.resolve("job.yaml"), yaml).toString();
+  }
+
+  private String run(int threshold) throws IOException {
+    return ok("run", jobFile(threshold));
+  }
+
+  private static JsonNode change(ApiCall call) {
+    try (Client client = cluster.connect("cluster.yaml")) {
+      return new ChangeSender(client).apply(call);
+    }
+  }
+
+  private static String ok(String... command) {
+    return cluster.run(command).ok().strip();
+  }
+
+  private static void refused(String why, String... command) {
+    TestCluster.Result result = cluster.run(command);
+    assertThat(result.exit()).as(result.err()).isEqualTo(2);
+    assertThat(result.err()).contains(why);
+  }
+}
