@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import org.evenmatch.client.ApiCall;
 import org.evenmatch.client.Client;
-import org.evenmatch.client.RecordsRead;
 import org.evenmatch.format.output.OutputFormat;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -68,7 +67,8 @@ final class MergedCommand implements Callable<Integer> {
             .with("publication", publication)
             .with("since", since)
             .with("source", source)
-            .with("prefer", prefer).with("adapt", adapt ? true : null);
+            .with("prefer", prefer)
+            .with("adapt", adapt ? true : null);
     try (Client client = connection.client()) {
       output.writeRecords(client, merged, format);
     }

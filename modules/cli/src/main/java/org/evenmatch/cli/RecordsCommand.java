@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.util.concurrent.Callable;
 import org.evenmatch.client.ApiCall;
 import org.evenmatch.client.Client;
-import org.evenmatch.client.RecordsRead;
 import org.evenmatch.format.output.OutputFormat;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;

@@ -1,9 +1,9 @@
 package org.evenmatch.client;
 
 import java.io.IOException;
-import org.evenmatch.base.Failure;
-import org.apache.commons.io.function.IOConsumer;
 import java.util.UUID;
+import org.apache.commons.io.function.IOConsumer;
+import org.evenmatch.base.Failure;
 import org.evenmatch.format.output.OutputFormat;
 import tools.jackson.databind.JsonNode;
 
@@ -33,7 +33,11 @@ public final class RecordsRead implements AutoCloseable {
    * @param repeatable whether a failed writing leaves nothing, so that it can begin again then
    */
   public static void write(
-      Client client, ApiCall parts, OutputFormat format, boolean repeatable, IOConsumer<Export> writer)
+      Client client,
+      ApiCall parts,
+      OutputFormat format,
+      boolean repeatable,
+      IOConsumer<Export> writer)
       throws IOException {
     for (int left = repeatable ? MOST_ATTEMPTS : 1; left > 0; left--) {
       try (RecordsRead read = new RecordsRead(client, parts, format)) {

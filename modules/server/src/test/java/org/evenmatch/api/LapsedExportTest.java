@@ -1,12 +1,5 @@
 package org.evenmatch.api;
 
-import org.evenmatch.base.Failure;
-import org.evenmatch.client.Client;
-import org.evenmatch.security.Credentials;
-import org.evenmatch.security.Role;
-import org.evenmatch.client.RecordsRead;
-import org.evenmatch.client.ApiCall;
-import org.evenmatch.format.output.OutputFormat;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -17,6 +10,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.commons.io.function.Uncheck;
+import org.evenmatch.base.Failure;
+import org.evenmatch.client.ApiCall;
+import org.evenmatch.client.Client;
+import org.evenmatch.client.RecordsRead;
+import org.evenmatch.format.output.OutputFormat;
+import org.evenmatch.security.Credentials;
+import org.evenmatch.security.Role;
 import org.junit.jupiter.api.Test;
 
 /** The first export of each test is gone by the time that it is read. */
@@ -31,7 +31,8 @@ class LapsedExportTest extends RouteFixture {
 
   @Test
   void aStreamEndsAsAPassingFault() {
-    assertFails(() -> Uncheck.run(() -> read(false)), Failure.Kind.NOT_NOW, "run the command again");
+    assertFails(
+        () -> Uncheck.run(() -> read(false)), Failure.Kind.NOT_NOW, "run the command again");
     assertThat(begun).hasValue(1);
   }
 
@@ -52,7 +53,11 @@ class LapsedExportTest extends RouteFixture {
                 Duration.ofMinutes(1)));
     ByteArrayOutputStream out = new ByteArrayOutputStream();
     RecordsRead.write(
-        client, ApiCall.get("parts"), OutputFormat.named("marc"), repeatable, export -> export.writeTo(out));
+        client,
+        ApiCall.get("parts"),
+        OutputFormat.named("marc"),
+        repeatable,
+        export -> export.writeTo(out));
     return out.toString(UTF_8);
   }
 

@@ -117,7 +117,8 @@ class SourceCredentialsIT {
     for (String source : List.of("lib", "other")) {
       Files.writeString(
           folder.resolve("rare.mrk"),
-          "=LDR  00000nam a2200000 a 4500\n=001  1\n=245  10$aAtlas\n=541  0\\$aDonor of " + source);
+          "=LDR  00000nam a2200000 a 4500\n=001  1\n=245  10$aAtlas\n=541  0\\$aDonor of "
+              + source);
       cluster.run("load", "rare", "rare.mrk", "--source", source).ok();
     }
     Files.writeString(

@@ -45,7 +45,8 @@ class NightlyFeedIT {
       cluster.run("load", "d", table.toString(), "--source", "east").ok();
       Path contents =
           Files.writeString(
-              temp.resolve("west.mrk"), book(99).strip() + "\n=505  0\\$a" + "Part. ".repeat(2000) + "End");
+              temp.resolve("west.mrk"),
+              book(99).strip() + "\n=505  0\\$a" + "Part. ".repeat(2000) + "End");
       cluster.run("load", "d", contents.toString(), "--source", "west").ok();
       goodNight(cluster);
       assertThat(String.join("", records.values())).contains("(east)1", "Rows", "Part. End");

@@ -1,8 +1,8 @@
 package org.evenmatch.catalogue.merge;
 
-import org.evenmatch.format.whole.WholeField.Subfield;
 import java.util.List;
 import org.evenmatch.format.whole.WholeField;
+import org.evenmatch.format.whole.WholeField.Subfield;
 import org.evenmatch.format.whole.WholeRecord;
 import org.jspecify.annotations.Nullable;
 

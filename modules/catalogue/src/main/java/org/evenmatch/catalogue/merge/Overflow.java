@@ -1,8 +1,8 @@
 package org.evenmatch.catalogue.merge;
 
-import java.util.List;
 import java.util.ArrayDeque;
 import java.util.Iterator;
+import java.util.List;
 import java.util.NoSuchElementException;
 import java.util.function.Function;
 import org.evenmatch.base.ByteReader;

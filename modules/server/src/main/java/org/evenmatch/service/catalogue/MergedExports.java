@@ -1,12 +1,12 @@
 package org.evenmatch.service.catalogue;
 
-import org.evenmatch.catalogue.export.MarcOptions;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
 import org.evenmatch.base.Wire;
 import org.evenmatch.catalogue.Catalogue;
+import org.evenmatch.catalogue.export.MarcOptions;
 import org.evenmatch.catalogue.export.MergeFlow;
 import org.evenmatch.catalogue.export.MergedExport;
 import org.evenmatch.dataset.NameRules;
@@ -68,12 +68,13 @@ public final class MergedExports {
     Request request = Wire.decode(run.input(), Request.class);
     Wanted wanted = request.wanted();
     return MergeFlow.ofPublished(
-        request.catalogue(),
-        snapshot,
-        wanted.since(),
-        wanted.source(),
-        wanted.prefer(),
-        OutputFormat.named(wanted.format())).with(wanted.marc());
+            request.catalogue(),
+            snapshot,
+            wanted.since(),
+            wanted.source(),
+            wanted.prefer(),
+            OutputFormat.named(wanted.format()))
+        .with(wanted.marc());
   }
 
   /** Waits for a new export, which the reader then holds. */
