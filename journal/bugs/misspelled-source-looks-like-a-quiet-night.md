@@ -8,6 +8,6 @@
 
 **Fix.** `published` and `changes` refuse a source that no kept publication has had.
 
-**Test.** `MergedIT`.
+**Test.** `EngineCatalogueTest`, `MergedIT`.
 
 **Cost.** The first part of such a read looks through the publications' counts, newest first.

@@ -5,9 +5,12 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.evenmatch.base.Failure;
 import org.evenmatch.catalogue.table.ByteSlice;
 import org.evenmatch.catalogue.table.HashSpan;
+import org.evenmatch.dataset.Snapshot;
+import org.evenmatch.files.FileSource;
 import org.evenmatch.format.output.RowWriter;
 import org.evenmatch.format.output.TableFormat;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +29,21 @@ public final class CatalogueTables {
     }
     ByteSlice name = ByteSlice.of(source);
     return id -> id.before(':').equals(name);
+  }
+
+  /**
+   * Refuses a source that no kept publication has had, whose table would look like a quiet night's.
+   *
+   * @param latest the published records, for a source whose last change has been trimmed
+   */
+  public static void requireKnown(
+      @Nullable String source, Catalogue catalogue, FileSource files, Supplier<Snapshot> latest) {
+    if (source != null
+        && catalogue.publications().reversed().stream()
+            .noneMatch(each -> each.sources(files).containsKey(source))
+        && latest.get().ofSource(source).batches().isEmpty()) {
+      throw Failure.badInput("the published records have no source " + source);
+    }
   }
 
   public static RowWriter openChanges(TableFormat format, OutputStream out) {

@@ -134,7 +134,7 @@ public final class EngineCatalogue {
 
   /** Writes {@code id} and {@code entity_id} for a source's records, or for null all records. */
   public void writePublished(@Nullable String source, TableFormat format, OutputStream out) {
-    Predicate<ByteSlice> wanted = CatalogueTables.ofSource(source);
+    Predicate<ByteSlice> wanted = ofSource(source);
     PublishedEntities published = latest();
     RowWriter rows = ResultTables.openEntities(format, out);
     CatalogueTables.writeRecords(published, HashSpan.ALL, wanted, rows);
@@ -144,13 +144,21 @@ public final class EngineCatalogue {
   /** Writes {@code id}, {@code old_entity_id} and {@code new_entity_id} where the two differ. */
   public void writeChanges(
       long since, @Nullable String source, TableFormat format, OutputStream out) {
-    Predicate<ByteSlice> wanted = CatalogueTables.ofSource(source);
+    Predicate<ByteSlice> wanted = ofSource(source);
     Catalogue now = catalogue;
     PublishedChanges changes =
         PublishedChanges.between(workspace.files(), now, since, now.latest().number());
     RowWriter rows = CatalogueTables.openChanges(format, out);
     changes.forEach(workspace.files(), HashSpan.ALL, CatalogueTables.changeWriter(wanted, rows));
     rows.finish();
+  }
+
+  private Predicate<ByteSlice> ofSource(@Nullable String source) {
+    Predicate<ByteSlice> wanted = CatalogueTables.ofSource(source);
+    Catalogue now = catalogue;
+    CatalogueTables.requireKnown(
+        source, now, workspace.files(), () -> jobOf(latestEdition(now)).snapshot());
+    return wanted;
   }
 
   /** The entity of a lasting id, or the successor of a retired one. */

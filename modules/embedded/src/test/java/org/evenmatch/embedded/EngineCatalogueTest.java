@@ -153,6 +153,8 @@ class EngineCatalogueTest {
       assertThatThrownBy(
               () -> text(out -> catalogue.writeMerged(7L, null, List.of(), TableFormat.CSV, out)))
           .hasMessageContaining("no publication 7");
+      assertThatThrownBy(() -> text(out -> catalogue.writeChanges(0, "z", TableFormat.CSV, out)))
+          .hasMessageContaining("no source z");
       assertThat(catalogue.publish(job)).isOne();
     }
   }

@@ -134,7 +134,10 @@ class EngineRecordsTest {
     load(
         "a.mrk",
         IntStream.range(1000, 1800)
-            .mapToObj(id -> "=LDR  00000nam a2200000 a 4500\n=001  %d\n=022  \\\\$a%d\n=035  \\\\$%s(X)%d\n=245  10$aReport\n%s\n".formatted(id, id / 100, id < 1400 ? "a" : "z", id % 400, holdings))
+            .mapToObj(
+                id ->
+                    "=LDR  00000nam a2200000 a 4500\n=001  %d\n=022  \\\\$a%d\n=035  \\\\$%s(X)%d\n=245  10$aReport\n%s\n"
+                        .formatted(id, id / 100, id < 1400 ? "a" : "z", id % 400, holdings))
             .collect(Collectors.joining()),
         "s");
     String marc = merged("marc");

@@ -43,6 +43,8 @@ final class MergedIT {
 
       assertThat(cluster.run("merged", "d", "--since", "3").exit()).isEqualTo(2);
       assertThat(cluster.run("merged", "d", "--prefer", "east").exit()).isEqualTo(2);
+      assertThat(cluster.run("changes", "d", "--since", "1", "--source", "east").exit())
+          .isEqualTo(2);
       assertThat(
               cluster
                   .run("merged", "d", "--since", "1", "--source", "north", "--format", "jsonl")
