@@ -55,6 +55,8 @@ A later trial wrote blocks of zeros over real records, as a crash does. In CSV a
 a later one's end, and the records between were removed without a reject. No export writes 4,096 zeros into a value, so such a block now refuses a table or a `.mrk` file,
 and stops the repair of a binary record. A shorter run may be a value's padding, and still passes. The scan reads one byte in 4,096 of ordinary text.
 
+Both gaps were later closed: see [holes in dumps](bugs/hole-in-a-dump-removes-records.md).
+
 ## Costs
 
 - A stored row that becomes too wide now refuses the dump. It used to keep its record in silence.

@@ -1,6 +1,7 @@
 package org.evenmatch.metadata;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
 import org.evenmatch.dataset.write.BatchEffect;
 import org.jspecify.annotations.Nullable;
@@ -11,14 +12,14 @@ import org.jspecify.annotations.Nullable;
  * @param time of its confirmation, in Unix milliseconds
  * @param files the names of its first files
  * @param live the live records of its source after it; without a source, those of the data set
- * @param idless the hashes of a dump's rejects without an id, if it had any
+ * @param flaws the hashes of a dump's rejects and other flaws, if it had any
  */
 public record BatchInfo(
     long time,
     List<String> files,
     @Nullable BatchEffect effect,
     @Nullable Long live,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Long> idless) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @JsonProperty("idless") @Nullable List<Long> flaws) {
   public BatchInfo(
       long time, List<String> files, @Nullable BatchEffect effect, @Nullable Long live) {
     this(time, files, effect, live, null);

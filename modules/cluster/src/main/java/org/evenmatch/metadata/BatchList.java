@@ -88,6 +88,11 @@ public final class BatchList {
       return removed == NEVER;
     }
 
+    /** A dump's flaws are excused only for its own records, which a merge would mix with others. */
+    boolean excusesFlaws() {
+      return current() && info != null && info.flaws() != null;
+    }
+
     /** Whether a compaction wrote it, and not an upload. */
     boolean merged() {
       return upload.startsWith(Compaction.KIND);

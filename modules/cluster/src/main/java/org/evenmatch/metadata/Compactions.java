@@ -65,7 +65,7 @@ public final class Compactions {
                     entry.upload(),
                     entry.number(),
                     entry.batch(),
-                    undoable.test(entry)
+                    undoable.test(entry) || entry.excusesFlaws()
                         ? State.UNDOABLE
                         : entry.current() ? State.FINAL : State.PAST,
                     entry.current(),

@@ -1,32 +1,34 @@
 package org.evenmatch.io;
 
-import java.util.ArrayList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.nio.charset.StandardCharsets;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.evenmatch.base.Failure;
 import org.evenmatch.dataset.NameRules;
+import org.evenmatch.dataset.index.IdHash;
+import org.evenmatch.format.Flaw;
 import org.evenmatch.format.OaiPage;
 import org.evenmatch.format.Reject;
 import org.evenmatch.format.RejectedRecord;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Collects the places where a dump may lack records that its source still holds. A reject with an
- * id stands for that one record. Every other gap is damage, and may stand for any.
+ * Collects the places where a dump may lack records that its source still holds. Each may stand for
+ * any records, and a reject with an id certainly stands for that one.
  */
 public final class DumpGaps {
-  /** The rejects without an id whose hashes the cluster keeps for one source. */
-  static final int MOST_HASHES = 10_000;
+  private static final int MOST_ENCLOSED = 1_000_000;
 
   private static final int MOST_ID_CHARS = 16 << 20;
   private static final int LONGEST_TEXT = 200;
 
-  /** A reject without an id, which is harmless if its source's last dump had it too. */
-  public record Idless(long hash, String message) {}
-
   private final Set<String> ids = new HashSet<>();
-  private final List<Idless> idless = new ArrayList<>();
+  private final FlawList flaws = new FlawList();
+  private final LongSet habits = new LongOpenHashSet();
+  private final LongSet enclosed = new LongOpenHashSet();
   private final Harvest harvest = new Harvest();
   private int idChars;
   private @Nullable String damage;
@@ -39,12 +41,27 @@ public final class DumpGaps {
             "the ids of the rejected records are over the limit of %d MiB"
                 .formatted(MOST_ID_CHARS >> 20));
       }
-    } else if (record.hash() == null) {
+    }
+    if (record.hash() == null) {
       damage(message(record.reject()));
-    } else if (idless.size() == MOST_HASHES) {
-      damage("over " + MOST_HASHES + " rejects have no id, such as " + message(record.reject()));
     } else {
-      idless.add(new Idless(record.hash(), message(record.reject())));
+      flaws.add(record.hash(), message(record.reject()));
+    }
+  }
+
+  void add(Flaw flaw) {
+    if (!flaw.habit() || habits.add(flaw.hash())) {
+      flaws.add(flaw.hash(), message(flaw.place()));
+    }
+  }
+
+  void enclosed(String id) {
+    byte[] utf8 = id.getBytes(StandardCharsets.UTF_8);
+    if (enclosed.size() < MOST_ENCLOSED) {
+      enclosed.add(IdHash.of(utf8, 0, utf8.length).brief());
+    } else {
+      damage(
+          "over a million lines in quotes could be rows; if all quotes are sound, add --format quoted-csv");
     }
   }
 
@@ -75,8 +92,13 @@ public final class DumpGaps {
     return ids;
   }
 
-  public List<Idless> idless() {
-    return idless;
+  public List<FlawList.Entry> flaws() {
+    return flaws.entries();
+  }
+
+  /** The {@link IdHash#brief}s of the ids that stray quotes may enclose, sorted. */
+  public long[] enclosedIds() {
+    return enclosed.longStream().sorted().toArray();
   }
 
   /** Describes the first damage that no earlier dump can excuse. */

@@ -13,6 +13,7 @@ import org.evenmatch.base.MemoryBudget;
 import org.evenmatch.dataset.Batch;
 import org.evenmatch.dataset.NameRules;
 import org.evenmatch.dataset.write.BatchWriter;
+import org.evenmatch.format.Flaw;
 import org.evenmatch.format.Format;
 import org.evenmatch.format.OaiPage;
 import org.evenmatch.format.PieceReaders;
@@ -180,6 +181,20 @@ public final class LoadSink implements RecordSink {
       if (gaps != null) {
         gaps.add(record);
       }
+    }
+  }
+
+  @Override
+  public void flawed(Flaw flaw) {
+    if (gaps != null) {
+      gaps.add(flaw);
+    }
+  }
+
+  @Override
+  public void enclosed(String id) {
+    if (gaps != null) {
+      gaps.enclosed(id);
     }
   }
 

@@ -4,8 +4,10 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.MemoryBudget;
@@ -14,6 +16,7 @@ import org.evenmatch.dataset.write.ChunkSlots;
 import org.evenmatch.dataset.write.ReusableRows;
 import org.evenmatch.dataset.write.StoredChunk;
 import org.evenmatch.files.FileSink;
+import org.evenmatch.format.Flaw;
 import org.evenmatch.format.Piece;
 import org.evenmatch.format.PieceReaders;
 import org.evenmatch.format.ReaderState;
@@ -34,9 +37,13 @@ public record StoredPiece(
     @Nullable ReaderState state,
     List<StoredChunk> chunks,
     List<RejectedRecord> rejects,
+    List<Flaw> flaws,
+    Set<String> enclosedIds,
     @Nullable LossyOriginals lossy) {
-  /** A file with more rejects in one piece is read in sequence, which holds none of them. */
+  /** A file with more rejects or flaws in one piece is read in sequence. */
   private static final int MOST_REJECTS = 2000;
+
+  private static final int MOST_ENCLOSED_IDS = 20_000;
 
   /**
    * Reads and stores a piece, once one of the slots is free. {@code known} is what the batch's
@@ -53,12 +60,13 @@ public record StoredPiece(
     Found found = new Found(sink, slots.budget(), known);
     try (var _ = slots.budget().reserve(MemoryUse.PIECE)) {
       ReaderState state = RecordFiles.readPiece(piece, bytes, scratch, found);
-      return new StoredPiece(state, found.chunks, found.rejects, found.lossy);
+      return new StoredPiece(
+          state, found.chunks, found.rejects, found.flaws, found.enclosedIds, found.lossy);
     } catch (Failure failure) {
       if (failure.kind() != Failure.Kind.BAD_INPUT) {
         throw failure;
       }
-      return new StoredPiece(null, List.of(), List.of(), null);
+      return new StoredPiece(null, List.of(), List.of(), List.of(), Set.of(), null);
     }
   }
 
@@ -67,12 +75,16 @@ public record StoredPiece(
     int rows = chunks.stream().mapToInt(StoredChunk::entries).sum();
     return Optional.ofNullable(state)
         .map(
-            left -> new PieceReaders.Read(left, rows, rejects, lossy, () -> chunks.forEach(batch)));
+            left ->
+                new PieceReaders.Read(
+                    left, rows, rejects, flaws, enclosedIds, lossy, () -> chunks.forEach(batch)));
   }
 
   private static final class Found implements RecordSink {
     final List<StoredChunk> chunks = new ArrayList<>();
     final List<RejectedRecord> rejects = new ArrayList<>();
+    final List<Flaw> flaws = new ArrayList<>();
+    final Set<String> enclosedIds = new HashSet<>();
     @Nullable LossyOriginals lossy;
     private final FileSink sink;
     private final MemoryBudget budget;
@@ -110,6 +122,21 @@ public record StoredPiece(
     @Override
     public void lost(LossyOriginals some) {
       lossy = LossyOriginals.sum(lossy, some);
+    }
+
+    @Override
+    public void flawed(Flaw flaw) {
+      flaws.add(flaw);
+      if (flaws.size() > MOST_REJECTS) {
+        throw Failure.badInput("the piece has too many flaws");
+      }
+    }
+
+    @Override
+    public void enclosed(String id) {
+      if (enclosedIds.add(id) && enclosedIds.size() > MOST_ENCLOSED_IDS) {
+        throw Failure.badInput("the piece has too many lines in quotes");
+      }
     }
 
     @Override

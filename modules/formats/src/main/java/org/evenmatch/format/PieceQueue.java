@@ -63,6 +63,7 @@ public final class PieceQueue implements AutoCloseable {
       }
       long shift = state.count() - assumed.count();
       read.rejects().forEach(reject -> sink.reject(reject.shifted(shift)));
+      read.flaws().forEach(flaw -> sink.flawed(flaw.shifted(shift)));
       sink.accept(read);
       rows += read.rows();
       kept++;

@@ -3,6 +3,7 @@ package org.evenmatch.format;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Future;
 import org.evenmatch.record.LossyOriginals;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,8 @@ public interface PieceReaders {
       ReaderState state,
       int rows,
       List<RejectedRecord> rejects,
+      List<Flaw> flaws,
+      Set<String> enclosedIds,
       @Nullable LossyOriginals lossy,
       Runnable keep) {}
 

@@ -15,6 +15,10 @@ public record QuoteEvidence(boolean sound, @Nullable String firstRun) {
   public static final QuoteEvidence NONE = new QuoteEvidence(false, null);
   public static final QuoteEvidence SOUND = new QuoteEvidence(true, null);
 
+  public static final String REMEDY =
+      "if they are rows, add --format plain-tsv, which reads quotes as text with any delimiter;"
+          + " if they are one value, add --format quoted-csv";
+
   /** The lines of a run. */
   public static final int RUN = 3;
 

@@ -75,6 +75,7 @@ public interface RecordSink {
   /** Takes the records of a piece that one of the {@link #readers} has read. */
   default void accept(PieceReaders.Read piece) {
     piece.keep().run();
+    piece.enclosedIds().forEach(this::enclosed);
     Optional.ofNullable(piece.lossy()).ifPresent(this::lost);
   }
 
@@ -82,6 +83,12 @@ public interface RecordSink {
   default void reject(RejectedRecord record) {
     throw Failure.badInput(record.reject().message());
   }
+
+  /** Hears of a sign of damage, apart from any reject that it causes. */
+  default void flawed(Flaw flaw) {}
+
+  /** Hears the id, with its source, of what is a row if the quotes around it are stray. */
+  default void enclosed(String id) {}
 
   /** Hears that the file ends inside a record, and so was probably cut short. */
   default void endedInside(Reject reject) {}

@@ -6,8 +6,8 @@ import org.jspecify.annotations.Nullable;
  * A reject, with what is known of the record that it stands for.
  *
  * @param id with its source. It is set only if the ordinary parser read a valid id from a record
- *     whose structure is sound. A reject without an id may stand for any records.
- * @param hash of the content of a reject without an id, if all of that was read
+ *     whose structure is sound. Any reject may stand for further records.
+ * @param hash of its content, or else of its id and cause; null if neither is known
  */
 public record RejectedRecord(Reject reject, @Nullable String id, @Nullable Long hash) {
   /** The same, if so many more lines, rows or records came before it. */

@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeSet;
 import org.evenmatch.format.read.RecordFiles;
 import org.evenmatch.record.LossyOriginals;
@@ -22,6 +23,8 @@ public final class Loaded implements RecordSink {
   public final List<RecordChunk> chunks = new ArrayList<>();
   public final List<String> rejects = new ArrayList<>();
   public final List<RejectedRecord> rejected = new ArrayList<>();
+  public final List<Flaw> flaws = new ArrayList<>();
+  final Set<String> enclosedIds = new TreeSet<>();
   final List<String> unread = new ArrayList<>();
   public @Nullable LossyOriginals lossy;
   public boolean looksCut;
@@ -101,6 +104,16 @@ public final class Loaded implements RecordSink {
     rejected.add(reject);
     rejects.add(reject.reject().message());
     Optional.ofNullable(reject.id()).ifPresent(unread::add);
+  }
+
+  @Override
+  public void flawed(Flaw flaw) {
+    flaws.add(flaw);
+  }
+
+  @Override
+  public void enclosed(String id) {
+    enclosedIds.add(id);
   }
 
   @Override

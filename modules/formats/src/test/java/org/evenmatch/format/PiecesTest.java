@@ -16,9 +16,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -225,6 +227,12 @@ class PiecesTest {
     List<String> all = new ArrayList<>(sink.loaded.rows());
     all.addAll(sink.loaded.rejects);
     sink.loaded.rejected.forEach(reject -> all.add(reject.id() + " " + reject.hash()));
+    // Each piece reports a habit anew.
+    Set<Long> habits = new HashSet<>();
+    sink.loaded.flaws.stream()
+        .filter(flaw -> !flaw.habit() || habits.add(flaw.hash()))
+        .forEach(flaw -> all.add(flaw.toString()));
+    all.addAll(sink.loaded.enclosedIds);
     TreeSet<String> fields = new TreeSet<>();
     sink.loaded.chunks.forEach(chunk -> fields.addAll(chunk.fields().keySet()));
     all.addAll(fields);
@@ -249,6 +257,16 @@ class PiecesTest {
     @Override
     public void reject(RejectedRecord reject) {
       loaded.reject(reject);
+    }
+
+    @Override
+    public void flawed(Flaw flaw) {
+      loaded.flawed(flaw);
+    }
+
+    @Override
+    public void enclosed(String id) {
+      loaded.enclosed(id);
     }
 
     @Override
@@ -292,7 +310,16 @@ class PiecesTest {
             };
         return CompletableFuture.completedFuture(
             Optional.ofNullable(state)
-                .map(end -> new Read(end, found.rows().size(), found.rejected, found.lossy, keep)));
+                .map(
+                    end ->
+                        new Read(
+                            end,
+                            found.rows().size(),
+                            found.rejected,
+                            found.flaws,
+                            found.enclosedIds,
+                            found.lossy,
+                            keep)));
       } catch (Failure _) {
         return CompletableFuture.completedFuture(Optional.empty());
       } catch (IOException e) {

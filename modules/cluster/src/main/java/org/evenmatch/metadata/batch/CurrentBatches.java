@@ -38,11 +38,11 @@ public record CurrentBatches(
       @Nullable LastDump lastDump) {}
 
   /**
-   * The source's dump, if it had rejects without an id and has not been merged since.
+   * The source's dump, if it had flaws.
    *
    * @param place its place among the batches, if no range of ids narrows those
    */
-  public record LastDump(int place, List<Long> idless) {}
+  public record LastDump(int place, List<Long> flaws) {}
 
   @Override
   public Answer read(ClusterState state) {
@@ -66,8 +66,8 @@ public record CurrentBatches(
   private static @Nullable LastDump lastDump(List<BatchList.Entry> entries) {
     for (int place = 0; place < entries.size(); place++) {
       BatchInfo info = entries.get(place).info();
-      if (info != null && info.idless() != null) {
-        return new LastDump(place, info.idless());
+      if (info != null && info.flaws() != null) {
+        return new LastDump(place, info.flaws());
       }
     }
     return null;

@@ -54,7 +54,7 @@ public final class CompactionPlanner {
   public enum State {
     /** It is in the data set, and no undo can remove it. */
     FINAL,
-    /** An undo could remove it or bring it back. */
+    /** It must stay apart: an undo could remove it or bring it back, or it excuses flaws. */
     UNDOABLE,
     /** Only older snapshots have it. */
     PAST

@@ -12,6 +12,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.evenmatch.base.Parallel;
@@ -45,7 +46,7 @@ public final class EffectCounter {
 
   public static final int NO_BATCH = -1;
 
-  private record Row(Batch batch, int row) {}
+  private record Row(Batch batch, int row, long id) {}
 
   private record Read(String file, int offset, int length) {}
 
@@ -101,15 +102,16 @@ public final class EffectCounter {
    * Some of the live ids that a replacing batch lacks. It reads only the segments that hold them.
    *
    * @param except the place of an earlier batch whose ids are left out, or {@link #NO_BATCH}
+   * @param chosen picks ids by their {@link IdHash#brief}
    */
-  public List<String> lackedIds(int most, int except) {
+  public List<String> lackedIds(int most, int except, LongPredicate chosen) {
     Map<Segment, List<Integer>> rows = new ConcurrentHashMap<>();
     AtomicLong found = new AtomicLong();
     count(
         _ -> {},
         except,
         lacked -> {
-          if (found.incrementAndGet() <= most) {
+          if (chosen.test(lacked.id()) && found.incrementAndGet() <= most) {
             int[] starts = lacked.batch().segmentStarts();
             int segment = Batch.segmentOf(starts, lacked.row());
             rows.computeIfAbsent(
@@ -255,7 +257,7 @@ public final class EffectCounter {
             && !foreign.get(index).get(IndexFile.row(position))) {
           removed++;
           if (!excepted) {
-            lacked.accept(new Row(before.get(index), IndexFile.row(position)));
+            lacked.accept(new Row(before.get(index), IndexFile.row(position), id.brief()));
           }
         }
       } else if (latest) {

@@ -110,6 +110,22 @@ record Iso2709Layout(String leader, int[] places, int end) {
     return number(bytes, start + 8, 4) >= 0;
   }
 
+  /**
+   * Whether a writer's way of counting explains the stated lengths: in characters, in another
+   * encoding, or without terminators.
+   */
+  boolean isMiscounted(byte[] bytes) {
+    for (int field = 0; field < fields(); field++) {
+      long special = IntStream.range(start(field), end(field)).filter(at -> bytes[at] < 0).count();
+      int stated = number(bytes, places[PLACES * field + 1] + 3, 4);
+      if (terminator(bytes, start(field), end(field)) < end(field)
+          || (length(field) < 9999 && Math.abs(length(field) + 1 - stated) > 1 + 2 * special)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   /** The layout of the only record between the offsets. */
   static Iso2709Layout repaired(byte[] bytes, int start, int limit, UsedTags used) {
     Iso2709Layout stated = byDirectory(bytes, start, limit, used);

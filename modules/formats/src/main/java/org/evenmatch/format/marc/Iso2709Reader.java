@@ -12,6 +12,7 @@ import org.evenmatch.format.Marc8Evidence;
 import org.evenmatch.format.Piece;
 import org.evenmatch.format.ReaderState;
 import org.evenmatch.format.chunk.ChunkBuilder;
+import org.evenmatch.format.chunk.FileFaults;
 import org.evenmatch.format.input.ZeroBlocks;
 import org.evenmatch.record.KnownRecords;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,9 @@ import org.marc4j.Constants;
  */
 public final class Iso2709Reader {
   private static final int STARTS_TRIED = 200;
+
+  /** Some writers fill up blocks of this size. */
+  private static final int TAPE_BLOCK = 2048;
 
   private final ChunkBuilder records;
   private final MarcRecords marc;
@@ -187,7 +191,11 @@ public final class Iso2709Reader {
         }
         end = layout.end();
         long guesses = tally.guesses();
-        marc.add(decode(layout));
+        MarcRecord record = decode(layout);
+        marc.add(record);
+        if (!sound || record.isLossy()) {
+          noteFlaw(start, layout, record.isLossy());
+        }
         if (firstGuess == null && tally.guesses() > guesses) {
           firstGuess = position(start);
         }
@@ -195,6 +203,18 @@ public final class Iso2709Reader {
         records.reject(position(start), (sound ? e : e.withId(null)).in(text(start, end)));
       }
       start = skipPadding(end, limit);
+    }
+  }
+
+  private void noteFlaw(int start, Iso2709Layout layout, boolean lossy) {
+    marc.markFlawed();
+    String content = text(start, layout.end());
+    if (lossy) {
+      records.faults().flaw(position(start), "some bytes do not fit the encoding", content);
+    } else if (layout.isMiscounted(buffer) && content.chars().noneMatch(FileFaults::isNoText)) {
+      records.faults().habit(position(start), "the record's leader or directory is miscounted");
+    } else {
+      records.faults().flaw(position(start), "the directory does not fit the fields", content);
     }
   }
 
@@ -244,7 +264,19 @@ public final class Iso2709Reader {
     while (digit < limit && buffer[digit] == ' ') {
       digit++;
     }
-    return digit == limit || Character.isDigit(buffer[digit]) ? digit : at;
+    int end = digit == limit || Character.isDigit(buffer[digit]) ? digit : at;
+    notePadding(from, end - from);
+    return end;
+  }
+
+  /** Padding that has room for a record may stand in its place. */
+  private void notePadding(int start, int length) {
+    if (length >= TAPE_BLOCK) {
+      String cause = length + " blank or zero bytes follow the record";
+      records.faults().flaw(position(start), cause, cause);
+    } else if (length >= Iso2709Layout.START_BYTES) {
+      records.faults().habit(position(start), "blank or zero bytes follow the record");
+    }
   }
 
   private String position(int start) {

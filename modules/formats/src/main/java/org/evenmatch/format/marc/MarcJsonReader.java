@@ -2,6 +2,7 @@ package org.evenmatch.format.marc;
 
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.Reader;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -33,11 +34,12 @@ public final class MarcJsonReader {
   }
 
   public void read(BufferedReader in) throws IOException {
+    Reader text = new WatchedText(in, records.faults());
     if (JsonLines.isDocument(JsonLines.head(in))) {
-      JsonLines.readDocument(in, records, json -> marc.add(record(json)));
+      JsonLines.readDocument(text, records, json -> marc.add(record(json)));
     } else {
       JsonLines.read(
-          new LineReader(in), records, line -> marc.add(JsonLines.parse(line, this::record)));
+          new LineReader(text), records, line -> marc.add(JsonLines.parse(line, this::record)));
     }
   }
 
@@ -57,6 +59,7 @@ public final class MarcJsonReader {
         });
     if (passedOver) {
       record.markLossy();
+      records.faults().flaw("id " + marc.idOf(record), "a field is malformed", record.toString());
     }
     return record;
   }

@@ -38,8 +38,8 @@ public final class MarcRecords {
   /** Each continuation derives the row anew, from all fields so far. This bounds their sum. */
   private static final long MOST_DERIVED_FIELDS = 50_000_000;
 
-  /** A mark that no search tries, so that a lossy original is parsed and reported at each load. */
-  private static final byte LOSSY = 4;
+  /** A mark that no search tries, so that a flawed record is parsed and reported at each load. */
+  private static final byte FLAWED = 4;
 
   private final ChunkBuilder records;
   private final MarcFields fields;
@@ -60,6 +60,7 @@ public final class MarcRecords {
   private @Nullable MarcRecord previous;
   private String previousId = "";
   private boolean latestIsLossy;
+  private boolean latestIsFlawed;
   private long titled;
   private boolean foundOthers;
   private boolean foundHoldings;
@@ -234,8 +235,13 @@ public final class MarcRecords {
 
   /** Gives the latest record that was kept its digest, which this may change. */
   void addDigest(byte[] digest) {
-    digest[KnownRecords.DIGEST_BYTES - 1] ^= latestIsLossy ? LOSSY : 0;
+    digest[KnownRecords.DIGEST_BYTES - 1] ^= latestIsLossy || latestIsFlawed ? FLAWED : 0;
     records.digests().add(records.rows() - 1, digest, KnownRecords.DIGEST_BYTES);
+  }
+
+  /** Keeps the latest record from being passed over in later dumps. */
+  void markFlawed() {
+    latestIsFlawed = true;
   }
 
   void delete(String id) {
@@ -369,6 +375,7 @@ public final class MarcRecords {
     previousId = id;
     isContinued = false;
     latestIsLossy = false;
+    latestIsFlawed = false;
     noteLoss(record, id);
   }
 

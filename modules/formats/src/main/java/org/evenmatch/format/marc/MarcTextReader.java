@@ -78,7 +78,7 @@ public final class MarcTextReader {
   }
 
   public void read(Reader in) throws IOException {
-    LineReader lines = new LineReader(in);
+    LineReader lines = new LineReader(new WatchedText(in, records.faults()));
     boolean open = false;
     while (lines.advance()) {
       open = lines.isOpen();

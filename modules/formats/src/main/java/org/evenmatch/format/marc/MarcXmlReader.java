@@ -273,7 +273,8 @@ public final class MarcXmlReader extends DefaultHandler {
     return namespace.isEmpty() || namespace.contains("MARC") || namespace.contains("marc");
   }
 
-  private Reader withoutKnown(Reader text) {
+  private Reader withoutKnown(Reader decoded) {
+    Reader text = new WatchedText(decoded, records.faults());
     KnownRecords known = records.sink().known();
     return known == null
         ? text

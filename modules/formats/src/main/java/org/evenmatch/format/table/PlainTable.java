@@ -9,6 +9,7 @@ import org.evenmatch.format.BadRecord;
 import org.evenmatch.format.InputLimits;
 import org.evenmatch.format.QuoteEvidence;
 import org.evenmatch.format.chunk.ChunkBuilder;
+import org.evenmatch.format.chunk.FileFaults;
 import org.evenmatch.format.chunk.UnchangedRows;
 import org.evenmatch.format.chunk.Utf8Check;
 import org.evenmatch.format.input.LineWindow;
@@ -17,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the usual rows of a table in UTF-8 straight from their bytes. It stops before the first row
- * that is malformed, blank, a second header or no good record, from where the full parser goes on.
+ * that is malformed, flawed, blank, a second header or no good record, from where the full parser
+ * goes on.
  */
 final class PlainTable {
   private static final int NOT_PLAIN = -1;
@@ -127,6 +129,9 @@ final class PlainTable {
   private int scanBare(int cell, int start) {
     int at = window.find(start, delimiters, delimiters);
     while (bytes[at] != delimiter && bytes[at] != '\n' && bytes[at] != '\r') {
+      if (FileFaults.isNoText(bytes[at])) {
+        return NOT_PLAIN;
+      }
       at = window.find(at + 1, delimiters, delimiters);
     }
     starts[cell] = start;
@@ -153,6 +158,8 @@ final class PlainTable {
           return NOT_PLAIN;
         }
         innerLines += bytes[at] == '\n' ? 1 : 0;
+      } else if (FileFaults.isNoText(bytes[at])) {
+        return NOT_PLAIN;
       }
     }
     return CUT_OFF;
@@ -191,6 +198,9 @@ final class PlainTable {
     if (cells != columns.size()
         || (mayBeHeader(columns) && columns.kindOf(texts()) != TableHeader.Kind.RECORD)) {
       return false;
+    }
+    if (strayQuotes != null && innerLines > 0) {
+      EnclosedIds.report(texts(), columns, strayQuotes.delimiter(), records);
     }
     if (unchanged != null && rowCells().beginIn(unchanged, columns).pass()) {
       return true;

@@ -37,10 +37,6 @@ final class StrayQuotes {
     UNCLEAR
   }
 
-  static final String REMEDY =
-      "if they are rows, add --format plain-tsv, which reads quotes as text with any delimiter;"
-          + " if they are one value, add --format quoted-csv";
-
   /** A space, or a quote that a writer has doubled, as in JSON. */
   private static final Pattern UNLIKE_AN_ID = Pattern.compile(" |\"\".");
 

@@ -79,7 +79,7 @@ public final class TableReader {
       throw records.unreadable(
           quotes.firstRun(),
           "these quotes enclose lines that could be rows, as do all that the file needs; "
-              + StrayQuotes.REMEDY);
+              + QuoteEvidence.REMEDY);
     }
   }
 

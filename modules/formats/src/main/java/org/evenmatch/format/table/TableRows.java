@@ -12,6 +12,7 @@ import org.evenmatch.format.BadRecord;
 import org.evenmatch.format.InputLimits;
 import org.evenmatch.format.QuoteEvidence;
 import org.evenmatch.format.chunk.ChunkBuilder;
+import org.evenmatch.format.chunk.FileFaults;
 import org.evenmatch.format.chunk.UnchangedRows;
 import org.evenmatch.format.table.TableHeader.Kind;
 import org.evenmatch.record.Text;
@@ -95,6 +96,9 @@ final class TableRows extends AbstractBaseCsvCallbackHandler<TableRows> {
       throw new CsvParseException("over the maximum limit of " + MAX_CELLS);
     }
     filled = filled || !Text.isBlank(CharBuffer.wrap(chars, start, length));
+    if (hasNoText(chars, start, length)) {
+      records.faults().noText(positions.apply(line()), new String(chars, start, length));
+    }
     TableHeader columns = header;
     // A character may take two chars, and an id may stand in another column.
     int nameLength =
@@ -123,6 +127,14 @@ final class TableRows extends AbstractBaseCsvCallbackHandler<TableRows> {
         fault = e;
       }
     }
+  }
+
+  private static boolean hasNoText(char[] chars, int start, int length) {
+    boolean found = false;
+    for (int i = start; i < start + length; i++) {
+      found |= FileFaults.isNoText(chars[i]);
+    }
+    return found;
   }
 
   private void watchQuoted(char delimiter, char[] chars, int start, int length) {
@@ -188,6 +200,9 @@ final class TableRows extends AbstractBaseCsvCallbackHandler<TableRows> {
           positions.apply(line()),
           "the row could be a record, or a second header with a new column; if files were joined, load them apart");
     } else if (!keepHiddenRows(columns, staged)) {
+      if (strayQuotes != null && !multiline.isEmpty()) {
+        EnclosedIds.report(cells(staged, held), columns, strayQuotes.delimiter(), records);
+      }
       if (needsQuotes && strayQuotes != null) {
         quotes =
             quotes.with(
@@ -236,7 +251,7 @@ final class TableRows extends AbstractBaseCsvCallbackHandler<TableRows> {
       throw records.unreadable(
           positions.apply(line()),
           "the quotes from here to %s enclose lines that could be rows; %s"
-              .formatted(positions.apply(line() + lines.size() - 1), StrayQuotes.REMEDY));
+              .formatted(positions.apply(line() + lines.size() - 1), QuoteEvidence.REMEDY));
     }
     if (verdict == StrayQuotes.Verdict.ONE_ROW) {
       return false;
@@ -281,7 +296,10 @@ final class TableRows extends AbstractBaseCsvCallbackHandler<TableRows> {
       List<String> cells = cells(staged, rest);
       // In a row of the wrong width, any cell may be the id, and rows may have run together.
       String id = cells.size() == columns.size() ? cells.get(columns.idColumn()) : null;
-      records.reject(positions.apply(line), e.withId(id).in(String.join("\n", cells)));
+      // Of a long cell only the start is at hand, so damage behind that shows in the length.
+      boolean cut = cells.stream().anyMatch(cell -> cell.length() > InputLimits.ID_BYTES);
+      String content = String.join("\n", cells) + (cut ? rowChars : "");
+      records.reject(positions.apply(line), e.withId(id).in(content));
     }
     fault = null;
   }

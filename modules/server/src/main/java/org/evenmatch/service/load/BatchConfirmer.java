@@ -221,7 +221,7 @@ final class BatchConfirmer {
 
   private static BatchInfo info(StagedBatch staged, BatchCounter.Count count) {
     return new BatchInfo(
-        System.currentTimeMillis(), staged.files(), count.effect(), count.live(), count.idless());
+        System.currentTimeMillis(), staged.files(), count.effect(), count.live(), count.flaws());
   }
 
   private void check(StagedBatch staged, BatchCounter.Count count) {

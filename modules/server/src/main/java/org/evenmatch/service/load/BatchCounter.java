@@ -11,7 +11,7 @@ import org.evenmatch.dataset.write.BatchEffect;
 import org.evenmatch.dataset.write.EffectCounter;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSource;
-import org.evenmatch.io.DumpGaps.Idless;
+import org.evenmatch.io.FlawList;
 import org.evenmatch.io.StoredTitles;
 import org.evenmatch.metadata.BatchInfo;
 import org.evenmatch.metadata.Metadata;
@@ -32,7 +32,7 @@ final class BatchCounter {
    * Counts that hold for the data set as it was {@code before}.
    *
    * @param batch the one counted: the staged one, with the versions that its rejects had then
-   * @param idless see {@link BatchInfo#idless}
+   * @param flaws see {@link BatchInfo#flaws}
    * @param refusal says how the batch would lose records to damaged input
    */
   record Count(
@@ -40,7 +40,7 @@ final class BatchCounter {
       Batch batch,
       @Nullable BatchEffect effect,
       @Nullable Long live,
-      @Nullable List<Long> idless,
+      @Nullable List<Long> flaws,
       @Nullable String refusal) {}
 
   private final Metadata metadata;
@@ -79,7 +79,7 @@ final class BatchCounter {
       LongConsumer unknown) {
     CurrentBatches.Answer before = answer;
     StoredVersions.Unread unread = stored.unread(staged);
-    List<Idless> idless = Objects.requireNonNullElse(unread.idless(), List.of());
+    List<FlawList.Entry> flaws = Objects.requireNonNullElse(unread.flaws(), List.of());
     while (true) {
       Batch batch = null;
       BatchEffect effect = null;
@@ -95,7 +95,8 @@ final class BatchCounter {
             && effect.removed() > 0) {
           EffectCounter counter =
               new EffectCounter(files, Objects.requireNonNull(before.batches()), batch);
-          refusal = DamageCheck.refusal(staged, idless, before.lastDump(), counter);
+          refusal =
+              DamageCheck.refusal(staged, flaws, unread.enclosedIds(), before.lastDump(), counter);
         }
       } catch (Failure failure) {
         CurrentBatches.Answer now = metadata.query(query);
@@ -115,7 +116,7 @@ final class BatchCounter {
           batch,
           effect,
           liveAfter(query.dataset(), batch, before, effect),
-          idless.isEmpty() ? null : idless.stream().map(Idless::hash).toList(),
+          flaws.isEmpty() ? null : flaws.stream().map(FlawList.Entry::hash).toList(),
           refusal);
     }
   }

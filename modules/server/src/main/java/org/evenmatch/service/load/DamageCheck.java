@@ -2,13 +2,15 @@ package org.evenmatch.service.load;
 
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.evenmatch.dataset.NameRules;
 import org.evenmatch.dataset.write.EffectCounter;
-import org.evenmatch.io.DumpGaps.Idless;
+import org.evenmatch.format.QuoteEvidence;
+import org.evenmatch.io.FlawList;
 import org.evenmatch.metadata.StagedBatch;
 import org.evenmatch.metadata.batch.CurrentBatches.LastDump;
 import org.jspecify.annotations.Nullable;
@@ -16,14 +18,16 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps a damaged dump from removing records.
  *
- * <p>A reject without an id is excused if the source's last dump had the same one. That dump was
- * confirmed, so the reject stood for none of the records that it left live. The reject may still
- * stand for a record that came later, so the excuse covers only that dump's own records.
+ * <p>A reject or another flaw is excused if the source's last dump had the same one. That dump was
+ * confirmed, so the flaw stood for none of the records that it left live. The flaw may still stand
+ * for a record that came later, so the excuse covers only that dump's own records.
  */
 final class DamageCheck {
   private static final int PLACES_NAMED = 10;
   private static final int IDS_NAMED = 1000;
   private static final int LONGEST_NAMED_ID = 100;
+  private static final String ENCLOSED =
+      "quotes enclose lines that could be the rows of these ids; " + QuoteEvidence.REMEDY;
 
   private DamageCheck() {}
 
@@ -33,14 +37,26 @@ final class DamageCheck {
    * @param effect counts the dump, which already holds the stored versions of its rejects with ids
    */
   static @Nullable String refusal(
-      StagedBatch staged, List<Idless> idless, @Nullable LastDump last, EffectCounter effect) {
-    List<String> places = places(staged.damage(), unexcused(idless, last));
+      StagedBatch staged,
+      List<FlawList.Entry> flaws,
+      long @Nullable [] enclosedIds,
+      @Nullable LastDump last,
+      EffectCounter effect) {
+    List<String> places = places(staged.damage(), unexcused(flaws, last));
     List<String> lacked = List.of();
     if (!places.isEmpty()) {
-      lacked = effect.lackedIds(IDS_NAMED + 1, EffectCounter.NO_BATCH);
-    } else if (last != null && !idless.isEmpty()) {
-      places = places(null, idless);
-      lacked = effect.lackedIds(IDS_NAMED + 1, last.place());
+      lacked = effect.lackedIds(IDS_NAMED + 1, EffectCounter.NO_BATCH, _ -> true);
+    } else if (last != null && !flaws.isEmpty()) {
+      places = places(null, flaws);
+      lacked = effect.lackedIds(IDS_NAMED + 1, last.place(), _ -> true);
+    }
+    if (lacked.isEmpty() && enclosedIds != null) {
+      places = List.of(ENCLOSED);
+      lacked =
+          effect.lackedIds(
+              IDS_NAMED + 1,
+              EffectCounter.NO_BATCH,
+              id -> Arrays.binarySearch(enclosedIds, id) >= 0);
     }
     if (lacked.isEmpty()) {
       return null;
@@ -61,13 +77,14 @@ final class DamageCheck {
         .formatted(source, first(places, PLACES_NAMED, "\n  "), first(ids, IDS_NAMED, ", "));
   }
 
-  private static List<Idless> unexcused(List<Idless> idless, @Nullable LastDump last) {
+  private static List<FlawList.Entry> unexcused(
+      List<FlawList.Entry> flaws, @Nullable LastDump last) {
     Long2IntOpenHashMap excuses = new Long2IntOpenHashMap();
     if (last != null) {
-      last.idless().forEach(hash -> excuses.addTo(hash, 1));
+      last.flaws().forEach(hash -> excuses.addTo(hash, 1));
     }
-    List<Idless> left = new ArrayList<>();
-    for (Idless reject : idless) {
+    List<FlawList.Entry> left = new ArrayList<>();
+    for (FlawList.Entry reject : flaws) {
       if (excuses.addTo(reject.hash(), -1) <= 0) {
         left.add(reject);
       }
@@ -75,8 +92,9 @@ final class DamageCheck {
     return left;
   }
 
-  private static List<String> places(@Nullable String damage, List<Idless> rejects) {
-    return Stream.concat(Stream.ofNullable(damage), rejects.stream().map(Idless::message)).toList();
+  private static List<String> places(@Nullable String damage, List<FlawList.Entry> rejects) {
+    return Stream.concat(Stream.ofNullable(damage), rejects.stream().map(FlawList.Entry::message))
+        .toList();
   }
 
   private static String first(List<String> items, int most, String separator) {

@@ -1,5 +1,6 @@
 package org.evenmatch.service.load;
 
+import com.fasterxml.jackson.annotation.JsonAlias;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
@@ -18,6 +19,7 @@ import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSink;
 import org.evenmatch.files.FileWork;
 import org.evenmatch.io.DumpGaps;
+import org.evenmatch.io.FlawList;
 import org.evenmatch.metadata.DatasetTable.Upload;
 import org.evenmatch.metadata.StagedBatch;
 import org.evenmatch.record.FieldNames;
@@ -30,12 +32,15 @@ import org.jspecify.annotations.Nullable;
  */
 final class StoredVersions {
   /**
-   * What a dump knows of its rejects.
+   * What a dump knows of its rejects and flaws.
    *
-   * @param ids those of their ids that it lacks
-   * @param idless the rejects without an id, if there are any
+   * @param ids the ids of rejects that it lacks
+   * @param enclosedIds see {@link DumpGaps#enclosedIds}
    */
-  record Unread(List<String> ids, @Nullable List<DumpGaps.Idless> idless) {}
+  record Unread(
+      List<String> ids,
+      @JsonAlias("idless") @Nullable List<FlawList.Entry> flaws,
+      long @Nullable [] enclosedIds) {}
 
   private final Datasets.Storage storage;
   private final FileWork.Runner runner;
@@ -52,17 +57,19 @@ final class StoredVersions {
   /** Stores what a dump knows of its rejects, if anything, for whichever node confirms it. */
   @Nullable FileRef saveUnread(Upload upload, Batch dump, DumpGaps gaps) {
     List<String> ids = RecordLookup.lacking(runner, dump, gaps.ids());
-    if (ids.isEmpty() && gaps.idless().isEmpty()) {
+    List<FlawList.Entry> flaws = gaps.flaws();
+    long[] enclosed = gaps.enclosedIds();
+    if (ids.isEmpty() && flaws.isEmpty() && enclosed.length == 0) {
       return null;
     }
-    byte[] bytes = Wire.compress(new Unread(ids, gaps.idless().isEmpty() ? null : gaps.idless()));
+    byte[] bytes = Wire.compress(new Unread(ids, flaws, enclosed.length == 0 ? null : enclosed));
     return storage.sink(upload.id()).save(bytes, bytes.length);
   }
 
   Unread unread(StagedBatch staged) {
     FileRef file = staged.unread();
     return file == null
-        ? new Unread(List.of(), null)
+        ? new Unread(List.of(), null, null)
         : Wire.decode(storage.files().read(file), Unread.class);
   }
 

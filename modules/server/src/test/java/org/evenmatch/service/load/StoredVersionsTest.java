@@ -29,7 +29,10 @@ class StoredVersionsTest extends DatasetsFixture {
   void aRecordThatADumpSpoilsKeepsItsStoredVersion() throws IOException {
     load("s", false, "1,old\n2,old\n3,old\n4,old\n5,old\n");
     datasets.delete("d", caller("gone"), SOURCE, files("ids", "5"));
-    BatchReceipt receipt = dump("1,new\n2,é\n3,new\n3,é\n5,é\n6,é\n");
+    String spoiled = "1,new\n2,é\n3,new\n3,é\n5,é\n6,é\n";
+    assertThatThrownBy(() -> dump(spoiled)).hasMessageContaining("lacks: 4\n");
+    dump(spoiled.replace("new", "old") + "4,old\n");
+    BatchReceipt receipt = dump(spoiled);
     assertThat(current()).isEqualTo(Map.of("s:1", "new", "s:2", "old", "s:3", "new"));
     assertThat(List.of(receipt.records(), receipt.rejected())).containsExactly(2L, 4L);
     assertThat(counts(receipt)).containsExactly(0L, 3L, 1L, 3L);
@@ -73,9 +76,9 @@ class StoredVersionsTest extends DatasetsFixture {
     load(null, false, "s:1,sourceless\n");
     load("s", false, "0,old\n2,old\n");
     Map<String, String> before = current();
-    dump("0,new\n1,é\n");
-    dump("0,new\n1,é\n");
-    assertThat(current()).isEqualTo(Map.of("s:0", "new", "s:1", "sourceless"));
+    dump("0,new\n1,é\n2,new\n");
+    dump("0,new\n1,é\n2,new\n");
+    assertThat(current()).isEqualTo(Map.of("s:0", "new", "s:1", "sourceless", "s:2", "new"));
     datasets.undo("d", "s", caller("undo"));
     assertThat(current()).isEqualTo(before);
   }

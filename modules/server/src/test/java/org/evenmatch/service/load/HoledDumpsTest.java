@@ -1,0 +1,195 @@
+package org.evenmatch.service.load;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_16LE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.evenmatch.base.Failure;
+import org.evenmatch.format.Format;
+import org.evenmatch.format.MarcSamples;
+import org.evenmatch.format.ReadOptions;
+import org.evenmatch.metadata.BatchReceipt;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.marc4j.marc.Record;
+
+/** Damage that leaves a sound structure removes nothing, and old flaws block no source. */
+class HoledDumpsTest extends NightsFixture {
+  /** So few that --max-shrink never refuses a dump. */
+  private static final int RECORDS = 5;
+
+  private static final String TITLE = "Salt orchards of the north";
+
+  private ReadOptions options = ReadOptions.DEFAULT.withSource("s");
+
+  static List<String> names() {
+    return List.of("a.csv", "a.tsv", "a.jsonl", "a.json", "a.mrc", "a.xml", "a.marc.json", "a.mrk");
+  }
+
+  /** Every other hole starts in a title, where it is likeliest to leave a sound structure. */
+  @ParameterizedTest
+  @MethodSource("names")
+  void noHoleOfAnyLengthRemovesARecord(String name) throws IOException {
+    Random random = new Random(name.hashCode());
+    String sound = sample(name, RECORDS);
+    dump(name, sound);
+    for (int length = 1; length <= sound.length(); length++) {
+      for (String filling : List.of("\0", "\u00FF")) {
+        int last = sound.length() - length;
+        int inTitle = sound.indexOf(TITLE) + random.nextInt(TITLE.length());
+        int at = random.nextBoolean() ? Math.min(last, inTitle) : random.nextInt(last + 1);
+        assertRemovesNothing(name, sound, holed(sound, at, at + length, filling));
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("names")
+  void norDoesAShorterOneInThePlaceOfRecords(String name) throws IOException {
+    String sound = sample(name, RECORDS);
+    dump(name, sound);
+    for (String filling : List.of("\0", "\u00FF", "\u0004", "\0\0\0\0")) {
+      for (String value : List.of(TITLE, "Gift")) {
+        String head = sound.substring(0, sound.indexOf(value) + 2);
+        assertRemovesNothing(
+            name, sound, head + filling + sound.substring(sound.lastIndexOf(value) + 2));
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\0", " ", "\n", "x"})
+  void binaryMarcShowsAHoleWhateverFillsIt(String filling) throws IOException {
+    String sound = sample("a.mrc", RECORDS);
+    int each = sound.length() / RECORDS;
+    dump("a.mrc", sound);
+    for (int at = 0; at + each <= sound.length(); at++) {
+      assertRemovesNothing("a.mrc", sound, holed(sound, at, at + each, filling));
+    }
+  }
+
+  @Test
+  void wideTextHasZerosOfItsOwn() throws IOException {
+    String sound = wide(sample("a.csv", RECORDS));
+    dump("a.csv", sound);
+    int first = sound.indexOf("S\0a\0");
+    assertRemovesNothing("a.csv", sound, holed(sound, first, sound.lastIndexOf("S\0a\0"), "\0"));
+    assertThat(dump("a.csv", wide(sample("a.csv", RECORDS - 1))).removed()).isOne();
+  }
+
+  @ParameterizedTest
+  @MethodSource("names")
+  void theSameFlawEveryNightBlocksNoWithdrawal(String name) throws IOException {
+    // A zero breaks the syntax of a whole document.
+    String zero = List.of("a.xml", "a.json").contains(name) ? "\u00FF" : "\0";
+    for (String flawed : List.of("G\u00FFft", "G" + zero + "ft", "Gifts" + zero)) {
+      load("s", true, "");
+      for (int records = RECORDS; records > 1; records--) {
+        BatchReceipt receipt = dump(name, sample(name, records).replaceFirst("Gift", flawed));
+        assertThat(receipt.removed()).isEqualTo(records == RECORDS ? 0 : 1);
+      }
+    }
+  }
+
+  @Test
+  void norAfterACompaction() throws IOException {
+    dump("a.csv", "id,v\n1,a\n2,b\n,no id\n");
+    for (int i = 0; i < 6; i++) {
+      load("s", false, "1,changed " + i + "\n");
+    }
+    compact();
+    assertThat(datasets.describe("d").batches()).hasSizeLessThan(4);
+    assertThat(dump("a.csv", "id,v\n1,a\n,no id\n").removed()).isOne();
+  }
+
+  @Test
+  void norDoesAWriterThatPadsEveryValue() throws IOException {
+    dump("a.csv", "id,v\n1,a\0\0\0\n2,bb\0\0\n");
+    assertThat(dump("a.csv", "id,v\n2,bb\0\0\n3,ccc\0\n4,d\0\0\0\n").removed()).isOne();
+  }
+
+  @Test
+  void norDoMoreRejectsThanTheClusterKeepsHashesOf() throws IOException {
+    String rejects = lines(10_500, ",no id %d\n");
+    dump("a.csv", "id,v\n1,a\n2,b\n3,c\n" + rejects);
+    assertThat(dump("a.csv", "id,v\n" + rejects + "1,a\n2,b\n").removed()).isOne();
+    for (int other = 0; other < 40; other++) {
+      String more = "id,v\n1,a\n" + rejects + ",new " + other + "\n";
+      assertThatThrownBy(() -> dump("a.csv", more)).hasMessageContaining("lacks: 2\n");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "id,t,y\n1,\"Ahoy,said,1990\n3,On 7\",1980\n",
+        "id,t,y\n1,\"Ahoy, 1990\n3, On 7\", 1980\n",
+        "t,y,id\n\"Ahoy,said,1990,3\nOn,the 7\",1980,1\n"
+      })
+  void strayQuotesRemoveNoRowThatTheyEnclose(String table) throws IOException {
+    load("s", false, "1,v\n3,v\n4,v\n");
+    assertThatThrownBy(() -> dump("a.csv", table))
+        .hasMessageContainingAll("--format plain-tsv", "lacks: 3\n");
+    options = new ReadOptions(Format.QUOTED_CSV, null, "s", null, null, 0);
+    assertThat(dump("a.csv", table).removed()).isEqualTo(2);
+  }
+
+  @Test
+  void anAddressOfSeveralLinesBlocksNoWithdrawal() throws IOException {
+    load("s", false, "1,v\n3,v\n");
+    assertThat(dump("a.csv", "id,v\n1,\"3 Quay\nOslo, Norway\"\n").removed()).isOne();
+  }
+
+  private void assertRemovesNothing(String name, String sound, String damaged) throws IOException {
+    try {
+      assertThat(dump(name, damaged).removed()).as(damaged.replace("%", "%%")).isZero();
+    } catch (Failure failure) {
+      assertThat(failure.kind()).isEqualTo(Failure.Kind.BAD_INPUT);
+      return;
+    }
+    load("s", true, "");
+    assertThat(dump(name, sound).live()).isEqualTo(RECORDS);
+  }
+
+  private static String holed(String file, int from, int to, String filling) {
+    return file.substring(0, from) + filling.repeat(to - from) + file.substring(to);
+  }
+
+  private static String wide(String text) {
+    return new String(("\uFEFF" + text).getBytes(UTF_16LE), ISO_8859_1);
+  }
+
+  private static String sample(String name, int records) {
+    String object = "{\"id\":1%d,\"t\":\"" + TITLE + "\",\"n\":\"Gift\"}";
+    Record[] books =
+        IntStream.range(0, records)
+            .mapToObj(i -> MarcSamples.book("1" + i, "245 10$a" + TITLE, "590   $aGift"))
+            .toArray(Record[]::new);
+    return switch (name) {
+      case "a.csv" -> "id,t,n\n" + lines(records, "1%d," + TITLE + ",\"Gift\"\n");
+      case "a.tsv" -> "t\tn\tid\r\n" + lines(records, TITLE + "\tGift\t1%d\r\n");
+      case "a.jsonl" -> lines(records, object + "\n");
+      case "a.json" -> "[" + lines(records, ",\n" + object).substring(1) + "]";
+      default -> new String(MarcSamples.file(name, books), ISO_8859_1);
+    };
+  }
+
+  private static String lines(int count, String form) {
+    return IntStream.range(0, count).mapToObj(form::formatted).collect(Collectors.joining());
+  }
+
+  private BatchReceipt dump(String name, String text) throws IOException {
+    var file = new Datasets.File(name, new ByteArrayInputStream(text.getBytes(ISO_8859_1)));
+    return datasets.load(
+        "d", caller("k" + keys++), options, Datasets.MAX_SHRINK, List.of(file).iterator(), _ -> {});
+  }
+}
