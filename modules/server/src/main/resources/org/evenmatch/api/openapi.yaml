@@ -862,6 +862,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/job"
         - {name: max_churn, in: query, schema: {type: number, minimum: 0, maximum: 100, default: 5}}
+        - {name: seen, in: query, description: "The latest publication when you began, or 0. The request is refused if a publication has been reverted since, or that one removed.", schema: {type: integer, format: int64}}
         - $ref: "#/components/parameters/key"
         - $ref: "#/components/parameters/position"
       responses:
@@ -876,6 +877,8 @@ paths:
       x-changes: true
       parameters:
         - $ref: "#/components/parameters/dataset"
+        - {name: publication, in: query, description: "The one to take back, which must be the latest. It is needed if the latest is itself a revert.", schema: {type: integer, format: int64}}
+        - {name: seen, in: query, description: "Without publication: the latest when you began. The request is refused if another has followed.", schema: {type: integer, format: int64}}
         - $ref: "#/components/parameters/key"
         - $ref: "#/components/parameters/position"
       responses:
@@ -1046,12 +1049,13 @@ paths:
   /v1/datasets/{dataset}/merged:
     get:
       operationId: merged
-      summary: One record for each entity of the latest publication, as a table or as MARC
+      summary: One record for each entity of a publication, as a table or as MARC
       description: >-
         Each request for merged or merged/parts merges the records anew.
       parameters:
         - $ref: "#/components/parameters/dataset"
         - $ref: "#/components/parameters/prefer"
+        - $ref: "#/components/parameters/merged_publication"
         - $ref: "#/components/parameters/merged_since"
         - $ref: "#/components/parameters/holder"
         - $ref: "#/components/parameters/record_format"
@@ -1066,6 +1070,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/dataset"
         - $ref: "#/components/parameters/prefer"
+        - $ref: "#/components/parameters/merged_publication"
         - $ref: "#/components/parameters/merged_since"
         - $ref: "#/components/parameters/holder"
         - $ref: "#/components/parameters/record_format"
@@ -1339,6 +1344,7 @@ components:
       schema: {type: integer, minimum: 0}
     export: {name: export, in: path, required: true, schema: {type: string}}
     prefer: {name: prefer, in: query, description: "The sources whose members become the base, best first", schema: {type: array, items: {type: string}}}
+    merged_publication: {name: publication, in: query, description: The latest publication (the default) or the one before, schema: {type: integer, format: int64}}
     merged_since: {name: since, in: query, description: "Only the entities that differ from this publication, and a deletion for each retired id", schema: {type: integer, minimum: 0}}
     holder: {name: source, in: query, description: Only the entities that this source holds, schema: {type: string}}
     record_format:
