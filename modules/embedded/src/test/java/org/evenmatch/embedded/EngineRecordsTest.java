@@ -3,6 +3,7 @@ package org.evenmatch.embedded;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -148,6 +149,22 @@ class EngineRecordsTest {
     assertThat(count(xml, "<record>")).isOne();
     assertThat(count(xml, "tag=\"866\"")).isEqualTo(8000);
     assertThat(count(xml, "tag=\"022\"")).isEqualTo(8);
+  }
+
+  @Test
+  @KnownIssue(value = "a table's row holds all its members' ids in memory", failsAt = "the table")
+  void anEntitysIdsNeedNotFitInMemory() throws IOException {
+    String prefix = "x".repeat(1000);
+    load(
+        "a.jsonl",
+        IntStream.range(0, 68_000)
+            .mapToObj(
+                id -> "{\"id\":\"%s%d\",\"title\":[%d,%d]}\n".formatted(prefix, id, id, id + 1))
+            .collect(Collectors.joining()),
+        "s");
+    Throwable refusal = catchThrowable(() -> merged("csv"));
+    assertThat(String.valueOf(refusal)).as("the table").doesNotContain("merged record of entity");
+    assertThat(refusal).isNull();
   }
 
   private static long count(String text, String part) {

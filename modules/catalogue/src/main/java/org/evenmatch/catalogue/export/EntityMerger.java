@@ -23,9 +23,6 @@ import org.jspecify.annotations.Nullable;
  * members.
  */
 abstract sealed class EntityMerger permits MarcMerger, TableMerger {
-  /** The most that the members' ids in one row of a table may take. */
-  private static final int MOST_MEBIBYTES = 64;
-
   private static final int RANK_BYTES = 2 * Long.BYTES;
   private static final int MEMBERS_PER_CHECK = 1024;
 
@@ -34,7 +31,6 @@ abstract sealed class EntityMerger permits MarcMerger, TableMerger {
   final Set<String> lackingOriginals = new TreeSet<>();
   final TaskContext context;
   private final Consumer<ByteSlice> frames;
-  private final long heap = Runtime.getRuntime().maxMemory();
   private long announced;
   private long members;
   private @Nullable String refusal;
@@ -60,8 +56,10 @@ abstract sealed class EntityMerger permits MarcMerger, TableMerger {
   /** Adds a member to the open record. The first is its base. */
   abstract void add(ByteSlice id, ByteSlice content);
 
-  /** The size of the open record's part in memory. */
-  abstract long bytes();
+  /** Why the open record cannot be written, or null if it can. */
+  @Nullable String tooLarge(ByteSlice entity) {
+    return null;
+  }
 
   /** About the heap that the open record takes, up to the end of its writing. */
   abstract long heapBytes();
@@ -120,18 +118,6 @@ abstract sealed class EntityMerger permits MarcMerger, TableMerger {
       frames.accept(ByteSlice.of(Compression.compress(page)));
       page.truncate(0);
     }
-  }
-
-  private @Nullable String tooLarge(ByteSlice entity) {
-    if (bytes() > MOST_MEBIBYTES << 20) {
-      return "the merged record of entity %s would take over %d MiB; split the entity with overrides or stricter rules"
-          .formatted(entity, MOST_MEBIBYTES);
-    }
-    if (heapBytes() > heap / 2) {
-      return "the merged record of entity %s does not fit in half of a heap of %d MiB; give more memory, or split the entity"
-          .formatted(entity, heap >> 20);
-    }
-    return null;
   }
 
   private void reserve() {

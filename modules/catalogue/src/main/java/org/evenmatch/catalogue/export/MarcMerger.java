@@ -32,16 +32,9 @@ final class MarcMerger extends EntityMerger {
 
   private static final String TITLE = "title";
 
-  /** A larger record overflows. That orders its fields, so it cannot depend on a node's memory. */
-  private static final int MOST_HEAP_BYTES = 8 << 20;
-
-  /** A field's objects, its entry in a set, and its places in the lists that order it. */
-  private static final int HEAP_BYTES_PER_FIELD = 160;
-
   private final MarcFormat form;
   private final ByteWriter page = new ByteWriter();
   private @Nullable MergedMarc open;
-  private @Nullable Overflow overflow;
 
   MarcMerger(TaskContext context, MergePlan plan, MarcFormat form, Consumer<ByteSlice> frames) {
     super(context, plan, frames);
@@ -116,32 +109,23 @@ final class MarcMerger extends EntityMerger {
   void add(ByteSlice id, ByteSlice content) {
     MarcMember member = member(id, content, plan.marc().library());
     if (open == null) {
-      open = new MergedMarc(member, form);
-      return;
+      open =
+          new MergedMarc(member, form, () -> new Overflow(new RowSorter(context), this::adapted));
+    } else {
+      open.add(member);
     }
-    if (overflow == null && heapBytes() > MOST_HEAP_BYTES) {
-      overflow = new Overflow(new RowSorter(context), this::adapted);
-      open.overflowInto(overflow);
-    }
-    open.add(member);
-  }
-
-  @Override
-  long bytes() {
-    return Objects.requireNonNull(open).bytes();
   }
 
   @Override
   long heapBytes() {
-    return 2 * bytes() + HEAP_BYTES_PER_FIELD * Objects.requireNonNull(open).fields();
+    return Objects.requireNonNull(open).heapBytes();
   }
 
   @Override
   void write(String entity) {
     WholeRecord record = Objects.requireNonNull(open).record(plan.dataset(), entity);
-    open = null;
-    try (Overflow rest = overflow) {
-      overflow = null;
+    try (Overflow rest = open.overflow()) {
+      open = null;
       write(record, rest == null ? Collections.emptyIterator() : rest.fields(), entity);
     }
   }

@@ -26,6 +26,10 @@ final class TableMerger extends EntityMerger {
       List.of("entity_id", "members", "deleted", "successor");
   private static final int HEAP_BYTES_PER_MEMBER = 96;
 
+  /** The most that the members' ids in one row may take. */
+  private static final int MOST_MEBIBYTES = 64;
+
+  private final long heap = Runtime.getRuntime().maxMemory();
   private final byte[] @Nullable [] cells;
   private final List<ByteSlice> ids = new ArrayList<>();
   private final ColumnBuilder page = new ColumnBuilder();
@@ -106,8 +110,16 @@ final class TableMerger extends EntityMerger {
   }
 
   @Override
-  long bytes() {
-    return idBytes;
+  @Nullable String tooLarge(ByteSlice entity) {
+    if (idBytes > MOST_MEBIBYTES << 20) {
+      return "the merged record of entity %s would take over %d MiB; split the entity with overrides or stricter rules"
+          .formatted(entity, MOST_MEBIBYTES);
+    }
+    if (heapBytes() > heap / 2) {
+      return "the merged record of entity %s does not fit in half of a heap of %d MiB; give more memory, or split the entity"
+          .formatted(entity, heap >> 20);
+    }
+    return null;
   }
 
   @Override

@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.evenmatch.format.whole.FittedFields;
 import org.evenmatch.format.whole.MarcFormat;
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Builds an entity's MARC record: the description of one member, the base, with the numbers, links
  * and holdings of all. {@link FieldRole} says which field is what. Only what is copied of the other
- * members stays in memory.
+ * members stays in memory, and beyond a bound it goes to an {@link Overflow}.
  */
 public final class MergedMarc {
   private static final String DELETION_LEADER = "00000dam a2200000uu 4500";
@@ -25,7 +26,14 @@ public final class MergedMarc {
   private static final Pattern TIME =
       Pattern.compile("(19|20)[0-9]{2}((0[1-9]|1[0-2])([0-3][0-9]{1,7}(\\.[0-9]{0,6})?)?)?");
 
+  /** A field's objects, its entry in a set, and its places in the lists that order it. */
+  private static final int HEAP_BYTES_PER_FIELD = 160;
+
+  /** A larger record overflows. That orders its fields, so it cannot depend on a node's memory. */
+  private static final int MOST_HEAP_BYTES = 8 << 20;
+
   private final MarcFormat form;
+  private final Supplier<Overflow> overflows;
   private final String leader;
   private final List<WholeField> description = new ArrayList<>();
   private final List<WholeField> holdings = new ArrayList<>();
@@ -36,7 +44,8 @@ public final class MergedMarc {
   private String lastChange = "";
   private long copiedBytes;
 
-  public MergedMarc(MarcMember base, MarcFormat form) {
+  public MergedMarc(MarcMember base, MarcFormat form, Supplier<Overflow> overflows) {
+    this.overflows = overflows;
     this.form = form;
     leader = leader(base.original().leader());
     take(base, MainEntries.once(base.original().fields()), true);
@@ -47,20 +56,25 @@ public final class MergedMarc {
     take(member, member.original().fields(), false);
   }
 
-  /** From now on, what members add goes there, and is no part of {@link #record}. */
-  public void overflowInto(Overflow rest) {
-    overflow = rest;
-    numbers.overflowInto(rest);
+  /** About the heap that the record takes, up to the end of its writing. */
+  public long heapBytes() {
+    long fields =
+        (long) description.size() + holdings.size() + numbers.count() + identifiers.count();
+    return 2 * (copiedBytes + numbers.length() + identifiers.length())
+        + HEAP_BYTES_PER_FIELD * fields;
   }
 
-  /** About the number of the record's fields in memory. */
-  public long fields() {
-    return (long) description.size() + holdings.size() + numbers.count() + identifiers.count();
+  /** The fields that follow those of {@link #record}, if it has overflowed. */
+  public @Nullable Overflow overflow() {
+    return overflow;
   }
 
-  /** About the bytes of their content. */
-  public long bytes() {
-    return copiedBytes + numbers.length() + identifiers.length();
+  /** Begins to overflow unless so much more fits in memory. */
+  private void makeRoom(long bytes) {
+    if (overflow == null && heapBytes() + bytes > MOST_HEAP_BYTES) {
+      overflow = overflows.get();
+      numbers.overflowInto(overflow);
+    }
   }
 
   /**
@@ -127,7 +141,8 @@ public final class MergedMarc {
     for (WholeField field : kept.subList(0, others)) {
       boolean holding = role(field) == FieldRole.HOLDING;
       WholeField copy = holding ? field.plus(holder) : base ? field : field.detached();
-      if (overflow != null) {
+      makeRoom(0);
+      if (overflow != null && (holding || !base)) {
         fit(copy, holding).forEach(overflow::add);
       } else {
         copiedBytes += copy.length();
@@ -148,6 +163,10 @@ public final class MergedMarc {
     for (WholeField field : fields) {
       ScriptLink repeats = ScriptLink.repeated(field);
       FieldRole role = role(field);
+      if (role == FieldRole.SYSTEM_NUMBER || role == FieldRole.IDENTIFIER) {
+        // Every third byte may start a number.
+        makeRoom((long) HEAP_BYTES_PER_FIELD * field.length() / 3);
+      }
       if (role == FieldRole.SYSTEM_NUMBER) {
         numbers.add(repeats == null ? field : WholeField.of(repeats.tag(), field.text()));
       } else if (role != FieldRole.IDENTIFIER) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.stream.IntStream;
+import org.assertj.core.api.Assertions;
 import org.evenmatch.format.whole.MarcFormat;
 import org.evenmatch.format.whole.WholeRecord;
 import org.evenmatch.format.whole.WholeRecords;
@@ -254,7 +255,9 @@ class MergedMarcTest {
     assertThat(merge(member("a", "005 20240131120000.0"), member("b", "005 unknown")))
         .contains("005 20240131120000.0");
     WholeRecord odd = new WholeRecord("00123Qam a2200045 i 4500", List.of());
-    MergedMarc merged = new MergedMarc(new MarcMember("1", null, odd, List.of()), MarcFormat.MARC);
+    MergedMarc merged =
+        new MergedMarc(
+            new MarcMember("1", null, odd, List.of()), MarcFormat.MARC, Assertions::fail);
     assertThat(merged.record("books", "e7").leader()).isEqualTo("00000nam a2200000 i 4500");
   }
 
@@ -270,7 +273,7 @@ class MergedMarcTest {
   }
 
   private static List<String> merge(MarcMember... members) {
-    MergedMarc merged = new MergedMarc(members[0], MarcFormat.MARC);
+    MergedMarc merged = new MergedMarc(members[0], MarcFormat.MARC, Assertions::fail);
     List.of(members).subList(1, members.length).forEach(merged::add);
     return WholeRecords.lines(merged.record("books", "e7"));
   }
