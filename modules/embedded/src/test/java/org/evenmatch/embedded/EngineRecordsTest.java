@@ -1,5 +1,6 @@
 package org.evenmatch.embedded;
 
+import org.evenmatch.base.KnownIssue;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
