@@ -39,6 +39,9 @@ public final class AdminService {
   public static final Operation<Nothing, Ancestry.Position> LOG_END =
       new Operation<>("admin.logEnd", Nothing.class, Ancestry.Position.class);
 
+  public static final Operation<Nothing, String[]> STORED_FILES =
+      new Operation<>("admin.storedFiles", Nothing.class, String[].class);
+
   private AdminService() {}
 
   static void serve(
@@ -61,6 +64,7 @@ public final class AdminService {
           return new Nothing();
         });
     rpc.serve(LOG_END, _ -> raftNode.logEnd());
-    rpc.serve(STATUS, _ -> status.get());
+    rpc.serve(STORED_FILES, _ -> recovery.folder().storedFiles().toArray(String[]::new));
+rpc.serve(STATUS, _ -> status.get());
   }
 }

@@ -1,5 +1,7 @@
 package org.evenmatch.membership;
 
+import org.evenmatch.files.FileNames;
+import java.util.stream.Stream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -117,6 +119,12 @@ public final class DataFolder implements AutoCloseable {
     }
     parts.add(part);
     return part;
+  }
+
+  /** The names of the stored files, also while the node has not joined. */
+  public List<String> storedFiles() {
+    String[] names = path.resolve("store/files").toFile().list();
+    return names == null ? List.of() : Stream.of(names).filter(FileNames::isValid).toList();
   }
 
   public DiskMonitor disk() {

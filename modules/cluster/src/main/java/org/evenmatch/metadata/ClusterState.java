@@ -80,14 +80,18 @@ public final class ClusterState {
    */
   public void resume(Ancestry ancestry, long epochSecond) {
     boolean forced = ancestry.forced() != members().ancestry().forced();
-    boolean undoable = forced || recoveryMayBeUndone();
+    boolean undoable = forced || recoveryMayBeUndone() || Objects.equals(runs().recoveredAt, datasets().sequence());
     if (forced) {
       backups().noteGoingBack();
       runs().skipTo(ancestry.forced() / Ancestry.FORCED_STEP);
     }
     runs().skipNumbersTo(epochSecond);
     datasets().skipPositionsTo(epochSecond);
-    runs().recoveredAt = undoable ? Long.valueOf(datasets().sequence()) : null;
+    if (forced) {
+      members().lostHistories().add(files().snapshotOwners(), datasets().sequence(), runs().skipped());
+    }
+    runs().recoveredAt = null;
+    members().lostHistories().undoable = undoable;
     begin(ancestry);
   }
 
@@ -102,7 +106,8 @@ public final class ClusterState {
             backup.requests(),
             withCredentials ? backup.credentials() : credentials(),
             backups());
-  }
+keepRecovery();
+}
 
   /** Gives up the ids and positions that any history may have used before a second. */
   public void skipTo(long epochSecond) {
@@ -119,11 +124,16 @@ public final class ClusterState {
   }
 
   /**
-   * Whether users have changed nothing since a forced start. The operator may then still go back to
-   * a log that it superseded, so nothing is compacted, checkpointed or deleted.
+   * Whether users have changed no records, and started or dropped no job, since a forced start. The operator may then still go back to
+   * a log that it superseded, so nothing is compacted or checkpointed, and no older file is deleted.
    */
   public boolean recoveryMayBeUndone() {
-    return Objects.equals(runs().recoveredAt, datasets().sequence());
+    return members().lostHistories().undoable;
+  }
+
+  /** Notes that users build on this history. */
+  public void keepRecovery() {
+    members().lostHistories().undoable = false;
   }
 
   /** Bounds the answers to requests by half of what the state may take. */

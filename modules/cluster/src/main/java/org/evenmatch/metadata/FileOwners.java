@@ -64,6 +64,15 @@ public final class FileOwners {
     return id.matches() && Long.parseLong(id.group(2)) <= latestRun(id.group(1));
   }
 
+  /** False only for an upload from this position on, or a run with a higher number. */
+  static boolean precedes(String owner, long position, long run) {
+    if (owner.startsWith(UploadIds.LEAST)) {
+      return owner.compareTo(UploadIds.before(position)) < 0;
+    }
+    Matcher id = RUN_ID.matcher(owner);
+    return !id.matches() || Long.parseLong(id.group(2)) <= run;
+  }
+
   /** Closes the uploads of earlier positions that have yet to open. The position must not fall. */
   void closeUploadsBefore(long position) {
     horizon = UploadIds.before(position);

@@ -46,6 +46,7 @@ public final class MemberTable {
   @JsonProperty private int tolerate;
   @JsonProperty private long version;
   @JsonProperty private Ancestry ancestry = Ancestry.NONE;
+  @JsonProperty private final LostHistories lostHistories = new LostHistories();
 
   /** All members, ordered by id. */
   public Collection<Member> all() {
@@ -109,7 +110,11 @@ public final class MemberTable {
     return ancestry;
   }
 
-  void descend(Ancestry next) {
+  public LostHistories lostHistories() {
+ return lostHistories;
+}
+
+void descend(Ancestry next) {
     ancestry = next;
   }
 

@@ -26,7 +26,7 @@ public final class RunTable extends OldKeyHistories.OfRuns {
   @JsonProperty private final List<String> unfinished = new ArrayList<>();
   @JsonProperty private final ReaderTable readers = new ReaderTable();
 
-  /** The data sets' sequence at a forced start, until a user starts or drops a job. */
+  /** In formats 5 and 6, the data sets' sequence at a forced start that could still be undone. */
   @JsonProperty public @Nullable Long recoveredAt;
 
   /** Not stored, as each entry sets it. */

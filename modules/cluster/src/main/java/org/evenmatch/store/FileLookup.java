@@ -24,16 +24,18 @@ final class FileLookup {
     List<FileRef> known = new ArrayList<>();
     List<String> garbage = new ArrayList<>();
     List<String> held = new ArrayList<>();
-    boolean deletable = true;
+    List<String> spent = new ArrayList<>();
+boolean deletable = true;
     for (List<String> some :
         names.stream().gather(Gatherers.windowFixed(NAMES_PER_MESSAGE)).toList()) {
       FindFiles.Found found = metadata.query(new FindFiles(some));
       known.addAll(found.known());
       garbage.addAll(found.garbage());
       held.addAll(found.held());
+spent.addAll(found.spent());
       deletable &= found.deletable();
     }
-    return new FindFiles.Found(known, garbage, deletable, held);
+    return new FindFiles.Found(known, garbage, deletable, held, spent);
   }
 
   /** The same files with their current holders. One that is not in the table keeps its hints. */

@@ -106,10 +106,7 @@ final class ReplicaManager {
     FindFiles.Found unlisted = lookup.find(audit.unlisted());
     // Otherwise these could be the files of a restored folder that has taken its path.
     cluster.requireFolder();
-    if (unlisted.deletable()) {
-      Set<String> held = Set.copyOf(unlisted.held());
-      unlisted.garbage().stream().filter(name -> !held.contains(name)).forEach(collector);
-    }
+    unlisted.unneeded().forEach(collector);
     repair(audit.missing());
     // Only the table can tell, as a recovery may take it back to before an earlier vouch.
     if (!listing.boot().equals(boot)) {

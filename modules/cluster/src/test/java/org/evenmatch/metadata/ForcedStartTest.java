@@ -1,5 +1,6 @@
 package org.evenmatch.metadata;
 
+import org.evenmatch.metadata.member.ChangeCredentials;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -139,6 +140,68 @@ final class ForcedStartTest {
       change.apply(state);
       assertThat(find.read(state).deletable()).isTrue();
     }
+  }
+
+  @Test
+  void noReadAndNoChangeBesideTheRecordsEndsTheWayBack() {
+    load(lost, "key");
+    for (Command<?> request :
+        List.of(
+            new StartRun("export", "records", "d", false, new byte[0], 0),
+            new StartRun("preview", "preview", "d", false, new byte[0], 0),
+            new StartRun("train", "training", "d", false, new byte[0], 0),
+            new ChangeCredentials("revoke", "lib", null, true))) {
+      ClusterState state = forced(SECOND);
+
+      request.apply(state);
+
+      assertThat(state.recoveryMayBeUndone()).as("after %s", request).isTrue();
+    }
+  }
+
+  @Test
+  void filesThatOnlyTheLostHistoryKnowsOutlastChanges() {
+    load(lost, "key");
+    String open = UploadIds.of(1, "open");
+    new BeginUpload(new Upload(open, "d", "open", "a"), null, false).apply(lost);
+    ClusterState state = forced(SECOND);
+    List<String> theirs = List.of(open + ".a", UploadIds.of(7, "later") + ".a", "job-1.a");
+
+    state.datasets().abandon(open, state.files());
+    state.files().closeUploadsBefore(state.datasets().sequence());
+    String job = new StartRun("new", "job", "d", false, new byte[0], 0).apply(state).id();
+    new AbortRun(job, null, RunFigures.NONE, 0).apply(state);
+    state.resume(state.members().ancestry(), SECOND + 1);
+
+    assertThat(new FindFiles(theirs).read(state).held()).isEqualTo(theirs);
+    assertThat(new FindFiles(List.of(job + ".a")).read(state).held()).isEmpty();
+    assertThat(new LostHistories.MayOwn(theirs).read(state)).isTrue();
+    new LostHistories.Discard().apply(state);
+    assertThat(new FindFiles(theirs).read(state).unneeded()).isEqualTo(theirs);
+  }
+
+  @Test
+  void theGarbageOfLaterReadsGoesWhileTheWayBackIsOpen() {
+    load(lost, "key");
+    new StartRun("old", "records", "d", false, new byte[0], 0).apply(lost);
+    ClusterState state = forced(SECOND);
+    String later = new StartRun("new", "records", "d", false, new byte[0], 0).apply(state).id();
+
+    for (String run : List.of("records-1", later)) {
+      new AbortRun(run, null, RunFigures.NONE, 0).apply(state);
+    }
+
+    assertThat(new FindFiles(List.of("records-1.a", later + ".a")).read(state).unneeded())
+        .containsExactly(later + ".a");
+  }
+
+  @Test
+  void aLoadEndsTheWayBack() {
+    ClusterState state = forced(SECOND);
+
+    load(state, "key");
+
+    assertThat(state.recoveryMayBeUndone()).isFalse();
   }
 
   private static BatchReceipt load(ClusterState state, String key) {

@@ -203,6 +203,10 @@ public final class AdminClient {
     return calls.call(address, AdminService.LOG_END, new Nothing(), LONG_CALL);
   }
 
+  List<String> storedFiles(String address) {
+    return List.of(calls.call(address, AdminService.STORED_FILES, new Nothing(), LONG_CALL));
+  }
+
   void enter(String address, String recovered) {
     calls.call(address, AdminService.ENTER, recovered, LONG_CALL);
   }

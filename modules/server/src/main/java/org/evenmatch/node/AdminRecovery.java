@@ -1,5 +1,8 @@
 package org.evenmatch.node;
 
+import org.evenmatch.metadata.LostHistories;
+import org.evenmatch.metadata.Metadata;
+import java.util.stream.Gatherers;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Comparator;
@@ -21,18 +24,19 @@ import org.evenmatch.metadata.Ancestry;
  */
 public final class AdminRecovery {
   public static final String RISKS =
-      "The risks: loads and results confirmed by the missing voters alone are lost for good, and"
-          + " their files are deleted. So are older batches that were replaced after that"
-          + " log ends. The cluster gets a new id, so users need the new connection file. If the"
+      "The risks: loads and results confirmed by the missing voters alone are lost. So are"
+          + " older batches that were replaced after that log ends."
+          + " The cluster gets a new id, so users need the new connection file. If the"
           + " missing voters still run somewhere, they stay a cluster of their own.";
 
   private static final String AHEAD =
       " missed a recovery, but went on beyond the log that it used, and may hold confirmed loads"
-          + " and results that the recovered cluster lacks; nothing was changed. Stop the old"
+          + " and results that the recovered cluster lacks; no node was taken in. Stop the old"
           + " cluster's nodes to keep their data, or give it up and take them in with"
           + " `evenmatch cluster recover --discard`";
 
-  private static final Duration WAIT_FOR_LEADER = Duration.ofMinutes(1);
+  private static final int NAMES_PER_QUERY = 5_000;
+private static final Duration WAIT_FOR_LEADER = Duration.ofMinutes(1);
 
   /** A running node that no log names shows itself only when it next looks for a leader. */
   private static final Duration WAIT_FOR_CALLERS = Duration.ofSeconds(8);
@@ -85,7 +89,7 @@ public final class AdminRecovery {
     }
   }
 
-  /** With {@code discard}, late nodes are taken in although they may have confirmed more. */
+  /** With {@code discard}, late nodes are taken in although they may have confirmed more, and the files of that are given up. */
   public void run(boolean discard, Files files) throws IOException {
     Optional<String> objection = discard ? Optional.empty() : objection();
     if (objection.isPresent()) {
@@ -113,7 +117,14 @@ public final class AdminRecovery {
         Threads.sleep(Duration.ofMillis(100));
       }
       report = admin.reportOfAll();
-      takeInLateNodes();
+      // The recovery took in all who answered, but it has not seen these nodes' logs.
+      Optional<String> unseen = report.late().stream().anyMatch(NodeStatus::holdsLog) && !discard ? objection() : Optional.empty();
+      unseen.ifPresentOrElse(why -> notes.accept(why + "."), this::takeInLateNodes);
+    }
+    if (discard) {
+      admin.metadata().submit(new LostHistories.Discard());
+    } else if (!report.meant().equals(before)) {
+      notes.accept("Files that only the missing voters may know of stay on the disks until `evenmatch cluster recover --discard`.");
     }
   }
 
@@ -144,19 +155,27 @@ public final class AdminRecovery {
       return Optional.empty();
     }
     List<NodeStatus> late = report.late();
-    Map<NodeStatus, Ancestry.Position> ends =
-        Threads.askAll(late, node -> admin.logEnd(node.self().member().address()));
-    if (ends.size() < late.size()) {
-      throw Failure.notNow("a node that has missed a recovery fell silent; run this command again");
+Map<NodeStatus, Boolean> verdicts = Threads.askAll(late, node -> isAhead(node, recovered));
+    if (verdicts.size() < late.size()) {
+      throw Failure.notNow("a node that has missed a recovery, or the leader, fell silent; run this command again");
     }
-    List<NodeStatus> ahead =
-        late.stream()
-            .filter(
-                node ->
-                    recovered.lacks(node.ancestry().last())
-                        || recovered.lacks(Objects.requireNonNull(ends.get(node))))
-            .toList();
+    List<NodeStatus> ahead = late.stream().filter(node -> verdicts.getOrDefault(node, true)).toList();
     return ahead.isEmpty() ? Optional.empty() : Optional.of(names(ahead) + AHEAD);
+  }
+
+  /** A node without a log knows of later loads and results only by their files. */
+  private boolean isAhead(NodeStatus node, Ancestry recovered) {
+    String address = node.self().member().address();
+    return recovered.lacks(node.ancestry().last())
+        || recovered.lacks(admin.logEnd(address))
+        || report.leader().filter(leader -> holdsLostFiles(address, leader)).isPresent();
+  }
+
+  private boolean holdsLostFiles(String address, NodeStatus leader) {
+    Metadata state = admin.metadataAt(leader.self().member().address());
+    return admin.storedFiles(address).stream()
+        .gather(Gatherers.windowFixed(NAMES_PER_QUERY))
+        .anyMatch(names -> state.query(new LostHistories.MayOwn(names)));
   }
 
   private void takeInLateNodes() {

@@ -1,5 +1,7 @@
 package org.evenmatch.consensus;
 
+import org.evenmatch.metadata.UploadIds;
+import java.nio.file.Path;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -109,6 +111,26 @@ final class RecoveredIdIT extends LiveClusterFixture {
     recover(admin(0), true);
     assertThat(has(1, "apart")).isFalse();
     assertThat(List.of(node(1).id(), node(2).id())).containsOnly(recovered);
+  }
+
+  @Test
+  void aWorkerWithFilesOfALostLoadIsTakenInOnlyOnTheOperatorsWord() throws IOException {
+    create(1);
+    join(3);
+    metadata(3).submit(Mark.of("both"));
+    int leader = IntStream.range(0, 3).filter(this::leads).findAny().orElseThrow();
+    stopAll();
+    Path files = Files.createDirectories(data(3).resolve("store/files"));
+    Files.createFile(files.resolve(UploadIds.of(1, "lost") + ".a"));
+    start(leader);
+    String recovered = recover(leader);
+    start(3);
+    await("its advice", () -> node(3).trouble().contains("missed a recovery; run"));
+
+    assertThatThrownBy(() -> recover(leader)).hasMessageContainingAll("n3", "--discard");
+
+    recover(admin(leader), true);
+    assertThat(node(3).id()).isEqualTo(recovered);
   }
 
   @Test

@@ -27,7 +27,7 @@ public record UndoBatch(String dataset, String source, String key, @Nullable Boo
   public UndoAnswer apply(ClusterState state) {
     UndoAnswer answer = state.requests().answer(RequestKind.UNDO, request());
     if (answer == null) {
-      answer = undo(state.datasets());
+      answer = undo(state);
       state.requests().remember(RequestKind.UNDO, request(), answer);
     }
     return answer;
@@ -50,10 +50,12 @@ public record UndoBatch(String dataset, String source, String key, @Nullable Boo
     return dataset + "/" + source + "/" + key;
   }
 
-  private UndoAnswer undo(DatasetTable table) {
+  private UndoAnswer undo(ClusterState state) {
+DatasetTable table = state.datasets();
     try {
       BatchSummary undone = BatchSummary.of(table.undo(dataset, source, keepsFields != null));
-      Long live = new LiveCounts(table.current(dataset).toList()).of(source);
+      state.keepRecovery();
+Long live = new LiveCounts(table.current(dataset).toList()).of(source);
       return new UndoAnswer(new UndoAnswer.Receipt(dataset, source, undone, live), null, "");
     } catch (Failure refusal) {
       return new UndoAnswer(null, refusal.kind(), refusal.getMessage());

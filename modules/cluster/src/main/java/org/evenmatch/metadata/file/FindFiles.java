@@ -1,5 +1,6 @@
 package org.evenmatch.metadata.file;
 
+import org.evenmatch.metadata.LostHistories;
 import java.util.List;
 import java.util.Set;
 import org.evenmatch.files.FileRef;
@@ -14,21 +15,30 @@ public record FindFiles(List<String> names) implements Query<FindFiles.Found> {
    *
    * @param deletable false while a recovery could still need garbage
    * @param held the garbage that a recovery could need even then
+   * @param spent the garbage that may go although the rest is not deletable, as it is newer than any other log
    */
   public record Found(
-      List<FileRef> known, List<String> garbage, boolean deletable, List<String> held) {}
+      List<FileRef> known, List<String> garbage, boolean deletable, List<String> held, List<String> spent) {
+    /** The garbage whose copies may be deleted now. */
+    public List<String> unneeded() {
+      Set<String> needed = Set.copyOf(held);
+      return (deletable ? garbage : spent).stream().filter(name -> !needed.contains(name)).toList();
+    }
+  }
 
   @Override
   public Found read(ClusterState state) {
     FileTable files = state.files();
     Set<String> held = files.retention().awaitingCheckpoint();
+LostHistories lost = state.members().lostHistories();
+    List<String> garbage = names.stream().filter(files::isGarbage).toList();
+    boolean settled = files.retention().namesWhatWaits() && state.backups().restoring == null;
     return new Found(
         names.stream().flatMap(name -> files.find(name).stream()).toList(),
-        names.stream().filter(files::isGarbage).toList(),
-        files.retention().namesWhatWaits()
-            && !state.recoveryMayBeUndone()
-            && state.backups().restoring == null,
-        names.stream().filter(held::contains).toList());
+        garbage,
+        settled && !state.recoveryMayBeUndone(),
+        names.stream().filter(name -> held.contains(name) || lost.mayOwn(name)).toList(),
+        settled && state.recoveryMayBeUndone() ? garbage.stream().filter(lost::precede).toList() : List.of());
   }
 
   @Override

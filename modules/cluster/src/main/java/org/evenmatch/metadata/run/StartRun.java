@@ -1,5 +1,6 @@
 package org.evenmatch.metadata.run;
 
+import org.evenmatch.metadata.Compactions;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -57,7 +58,10 @@ public record StartRun(
       state.datasets().pin(dataset, id);
       runs.recoveredAt = null;
     }
-    state.files().openRun(kind, runs.nextNumber());
+    if (kind.equals(Compactions.JOB)) {
+ state.keepRecovery();
+}
+state.files().openRun(kind, runs.nextNumber());
     String parent = child ? source : null;
     RunInfo info =
         new RunInfo(

@@ -1,0 +1,73 @@
+package org.evenmatch.metadata;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import java.util.ArrayList;
+import java.util.List;
+import org.evenmatch.base.Wire;
+import org.evenmatch.files.FileNames;
+
+/**
+ * The histories that forced starts have cut off. Their voters may have confirmed files that this
+ * state takes for garbage, so such files stay on the disks until the operator gives them up.
+ */
+public final class LostHistories {
+  /**
+   * Where one history was cut off.
+   *
+   * @param owners as they were at the end of the recovered log
+   * @param position the first that only the recovered history has
+   * @param run the last number that a run of the lost history may have
+   */
+  record Cut(FileOwners owners, long position, long run) {
+    boolean follows(String owner) {
+      return FileOwners.precedes(owner, position, run);
+    }
+  }
+
+  /** Asks whether any of the files may be one that only a lost history has confirmed. */
+  public record MayOwn(List<String> names) implements Query<Boolean> {
+    @Override
+    public Boolean read(ClusterState state) {
+      LostHistories lost = state.members().lostHistories();
+      return names.stream().anyMatch(name -> state.files().find(name).isEmpty() && lost.mayOwn(name));
+    }
+
+    @Override
+    public Class<Boolean> answerType() {
+      return Boolean.class;
+    }
+  }
+
+  /** Gives up their files, and answers whether there were any lost histories. */
+  public record Discard() implements Command<Boolean> {
+    @Override
+    public Boolean apply(ClusterState state) {
+      return state.members().lostHistories().cuts.removeIf(_ -> true);
+    }
+
+    @Override
+    public Class<Boolean> answerType() {
+      return Boolean.class;
+    }
+  }
+
+  @JsonProperty private final List<Cut> cuts = new ArrayList<>();
+
+  /** See {@link ClusterState#recoveryMayBeUndone}. */
+@JsonProperty boolean undoable;
+
+void add(FileOwners owners, long position, long run) {
+    cuts.add(new Cut(Wire.decode(Wire.encode(owners), FileOwners.class), position, run));
+  }
+
+  /** Whether the file's owner may have ended in a lost history, and kept the file there. */
+  public boolean mayOwn(String name) {
+    String owner = FileNames.owner(name);
+    return cuts.stream().anyMatch(cut -> cut.follows(owner) && !cut.owners.isClosed(owner));
+  }
+
+  /** Whether the file's owner began after the last forced start, so that no other log knows it. */
+  public boolean precede(String name) {
+    return !cuts.isEmpty() && !cuts.getLast().follows(FileNames.owner(name));
+  }
+}
