@@ -133,6 +133,8 @@ public final class LocalNode {
                 "--name=" + name(),
                 "--listen=" + address,
                 "--role=" + role.label(),
+                // Its ports change only by a restore, and its seeds with its members.
+                "--moved",
                 "--threads=" + jvm.threads(),
                 "--crowded=" + crowded,
                 "--credentials=" + credentials,

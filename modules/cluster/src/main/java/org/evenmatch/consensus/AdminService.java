@@ -65,6 +65,6 @@ public final class AdminService {
         });
     rpc.serve(LOG_END, _ -> raftNode.logEnd());
     rpc.serve(STORED_FILES, _ -> recovery.folder().storedFiles().toArray(String[]::new));
-rpc.serve(STATUS, _ -> status.get());
+    rpc.serve(STATUS, _ -> status.get());
   }
 }

@@ -15,8 +15,8 @@ import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.evenmatch.base.DiskSpace;
 import org.evenmatch.base.Failure;
-import org.evenmatch.base.SyncedFiles;
 import org.evenmatch.base.Wire;
+import org.evenmatch.durability.DurabilityPolicy;
 import org.evenmatch.membership.Cluster.Peer;
 import org.evenmatch.membership.DataFolder;
 import org.evenmatch.membership.Hello;
@@ -24,7 +24,6 @@ import org.evenmatch.membership.Leadership;
 import org.evenmatch.membership.Threads;
 import org.evenmatch.metadata.ClusterState;
 import org.evenmatch.metadata.Member;
-import org.evenmatch.metadata.file.FreeHeldFiles;
 import org.evenmatch.metadata.file.MarkCheckpoint;
 import org.evenmatch.rpc.Operation;
 import org.evenmatch.rpc.Rpc;
@@ -60,9 +59,6 @@ final class Checkpoints {
   /** Names the node, as a wiped one takes over its address. The file follows. */
   record Save(Hello hello, String node, Checkpoint position) {}
 
-  /** The ids of the nodes that took a checkpoint, and the number of those that had no room. */
-  private record Sent(List<String> holders, int full) {}
-
   /** What a search keeps of a state, as two whole ones may not fit the heap. */
   private record Outline(long progress, List<String> members) {
     static Outline of(byte[] encoded) {
@@ -84,6 +80,7 @@ final class Checkpoints {
   private final Rpc rpc;
   private final DataFolder folder;
   private final Path file;
+  private final ReservedFile room;
   private final LongSupplier clock;
   private final CheckpointSchedule schedule = new CheckpointSchedule();
 
@@ -96,8 +93,16 @@ final class Checkpoints {
     this.rpc = rpc;
     this.folder = folder;
     file = folder.path().resolve("checkpoint");
+    room = new ReservedFile(file);
     rpc.serveUpload(SAVE, (save, body) -> keep(save, body.readAllBytes()));
     rpc.serve(READ, this::read);
+  }
+
+  /** Sets room aside for the next checkpoint, without which full disks could free no files. */
+  void reserveRoom() {
+    if (folder.stores() && folder.disk().fault() == null) {
+      room.reserve();
+    }
   }
 
   /** The leader's step. It needs as many copies as a file has. */
@@ -123,42 +128,36 @@ final class Checkpoints {
     order.sort(
         Comparator.comparing((Peer peer) -> !last.contains(peer.member().id()))
             .thenComparing(Peer::voter));
-    Sent sent = send(taken.checkpoint(), order, copies);
-    if (sent.holders().size() >= copies) {
-      Threads.get(
-          term.propose(new MarkCheckpoint(taken.compactions(), sent.holders(), taken.releases())));
-      return;
+    DurabilityPolicy policy = new DurabilityPolicy(copies - 1, peers);
+    List<String> holders = send(taken.checkpoint(), order, policy);
+    if (!policy.isDurable(holders)) {
+      throw Failure.notNow("too few nodes took a checkpoint, so garbage is kept for now");
     }
-    if (sent.holders().size() + sent.full() >= copies
-        && term.read(state -> state.files().held().bytes() > 0)) {
-      // The room that they take may be the only room to be had.
-      Threads.get(term.propose(new FreeHeldFiles(taken.releases())));
-      LOG.warn("the disks are too full for a checkpoint, so replaced files go before it");
-      throw Failure.notNow("too few nodes have room for a checkpoint");
-    }
-    throw Failure.notNow("too few nodes took a checkpoint, so garbage is kept for now");
+    Threads.get(term.propose(new MarkCheckpoint(taken.compactions(), holders, taken.releases())));
   }
 
-  /** Goes through the nodes until enough that do not vote have it. */
-  private Sent send(Checkpoint checkpoint, List<Peer> order, int copies) {
+  /** Goes through the nodes until enough that do not vote have it, and no zone has all copies. */
+  private List<String> send(Checkpoint checkpoint, List<Peer> order, DurabilityPolicy policy) {
     byte[] bytes = new RaftSnapshot(Voters.NONE, Wire.encode(checkpoint)).toFile();
-    List<Peer> holders = new ArrayList<>();
-    int full = 0;
+    List<String> holders = new ArrayList<>();
+    int withoutVote = 0;
     for (Peer peer : order) {
-      if (peer.up()
-          && !peer.draining()
-          && holders.stream().filter(holder -> !holder.voter()).count() < copies) {
+      String id = peer.member().id();
+      boolean wanted =
+          withoutVote < policy.copies()
+              || (!policy.isDurable(holders) && policy.helps(id, holders));
+      if (peer.up() && !peer.draining() && wanted) {
         try {
           if (send(peer, checkpoint.withoutState(), bytes)) {
-            holders.add(peer);
+            holders.add(id);
+            withoutVote += peer.voter() ? 0 : 1;
           }
         } catch (Failure e) {
-          full += e.kind() == Failure.Kind.DISK_FULL ? 1 : 0;
           LOG.debug("{} took no checkpoint: {}", peer.member().name(), e.getMessage());
         }
       }
     }
-    return new Sent(holders.stream().map(peer -> peer.member().id()).toList(), full);
+    return holders;
   }
 
   private boolean send(Peer peer, Checkpoint position, byte[] bytes) {
@@ -209,7 +208,7 @@ final class Checkpoints {
     }
     if (Checkpoint.PROGRESS.compare(save.position(), known) > 0) {
       try {
-        SyncedFiles.write(file, bytes);
+        room.replace(bytes);
       } catch (IOException e) {
         if (DiskSpace.ranOut(e)) {
           throw new Failure(Failure.Kind.DISK_FULL, "no room for a checkpoint", e);

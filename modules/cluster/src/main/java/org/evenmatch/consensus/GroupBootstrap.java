@@ -247,7 +247,7 @@ final class GroupBootstrap {
     ClusterState state = Wire.decode(encoded, ClusterState.class);
     state.resume(ancestry, Instant.now().getEpochSecond());
     if (restored) {
-      state.backups().noteGoingBack();
+      state.noteGoingBack();
     }
     return Wire.compress(state);
   }

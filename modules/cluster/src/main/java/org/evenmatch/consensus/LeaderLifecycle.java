@@ -153,7 +153,7 @@ final class LeaderLifecycle implements AutoCloseable {
       LOG.debug("this node must not lead: {}", superseded.getMessage());
       return;
     }
-    LeaderSession session = new LeaderSession(replica.state(), replica::append);
+    LeaderSession session = new LeaderSession(replica.state(), replica::confirm);
     Supplier<Set<String>> voterNames =
         () -> replica.voters().current().stream().map(Voter::name).collect(Collectors.toSet());
     MembershipTracker membership =

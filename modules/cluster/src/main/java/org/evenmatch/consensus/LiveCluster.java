@@ -32,6 +32,8 @@ import org.evenmatch.security.Credentials;
 public final class LiveCluster implements Cluster, AutoCloseable {
   private static final Duration METADATA_TIMEOUT = Duration.ofSeconds(20);
   private static final Duration LEADERLESS_CHECK = Duration.ofMillis(200);
+  private static final Duration PROBE = Duration.ofSeconds(1);
+  private static final Duration ROOM_CHECK = Duration.ofSeconds(10);
   private static final Duration DISK_WATCH = Duration.ofSeconds(1);
   private static final Duration LEADER_WATCH = Duration.ofMillis(50);
 
@@ -84,6 +86,7 @@ public final class LiveCluster implements Cluster, AutoCloseable {
         raftNode);
     heartbeatSender.start();
     threads.add(folder.disk().start());
+    threads.add(Threads.repeat("checkpoint-room", ROOM_CHECK, checkpoints::reserveRoom));
     threads.add(Threads.repeat("disk-watch", DISK_WATCH, this::watchDisk));
     threads.add(Threads.repeat("leader-lifecycle", Duration.ZERO, lifecycle::step));
     threads.add(Threads.repeat("leader-watch", LEADER_WATCH, this::watchLeader));
@@ -194,6 +197,28 @@ public final class LiveCluster implements Cluster, AutoCloseable {
   @Override
   public List<Peer> peers() {
     return heartbeatSender.view().peers();
+  }
+
+  @Override
+  public List<Peer> probedPeers() {
+    return List.copyOf(Threads.askAll(peers(), this::probed).values());
+  }
+
+  /** Only voters get a call, as a thousand handshakes would hold up the election. */
+  private Peer probed(Peer peer) {
+    String address = peer.member().address();
+    boolean up =
+        peer.voter()
+            ? link.echo(address, PROBE)
+            : Address.parse(address).probe((int) PROBE.toMillis()) == Address.Reach.ACCEPTS;
+    return new Peer(
+        peer.member(),
+        peer.boot(),
+        up && peer.diskFault() == null,
+        peer.voter(),
+        peer.draining(),
+        peer.freeBytes(),
+        peer.diskFault());
   }
 
   @Override

@@ -1,5 +1,6 @@
 package org.evenmatch.consensus;
 
+import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.Optional;
 import java.util.UUID;
 
@@ -23,8 +24,10 @@ record LogName(long generation, String id) {
     return generation + "-" + id;
   }
 
-  /** Each generation is a Raft group of its own, so none hears another's messages. */
-  UUID group() {
-    return new UUID(0, generation);
+  /**
+   * Each generation of each cluster is a Raft group of its own, so none hears another's messages.
+   */
+  UUID group(String cluster) {
+    return new UUID(Hashing.xxh3_64().hashCharsToLong(cluster), generation);
   }
 }

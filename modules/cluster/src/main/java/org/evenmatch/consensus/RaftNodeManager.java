@@ -70,6 +70,7 @@ final class RaftNodeManager implements AutoCloseable {
   static final Duration TIMEOUT = Duration.ofSeconds(30);
 
   private static final Logger LOG = LoggerFactory.getLogger(RaftNodeManager.class);
+  private static final Duration STOP_WAIT = Duration.ofSeconds(20);
   private static final Duration WATCH_PERIOD = Duration.ofSeconds(1);
 
   /** A disk with less room takes neither a snapshot nor a new segment of the log. */
@@ -97,6 +98,7 @@ final class RaftNodeManager implements AutoCloseable {
   private final Thread watcher;
   private long promised;
   private boolean closed;
+  private Future<?> stopped = CompletableFuture.completedFuture(true);
   private volatile @Nullable RaftReplica replica;
 
   /** Kept until a server starts, or else slow starts could outbid each other for ever. */
@@ -264,6 +266,7 @@ final class RaftNodeManager implements AutoCloseable {
     if (closed) {
       throw Failure.notNow("this node is stopping");
     }
+    requireStopped();
     stopIfItCannotWrite();
     change.make();
     return report();
@@ -306,7 +309,7 @@ final class RaftNodeManager implements AutoCloseable {
     }
     folder.adopt(request.hello(), CALLER);
     ballast.makeRoom();
-    StoredLog.create(root, request.log(), snapshot);
+    StoredLog.create(root, request.log(), folder.hello().cluster(), snapshot);
     start(request.log(), request.voters());
   }
 
@@ -382,7 +385,8 @@ final class RaftNodeManager implements AutoCloseable {
     LOG.info("starting as the voter {} in generation {}", log.id(), log.generation());
     logs.add(log);
     try {
-      replica = new RaftReplica(root, log, initialVoters, setup, onRoleChange);
+      replica =
+          new RaftReplica(root, log, folder.hello().cluster(), initialVoters, setup, onRoleChange);
     } catch (IOException | RuntimeException e) {
       LOG.error("cannot start as a voter", e);
       throw e;
@@ -399,12 +403,30 @@ final class RaftNodeManager implements AutoCloseable {
     LOG.info("stopping as the voter {}", running.name().id());
     replica = null;
     onRoleChange.run();
-    Future<?> stopped = CompletableFuture.runAsync(running::close, Thread::startVirtualThread);
-    if (!Threads.await(stopped, TIMEOUT) || stopped.state() != Future.State.SUCCESS) {
-      LOG.error("the Raft server does not stop, so the process must");
-      Runtime.getRuntime().halt(1);
+    stopped =
+        CompletableFuture.runAsync(
+            () -> {
+              running.close();
+              running.state().release();
+            },
+            // Virtual threads queue up behind the calls of a large cluster.
+            Thread.ofPlatform().daemon().name("raft-stop")::start);
+    Threads.await(stopped, STOP_WAIT);
+    requireStopped();
+  }
+
+  /** A server that is stopping may still write to its log, acknowledge entries or hold the port. */
+  private void requireStopped() {
+    if (!stopped.isDone()) {
+      throw Failure.notNow(
+          "the Raft server of %s is still stopping; restart the node if that lasts"
+              .formatted(setup.name()));
     }
-    running.state().release();
+    if (stopped.state() != Future.State.SUCCESS) {
+      throw Failure.notNow(
+          "the Raft server of %s failed to stop: %s; restart the node"
+              .formatted(setup.name(), stopped.exceptionNow()));
+    }
   }
 
   @Override

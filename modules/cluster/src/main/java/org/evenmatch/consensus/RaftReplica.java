@@ -56,6 +56,7 @@ final class RaftReplica {
   }
 
   private final LogName name;
+  private final Path folder;
   private final boolean firstVoter;
   private final MetadataStateMachine stateMachine;
   private final RaftServer server;
@@ -73,17 +74,19 @@ final class RaftReplica {
   RaftReplica(
       Path parent,
       LogName name,
+      String cluster,
       Voters initialVoters,
       RaftNodeManager.Setup setup,
       Runnable onRoleChange)
       throws IOException {
-    this(parent, name, initialVoters, setup, onRoleChange, _ -> {});
+    this(parent, name, cluster, initialVoters, setup, onRoleChange, _ -> {});
   }
 
   /** Starts the server with changed settings. */
   RaftReplica(
       Path parent,
       LogName name,
+      String cluster,
       Voters initialVoters,
       RaftNodeManager.Setup setup,
       Runnable onRoleChange,
@@ -92,11 +95,11 @@ final class RaftReplica {
     ExitUtils.disableSystemExit();
     GRPC_LOG.setLevel(Level.SEVERE);
     this.name = name;
+    folder = parent.resolve(name.folder());
     stateMachine = new MetadataStateMachine(initialVoters.stable(), onRoleChange);
-    group = RaftGroupId.valueOf(name.group());
+    group = RaftGroupId.valueOf(name.group(cluster));
     firstVoter = initialVoters.current().stream().limit(1).anyMatch(v -> v.id().equals(name.id()));
-    RaftProperties settings =
-        RatisSettings.properties(parent.resolve(name.folder()), setup.listen());
+    RaftProperties settings = RatisSettings.properties(folder, setup.listen());
     change.accept(settings);
     server =
         RaftServer.newBuilder()
@@ -110,6 +113,7 @@ final class RaftReplica {
     division = server.getDivision(group);
     try {
       server.start();
+      ConfirmedIndex.write(folder, -1);
     } catch (IOException | RuntimeException e) {
       division.close();
       server.close();
@@ -196,6 +200,19 @@ final class RaftReplica {
       writing.unlock();
     }
     return ((MetadataStateMachine.Outcomes) complete(reply).getMessage()).list();
+  }
+
+  /** The same, for an entry whose outcome a client will hear. One thread calls this. */
+  List<CommandOutcome> confirm(byte[] entry) {
+    List<CommandOutcome> outcomes = append(entry);
+    if (voters().current().size() == 1) {
+      try {
+        ConfirmedIndex.write(folder, division.getRaftLog().getLastCommittedIndex());
+      } catch (IOException e) {
+        throw new Failure(Failure.Kind.NOT_NOW, "cannot confirm an entry: " + e, e);
+      }
+    }
+    return outcomes;
   }
 
   /** Returns once the new voters have caught up and the change is committed. */

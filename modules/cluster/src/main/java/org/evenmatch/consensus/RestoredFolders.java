@@ -8,6 +8,7 @@ import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.membership.ClusterIds;
 import org.evenmatch.membership.DataFolder;
+import org.evenmatch.membership.FolderPlace;
 
 /**
  * Makes the data folders of stopped nodes those of a new cluster, whose voters may start on any
@@ -31,13 +32,16 @@ public final class RestoredFolders {
         if (!DataFolder.exists(path)) {
           throw Failure.badInput(path + " is not the data folder of a node");
         }
-        opened.add(DataFolder.open(path));
+        opened.add(DataFolder.openAsItIs(path));
       }
       List<DataFolder> folders = opened.stream().filter(it -> needs(it, cluster)).toList();
       String former = folders.isEmpty() ? "" : commonCluster(folders);
       first.run();
       for (DataFolder folder : folders) {
         folder.restore(cluster, former, RaftNodeManager.newestLog(folder));
+      }
+      for (DataFolder folder : opened) {
+        FolderPlace.forget(folder);
       }
     } finally {
       opened.forEach(DataFolder::close);

@@ -44,10 +44,19 @@ final class StoredLog {
    */
   static LogSummary read(Path parent, LogName name, @Nullable LockedState state) {
     StoredLog log = new StoredLog(state);
-    Path root = parent.resolve(name.folder()).resolve(name.group().toString());
+    Path root = parent.resolve(name.folder());
     try {
-      log.readSnapshot(root.resolve("sm"));
-      log.readEntries(root.resolve("current"));
+      // The group is named after the cluster that wrote the log, which may be a former one.
+      Path group =
+          list(root).stream()
+              .filter(it -> Files.isDirectory(it.resolve("sm")))
+              .findAny()
+              .orElseThrow(() -> new IOException("it has no snapshot"));
+      log.readSnapshot(group.resolve("sm"));
+      log.readEntries(group.resolve("current"));
+      if (log.index < ConfirmedIndex.read(root)) {
+        throw new IOException("later entries were confirmed");
+      }
     } catch (IOException | RuntimeException e) {
       LOG.warn("the log in {} cannot be read past entry {}: {}", root, log.index, e.toString());
       log.health = Health.DAMAGED;
@@ -56,10 +65,11 @@ final class StoredLog {
   }
 
   /** Makes the first log of a generation, which is one snapshot, whole or not at all. */
-  static void create(Path parent, LogName name, byte[] snapshot) throws IOException {
+  static void create(Path parent, LogName name, String cluster, byte[] snapshot)
+      throws IOException {
     Path partial = parent.resolve("partial");
     delete(partial);
-    Path root = partial.resolve(name.group().toString());
+    Path root = partial.resolve(name.group(cluster).toString());
     // Ratis empties a folder that it has not formatted, snapshots included.
     try (RaftStorage storage =
         RaftStorage.newBuilder()

@@ -66,6 +66,9 @@ public record AssessSurvival(Map<String, String> boots, Cluster.Votes votes)
     if (unhealed.isEmpty() && !policy.liveNodesCanLoseAZone()) {
       unhealed = lostZone(members, peers);
     }
+    if (unhealed.isEmpty()) {
+      unhealed = policy.zonesLack();
+    }
     List<String> expired = members.expired().stream().map(Member::name).sorted().toList();
     return new Survival(
         new Survival.Losses(Math.max(0, machines), Math.max(0, zones)),

@@ -196,6 +196,14 @@ public final class DurabilityPolicy {
     return canLoseAZone(liveByZone);
   }
 
+  /** Why three or more zones cannot lose one even with all members up, or else empty. */
+  public String zonesLack() {
+    return promisesZone || tolerate == 0 || zones() < 3
+        ? ""
+        : "the zones are too uneven to survive the loss of one; add nodes to the small zones, until %d votes fit with at most %d in a zone"
+            .formatted(voters(), tolerate);
+  }
+
   /** What keeps the voters that have caught up from being healed, or empty if nothing does. */
   public String votesLack(Collection<String> caughtUp) {
     if (caughtUp.size() < voters()) {

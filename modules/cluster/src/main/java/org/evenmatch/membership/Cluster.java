@@ -54,6 +54,13 @@ public interface Cluster {
   /** All members, ordered by name. The same list object until something changes. */
   List<Peer> peers();
 
+  /**
+   * The members, each up if it answers now. It serves while no leader keeps {@link #peers} true.
+   */
+  default List<Peer> probedPeers() {
+    return peers();
+  }
+
   /** The members that may hold copies and votes, ordered by name. */
   default List<Peer> storage() {
     return Peer.storage(peers());

@@ -1,7 +1,5 @@
 package org.evenmatch.membership;
 
-import org.evenmatch.files.FileNames;
-import java.util.stream.Stream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -17,11 +15,12 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.SyncedFiles;
+import org.evenmatch.files.FileNames;
 import org.evenmatch.metadata.Member;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -65,6 +64,7 @@ public final class DataFolder implements AutoCloseable {
   private volatile String node = Ids.next();
   private volatile Restored restored = Restored.NEVER;
   private volatile boolean stores = true;
+  private int format = Hello.FORMAT;
 
   private DataFolder(Path path, FileChannel lock) throws IOException {
     this.path = path;
@@ -75,6 +75,19 @@ public final class DataFolder implements AutoCloseable {
 
   /** Opens the folder, creating it if needed. Only one process can have it open. */
   public static DataFolder open(Path path) {
+    DataFolder folder = openAsItIs(path);
+    try {
+      // The older release must refuse the folder before anything new is written there.
+      folder.raiseFormat();
+      return folder;
+    } catch (RuntimeException e) {
+      folder.close();
+      throw e;
+    }
+  }
+
+  /** The same for a change of {@code identity} alone. The folder's release can still open it. */
+  public static DataFolder openAsItIs(Path path) {
     try {
       SyncedFiles.createPrivateFolder(path);
       FileChannel lock =
@@ -192,7 +205,7 @@ public final class DataFolder implements AutoCloseable {
       throw Failure.damaged(
           file() + " is damaged; empty the data folder, and the node will join anew");
     }
-    int format = Integer.parseInt(stored.group(1));
+    format = Integer.parseInt(stored.group(1));
     new Hello("", Hello.reads(format) ? Hello.FORMAT : format, Integer.parseInt(stored.group(2)))
         .check("the data folder " + path, hello(), "this program");
     cluster = stored.group(3);
@@ -202,26 +215,29 @@ public final class DataFolder implements AutoCloseable {
     }
     stores = stored.group(7) == null;
     ancestry.load();
-    if (format != Hello.FORMAT) {
-      // The older release must refuse the folder before anything new is written there.
-      raiseFormat(stored);
-    }
   }
 
   /**
    * A full disk has no room for a new file, but one digit changes in place, whole or not at all.
    */
-  private void raiseFormat(MatchResult stored) throws IOException {
+  private void raiseFormat() {
+    if (format == Hello.FORMAT) {
+      return;
+    }
+    int width = Integer.toString(format).length();
+    format = Hello.FORMAT;
     try {
       save(cluster, node, restored);
     } catch (Failure noRoom) {
       byte[] digits = Integer.toString(Hello.FORMAT).getBytes(StandardCharsets.US_ASCII);
-      if (digits.length != stored.group(1).length()) {
+      if (digits.length != width) {
         throw noRoom;
       }
       try (FileChannel identity = FileChannel.open(file(), StandardOpenOption.WRITE)) {
-        identity.write(ByteBuffer.wrap(digits), stored.start(1));
+        identity.write(ByteBuffer.wrap(digits), "format=".length());
         identity.force(false);
+      } catch (IOException e) {
+        throw new Failure(Failure.Kind.BAD_INPUT, "cannot write " + file() + ": " + e, e);
       }
     }
   }
@@ -319,7 +335,7 @@ public final class DataFolder implements AutoCloseable {
     String text =
         String.join(
             "\n",
-            "format=" + Hello.FORMAT,
+            "format=" + format,
             "scoring=" + Hello.SCORING,
             "cluster=" + newCluster,
             "node=" + newNode + "\n");

@@ -199,7 +199,8 @@ public final class HeartbeatSender implements AutoCloseable {
       String reason =
           answer.standing() == MemberTable.Standing.REMOVED
               ? REMOVED
-              : "another node has joined under the name " + settings.name();
+              : "another node has joined under the name %s; give this one another name"
+                  .formatted(settings.name());
       expelled.complete(reason);
       throw Failure.badInput(reason);
     }

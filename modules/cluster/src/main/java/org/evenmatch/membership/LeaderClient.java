@@ -66,6 +66,9 @@ public final class LeaderClient {
   /** Enough for all members of a large cluster. */
   private static final int SEEKERS_KEPT = 4096;
 
+  private static final int SEEDS_COMPARED = 16;
+  private static final Duration SEED_ANSWER = Duration.ofSeconds(5);
+
   private final Rpc rpc;
   private final DataFolder folder;
   private final Set<String> warnedOf = ConcurrentHashMap.newKeySet();
@@ -105,7 +108,7 @@ public final class LeaderClient {
   }
 
   /** Whether packets of the largest size reach a node and come back. */
-  boolean echo(String address, Duration timeout) {
+  public boolean echo(String address, Duration timeout) {
     try {
       rpc.call(address, ECHO, new Echo(new byte[ECHO_BYTES]), timeout);
       return true;
@@ -357,17 +360,37 @@ public final class LeaderClient {
       return !hint.hello().cluster().isEmpty();
     }
     try {
+      if (folder.hello().cluster().isEmpty()) {
+        requireSeedsOf(hint.hello());
+      }
       folder.ancestry().follow(hint.ancestry());
       folder.adopt(hint.hello(), hint.address());
       learn(hint.leader());
       return true;
     } catch (Failure refused) {
       // A node that is only behind learns of the later leader from this one.
-      if (!folder.ancestry().get().succeeds(hint.ancestry())) {
+      if (folder.hello().cluster().isEmpty()
+          || !folder.ancestry().get().succeeds(hint.ancestry())) {
         refuse(hint.leader().address(), refused.getMessage());
       }
       return false;
     }
+  }
+
+  /** An empty folder is bound for good, so the seed that answers first must not decide alone. */
+  private void requireSeedsOf(Hello cluster) {
+    List<String> others =
+        seeds.stream().filter(seed -> !seed.equals(self)).limit(SEEDS_COMPARED).toList();
+    Threads.askAll(others, seed -> rpc.call(seed, ANNOUNCE, hint(), SEED_ANSWER).hello())
+        .forEach(
+            (seed, theirs) -> {
+              if (theirs.isOfAnotherCluster(cluster)
+                  && !ClusterIds.replaces(cluster.cluster(), theirs.cluster())) {
+                throw Failure.notNow(
+                    "this empty node has heard of cluster %s, but its seed %s belongs to cluster %s; start it with the seeds of one cluster only"
+                        .formatted(cluster.cluster(), seed, theirs.cluster()));
+              }
+            });
   }
 
   private void hearStranger(LeaderHint hint, Consumer<Failure> onStranger) {

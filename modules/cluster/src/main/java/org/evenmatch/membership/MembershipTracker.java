@@ -155,6 +155,11 @@ public final class MembershipTracker implements AutoCloseable {
     if (leadership.read(state -> state.members().find(member.id())).equals(Optional.of(member))) {
       return MemberTable.Standing.MEMBER;
     }
+    Optional<MemberTable.Standing> departure =
+        leadership.read(state -> state.members().departure(member));
+    if (departure.isPresent()) {
+      return departure.get();
+    }
     // Taking a name may discard its holder's copies, so a node that is up keeps its name.
     Optional<Member> holder =
         leadership

@@ -95,7 +95,7 @@ public final class BatchCommitter {
     Upload upload = commit.upload();
     Batch batch = commit.batch();
     table.advance(upload.dataset(), batch.source(), start, batch.removes());
-state.keepRecovery();
+    state.keepRecovery();
     state.files().closeUploadsBefore(Math.max(0, table.sequence() - DatasetTable.OPENING_CHANGES));
     BatchReceipt receipt = BatchReceipt.of(commit, table.batchNumber(), info, unknownIds);
     Batch stored = batch.withFiles(file -> new FileRef(file.name(), file.size(), List.of()));

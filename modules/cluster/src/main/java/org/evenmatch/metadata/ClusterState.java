@@ -80,15 +80,20 @@ public final class ClusterState {
    */
   public void resume(Ancestry ancestry, long epochSecond) {
     boolean forced = ancestry.forced() != members().ancestry().forced();
-    boolean undoable = forced || recoveryMayBeUndone() || Objects.equals(runs().recoveredAt, datasets().sequence());
+    boolean undoable =
+        forced
+            || recoveryMayBeUndone()
+            || Objects.equals(runs().recoveredAt, datasets().sequence());
     if (forced) {
-      backups().noteGoingBack();
+      noteGoingBack();
       runs().skipTo(ancestry.forced() / Ancestry.FORCED_STEP);
     }
     runs().skipNumbersTo(epochSecond);
     datasets().skipPositionsTo(epochSecond);
     if (forced) {
-      members().lostHistories().add(files().snapshotOwners(), datasets().sequence(), runs().skipped());
+      members()
+          .lostHistories()
+          .add(files().snapshotOwners(), datasets().sequence(), runs().skipped());
     }
     runs().recoveredAt = null;
     members().lostHistories().undoable = undoable;
@@ -106,8 +111,14 @@ public final class ClusterState {
             backup.requests(),
             withCredentials ? backup.credentials() : credentials(),
             backups());
-keepRecovery();
-}
+    keepRecovery();
+  }
+
+  /** Notes that users may have seen changes that this state lacks, such as revocations. */
+  public void noteGoingBack() {
+    backups().noteGoingBack();
+    credentials().suspend();
+  }
 
   /** Gives up the ids and positions that any history may have used before a second. */
   public void skipTo(long epochSecond) {
@@ -124,8 +135,9 @@ keepRecovery();
   }
 
   /**
-   * Whether users have changed no records, and started or dropped no job, since a forced start. The operator may then still go back to
-   * a log that it superseded, so nothing is compacted or checkpointed, and no older file is deleted.
+   * Whether users have changed no records, and started or dropped no job, since a forced start. The
+   * operator may then still go back to a log that it superseded, so nothing is compacted or
+   * checkpointed, and no older file is deleted.
    */
   public boolean recoveryMayBeUndone() {
     return members().lostHistories().undoable;

@@ -1,10 +1,12 @@
 package org.evenmatch.metadata;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.evenmatch.base.Failure;
 import org.jspecify.annotations.Nullable;
 
@@ -19,10 +21,16 @@ public final class CredentialTable {
    */
   public record Entry(String source, String sha256) {}
 
-  /** Reads the entries in the order of their sources. A null fits every entry. */
+  /**
+   * Reads the entries in the order of their sources. A null fits every entry. A suspended
+   * certificate is listed, but not found by its SHA-256.
+   */
   public record Find(@Nullable String source, @Nullable String sha256) implements Query<Entry[]> {
     @Override
     public Entry[] read(ClusterState state) {
+      if (sha256 != null && state.credentials().suspended.contains(sha256)) {
+        return new Entry[0];
+      }
       return state.credentials().find(source, sha256).toArray(Entry[]::new);
     }
 
@@ -36,6 +44,26 @@ public final class CredentialTable {
       return sha256 != null;
     }
   }
+
+  /** Lets the suspended certificates act again, and answers their number. */
+  public record Resume() implements Command<Integer> {
+    @Override
+    public Integer apply(ClusterState state) {
+      int count = state.credentials().suspended.size();
+      state.credentials().suspended.clear();
+      return count;
+    }
+
+    @Override
+    public Class<Integer> answerType() {
+      return Integer.class;
+    }
+  }
+
+  /** The certificates that a lost history may have revoked. */
+  @JsonProperty
+  @JsonInclude(JsonInclude.Include.NON_EMPTY)
+  private final TreeSet<String> suspended = new TreeSet<>();
 
   /** Each certificate's source, under its SHA-256. */
   @JsonProperty private final TreeMap<String, String> sources = new TreeMap<>();
@@ -71,6 +99,12 @@ public final class CredentialTable {
           "the source " + source + " has no credential" + (sha256 == null ? "" : " " + sha256));
     }
     found.forEach(entry -> sources.remove(entry.sha256()));
+    suspended.retainAll(sources.keySet());
     return found.size();
+  }
+
+  /** Refuses all certificates until the operator has looked through them. */
+  void suspend() {
+    suspended.addAll(sources.keySet());
   }
 }

@@ -29,7 +29,8 @@ public final class LostHistories {
     @Override
     public Boolean read(ClusterState state) {
       LostHistories lost = state.members().lostHistories();
-      return names.stream().anyMatch(name -> state.files().find(name).isEmpty() && lost.mayOwn(name));
+      return names.stream()
+          .anyMatch(name -> state.files().find(name).isEmpty() && lost.mayOwn(name));
     }
 
     @Override
@@ -54,9 +55,9 @@ public final class LostHistories {
   @JsonProperty private final List<Cut> cuts = new ArrayList<>();
 
   /** See {@link ClusterState#recoveryMayBeUndone}. */
-@JsonProperty boolean undoable;
+  @JsonProperty boolean undoable;
 
-void add(FileOwners owners, long position, long run) {
+  void add(FileOwners owners, long position, long run) {
     cuts.add(new Cut(Wire.decode(Wire.encode(owners), FileOwners.class), position, run));
   }
 

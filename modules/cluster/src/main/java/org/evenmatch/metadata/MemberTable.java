@@ -23,7 +23,9 @@ public final class MemberTable {
     /** A node with another data folder has taken its name. */
     REPLACED,
     /** The operator has removed it. */
-    REMOVED
+    REMOVED,
+    /** It was replaced, and a node at another address has its name. This is never stored. */
+    NAME_LOST
   }
 
   /** Beyond these, the earliest to expire are forgotten. They can still join, as new nodes do. */
@@ -32,6 +34,11 @@ public final class MemberTable {
   @JsonProperty private final TreeMap<String, Member> members = new TreeMap<>();
   @JsonProperty private final TreeSet<String> draining = new TreeSet<>();
   @JsonProperty private final TreeMap<String, Standing> departed = new TreeMap<>();
+
+  /** By the id of each replaced storage node, that of the node that took its name. */
+  @JsonProperty
+  @JsonInclude(JsonInclude.Include.NON_EMPTY)
+  private final TreeMap<String, String> successors = new TreeMap<>();
 
   /** Compute nodes that the operator has just removed, until they have had time to hear of it. */
   @JsonProperty
@@ -111,10 +118,10 @@ public final class MemberTable {
   }
 
   public LostHistories lostHistories() {
- return lostHistories;
-}
+    return lostHistories;
+  }
 
-void descend(Ancestry next) {
+  void descend(Ancestry next) {
     ancestry = next;
   }
 
@@ -130,12 +137,36 @@ void descend(Ancestry next) {
     if (standing == Standing.MEMBER) {
       named(member.name())
           .filter(old -> !old.id().equals(member.id()))
-          .ifPresent(old -> depart(old, Standing.REPLACED));
+          .ifPresent(old -> replace(old, member));
       expired.removeIf(it -> it.id().equals(member.id()));
       members.put(member.id(), member);
       version++;
     }
     return standing;
+  }
+
+  private void replace(Member old, Member successor) {
+    depart(old, Standing.REPLACED);
+    if (old.stores()) {
+      successors.put(old.id(), successor.id());
+    }
+  }
+
+  /**
+   * What a node is told whose id has departed. Only {@code REPLACED} lets it join under a new id,
+   * which must neither oust its successor nor undo that one's removal.
+   */
+  public Optional<Standing> departure(Member node) {
+    if (!departed.containsKey(node.id())) {
+      return Optional.empty();
+    }
+    if (Stream.iterate(node.id(), Objects::nonNull, successors::get)
+        .anyMatch(id -> departed.get(id) == Standing.REMOVED)) {
+      return Optional.of(Standing.REMOVED);
+    }
+    boolean elsewhere =
+        named(node.name()).filter(it -> !it.address().equals(node.address())).isPresent();
+    return Optional.of(elsewhere ? Standing.NAME_LOST : Standing.REPLACED);
   }
 
   /** Renames the holder of a name that another member has moved to, until it joins again. */

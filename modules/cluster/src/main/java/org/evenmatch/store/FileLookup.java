@@ -25,14 +25,14 @@ final class FileLookup {
     List<String> garbage = new ArrayList<>();
     List<String> held = new ArrayList<>();
     List<String> spent = new ArrayList<>();
-boolean deletable = true;
+    boolean deletable = true;
     for (List<String> some :
         names.stream().gather(Gatherers.windowFixed(NAMES_PER_MESSAGE)).toList()) {
       FindFiles.Found found = metadata.query(new FindFiles(some));
       known.addAll(found.known());
       garbage.addAll(found.garbage());
       held.addAll(found.held());
-spent.addAll(found.spent());
+      spent.addAll(found.spent());
       deletable &= found.deletable();
     }
     return new FindFiles.Found(known, garbage, deletable, held, spent);

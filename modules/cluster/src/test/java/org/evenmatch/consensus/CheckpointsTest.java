@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.evenmatch.base.Failure;
-import org.evenmatch.base.KnownIssue;
 import org.evenmatch.base.Wire;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.membership.Cluster.Peer;
@@ -74,17 +73,14 @@ final class CheckpointsTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void heldFilesGoWithoutItOnlyIfTheDisksHaveNoRoomForIt(boolean full) {
+  void heldFilesNeverGoWithoutIt(boolean full) {
     failToSaveForAHeldFile(full);
 
-    assertThat(cluster.query(new FindFiles(List.of("f"))).held()).hasSize(full ? 0 : 1);
+    assertThat(cluster.query(new FindFiles(List.of("f"))).held()).hasSize(1);
     assertThat(deletable()).as("what a compaction has freed").isFalse();
   }
 
   @Test
-  @KnownIssue(
-      value = "on disks too full for a checkpoint, replaced files go without one",
-      failsAt = "files or a checkpoint")
   void anOlderLogFindsItsFilesOrACheckpointAfterFullDisks() throws IOException {
     byte[] old = cluster.read(Wire::encode);
     failToSaveForAHeldFile(true);
@@ -96,13 +92,13 @@ final class CheckpointsTest {
   }
 
   @Test
-  void oneThatFullDisksRefusedIsTakenOnceTheFilesHaveMadeRoom() throws IOException {
+  void oneThatFullDisksRefusedIsTakenOnceThereIsRoom() throws IOException {
     byte[] old = cluster.read(Wire::encode);
     holdAFile();
     refuseCheckpoints(Failure.Kind.DISK_FULL);
     save(1);
     nanos += Duration.ofMinutes(1).toNanos();
-    assertThatThrownBy(() -> save(1)).hasMessageContaining("have room");
+    assertThatThrownBy(() -> save(1)).hasMessageContaining("too few");
 
     for (int i = 1; i < 6; i++) {
       nodes.set(i, new Checkpoints(network.node("n" + i + ":1"), folders.get(i)));
@@ -195,5 +191,34 @@ final class CheckpointsTest {
 
   private Path file(int node) {
     return folders.get(node).path().resolve("checkpoint");
+  }
+
+  @Test
+  void itOverwritesRoomThatWasSetAside() throws IOException {
+    nodes.get(3).reserveRoom();
+    Path spare = file(3).resolveSibling("spare-checkpoint");
+    long room = Files.size(spare);
+    Object blocks = Files.getAttribute(spare, "fileKey");
+    compact();
+
+    save(1);
+
+    assertThat(Files.getAttribute(file(3), "fileKey")).isEqualTo(blocks);
+    assertThat(Files.size(file(3)) + Files.size(spare)).isEqualTo(room);
+  }
+
+  @Test
+  void noZoneHasAllItsCopies() {
+    for (int i = 0; i < 6; i++) {
+      Member plain = peers.get(i).member();
+      Member zoned =
+          new Member(plain.id(), plain.name(), plain.address(), "abcccc".substring(i, i + 1), 1, 1);
+      peers.set(i, new Peer(zoned, "boot", true, i < 3, false, 0));
+    }
+    compact();
+
+    save(1);
+
+    assertThat(List.of(file(0), file(1))).anyMatch(Files::exists);
   }
 }

@@ -8,8 +8,10 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
+import org.evenmatch.base.Wire;
 import org.evenmatch.consensus.LogSummary.Health;
 import org.evenmatch.consensus.Voters.Voter;
+import org.evenmatch.metadata.Mark;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -36,9 +38,7 @@ final class DamagedSegmentTest {
       List.of("first", "second", "third").forEach(mark -> ReplicaGroup.write(leader, mark));
       name = leader.name();
     }
-    try (Stream<Path> files = Files.walk(dir)) {
-      segment = files.filter(f -> f.toString().contains("inprogress")).findAny().orElseThrow();
-    }
+    segment = openSegment(dir);
     byte[] file = Files.readAllBytes(segment);
     written = file.length;
     while (file[written - 1] == 0) {
@@ -70,6 +70,30 @@ final class DamagedSegmentTest {
     for (int at = HEADER; at <= written; at++) {
       assertThat(read(cutAt(at)).health()).as("zeros from %d", at).isNotEqualTo(Health.DAMAGED);
       assertThat(read(Arrays.copyOf(whole, at)).health()).isNotEqualTo(Health.DAMAGED);
+    }
+  }
+
+  @Test
+  void aLoneVoterMissesAnEntryThatItHasConfirmed(@TempDir Path other) throws IOException {
+    try (ReplicaGroup group =
+        new ReplicaGroup(other, ReplicaGroup.keys(other), ReplicaGroup::shortenTimeouts, _ -> {})) {
+      Voter voter = group.newVoter("only");
+      RaftReplica leader = group.start(voter, Voters.of(List.of(voter)));
+      ReplicaGroup.await(() -> leader.leadingTerm().isPresent());
+      byte[] before = Files.readAllBytes(openSegment(other));
+      leader.confirm(LockedState.entry(List.of(Wire.encode(Mark.of("last")))));
+      leader.close();
+      assertThat(group.stored(leader, null).health()).isEqualTo(Health.WHOLE);
+
+      Files.write(openSegment(other), before);
+
+      assertThat(group.stored(leader, null).health()).isEqualTo(Health.DAMAGED);
+    }
+  }
+
+  private static Path openSegment(Path folder) throws IOException {
+    try (Stream<Path> files = Files.walk(folder)) {
+      return files.filter(f -> f.toString().contains("inprogress")).findAny().orElseThrow();
     }
   }
 

@@ -74,4 +74,14 @@ final class RestoredFoldersTest {
       return folder.hello().cluster();
     }
   }
+
+  @Test
+  void aRestoreLeavesAnOlderFolderToItsRelease(@TempDir Path older) throws IOException {
+    Path identity = older.resolve("identity");
+    Files.writeString(identity, "format=6\nscoring=1\ncluster=abc\nnode=def\n");
+
+    RestoredFolders.restore(List.of(older), "0123456789abcdef", () -> {});
+
+    assertThat(identity).content().startsWith("format=6\nscoring=1\ncluster=0123456789abcdef\n");
+  }
 }

@@ -1,6 +1,7 @@
 package org.evenmatch.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -19,6 +20,7 @@ import org.evenmatch.membership.Address;
 import org.evenmatch.membership.DataFolder;
 import org.evenmatch.membership.Hello;
 import org.evenmatch.membership.LeaderClient;
+import org.evenmatch.membership.Retry;
 import org.evenmatch.membership.Threads;
 import org.evenmatch.metadata.ClusterState;
 import org.evenmatch.metadata.Stall;
@@ -76,6 +78,31 @@ final class SlowReplayTest {
     raftNode.close();
     folder.close();
     ports.close();
+  }
+
+  @Test
+  void aSlowStopHoldsUpTheVoteButNotTheProcess() {
+    Semaphore gate = new Semaphore(0);
+    var _ =
+        CompletableFuture.runAsync(
+            () -> write(gate::acquireUninterruptibly), Thread::startVirtualThread);
+    ReplicaGroup.await(gate::hasQueuedThreads);
+    try {
+      assertThatThrownBy(this::seal).hasMessageContaining("still stopping");
+      assertThatThrownBy(() -> raftNode.inspect(HELLO)).hasMessageContaining("still stopping");
+    } finally {
+      gate.release(2);
+    }
+
+    assertThat(Retry.call(RaftNodeManager.TIMEOUT, this::seal).health())
+        .isEqualTo(LogSummary.Health.WHOLE);
+  }
+
+  @Test
+  void theRaftGroupIsThatOfOneClusterOnly() {
+    assertThat(leader.division().getGroup().getGroupId().getUuid())
+        .isEqualTo(leader.name().group(HELLO.cluster()))
+        .isNotEqualTo(leader.name().group("a copy"));
   }
 
   @Test

@@ -54,6 +54,13 @@ class AssessSurvivalTest {
   }
 
   @Test
+  void threeZonesThatCannotLoseOneAreNotHealed() {
+    String nodes = "a1 a2 a3 b1 c1";
+
+    assertThat(assess(new FleetState(nodes), ids(nodes)).unhealed()).contains("too uneven");
+  }
+
+  @Test
   void theCountsAreThoseOfTryingEveryLoss() {
     for (int seed = 0; seed < 300; seed++) {
       Random random = new Random(seed);

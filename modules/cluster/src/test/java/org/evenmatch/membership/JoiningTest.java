@@ -6,10 +6,12 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.evenmatch.rpc.LoopbackRpc;
 import org.evenmatch.rpc.TlsRpc;
 import org.evenmatch.security.Credentials;
 import org.evenmatch.security.Issuer;
 import org.evenmatch.security.Role;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -45,6 +47,32 @@ final class JoiningTest {
       assertThat(empty.hello().cluster()).isEqualTo(seed ? CLUSTER : "");
       assertThat(node.known()).isEqualTo(seed ? leader.known() : LeaderRef.NONE);
       assertThat(answered.get()).as("counts as the member's answer").isEqualTo(seed);
+    }
+  }
+
+  @Test
+  @Timeout(60)
+  void anEmptyNodeJoinsNoClusterWhileItsSeedsNameTwo(@TempDir Path dir) {
+    LoopbackRpc.Network network = new LoopbackRpc.Network();
+    try (DataFolder original = DataFolder.open(dir.resolve("original"));
+        DataFolder copy = DataFolder.open(dir.resolve("copy"));
+        DataFolder empty = DataFolder.open(dir.resolve("empty"))) {
+      original.adopt(Hello.of(CLUSTER), "the test");
+      copy.adopt(Hello.of("fedcba9876543210"), "the test");
+      new LeaderClient(network.node("original:1"), original).setAddresses("original:1", List.of());
+      LeaderClient drill = new LeaderClient(network.node("copy:1"), copy);
+      drill.setAddresses("copy:1", List.of());
+      drill.learn(new LeaderRef(1, 1, "copy:1"));
+      LeaderClient node = new LeaderClient(network.node("empty:1"), empty);
+      node.setAddresses("empty:1", List.of("copy:1", "original:1", "dead:1"));
+
+      node.ask("copy:1", _ -> {});
+      while (node.awaitsNews()) {
+        Threads.sleep(Duration.ofMillis(10));
+      }
+
+      assertThat(empty.hello().cluster()).isEmpty();
+      assertThat(node.refusal()).contains("original:1", CLUSTER);
     }
   }
 }

@@ -15,6 +15,9 @@ import org.evenmatch.base.Failure;
 import org.evenmatch.membership.Cluster.Peer;
 import org.evenmatch.metadata.Member;
 import org.evenmatch.metadata.MemberTable;
+import org.evenmatch.metadata.Metadata;
+import org.evenmatch.metadata.legacy.RemoveMember;
+import org.evenmatch.metadata.member.AdmitMember;
 import org.evenmatch.rpc.LoopbackRpc;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -29,6 +32,7 @@ final class MembershipTrackerTest {
   private final List<Peer> peers = new ArrayList<>();
   private DataFolder folder;
   private MemberView inherited;
+  private Metadata log;
   private MembershipTracker tracker;
 
   @BeforeEach
@@ -37,7 +41,9 @@ final class MembershipTrackerTest {
     for (int i = 0; i < MEMBERS; i++) {
       peers.add(cluster.add("host" + i).self());
     }
-    cluster.add("host0").whileLeading("test", leadership::complete);
+    Cluster leader = cluster.add("host0");
+    leader.whileLeading("test", leadership::complete);
+    log = leader.metadata();
     inherited = new MemberView(peers);
     folder = DataFolder.open(dir);
     LeaderClient link = new LeaderClient(new LoopbackRpc.Network().node("host0:1"), folder);
@@ -114,6 +120,28 @@ final class MembershipTrackerTest {
 
     assertThat(answer(heartbeat(peers.get(1).member(), HELLO, 0)).standing())
         .isEqualTo(MemberTable.Standing.REPLACED);
+  }
+
+  @Test
+  void replacedMachineDoesNotTakeItsNameBack() {
+    Member old = new Member("old", "x", "old:1", "", 1, 1);
+    log.submit(new AdmitMember(old));
+    log.submit(new AdmitMember(new Member("new", "x", "new:1", "", 1, 1)));
+
+    assertThat(answer(heartbeat(old, HELLO, 0)).standing())
+        .isEqualTo(MemberTable.Standing.NAME_LOST);
+    assertThat(answer(heartbeat(old.renamed("old", "y"), HELLO, 0)).standing())
+        .isEqualTo(MemberTable.Standing.REPLACED);
+  }
+
+  @Test
+  void earlierFolderOfARemovedNodeIsRemovedToo() {
+    Member old = new Member("old", "x", "x:1", "", 1, 1);
+    log.submit(new AdmitMember(old));
+    log.submit(new AdmitMember(old.renamed("new", "x")));
+    log.submit(new RemoveMember("new"));
+
+    assertThat(answer(heartbeat(old, HELLO, 0)).standing()).isEqualTo(MemberTable.Standing.REMOVED);
   }
 
   @Test

@@ -1,6 +1,5 @@
 package org.evenmatch.metadata;
 
-import org.evenmatch.metadata.member.ChangeCredentials;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -14,6 +13,7 @@ import org.evenmatch.metadata.batch.BeginUpload;
 import org.evenmatch.metadata.batch.DropDatasetOnce;
 import org.evenmatch.metadata.file.FindFiles;
 import org.evenmatch.metadata.legacy.CommitBatch;
+import org.evenmatch.metadata.member.ChangeCredentials;
 import org.evenmatch.metadata.run.AbortRun;
 import org.evenmatch.metadata.run.CountCompactions;
 import org.evenmatch.metadata.run.DropRun;
@@ -202,6 +202,20 @@ final class ForcedStartTest {
     load(state, "key");
 
     assertThat(state.recoveryMayBeUndone()).isFalse();
+  }
+
+  @Test
+  void credentialsWaitForTheOperatorAfterAForcedStart() {
+    lost.credentials().add("lib", "ab");
+    CredentialTable.Find caller = new CredentialTable.Find(null, "ab");
+    ClusterState state = forced(SECOND);
+
+    assertThat(caller.read(state)).isEmpty();
+    assertThat(new CredentialTable.Find(null, null).read(state)).hasSize(1);
+
+    new CredentialTable.Resume().apply(state);
+    state.resume(state.members().ancestry(), SECOND + 1);
+    assertThat(caller.read(state)).hasSize(1);
   }
 
   private static BatchReceipt load(ClusterState state, String key) {

@@ -88,11 +88,11 @@ final class ClusterRoutes {
     return new Health(name(), "ready");
   }
 
-  /** Answers even without a leader, from what this node last heard. */
+  /** Answers even without a leader, from the members that this node last heard of. */
   private ClusterView view() {
     String leader = cluster.leader().map(peer -> peer.member().id()).orElse("");
     List<NodeView> nodes = new ArrayList<>();
-    for (Cluster.Peer peer : cluster.peers()) {
+    for (Cluster.Peer peer : leader.isEmpty() ? cluster.probedPeers() : cluster.peers()) {
       Member member = peer.member();
       nodes.add(
           new NodeView(

@@ -1,22 +1,21 @@
 package org.evenmatch.node;
 
-import org.evenmatch.metadata.LostHistories;
-import org.evenmatch.metadata.Metadata;
-import java.util.stream.Gatherers;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Gatherers;
 import org.evenmatch.base.Failure;
 import org.evenmatch.consensus.AdminService;
 import org.evenmatch.consensus.NodeStatus;
 import org.evenmatch.membership.ClusterIds;
 import org.evenmatch.membership.Threads;
 import org.evenmatch.metadata.Ancestry;
+import org.evenmatch.metadata.LostHistories;
+import org.evenmatch.metadata.Metadata;
 
 /**
  * The operator's side of {@code cluster recover}. It keeps no state, and starts from what the nodes
@@ -36,7 +35,7 @@ public final class AdminRecovery {
           + " `evenmatch cluster recover --discard`";
 
   private static final int NAMES_PER_QUERY = 5_000;
-private static final Duration WAIT_FOR_LEADER = Duration.ofMinutes(1);
+  private static final Duration WAIT_FOR_LEADER = Duration.ofMinutes(1);
 
   /** A running node that no log names shows itself only when it next looks for a leader. */
   private static final Duration WAIT_FOR_CALLERS = Duration.ofSeconds(8);
@@ -89,7 +88,10 @@ private static final Duration WAIT_FOR_LEADER = Duration.ofMinutes(1);
     }
   }
 
-  /** With {@code discard}, late nodes are taken in although they may have confirmed more, and the files of that are given up. */
+  /**
+   * With {@code discard}, late nodes are taken in although they may have confirmed more, and the
+   * files of that are given up.
+   */
   public void run(boolean discard, Files files) throws IOException {
     Optional<String> objection = discard ? Optional.empty() : objection();
     if (objection.isPresent()) {
@@ -118,13 +120,17 @@ private static final Duration WAIT_FOR_LEADER = Duration.ofMinutes(1);
       }
       report = admin.reportOfAll();
       // The recovery took in all who answered, but it has not seen these nodes' logs.
-      Optional<String> unseen = report.late().stream().anyMatch(NodeStatus::holdsLog) && !discard ? objection() : Optional.empty();
+      Optional<String> unseen =
+          report.late().stream().anyMatch(NodeStatus::holdsLog) && !discard
+              ? objection()
+              : Optional.empty();
       unseen.ifPresentOrElse(why -> notes.accept(why + "."), this::takeInLateNodes);
     }
     if (discard) {
       admin.metadata().submit(new LostHistories.Discard());
     } else if (!report.meant().equals(before)) {
-      notes.accept("Files that only the missing voters may know of stay on the disks until `evenmatch cluster recover --discard`.");
+      notes.accept(
+          "Files that only the missing voters may know of stay on the disks until `evenmatch cluster recover --discard`.");
     }
   }
 
@@ -155,11 +161,13 @@ private static final Duration WAIT_FOR_LEADER = Duration.ofMinutes(1);
       return Optional.empty();
     }
     List<NodeStatus> late = report.late();
-Map<NodeStatus, Boolean> verdicts = Threads.askAll(late, node -> isAhead(node, recovered));
+    Map<NodeStatus, Boolean> verdicts = Threads.askAll(late, node -> isAhead(node, recovered));
     if (verdicts.size() < late.size()) {
-      throw Failure.notNow("a node that has missed a recovery, or the leader, fell silent; run this command again");
+      throw Failure.notNow(
+          "a node that has missed a recovery, or the leader, fell silent; run this command again");
     }
-    List<NodeStatus> ahead = late.stream().filter(node -> verdicts.getOrDefault(node, true)).toList();
+    List<NodeStatus> ahead =
+        late.stream().filter(node -> verdicts.getOrDefault(node, true)).toList();
     return ahead.isEmpty() ? Optional.empty() : Optional.of(names(ahead) + AHEAD);
   }
 

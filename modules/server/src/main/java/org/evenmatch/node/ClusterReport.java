@@ -190,6 +190,13 @@ public record ClusterReport(
     return policy.votesLack(voting);
   }
 
+  /** Why the members' zones cannot lose one, if they are three or more. */
+  public Optional<String> unevenZones() {
+    return leader()
+        .map(it -> new DurabilityPolicy(it.tolerate(), members()).zonesLack())
+        .filter(why -> !why.isEmpty());
+  }
+
   /** As {@link #shortfall}, where every storage node must be up. */
   public String shortfallOfStorage() {
     List<Peer> storage = Peer.storage(members());

@@ -52,7 +52,10 @@ public final class Decommission {
       throw cancelled();
     }
     // A load that was under way may have been confirmed in between.
-    admin.await(timeout, now -> report(obstacle(now, id)));
+    admin
+        .await(timeout, now -> report(obstacle(now, id)))
+        .unevenZones()
+        .ifPresent(why -> progress.accept("Warning: " + why + "."));
     return id;
   }
 

@@ -3,6 +3,7 @@ package org.evenmatch.node;
 import java.nio.file.Path;
 import java.util.List;
 import org.evenmatch.metadata.Member;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The settings of one node.
@@ -12,6 +13,8 @@ import org.evenmatch.metadata.Member;
  * @param listen the host and port to listen on; voters use the next port too
  * @param advertise the host and port that others call
  * @param seeds addresses of nodes to ask for the leader
+ * @param role null for the one that the folder has
+ * @param moved whether a copied folder is meant to stay in its cluster
  * @param threads compute threads
  * @param crowded whether other nodes need the same cores
  */
@@ -23,6 +26,7 @@ public record NodeConfig(
     String advertise,
     List<String> seeds,
     String zone,
-    Member.Role role,
+    Member.@Nullable Role role,
+    boolean moved,
     int threads,
     boolean crowded) {}

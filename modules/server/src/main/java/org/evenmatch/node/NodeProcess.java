@@ -6,6 +6,7 @@ import org.evenmatch.base.Compression;
 import org.evenmatch.consensus.LiveCluster;
 import org.evenmatch.membership.Address;
 import org.evenmatch.membership.DataFolder;
+import org.evenmatch.membership.FolderPlace;
 import org.evenmatch.membership.Threads;
 import org.evenmatch.metadata.Member;
 import org.evenmatch.rpc.TlsRpc;
@@ -50,9 +51,12 @@ public final class NodeProcess {
     }
   }
 
-  /** Refuses a role that the folder cannot take, before the cluster hears of it. */
-  private static Member member(NodeConfig config, DataFolder folder) {
-    folder.assume(config.role());
+  /** Refuses a place or a role that the folder cannot take, before the cluster hears of it. */
+  static Member member(NodeConfig config, DataFolder folder) {
+    FolderPlace.take(folder, config.advertise(), config.seeds(), config.moved());
+    if (config.role() != null) {
+      folder.assume(config.role());
+    }
     return new Member(
         folder.nodeId(),
         config.name(),
@@ -60,6 +64,6 @@ public final class NodeProcess {
         config.zone(),
         config.threads(),
         Runtime.getRuntime().maxMemory(),
-        config.role());
+        folder.stores() ? Member.Role.STORAGE : Member.Role.COMPUTE);
   }
 }

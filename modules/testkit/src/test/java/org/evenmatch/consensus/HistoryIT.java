@@ -168,6 +168,21 @@ final class HistoryIT extends LiveClusterFixture {
     assertThat(has(0, "late")).isTrue();
   }
 
+  @Test
+  void withoutALeaderOnlyNodesThatAnswerAreShownAsUp() {
+    create(1);
+    int follower = leads(0) ? 1 : 0;
+    await("its view", () -> node(follower).peers().stream().filter(p -> p.up()).count() == 3);
+
+    stop(IntStream.range(0, 3).filter(node -> node != follower).toArray());
+
+    assertThat(node(follower).probedPeers())
+        .hasSize(3)
+        .filteredOn(p -> p.up())
+        .extracting(p -> p.member().name())
+        .containsExactly("n" + follower);
+  }
+
   /** Its log is from before the other node joined, unless it {@code knowsOther}. */
   private void startFormerVoterAlone(boolean knowsOther) throws IOException {
     seeds = List.of(address(0), address(1));

@@ -50,7 +50,8 @@ final class RaftReplicaIT {
     Issuer.create(dir.resolve("keys"), List.of());
     Voters voters = Voters.of(List.of(first));
     byte[] state = Wire.encode(ClusterState.tolerating(2));
-    StoredLog.create(dir, new LogName(1, first.id()), new RaftSnapshot(voters, state).toFile());
+    StoredLog.create(
+        dir, new LogName(1, first.id()), "c", new RaftSnapshot(voters, state).toFile());
     leader = start(first, voters);
     leader.standFirst();
     while (leader.leadingTerm().isEmpty()) {
@@ -205,7 +206,8 @@ final class RaftReplicaIT {
     RaftNodeManager.Setup setup =
         new RaftNodeManager.Setup(
             voter.name(), voter.address(), Address.parse(voter.address()), credentials);
-    replicas.add(new RaftReplica(dir, new LogName(1, voter.id()), initialVoters, setup, () -> {}));
+    replicas.add(
+        new RaftReplica(dir, new LogName(1, voter.id()), "c", initialVoters, setup, () -> {}));
     return replicas.getLast();
   }
 }

@@ -1,12 +1,11 @@
 package org.evenmatch.consensus;
 
-import org.evenmatch.metadata.UploadIds;
-import java.nio.file.Path;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -15,6 +14,7 @@ import org.evenmatch.membership.ClusterIds;
 import org.evenmatch.membership.DataFolder;
 import org.evenmatch.metadata.Ancestry;
 import org.evenmatch.metadata.Mark;
+import org.evenmatch.metadata.UploadIds;
 import org.evenmatch.metadata.member.DrainMember;
 import org.evenmatch.node.AdminClient;
 import org.junit.jupiter.api.Test;

@@ -55,13 +55,16 @@ class ReadLeasesIT {
       assertThat(client.json(ApiCall.get("jobs", job, "pairs", "parts")).get("parts").size())
           .isGreaterThan(3);
       // This reader is never released.
-      client.json(ApiCall.post("jobs", job, "readers", "me"));
+      ApiCall renewal = ApiCall.post("jobs", job, "readers", "me");
+      client.json(renewal);
 
       cluster.run("drop", "job", job).ok();
       cluster.run("drop", "dataset", "d").ok();
       assertThat(cluster.run("jobs").ok()).doesNotContain(job);
       for (String command : List.of("pairs", "entities", "verify", "report", "cancel")) {
         assertThat(cluster.run(command, job).exit()).as(command).isEqualTo(2);
+        // On a busy machine, these commands outlast the minute that a silent reader has.
+        client.json(renewal);
       }
       cluster.kill(cluster.awaitLeader());
       cluster.cluster("start").ok();

@@ -15,6 +15,7 @@ import picocli.CommandLine.Command;
       ClusterDrainCommand.class,
       ClusterRemoveCommand.class,
       ClusterRecoverCommand.class,
-      ClusterRestoreCommand.class
+      ClusterRestoreCommand.class,
+      ClusterResumeCommand.class
     })
 public final class ClusterCommand {}

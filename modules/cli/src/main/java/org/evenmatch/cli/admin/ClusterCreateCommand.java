@@ -83,7 +83,9 @@ final class ClusterCreateCommand implements Callable<Integer> {
     System.err.println("The cluster is created. To use it:");
     System.err.println(ConnectionHint.of(credentials.toAbsolutePath().resolve("cluster.yaml")));
     new AdminClient(credentials, cluster, addresses, List.of())
-        .await(patience, report -> report.shortfall(Math.max(nodes, addresses.size())));
+        .await(patience, report -> report.shortfall(Math.max(nodes, addresses.size())))
+        .unevenZones()
+        .ifPresent(why -> System.err.println("Warning: " + why + "."));
     return 0;
   }
 }

@@ -28,7 +28,8 @@ final class ClusterRecoverCommand implements Callable<Integer> {
 
   @Option(
       names = "--discard",
-      description = "Take in nodes that were away, and give up what only they have confirmed.")
+      description =
+          "Take in nodes that were away, and free the files of what only they have confirmed.")
   private boolean discard;
 
   @Override
@@ -39,6 +40,9 @@ final class ClusterRecoverCommand implements Callable<Integer> {
     } else {
       String former = recovery.cluster();
       recovery.run(discard, (cluster, addresses) -> updateFiles(former, cluster, addresses));
+      if (!recovery.cluster().equals(former)) {
+        System.err.println(ClusterResumeCommand.ADVICE);
+      }
     }
     return 0;
   }

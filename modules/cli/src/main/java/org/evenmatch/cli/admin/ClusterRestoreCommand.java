@@ -91,6 +91,7 @@ final class ClusterRestoreCommand implements Callable<Integer> {
             ? "Start the cluster, and give its users the new connection file."
             : "Before the nodes start, each data folder needs `evenmatch cluster restore --id %s --data DIR`, unless this command had it."
                 .formatted(cluster));
+    System.err.println(ClusterResumeCommand.ADVICE);
     return 0;
   }
 

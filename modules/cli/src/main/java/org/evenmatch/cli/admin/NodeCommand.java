@@ -91,8 +91,14 @@ public final class NodeCommand implements Callable<Integer> {
   @Option(
       names = "--role",
       paramLabel = "ROLE",
-      description = "storage, the default, or compute: a compute node holds no copy and no vote.")
-  private String role = Member.Role.STORAGE.label();
+      description =
+          "storage, or compute for no copy and no vote. Default: the folder's last role, or storage.")
+  private @Nullable String role;
+
+  @Option(
+      names = "--moved",
+      description = "The data folder was copied here, and is to stay in its cluster.")
+  private boolean moved;
 
   @Option(
       names = "--threads",
@@ -165,7 +171,8 @@ public final class NodeCommand implements Callable<Integer> {
         advertised,
         addresses(seeds),
         zone,
-        role(),
+        role == null ? null : role(),
+        moved,
         threads,
         crowded);
   }

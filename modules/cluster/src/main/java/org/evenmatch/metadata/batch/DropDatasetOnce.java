@@ -28,6 +28,7 @@ public record DropDatasetOnce(String dataset, String key) implements KeyedComman
     state.datasets().drop(dataset, lastBatch);
     state.files().held().free(dataset);
     state.datasets().releaseUnneeded(state.files());
+    state.keepRecovery();
   }
 
   @Override

@@ -51,11 +51,11 @@ public record UndoBatch(String dataset, String source, String key, @Nullable Boo
   }
 
   private UndoAnswer undo(ClusterState state) {
-DatasetTable table = state.datasets();
+    DatasetTable table = state.datasets();
     try {
       BatchSummary undone = BatchSummary.of(table.undo(dataset, source, keepsFields != null));
       state.keepRecovery();
-Long live = new LiveCounts(table.current(dataset).toList()).of(source);
+      Long live = new LiveCounts(table.current(dataset).toList()).of(source);
       return new UndoAnswer(new UndoAnswer.Receipt(dataset, source, undone, live), null, "");
     } catch (Failure refusal) {
       return new UndoAnswer(null, refusal.kind(), refusal.getMessage());

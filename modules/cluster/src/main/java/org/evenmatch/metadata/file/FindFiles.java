@@ -1,11 +1,11 @@
 package org.evenmatch.metadata.file;
 
-import org.evenmatch.metadata.LostHistories;
 import java.util.List;
 import java.util.Set;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.metadata.ClusterState;
 import org.evenmatch.metadata.FileTable;
+import org.evenmatch.metadata.LostHistories;
 import org.evenmatch.metadata.Query;
 
 /** Looks files up by name. One that is neither known nor garbage may still be adopted. */
@@ -15,10 +15,15 @@ public record FindFiles(List<String> names) implements Query<FindFiles.Found> {
    *
    * @param deletable false while a recovery could still need garbage
    * @param held the garbage that a recovery could need even then
-   * @param spent the garbage that may go although the rest is not deletable, as it is newer than any other log
+   * @param spent the garbage that may go although the rest is not deletable, as it is newer than
+   *     any other log
    */
   public record Found(
-      List<FileRef> known, List<String> garbage, boolean deletable, List<String> held, List<String> spent) {
+      List<FileRef> known,
+      List<String> garbage,
+      boolean deletable,
+      List<String> held,
+      List<String> spent) {
     /** The garbage whose copies may be deleted now. */
     public List<String> unneeded() {
       Set<String> needed = Set.copyOf(held);
@@ -30,7 +35,7 @@ public record FindFiles(List<String> names) implements Query<FindFiles.Found> {
   public Found read(ClusterState state) {
     FileTable files = state.files();
     Set<String> held = files.retention().awaitingCheckpoint();
-LostHistories lost = state.members().lostHistories();
+    LostHistories lost = state.members().lostHistories();
     List<String> garbage = names.stream().filter(files::isGarbage).toList();
     boolean settled = files.retention().namesWhatWaits() && state.backups().restoring == null;
     return new Found(
@@ -38,7 +43,9 @@ LostHistories lost = state.members().lostHistories();
         garbage,
         settled && !state.recoveryMayBeUndone(),
         names.stream().filter(name -> held.contains(name) || lost.mayOwn(name)).toList(),
-        settled && state.recoveryMayBeUndone() ? garbage.stream().filter(lost::precede).toList() : List.of());
+        settled && state.recoveryMayBeUndone()
+            ? garbage.stream().filter(lost::precede).toList()
+            : List.of());
   }
 
   @Override

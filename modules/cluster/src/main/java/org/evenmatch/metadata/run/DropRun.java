@@ -25,7 +25,7 @@ public record DropRun(String id) implements Command<Boolean> {
     }
     if (run.get().info.kind().equals(Compactions.JOB)) {
       state.runs().recoveredAt = null;
-state.keepRecovery();
+      state.keepRecovery();
     }
     state.runs().unlist(id);
     removeUnread(state);

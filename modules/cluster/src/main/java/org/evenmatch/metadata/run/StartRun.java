@@ -1,6 +1,5 @@
 package org.evenmatch.metadata.run;
 
-import org.evenmatch.metadata.Compactions;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -9,6 +8,7 @@ import org.evenmatch.dataset.compact.Compaction;
 import org.evenmatch.files.FileNames;
 import org.evenmatch.metadata.ClusterState;
 import org.evenmatch.metadata.Command;
+import org.evenmatch.metadata.Compactions;
 import org.evenmatch.metadata.Run;
 import org.evenmatch.metadata.RunInfo;
 import org.evenmatch.metadata.RunTable;
@@ -59,9 +59,9 @@ public record StartRun(
       runs.recoveredAt = null;
     }
     if (kind.equals(Compactions.JOB)) {
- state.keepRecovery();
-}
-state.files().openRun(kind, runs.nextNumber());
+      state.keepRecovery();
+    }
+    state.files().openRun(kind, runs.nextNumber());
     String parent = child ? source : null;
     RunInfo info =
         new RunInfo(

@@ -1,4 +1,4 @@
-package org.evenmatch.metadata.file;
+package org.evenmatch.metadata.legacy;
 
 import org.evenmatch.metadata.ClusterState;
 import org.evenmatch.metadata.Command;

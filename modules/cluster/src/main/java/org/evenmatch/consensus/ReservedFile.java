@@ -1,0 +1,60 @@
+package org.evenmatch.consensus;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import org.evenmatch.base.DiskSpace;
+import org.evenmatch.base.SyncedFiles;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A file that can be replaced on a full disk. Its next content overwrites a spare file in place, so
+ * no other program can take the room. The spare has 1 MiB and twice the size of the file.
+ */
+final class ReservedFile {
+  private static final Logger LOG = LoggerFactory.getLogger(ReservedFile.class);
+  private static final int LEAST_BYTES = 1 << 20;
+  private static final int STEP_BYTES = 64 << 10;
+
+  private final Path file;
+  private final Path spare;
+
+  ReservedFile(Path file) {
+    this.file = file;
+    spare = file.resolveSibling("spare-" + file.getFileName());
+  }
+
+  /** Replaces the file, whole or not at all. */
+  synchronized void replace(byte[] content) throws IOException {
+    long room = spare.toFile().length() + file.toFile().length();
+    try (FileChannel out = SyncedFiles.openPrivate(spare)) {
+      for (int at = 0; at < content.length; ) {
+        at += out.write(ByteBuffer.wrap(content, at, Math.min(STEP_BYTES, content.length - at)));
+      }
+      out.truncate(content.length).force(true);
+    }
+    SyncedFiles.rename(spare, file);
+    growTo(room - content.length);
+  }
+
+  /** Brings the spare to its size, unless that would take the last room from the Raft log. */
+  synchronized void reserve() {
+    long size = LEAST_BYTES + 2 * file.toFile().length();
+    if (spare.toFile().length() < size
+        && DiskSpace.of(file.resolveSibling(".")).free() >= 4 * size) {
+      growTo(size);
+    }
+  }
+
+  private void growTo(long size) {
+    try (FileChannel out = SyncedFiles.openPrivate(spare)) {
+      for (long at = out.size(); at < size; ) {
+        at += out.write(ByteBuffer.allocate((int) Math.min(STEP_BYTES, size - at)), at);
+      }
+    } catch (IOException e) {
+      LOG.debug("cannot write {}: {}", spare, e.toString());
+    }
+  }
+}

@@ -1,0 +1,80 @@
+package org.evenmatch.membership;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import org.evenmatch.base.Failure;
+import org.evenmatch.base.SyncedFiles;
+import org.evenmatch.base.Wire;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Where a data folder last ran, as CBOR in its file {@code place}.
+ *
+ * <p>A copy of a folder still belongs to the original cluster. With its old settings it is a disk
+ * that was put back. With another address, or without one of its seeds, it may as well be part of a
+ * second cluster, whose users would then act on the original. Only the operator knows which.
+ *
+ * @param lock the inode and the time of creation of the folder's lock, which no copy keeps
+ */
+public record FolderPlace(String lock, String address, List<String> seeds) {
+  private static final Logger LOG = LoggerFactory.getLogger(FolderPlace.class);
+
+  /**
+   * Notes where the folder runs now, or refuses a copy with other settings.
+   *
+   * @param moved the operator's word that the folder is to stay in its cluster
+   */
+  public static void take(DataFolder folder, String address, List<String> seeds, boolean moved) {
+    try {
+      Path lock = folder.path().resolve("lock");
+      String key =
+          Files.getAttribute(lock, "unix:ino") + " " + Files.getAttribute(lock, "creationTime");
+      FolderPlace now = new FolderPlace(key, address, seeds);
+      Optional<FolderPlace> last = read(folder);
+      if (!moved && !folder.hello().cluster().isEmpty()) {
+        last.ifPresent(it -> now.requireNoStrayCopy(it, folder));
+      }
+      if (!last.equals(Optional.of(now))) {
+        SyncedFiles.write(file(folder), Wire.encode(now));
+      }
+    } catch (IOException e) {
+      // A full disk must not keep the node from starting.
+      LOG.warn("cannot write {}: {}", file(folder), e.toString());
+    }
+  }
+
+  /** Lets a restored folder start anywhere. */
+  public static void forget(DataFolder folder) throws IOException {
+    Files.deleteIfExists(file(folder));
+  }
+
+  private void requireNoStrayCopy(FolderPlace last, DataFolder folder) {
+    if (!lock.equals(last.lock)
+        && !(address.equals(last.address) && seeds.containsAll(last.seeds))) {
+      throw Failure.badInput(
+          ("%s is a copy of a data folder that ran at %s with the seeds %s, and still belongs to"
+                  + " that cluster. To make a cluster of its own, run `evenmatch cluster restore`"
+                  + " first. To keep the node in its cluster, start it once with `--moved`. A new"
+                  + " node needs an empty folder")
+              .formatted(folder.path(), last.address, String.join(",", last.seeds)));
+    }
+  }
+
+  /** Folders up to format 6 have none. */
+  private static Optional<FolderPlace> read(DataFolder folder) {
+    try {
+      return Optional.of(Wire.decode(Files.readAllBytes(file(folder)), FolderPlace.class));
+    } catch (IOException | RuntimeException e) {
+      LOG.debug("no readable place: {}", e.toString());
+      return Optional.empty();
+    }
+  }
+
+  private static Path file(DataFolder folder) {
+    return folder.path().resolve("place");
+  }
+}
