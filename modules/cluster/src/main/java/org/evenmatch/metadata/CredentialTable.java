@@ -107,4 +107,14 @@ public final class CredentialTable {
   void suspend() {
     suspended.addAll(sources.keySet());
   }
+
+  /** Adds a backup's certificates, even beyond the limit. This table's own stay as they are. */
+  public void addAll(CredentialTable backup) {
+    backup.sources.forEach(
+        (sha256, source) -> {
+          if (sources.putIfAbsent(sha256, source) == null && backup.suspended.contains(sha256)) {
+            suspended.add(sha256);
+          }
+        });
+  }
 }

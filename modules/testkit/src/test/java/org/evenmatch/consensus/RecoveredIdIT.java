@@ -1,5 +1,6 @@
 package org.evenmatch.consensus;
 
+import org.evenmatch.base.KnownIssue;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -85,6 +86,19 @@ final class RecoveredIdIT extends LiveClusterFixture {
         .containsExactly(false, true);
     assertThat(recover(through(old, survivor, lost[0]))).isEqualTo(old);
     assertThat(node(5).id()).isEqualTo(recovered);
+  }
+
+  @Test
+  @KnownIssue(
+      value = "old voters out of reach cannot tell a recovered voter from a dead one",
+      failsAt = "the recovered cluster's change")
+  void oldVotersOutOfReachGiveNoOldAnswer() throws IOException {
+    recoverWithoutFourVoters();
+    stop(survivor, 5);
+
+    start(lost);
+
+    assertThat(has(lost[0], "recovered")).as("the recovered cluster's change").isTrue();
   }
 
   /** Two voters run on, out of reach of the third. Nothing restarts, so their generation stays. */

@@ -1,5 +1,6 @@
 package org.evenmatch.metadata.restore;
 
+import org.jspecify.annotations.Nullable;
 import com.dynatrace.hash4j.hashing.HashValue128;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -210,10 +211,14 @@ public final class Restoration {
   /**
    * Makes the backup's state the cluster's, if all its files have their copies.
    *
-   * @param credentials whether the backup's credentials of sources replace the cluster's own
+   * @param credentials whether the backup's credentials of sources are registered
+   * @param merges null in format 6, where they replaced the cluster's own
    */
-  public record Finish(String id, boolean credentials, long epochSecond)
-      implements Command<Boolean> {
+  public record Finish(String id, boolean credentials, long epochSecond, @Nullable Boolean merges) implements Command<Boolean> {
+    public Finish(String id, boolean credentials, long epochSecond) {
+      this(id, credentials, epochSecond, true);
+    }
+
     @Override
     public Boolean apply(ClusterState state) {
       if (PendingRestore.hasFinished(state, id)) {
@@ -222,7 +227,10 @@ public final class Restoration {
       ClusterState backup = PendingRestore.current(state, id).decode();
 
       backup.skipTo(Math.max(epochSecond, state.unusedSecond()));
-      state.takeOver(backup, credentials);
+      state.takeOver(backup, credentials && merges == null);
+if (credentials) {
+state.credentials().addAll(backup.credentials());
+}
       state.backups().restoring = null;
       state.backups().restored = id;
       state.backups().noteGoingBack();

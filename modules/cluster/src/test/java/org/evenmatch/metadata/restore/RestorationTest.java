@@ -1,5 +1,6 @@
 package org.evenmatch.metadata.restore;
 
+import org.evenmatch.metadata.CredentialTable;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -141,6 +142,20 @@ final class RestorationTest {
     send(plan, moment.files());
     finish(plan, asked);
     assertThat(target.state.credentials().find(null, null)).hasSize(asked ? 1 : 0);
+  }
+
+
+  @Test
+  void credentialsOfTheBackupJoinTheClustersOwn() {
+    origin.state.credentials().add("old", "0".repeat(64));
+    target.state.credentials().add("own", "1".repeat(64));
+    BackupHolds.Moment moment = apply(origin, new BackupHolds.Begin("b"));
+    Restoration.Plan plan = begin(moment);
+    send(plan, moment.files());
+    finish(plan, true);
+    assertThat(target.state.credentials().find(null, null))
+        .map(CredentialTable.Entry::source)
+        .containsExactly("old", "own");
   }
 
   private Restoration.Plan begin(BackupHolds.Moment moment) {
