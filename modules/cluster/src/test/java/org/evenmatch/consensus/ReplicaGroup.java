@@ -99,10 +99,10 @@ final class ReplicaGroup implements AutoCloseable {
       Files.createDirectories(dir);
       if (initialVoters.stable()) {
         byte[] state = Wire.encode(ClusterState.tolerating(2));
-        StoredLog.create(dir, log, "c", new RaftSnapshot(initialVoters, state).toFile());
+        StoredLog.create(dir, log, "cluster", new RaftSnapshot(initialVoters, state).toFile());
       }
       RaftReplica replica =
-          new RaftReplica(dir, log, "c", initialVoters, setup, () -> {}, settings);
+          new RaftReplica(dir, log, "cluster", initialVoters, setup, () -> {}, settings);
       onStart.accept(replica);
       replicas.add(replica);
       return replica;

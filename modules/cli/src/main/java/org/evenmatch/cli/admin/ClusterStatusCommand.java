@@ -134,16 +134,22 @@ final class ClusterStatusCommand implements Callable<Integer> {
 
   private static Row row(ClusterReport report, LocalNode node) {
     Long pid = node.process().map(ProcessHandle::pid).orElse(null);
-    return row(report, node.name(), node.address(), pid, node.dir().toString());
+    return row(report, node.name(), node.address(), node.role(), pid, node.dir().toString());
   }
 
   /** Of a real cluster with a leader, only the seeds and the voters were asked. */
   private static Row row(ClusterReport report, Peer peer) {
-    return row(report, peer.member().name(), peer.member().address(), null, null);
+    return row(
+        report, peer.member().name(), peer.member().address(), peer.member().role(), null, null);
   }
 
   private static Row row(
-      ClusterReport report, String name, String address, @Nullable Long pid, @Nullable String dir) {
+      ClusterReport report,
+      String name,
+      String address,
+      Member.Role role,
+      @Nullable Long pid,
+      @Nullable String dir) {
     NodeStatus answer = report.answers().get(address);
     Optional<Peer> member =
         report.members().stream().filter(p -> p.member().name().equals(name)).findAny();
@@ -163,7 +169,7 @@ final class ClusterStatusCommand implements Callable<Integer> {
         name,
         address,
         self.map(peer -> peer.member().zone()).orElse(null),
-        self.map(peer -> peer.member().role().label()).orElse(null),
+        role.label(),
         pid,
         dir,
         up && diskFault == null,

@@ -1,6 +1,5 @@
 package org.evenmatch.metadata.restore;
 
-import org.jspecify.annotations.Nullable;
 import com.dynatrace.hash4j.hashing.HashValue128;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -25,6 +24,7 @@ import org.evenmatch.metadata.run.AbortRun;
 import org.evenmatch.metadata.run.AgeReaders;
 import org.evenmatch.metadata.run.DropRun;
 import org.evenmatch.metadata.run.FinishCompaction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The commands of a restore. The backup's state waits in a {@link PendingRestore}, and its files
@@ -214,7 +214,8 @@ public final class Restoration {
    * @param credentials whether the backup's credentials of sources are registered
    * @param merges null in format 6, where they replaced the cluster's own
    */
-  public record Finish(String id, boolean credentials, long epochSecond, @Nullable Boolean merges) implements Command<Boolean> {
+  public record Finish(String id, boolean credentials, long epochSecond, @Nullable Boolean merges)
+      implements Command<Boolean> {
     public Finish(String id, boolean credentials, long epochSecond) {
       this(id, credentials, epochSecond, true);
     }
@@ -228,9 +229,9 @@ public final class Restoration {
 
       backup.skipTo(Math.max(epochSecond, state.unusedSecond()));
       state.takeOver(backup, credentials && merges == null);
-if (credentials) {
-state.credentials().addAll(backup.credentials());
-}
+      if (credentials) {
+        state.credentials().addAll(backup.credentials());
+      }
       state.backups().restoring = null;
       state.backups().restored = id;
       state.backups().noteGoingBack();

@@ -1,6 +1,5 @@
 package org.evenmatch.metadata.restore;
 
-import org.evenmatch.metadata.CredentialTable;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -14,6 +13,7 @@ import org.evenmatch.metadata.BackupTable;
 import org.evenmatch.metadata.ClusterState;
 import org.evenmatch.metadata.Command;
 import org.evenmatch.metadata.CompactionFixture;
+import org.evenmatch.metadata.CredentialTable;
 import org.evenmatch.metadata.ReaderTable;
 import org.evenmatch.metadata.RunFigures;
 import org.evenmatch.metadata.RunInfo;
@@ -143,7 +143,6 @@ final class RestorationTest {
     finish(plan, asked);
     assertThat(target.state.credentials().find(null, null)).hasSize(asked ? 1 : 0);
   }
-
 
   @Test
   void credentialsOfTheBackupJoinTheClustersOwn() {
