@@ -1,0 +1,17 @@
+# A drill without `cluster restore` acted on the original
+
+**Found by** a review of the documents against the promises.
+
+**How it showed.** A backup was started on two new machines and one of the original's. A `drop` through the copy's connection file removed the original's data set.
+
+**Cause.** The copy on the old address passed for a rolled-back disk, joined the original, and forwarded the command.
+
+**Fix.** A folder notes its lock's inode and time of creation, its address and its seeds (`FolderPlace`). A copy with another address, or without one of its seeds, exits 2 until the operator runs `cluster restore` or gives `--moved`.
+
+**Test.** `FolderPlaceTest`.
+
+**Cost.** A file in format 7. A node that moves by a copy needs `--moved` once.
+
+The inode alone would refuse every disk that is put back, which must rejoin by itself. The seeds alone would refuse an ordinary change of settings. A host's name changes with every container.
+
+**Still open.** A copy of a disk image keeps the inode, and a backup from before format 7 has no note. Both have the same bytes as an original whose seeds were changed.
