@@ -13,6 +13,7 @@ import org.evenmatch.metadata.BackupTable;
 import org.evenmatch.metadata.ClusterState;
 import org.evenmatch.metadata.Command;
 import org.evenmatch.metadata.CompactionFixture;
+import org.evenmatch.metadata.CredentialTable;
 import org.evenmatch.metadata.ReaderTable;
 import org.evenmatch.metadata.RunFigures;
 import org.evenmatch.metadata.RunInfo;
@@ -141,6 +142,19 @@ final class RestorationTest {
     send(plan, moment.files());
     finish(plan, asked);
     assertThat(target.state.credentials().find(null, null)).hasSize(asked ? 1 : 0);
+  }
+
+  @Test
+  void credentialsOfTheBackupJoinTheClustersOwn() {
+    origin.state.credentials().add("old", "0".repeat(64));
+    target.state.credentials().add("own", "1".repeat(64));
+    BackupHolds.Moment moment = apply(origin, new BackupHolds.Begin("b"));
+    Restoration.Plan plan = begin(moment);
+    send(plan, moment.files());
+    finish(plan, true);
+    assertThat(target.state.credentials().find(null, null))
+        .map(CredentialTable.Entry::source)
+        .containsExactly("old", "own");
   }
 
   private Restoration.Plan begin(BackupHolds.Moment moment) {
