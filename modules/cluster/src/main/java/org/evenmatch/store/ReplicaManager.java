@@ -4,7 +4,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.evenmatch.base.Failure;
@@ -106,10 +105,7 @@ final class ReplicaManager {
     FindFiles.Found unlisted = lookup.find(audit.unlisted());
     // Otherwise these could be the files of a restored folder that has taken its path.
     cluster.requireFolder();
-    if (unlisted.deletable()) {
-      Set<String> held = Set.copyOf(unlisted.held());
-      unlisted.garbage().stream().filter(name -> !held.contains(name)).forEach(collector);
-    }
+    unlisted.unneeded().forEach(collector);
     repair(audit.missing());
     // Only the table can tell, as a recovery may take it back to before an earlier vouch.
     if (!listing.boot().equals(boot)) {
