@@ -27,11 +27,12 @@ import org.jspecify.annotations.Nullable;
  * A request for the next pairs of one result file. It runs where the file is stored. Every node
  * gives the same answer, so a failed request is simply made again elsewhere.
  *
- * @param records if not empty, only pairs with one of these ids
+ * @param records only pairs with one of these ids, or null for all pairs
  * @param page the number of the page to go on in, counted through the file
  * @param skip the selected pairs of that page that were already given
  */
-public record PairScan(MaskedFile file, double minScore, List<String> records, int page, int skip) {
+public record PairScan(
+    MaskedFile file, double minScore, @Nullable List<String> records, int page, int skip) {
   private static final int MAX_PAIRS = 1 << 17;
 
   /** Some pairs, and the request for the rest if there may be more. */
@@ -94,7 +95,7 @@ public record PairScan(MaskedFile file, double minScore, List<String> records, i
   private Answer run(FileSource files, Supplier<Outcomes> outcomes, int most) {
     LongPredicate wanted =
         minScore == Double.NEGATIVE_INFINITY ? _ -> true : highEnough(outcomes.get());
-    IdSet asked = records.isEmpty() ? null : new IdSet(records);
+    IdSet asked = records == null ? null : new IdSet(records);
     List<Found> found = new ArrayList<>();
     int room = most;
     int endPage = 0;

@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -140,14 +141,14 @@ public final class PairScans {
   private PairScans() {}
 
   private static long work(PairScan scan) {
-    long bytes =
-        scan.file().file().size() + scan.records().stream().mapToLong(id -> 8L * id.length()).sum();
+    List<String> ids = Objects.requireNonNullElse(scan.records(), List.of());
+    long bytes = scan.file().file().size() + ids.stream().mapToLong(id -> 8L * id.length()).sum();
     return PAIRS_PER_SCAN + scan.file().pairs() + PAIRS_PER_BYTE * bytes;
   }
 
   /** A scan of each part for the pairs with at least this score. */
   public static List<PairScan> ofAll(List<MaskedFile> parts, double minScore) {
-    return parts.stream().map(part -> new PairScan(part, minScore, List.of(), 0, 0)).toList();
+    return parts.stream().map(part -> new PairScan(part, minScore, null, 0, 0)).toList();
   }
 
   /** Gives the scans' pairs in order, while {@code runner} works on the next few. */

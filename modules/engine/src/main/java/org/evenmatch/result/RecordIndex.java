@@ -157,9 +157,12 @@ public final class RecordIndex {
         search.members.stream().boxed().collect(Collectors.groupingBy(idHashes::getInt));
     Map<Integer, BitSet> bySubBlock = new HashMap<>();
     for (int at = 0; at < ranks.length; at += 2) {
-      BitSet members =
-          bySubBlock.computeIfAbsent(search.run.subBlockOf(ranks[at + 1]), _ -> new BitSet());
-      byHash.getOrDefault(ranks[at], List.of()).forEach(members::set);
+      // A list was also searched for the members of the file's other blocks.
+      for (int member : byHash.getOrDefault(ranks[at], List.of())) {
+        bySubBlock
+            .computeIfAbsent(search.run.subBlockOf(ranks[at + 1]), _ -> new BitSet())
+            .set(member);
+      }
     }
     int[] tiles = search.split.tiles();
     for (int at = 0; at < tiles.length; at += 4) {

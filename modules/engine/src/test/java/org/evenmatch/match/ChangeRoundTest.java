@@ -415,7 +415,7 @@ class ChangeRoundTest {
       Outcomes outcomes = new Outcomes(job.model());
       List<String> pairs = new ArrayList<>();
       for (MaskedFile part : parts) {
-        PairScan scan = new PairScan(part, Double.NEGATIVE_INFINITY, List.of(), 0, 0);
+        PairScan scan = new PairScan(part, Double.NEGATIVE_INFINITY, null, 0, 0);
         while (scan != null) {
           PairScan.Answer answer = scan.run(files, () -> outcomes);
           answer.sections().forEach(found -> RandomCatalog.describe(found.decode(outcomes), pairs));

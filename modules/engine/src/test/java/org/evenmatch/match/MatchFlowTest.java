@@ -37,6 +37,7 @@ import org.evenmatch.result.RecordIndex;
 import org.evenmatch.runtime.LocalFlows;
 import org.evenmatch.score.Outcomes;
 import org.evenmatch.score.RandomLists;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -95,7 +96,7 @@ class MatchFlowTest {
     Manifest manifest = Manifest.read(files, result.manifest(), job);
     List<String> expected = catalog.bruteForce();
     assertThat(
-            read(catalog.job(), manifest.sources(), Double.NEGATIVE_INFINITY, List.of())
+            read(catalog.job(), manifest.sources(), Double.NEGATIVE_INFINITY, null)
                 .equals(expected))
         .as("all pairs")
         .isTrue();
@@ -108,7 +109,7 @@ class MatchFlowTest {
     assertThat(preview(flows, catalog.job(), snapshot).findings().pairs())
         .isEqualTo(expected.size());
     assertThat(result.heavyCopies()).isEqualTo(result.findings().plannedHeavyCopies());
-    assertThat(read(catalog.job(), manifest.partsReaching(1), 1, List.of()))
+    assertThat(read(catalog.job(), manifest.partsReaching(1), 1, null))
         .isEqualTo(
             expected.stream()
                 .filter(pair -> Double.parseDouble(pair.substring(pair.lastIndexOf(' ') + 1)) >= 1)
@@ -160,7 +161,7 @@ class MatchFlowTest {
     AnalysisReport preview = preview(new LocalFlows(2, files), job, snapshot).findings();
 
     assertThat(preview.pairsAtMost()).isEqualTo(3);
-    assertThat(read(job, run(job, snapshot, 2).sources(), Double.NEGATIVE_INFINITY, List.of()))
+    assertThat(read(job, run(job, snapshot, 2).sources(), Double.NEGATIVE_INFINITY, null))
         .containsExactly("0 1 0.0", "0 4 0.0", "2 3 0.0");
   }
 
@@ -170,8 +171,7 @@ class MatchFlowTest {
     Snapshot snapshot =
         snapshot(IntStream.range(0, 30_000).mapToObj(i -> List.of("k" + i / 40)).toList());
 
-    List<String> pairs =
-        read(job, run(job, snapshot, 1).sources(), Double.NEGATIVE_INFINITY, List.of());
+    List<String> pairs = read(job, run(job, snapshot, 1).sources(), Double.NEGATIVE_INFINITY, null);
 
     assertThat(pairs.size()).isEqualTo(750 * 780).isEqualTo(new HashSet<>(pairs).size());
   }
@@ -221,7 +221,7 @@ class MatchFlowTest {
 
     Manifest manifest = Manifest.read(files, result.manifest(), JobFile.parse(job));
     assertThat(
-            read(job, manifest.sources(), Double.NEGATIVE_INFINITY, List.of())
+            read(job, manifest.sources(), Double.NEGATIVE_INFINITY, null)
                 .equals(List.copyOf(expected)))
         .as("all pairs")
         .isTrue();
@@ -264,7 +264,7 @@ class MatchFlowTest {
                 job,
                 Manifest.read(files, result.manifest(), JobFile.parse(job)).sources(),
                 Double.NEGATIVE_INFINITY,
-                List.of()))
+                null))
         .hasSize(6 + 4 * partners)
         .allMatch(pair -> pair.endsWith(" 2.0"));
     assertThat(result.findings().bytesToMove()).isLessThan(4_000_000);
@@ -302,7 +302,7 @@ class MatchFlowTest {
         new LocalFlows(1, 200_000, files).run(new MatchFlow(job, snapshot)).commit().result();
     Manifest manifest = Manifest.read(files, ((MatchResult) result).manifest(), JobFile.parse(job));
 
-    assertThat(read(job, manifest.sources(), 1, List.of())).hasSize(size / 2).contains("6 7 1.0");
+    assertThat(read(job, manifest.sources(), 1, null)).hasSize(size / 2).contains("6 7 1.0");
     for (String id : List.of("0", "201", "399")) {
       assertThat(read(job, indexed(job, snapshot, manifest, id), 0, List.of(id))).hasSize(size - 1);
     }
@@ -366,7 +366,7 @@ class MatchFlowTest {
   }
 
   private List<String> read(
-      String job, List<MaskedFile> parts, double minScore, List<String> records) {
+      String job, List<MaskedFile> parts, double minScore, @Nullable List<String> records) {
     Outcomes outcomes = new Outcomes(JobFile.parse(job).model());
     List<String> pairs = new ArrayList<>();
     for (MaskedFile part : parts) {

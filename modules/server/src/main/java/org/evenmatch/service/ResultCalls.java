@@ -92,7 +92,7 @@ public final class ResultCalls implements FileWork.Runner {
   }
 
   private static Duration timeout(PairScan scan) {
-    return scan.records().isEmpty() ? LONG_TIMEOUT : SHORT_TIMEOUT;
+    return scan.records() == null ? LONG_TIMEOUT : SHORT_TIMEOUT;
   }
 
   /** Runs work that reads whole files, and so is not late as soon. */

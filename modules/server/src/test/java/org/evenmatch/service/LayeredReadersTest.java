@@ -7,9 +7,15 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.evenmatch.files.FileWork;
 import org.evenmatch.files.MemoryFiles;
 import org.evenmatch.job.JobFile;
+import org.evenmatch.match.IncrementalFlow;
+import org.evenmatch.match.MatchFlow;
+import org.evenmatch.match.MatchResult;
 import org.evenmatch.match.RandomCatalog;
 import org.evenmatch.match.StoredResult;
 import org.evenmatch.match.layer.LayeredHistory;
@@ -19,10 +25,15 @@ import org.evenmatch.metadata.Query;
 import org.evenmatch.metadata.run.CountCompactions;
 import org.evenmatch.result.Manifest;
 import org.evenmatch.result.Mask;
+import org.evenmatch.result.PairBatch;
+import org.evenmatch.result.PairScan;
 import org.evenmatch.result.PairScans;
+import org.evenmatch.runtime.LocalFlows;
+import org.evenmatch.task.Flow;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Look-ups and checks of a result that has layers. */
 class LayeredReadersTest {
@@ -55,6 +66,60 @@ class LayeredReadersTest {
     assertThat(faults(history, history.layered())).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void aFilteredReadOfAnyJobEqualsThatFilterOverAllPairs(int seed) {
+    int records = 3 * RECORDS;
+    LayeredHistory history =
+        new LayeredHistory(files, scratch, seed, records, LayeredHistory.Model.NARROW);
+    Random random = new Random(seed);
+    IncrementalFlow.Parent parent = null;
+    for (int night = 0; night < 3; night++) {
+      MatchFlow full = new MatchFlow(history.job(), history.snapshot());
+      Flow flow =
+          parent == null
+              ? full
+              : new IncrementalFlow(full, parent, new IncrementalFlow.Limits(1, 9, 9));
+      MatchResult result =
+          (MatchResult) new LocalFlows(8 * seed, files).run(flow).commit().result();
+      assertThat(result.origin().parent()).isEqualTo(parent == null ? null : "job");
+      CommittedJob job =
+          open(history, Manifest.read(files, result.manifest(), JobFile.parse(history.job())));
+      List<String> all = new ArrayList<>();
+      reader(job)
+          .accept(
+              PairScans.ofAll(job.manifest().sources(), Double.NEGATIVE_INFINITY),
+              batch -> RandomCatalog.describe(batch, all));
+      for (int count : new int[] {2, 20, 60}) {
+        // Unknown ids spread the others over several groups.
+        int spread = count == 60 ? 100 : 1;
+        List<String> ids =
+            random.ints((long) count * spread, 0, records * spread).mapToObj(i -> "r" + i).toList();
+        double least = random.nextBoolean() ? Double.NEGATIVE_INFINITY : random.nextInt(-6, 3);
+        assertThat(pairs(job, ids, least)).isEqualTo(filtered(all, Set.copyOf(ids), least));
+      }
+      parent = new IncrementalFlow.Parent("job", history.job(), result, history.snapshot());
+      history.night(records / 4);
+    }
+  }
+
+  private static List<String> filtered(List<String> pairs, Set<String> ids, double least) {
+    return pairs.stream()
+        .filter(
+            pair -> {
+              String[] cells = pair.split(" ", -1);
+              return (ids.contains(cells[0]) || ids.contains(cells[1]))
+                  && Double.parseDouble(cells[2]) >= least;
+            })
+        .sorted()
+        .toList();
+  }
+
+  private BiConsumer<Iterable<PairScan>, Consumer<PairBatch>> reader(CommittedJob job) {
+    return (scans, found) ->
+        PairScans.read(scans, 2, scan -> scan.run(files, job::outcomes), job.outcomes(), found);
+  }
+
   private static Manifest with(Manifest old, Mask mask) {
     return new Manifest(
         old.revisions(), old.parts(), old.layers(), mask, old.outcomes(), old.scores());
@@ -65,15 +130,13 @@ class LayeredReadersTest {
   }
 
   private List<String> pairs(CommittedJob job, List<String> ids) {
+    return pairs(job, ids, Double.NEGATIVE_INFINITY);
+  }
+
+  private List<String> pairs(CommittedJob job, List<String> ids, double minScore) {
     List<String> pairs = new ArrayList<>();
     StoredPairs.read(
-        job,
-        runner,
-        ids,
-        Double.NEGATIVE_INFINITY,
-        (scans, found) ->
-            PairScans.read(scans, 2, scan -> scan.run(files, job::outcomes), job.outcomes(), found),
-        batch -> RandomCatalog.describe(batch, pairs));
+        job, runner, ids, minScore, reader(job), batch -> RandomCatalog.describe(batch, pairs));
     Collections.sort(pairs);
     return pairs;
   }

@@ -175,7 +175,7 @@ class MatchFaultsTest {
     List<String> pairs = new ArrayList<>();
     for (MaskedFile part :
         Manifest.read(files, Wire.decode(result, MatchResult.class).manifest(), job).sources()) {
-      for (PairScan scan = new PairScan(part, 0, List.of(), 0, 0); scan != null; ) {
+      for (PairScan scan = new PairScan(part, 0, null, 0, 0); scan != null; ) {
         PairScan.Answer answer = scan.run(files, () -> outcomes);
         answer.sections().forEach(found -> RandomCatalog.describe(found.decode(outcomes), pairs));
         scan = answer.next();
