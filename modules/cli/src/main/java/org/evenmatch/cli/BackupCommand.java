@@ -32,7 +32,11 @@ final class BackupCommand implements Callable<Integer> {
 
   @Option(
       names = "--verify",
-      description = "Read a bucket's earlier files back too. A folder's always are.")
+      negatable = true,
+      defaultValue = "true",
+      fallbackValue = "true",
+      description =
+          "Read a bucket's earlier files back, rather than trust their ETags. Default: yes.")
   private boolean verify;
 
   @Mixin private BackupOptions options;

@@ -20,6 +20,7 @@ import tools.jackson.databind.json.JsonMapper;
  * @param version that of this layout, and of the keys in a {@link BackupPlace}
  * @param number rises with the moments of one cluster
  * @param format the version of {@code state}, which only nodes read
+ * @param earlier the numbers of the backups that its writer found in the place; null before 0.7.0
  */
 public record BackupManifest(
     int version,
@@ -28,7 +29,8 @@ public record BackupManifest(
     String time,
     int format,
     byte[] state,
-    List<File> files) {
+    List<File> files,
+    @Nullable List<Long> earlier) {
   static final int VERSION = 1;
 
   static final JsonMapper MAPPER = Json.builder().build();
@@ -40,6 +42,11 @@ public record BackupManifest(
 
   public long bytes() {
     return files.stream().mapToLong(File::size).sum();
+  }
+
+  /** Whether its writer knew of another backup, and so leaves it whole or deletes it whole. */
+  boolean knows(long other) {
+    return earlier != null && earlier.contains(other);
   }
 
   void writeTo(OutputStream out) throws IOException {

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.evenmatch.base.Failure;
 import org.evenmatch.files.FileNames;
 import org.evenmatch.storage.ObjectStore;
 
@@ -38,8 +39,13 @@ record BackupPlace(ObjectStore store) {
 
   /** The latest comes first. */
   List<Listed> manifests() throws IOException {
+    return manifestsWith(List.of());
+  }
+
+  /** The same, from a listing that has these keys. */
+  List<Listed> manifestsWith(List<String> keys) throws IOException {
     List<Listed> found = new ArrayList<>();
-    for (ObjectStore.Entry object : store.list(MANIFESTS)) {
+    for (ObjectStore.Entry object : store.listWith(MANIFESTS, keys)) {
       Matcher key = MANIFEST.matcher(object.key());
       if (key.matches()) {
         found.add(new Listed(Long.parseLong(key.group(1)), key.group(2), object));
@@ -58,6 +64,12 @@ record BackupPlace(ObjectStore store) {
     }
   }
 
+  /** Fails unless a restore would find all files of a backup. */
+  void requireFiles(BackupManifest manifest) throws IOException {
+    String folder = filesOf(manifest.cluster());
+    store.listWith(folder, manifest.files().stream().map(file -> folder + file.name()).toList());
+  }
+
   /** A cluster's files, by their names in the cluster. */
   Map<String, ObjectStore.Entry> files(String cluster) throws IOException {
     Map<String, ObjectStore.Entry> files = new HashMap<>();
@@ -66,5 +78,10 @@ record BackupPlace(ObjectStore store) {
     }
     files.keySet().removeIf(name -> !FileNames.isValid(name));
     return files;
+  }
+
+  Failure unreadable() {
+    return Failure.notNow(
+        "the latest manifest at " + store + " cannot be read back; run the backup again");
   }
 }

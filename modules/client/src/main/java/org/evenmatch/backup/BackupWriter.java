@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * and deletes only files of that listing. Such a file lived before the moment, so if the moment
  * lacks it, all later moments do too. Only a writer with an earlier moment can thus lose a file.
  * That writer then finds a later manifest, which has all that its own caller asked for, and
- * withdraws.
+ * withdraws, unless the later writer knew of its manifest from the start.
  */
 public final class BackupWriter {
   /**
@@ -105,7 +105,8 @@ public final class BackupWriter {
     try (var _ = new ReadHold(client, "backups", moment.backup())) {
       requireLater(moment, earlier);
       try {
-        manifest = copyAll(moment, present);
+        manifest = copyAll(moment, present, earlier);
+        place.requireFiles(manifest);
         store.write(key, manifest::writeTo);
       } catch (IOException | UncheckedIOException | Failure e) {
         Optional<BackupManifest> later = laterThan(moment, place.manifests());
@@ -117,17 +118,38 @@ public final class BackupWriter {
     }
 
     // Of two writers that each write and then look, at least one sees the other.
-    List<BackupPlace.Listed> all = place.manifests();
-    Optional<BackupManifest> later = laterThan(moment, all);
-    if (later.isPresent() || !all.stream().allMatch(this::isOwn)) {
+    List<BackupPlace.Listed> all = listAfter(moment, key);
+    if (!all.stream().allMatch(this::isOwn) || !isKnownToAllLater(moment, all)) {
       store.delete(key);
     }
     requireOwn(all);
-    if (later.isEmpty()) {
-      prune(all, present);
-      leftovers.forEach(Uncheck::run);
+    if (all.getFirst().number() > moment.number()) {
+      return outcome(laterThan(moment, place.manifests()).orElseThrow(place::unreadable));
     }
-    return outcome(later.orElse(manifest));
+    new BackupPruner(place, settings).prune(all, present);
+    leftovers.forEach(Uncheck::run);
+    return outcome(manifest);
+  }
+
+  /**
+   * A listing that shows this writer's manifest, or a later one whose writer may have deleted it.
+   */
+  private List<BackupPlace.Listed> listAfter(Moment moment, String key) throws IOException {
+    List<BackupPlace.Listed> all = place.manifests();
+    return all.stream().anyMatch(listed -> listed.number() >= moment.number())
+        ? all
+        : place.manifestsWith(List.of(key));
+  }
+
+  private boolean isKnownToAllLater(Moment moment, List<BackupPlace.Listed> all)
+      throws IOException {
+    for (BackupPlace.Listed listed : all) {
+      if (listed.number() > moment.number()
+          && place.read(listed).filter(later -> later.knows(moment.number())).isEmpty()) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private boolean isOwn(BackupPlace.Listed manifest) {
@@ -161,7 +183,8 @@ public final class BackupWriter {
         : Optional.empty();
   }
 
-  private BackupManifest copyAll(Moment moment, Map<String, ObjectStore.Entry> present) {
+  private BackupManifest copyAll(
+      Moment moment, Map<String, ObjectStore.Entry> present, List<BackupPlace.Listed> earlier) {
     try {
       List<BackupManifest.File> files =
           Parallel.compute(
@@ -175,7 +198,8 @@ public final class BackupWriter {
           moment.time(),
           moment.format(),
           moment.state(),
-          files);
+          files,
+          earlier.stream().map(BackupPlace.Listed::number).toList());
     } catch (Failure failure) {
       // The hold has lapsed, which a new backup cures.
       throw failure.kind() == Failure.Kind.NOT_FOUND
@@ -242,33 +266,6 @@ public final class BackupWriter {
 
   private static ApiCall about(Moment moment, Offered file, String what) {
     return ApiCall.get("backups", moment.backup(), what).with("name", file.name());
-  }
-
-  /** Manifests go before their files, so that every manifest that stays is whole. */
-  private void prune(List<BackupPlace.Listed> manifests, Map<String, ObjectStore.Entry> unneeded)
-      throws IOException {
-    int kept = 0;
-    for (BackupPlace.Listed listed : manifests) {
-      Optional<BackupManifest> manifest =
-          kept < settings.keep() ? place.read(listed) : Optional.empty();
-      if (manifest.isPresent()) {
-        kept++;
-        manifest.get().files().forEach(file -> unneeded.remove(file.name()));
-      } else if (kept == 0) {
-        if (place.manifests().stream().anyMatch(other -> other.number() > listed.number())) {
-          return;
-        }
-        throw Failure.notNow(
-            "the latest manifest at " + store + " cannot be read back; run the backup again");
-      } else {
-        store.delete(listed.object().key());
-      }
-    }
-    Parallel.run(
-        unneeded.values().stream()
-            .<Runnable>map(file -> () -> Uncheck.run(() -> store.delete(file.key())))
-            .toList(),
-        settings.parallel());
   }
 
   private Outcome outcome(BackupManifest manifest) {

@@ -1,6 +1,7 @@
 package org.evenmatch.storage;
 
 import java.io.IOException;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.locks.ReadWriteLock;
@@ -25,10 +26,23 @@ public final class BucketFolder implements AutoCloseable {
   /** Refuses a folder that holds anything. */
   public BucketFolder(ObjectStore store) throws IOException {
     this.store = store;
-    if (!store.list("").isEmpty()) {
-      throw Failure.badInput(store + " is not an empty folder");
+    if (!store.list("").isEmpty() || store.find(MARK).isPresent()) {
+      throw notEmpty();
     }
     store.write(MARK, _ -> {});
+    try {
+      // Only a listing that shows the mark says anything about this folder.
+      if (store.listWith("", List.of(MARK)).size() > 1) {
+        throw notEmpty();
+      }
+    } catch (IOException | Failure e) {
+      store.delete(MARK);
+      throw e;
+    }
+  }
+
+  private Failure notEmpty() {
+    return Failure.badInput(store + " is not an empty folder");
   }
 
   /** Several threads may write at once. */

@@ -6,6 +6,7 @@ import java.io.UncheckedIOException;
 import java.nio.channels.Channels;
 import java.nio.channels.SeekableByteChannel;
 import java.nio.file.NoSuchFileException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -30,7 +31,18 @@ import software.amazon.awssdk.services.s3.model.S3Object;
 
 /** The objects in a folder of an S3 bucket. What a retry may cure fails as NOT_NOW. */
 public final class BucketStore implements ObjectStore {
+  private static final Duration LAG = Duration.ofSeconds(30);
+  private static final Set<String> PASSING =
+      Set.of(
+          "RequestTimeout",
+          "BadDigest",
+          "NoSuchUpload",
+          "InternalError",
+          "ServiceUnavailable",
+          "OperationAborted");
+
   private final S3Client s3;
+  private final Duration lag;
   private final String bucket;
 
   /** Empty, or ends in a slash. */
@@ -38,6 +50,11 @@ public final class BucketStore implements ObjectStore {
 
   /** Takes the endpoint and the keys from these variables, and the files that they name. */
   public BucketStore(BucketUrl folder, Map<String, String> environment) {
+    this(folder, environment, LAG);
+  }
+
+  BucketStore(BucketUrl folder, Map<String, String> environment, Duration lag) {
+    this.lag = lag;
     try {
       s3 = new BucketSettings(environment).client();
     } catch (SdkException | IllegalArgumentException | IllegalStateException e) {
@@ -77,8 +94,14 @@ public final class BucketStore implements ObjectStore {
     }
   }
 
-  /** The object of just this key. It needs no right to list. */
-  Optional<Entry> find(String key) throws IOException {
+  @Override
+  public Duration lag() {
+    return lag;
+  }
+
+  /** Needs no right to list. */
+  @Override
+  public Optional<Entry> find(String key) throws IOException {
     try {
       HeadObjectResponse head =
           call(
@@ -109,10 +132,15 @@ public final class BucketStore implements ObjectStore {
 
   @Override
   public Entry write(String key, Content content) throws IOException {
-    try (BucketUpload upload = new BucketUpload(s3, url(key))) {
+    try (BucketUpload upload = new BucketUpload(s3, url(key), lag.multipliedBy(2))) {
       content.writeTo(CloseShieldOutputStream.wrap(upload));
-      String tag = tag(upload.finish());
-      return new Entry(key, upload.size(), tag);
+      Entry written = new Entry(key, upload.size(), upload.finish());
+      Visibility.await(
+          lag,
+          () -> find(key),
+          Optional.of(written)::equals,
+          url(key) + ": the store has confirmed the object, but does not show it");
+      return written;
     }
   }
 
@@ -161,11 +189,9 @@ public final class BucketStore implements ObjectStore {
         throw BucketDownload.changed(url);
       }
       String code = Objects.requireNonNullElse(e.awsErrorDetails().errorCode(), "");
+      // The end of a multipart upload can fail within an answer of status 200.
       boolean passing =
-          status >= 500
-              || status == 408
-              || status == 429
-              || Set.of("RequestTimeout", "BadDigest", "NoSuchUpload").contains(code);
+          status >= 500 || status == 408 || e.isThrottlingException() || PASSING.contains(code);
       throw new Failure(
           passing ? Failure.Kind.NOT_NOW : Failure.Kind.BAD_INPUT,
           "%s: the store answers %d %s %s"

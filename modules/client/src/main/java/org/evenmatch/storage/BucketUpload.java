@@ -5,9 +5,15 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Supplier;
+import org.apache.commons.io.function.Uncheck;
+import org.apache.commons.io.input.ProxyInputStream;
+import org.evenmatch.base.Failure;
+import org.evenmatch.base.Waits;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
@@ -26,13 +32,17 @@ final class BucketUpload extends OutputStream {
 
   private final S3Client s3;
   private final BucketUrl url;
+  private final Duration stall;
   private final List<CompletedPart> parts = new ArrayList<>();
   private byte[] part = new byte[0];
   private int filled;
   private long size;
+  private volatile long lastProgress;
   private @Nullable String multipart;
 
-  BucketUpload(S3Client s3, BucketUrl url) {
+  /** A request ends once the store has taken none of its bytes for {@code stall}. */
+  BucketUpload(S3Client s3, BucketUrl url, Duration stall) {
+    this.stall = stall;
     this.s3 = s3;
     this.url = url;
   }
@@ -73,14 +83,13 @@ final class BucketUpload extends OutputStream {
   }
 
   /** Returns the object's ETag. */
-  @Nullable String finish() throws IOException {
+  String finish() throws IOException {
     if (multipart == null) {
       String md5 = Md5Utils.md5AsBase64(content());
-      return BucketStore.call(
-              url,
-              () ->
+      return confirmed(
+          send(() ->
                   s3.putObject(r -> r.bucket(url.bucket()).key(url.key()).contentMD5(md5), body()))
-          .eTag();
+              .eTag());
     }
     sendPart();
     String tag =
@@ -94,8 +103,27 @@ final class BucketUpload extends OutputStream {
                                 .uploadId(multipart)
                                 .multipartUpload(all -> all.parts(parts))))
             .eTag();
+    String confirmed = confirmed(tag);
     multipart = null;
+    return confirmed;
+  }
+
+  /** The SDK takes an empty answer for a result without fields. */
+  private String confirmed(@Nullable String etag) {
+    String tag = BucketStore.tag(etag);
+    if (tag == null) {
+      throw Failure.notNow(url + ": the store has not confirmed the object with an ETag");
+    }
     return tag;
+  }
+
+  /** The HTTP client's own timeouts cover connecting and reading, but not writing. */
+  private <T> T send(Supplier<T> request) {
+    lastProgress = System.nanoTime();
+    return Waits.unless(
+        () -> System.nanoTime() - lastProgress > stall.toNanos(),
+        url + ": the store has stopped taking the upload",
+        () -> Uncheck.get(() -> BucketStore.call(url, request)));
   }
 
   private void sendPart() throws IOException {
@@ -108,24 +136,27 @@ final class BucketUpload extends OutputStream {
     int number = parts.size() + 1;
     String md5 = Md5Utils.md5AsBase64(content());
     String tag =
-        BucketStore.call(
-                url,
-                () ->
-                    s3.uploadPart(
-                        r ->
-                            r.bucket(url.bucket())
-                                .key(url.key())
-                                .uploadId(multipart)
-                                .partNumber(number)
-                                .contentMD5(md5),
-                        body()))
+        send(() ->
+                s3.uploadPart(
+                    r ->
+                        r.bucket(url.bucket())
+                            .key(url.key())
+                            .uploadId(multipart)
+                            .partNumber(number)
+                            .contentMD5(md5),
+                    body()))
             .eTag();
     parts.add(CompletedPart.builder().partNumber(number).eTag(tag).build());
     filled = 0;
   }
 
   private InputStream content() {
-    return new ByteArrayInputStream(part, 0, filled);
+    return new ProxyInputStream(new ByteArrayInputStream(part, 0, filled)) {
+      @Override
+      protected void afterRead(int count) {
+        lastProgress = System.nanoTime();
+      }
+    };
   }
 
   private RequestBody body() {

@@ -16,6 +16,7 @@ import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.regex.Pattern;
@@ -31,6 +32,15 @@ public record FolderStore(Path root) implements ObjectStore {
   @Override
   public List<Entry> list(String folder) throws IOException {
     return walk(folder, false);
+  }
+
+  @Override
+  public Optional<Entry> find(String key) throws IOException {
+    try {
+      return Optional.of(new Entry(key, Files.size(root.resolve(key)), null));
+    } catch (NoSuchFileException _) {
+      return Optional.empty();
+    }
   }
 
   @Override

@@ -3,7 +3,11 @@ package org.evenmatch.storage;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.Collectors;
 import org.apache.commons.io.function.IORunnable;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +30,24 @@ public interface ObjectStore {
 
   /** All objects at any depth in a folder, whose key is empty or ends in a slash. */
   List<Entry> list(String folder) throws IOException;
+
+  /** A listing that has all these keys. Fails as NOT_NOW if the store gives none in time. */
+  default List<Entry> listWith(String folder, Collection<String> keys) throws IOException {
+    return Visibility.await(
+        lag(),
+        () -> list(folder),
+        found -> found.stream().map(Entry::key).collect(Collectors.toSet()).containsAll(keys),
+        this
+            + ": the store does not list what was just written there. It may be late, or may change keys with '//', '.' or '..'");
+  }
+
+  /** How long a write may take to show. */
+  default Duration lag() {
+    return Duration.ZERO;
+  }
+
+  /** The object of just this key, whatever the listings say. */
+  Optional<Entry> find(String key) throws IOException;
 
   /** Throws {@link java.nio.file.NoSuchFileException} if the object has gone. */
   InputStream open(Entry object) throws IOException;

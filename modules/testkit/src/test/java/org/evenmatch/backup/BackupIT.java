@@ -40,6 +40,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -227,6 +229,72 @@ class BackupIT {
           .isEqualTo(later.get());
       assertThat(assertWhole(store).number()).isEqualTo(later.get());
       assertThat(store.list("manifests/")).hasSize(1);
+    }
+  }
+
+  @Test
+  void aBackupThatALaterOneHasSeenStays() throws IOException {
+    try (FakeBucket bucket = new FakeBucket()) {
+      ObjectStore store = bucket.store("b");
+      long first = BackupWriter.write(client, store, USUAL).manifest().number();
+      String second = "b/" + BackupPlace.manifestKey(client.cluster(), first + 1);
+      AtomicBoolean overtaken = new AtomicBoolean();
+      bucket.fault =
+          _ -> {
+            if (bucket.objects.containsKey(second) && !overtaken.getAndSet(true)) {
+              Uncheck.run(() -> BackupWriter.write(client, store, USUAL));
+            }
+            return 0;
+          };
+      BackupWriter.write(client, store, USUAL);
+      assertThat(new BackupPlace(store).manifests())
+          .map(BackupPlace.Listed::number)
+          .containsExactly(first + 2, first + 1);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"b/", "b/manifests/", "b/files/"})
+  void aBackupThatListingsDoNotShowFails(String hidden) throws IOException {
+    try (FakeBucket bucket = new FakeBucket()) {
+      bucket.unlisted = key -> key.startsWith(hidden);
+      assertThatThrownBy(() -> BackupWriter.write(client, bucket.store("b"), USUAL))
+          .hasFieldOrPropertyWithValue("kind", Failure.Kind.NOT_NOW);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void noFileGoesWhileAKeptManifestIsUnlistedOrUnreadable(boolean unlisted) throws IOException {
+    try (FakeBucket bucket = new FakeBucket()) {
+      ObjectStore store = bucket.store("b");
+      long first = BackupWriter.write(client, store, USUAL).manifest().number();
+      String manifest = "b/" + BackupPlace.manifestKey(client.cluster(), first);
+      String file = "b/" + BackupPlace.filesOf(client.cluster()) + "job-0.old";
+      bucket.put(file, "of an unknown backup");
+      if (unlisted) {
+        bucket.unlisted = manifest::equals;
+      } else {
+        bucket.put(manifest, "garbled");
+      }
+      BackupWriter.write(client, store, USUAL);
+      assertThat(bucket.objects).containsKeys(manifest, file);
+
+      bucket.unlisted = _ -> false;
+      BackupWriter.write(client, store, USUAL);
+      assertThat(bucket.objects).doesNotContainKeys(manifest, file);
+    }
+  }
+
+  @Test
+  void aBucketsEarlierFilesAreReadBackUnlessTheCallerTrustsThem() throws IOException {
+    try (FakeBucket bucket = new FakeBucket()) {
+      BackupWriter.write(client, bucket.store("b"), USUAL);
+      origin.run(bucket.environment(), "backup", "s3://bucket/b").ok();
+      assertThat(bucket.requests).anyMatch(request -> request.startsWith("GET /bucket/b/files/"));
+      bucket.requests.clear();
+      origin.run(bucket.environment(), "backup", "s3://bucket/b", "--no-verify").ok();
+      assertThat(bucket.requests).noneMatch(request -> request.startsWith("GET /bucket/b/files/"));
     }
   }
 

@@ -11,14 +11,17 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URLDecoder;
 import java.net.URLEncoder;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
+import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 import java.util.zip.GZIPOutputStream;
@@ -36,6 +39,14 @@ public final class FakeBucket implements AutoCloseable {
   /** Sees each request first, and gives the status with which it fails, or 0. */
   public volatile ToIntFunction<String> fault = _ -> 0;
 
+  /** The keys that listings leave out. */
+  public volatile Predicate<String> unlisted = _ -> false;
+
+  /** The answer that ends a multipart upload, of which nothing is ever stored. */
+  volatile String completion = "";
+
+  volatile boolean losesWrites;
+  volatile boolean readsNoUploads;
   volatile boolean ignoresRange;
   volatile boolean ignoresIfMatch;
   volatile boolean gzips;
@@ -44,6 +55,7 @@ public final class FakeBucket implements AutoCloseable {
   volatile int breaksAfter = Integer.MAX_VALUE;
 
   private final HttpServer server;
+  private final CompletableFuture<Boolean> closed = new CompletableFuture<>();
 
   public FakeBucket() throws IOException {
     server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
@@ -94,7 +106,7 @@ public final class FakeBucket implements AutoCloseable {
   }
 
   public BucketStore store(String folder) {
-    return new BucketStore(new BucketUrl("bucket", folder), environment());
+    return new BucketStore(new BucketUrl("bucket", folder), environment(), Duration.ofSeconds(5));
   }
 
   public void put(String key, String content) {
@@ -104,20 +116,32 @@ public final class FakeBucket implements AutoCloseable {
   private void answer(HttpExchange exchange) throws IOException {
     String method = exchange.getRequestMethod();
     String key = exchange.getRequestURI().getPath().replaceFirst("^/bucket/?", "");
+    if (readsNoUploads && method.equals("PUT")) {
+      closed.join();
+    }
     byte[] body = exchange.getRequestBody().readAllBytes();
     requests.add(method + " " + exchange.getRequestURI());
     int refusal = fault.applyAsInt(method + " " + exchange.getRequestURI());
     byte[] object = objects.get(key);
+    boolean ofParts = exchange.getRequestURI().getRawQuery() != null;
     if (refusal != 0) {
       exchange.sendResponseHeaders(refusal, -1);
     } else if (key.isEmpty()) {
       send(exchange, 200, list(exchange.getRequestURI().getRawQuery()).getBytes(UTF_8));
+    } else if (method.equals("POST")) {
+      String begun =
+          "<InitiateMultipartUploadResult><UploadId>u</UploadId></InitiateMultipartUploadResult>";
+      send(exchange, 200, (body.length == 0 ? begun : completion).getBytes(UTF_8));
     } else if (method.equals("PUT")) {
-      objects.put(key, body);
+      if (!losesWrites && !ofParts) {
+        objects.put(key, body);
+      }
       exchange.getResponseHeaders().set("ETag", tag(body));
       exchange.sendResponseHeaders(200, -1);
     } else if (method.equals("DELETE")) {
-      objects.remove(key);
+      if (!ofParts) {
+        objects.remove(key);
+      }
       exchange.sendResponseHeaders(204, -1);
     } else if (object == null) {
       send(exchange, 404, "<Error><Code>NoSuchKey</Code></Error>".getBytes(UTF_8));
@@ -173,6 +197,7 @@ public final class FakeBucket implements AutoCloseable {
     var rest =
         objects.entrySet().stream()
             .filter(each -> each.getKey().startsWith(asked.getOrDefault("prefix", "")))
+            .filter(each -> !unlisted.test(each.getKey()))
             .skip(skipped)
             .toList();
     return "<ListBucketResult><EncodingType>url</EncodingType><IsTruncated>%s</IsTruncated><NextContinuationToken>%s</NextContinuationToken>%s</ListBucketResult>"
@@ -196,7 +221,7 @@ public final class FakeBucket implements AutoCloseable {
       exchange.getResponseHeaders().set("Content-Length", String.valueOf(body.length));
       exchange.sendResponseHeaders(status, -1);
     } else {
-      exchange.sendResponseHeaders(status, body.length);
+      exchange.sendResponseHeaders(status, body.length == 0 ? -1 : body.length);
       exchange.getResponseBody().write(body);
     }
   }
@@ -208,6 +233,7 @@ public final class FakeBucket implements AutoCloseable {
 
   @Override
   public void close() {
+    closed.complete(true);
     server.stop(0);
   }
 }

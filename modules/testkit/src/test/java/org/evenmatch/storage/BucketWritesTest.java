@@ -1,0 +1,62 @@
+package org.evenmatch.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.evenmatch.base.Failure;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A write counts only once the store shows it. */
+final class BucketWritesTest {
+  @AutoClose private final FakeBucket bucket;
+
+  BucketWritesTest() throws IOException {
+    bucket = new FakeBucket();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "",
+        "<CompleteMultipartUploadResult><ETag>new</ETag></CompleteMultipartUploadResult>",
+        "<Error><Code>SlowDown</Code></Error>",
+        "<Error><Code>InternalError</Code></Error>"
+      })
+  void aCompletionThatStoresNothingIsWorthAnotherTry(String completion) {
+    byte[] large = new byte[9 << 20];
+    bucket.objects.put("a", large);
+    bucket.completion = completion;
+    assertFailsForNow(() -> bucket.store("").write("a", out -> out.write(large)));
+  }
+
+  @Test
+  void aConfirmedWriteThatIsLostFails() {
+    bucket.losesWrites = true;
+    assertFailsForNow(() -> bucket.store("").write("a", out -> out.write('x')));
+  }
+
+  @Test
+  void aFolderThatListingsDoNotShowIsNotTakenForEmpty() {
+    bucket.put("out/part.csv", "last night");
+    bucket.unlisted = _ -> true;
+    assertFailsForNow(() -> new BucketFolder(bucket.store("out")));
+    assertThat(bucket.objects).containsOnlyKeys("out/part.csv");
+  }
+
+  @Test
+  @Timeout(value = 100, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void anUploadThatTheStoreStopsReadingEnds() {
+    bucket.readsNoUploads = true;
+    assertFailsForNow(() -> bucket.store("").write("a", out -> out.write(new byte[8 << 20])));
+  }
+
+  private static void assertFailsForNow(ThrowingCallable write) {
+    assertThatThrownBy(write).hasFieldOrPropertyWithValue("kind", Failure.Kind.NOT_NOW);
+  }
+}
