@@ -2,6 +2,7 @@ package org.evenmatch.format.chunk;
 
 import java.nio.charset.StandardCharsets;
 import java.time.LocalDateTime;
+import java.time.ZoneOffset;
 import java.time.format.DateTimeParseException;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -35,7 +36,8 @@ public final class HivePartitions {
     }
     try {
       LocalDateTime local = LocalDateTime.parse(time.group(1) + "T" + time.group(2));
-      return List.of(text, TypedNumbers.timestamp(local, time.group(3) != null));
+      return List.of(
+          text, TypedNumbers.timestamp(local, time.group(3) == null ? null : ZoneOffset.UTC));
     } catch (DateTimeParseException _) {
       return List.of(text);
     }

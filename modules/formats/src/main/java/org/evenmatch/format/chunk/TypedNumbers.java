@@ -7,6 +7,7 @@ import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import org.evenmatch.format.BadRecord;
 import org.evenmatch.format.InputLimits;
+import org.jspecify.annotations.Nullable;
 
 /** Spells the numbers and times of JSON and Parquet. */
 public final class TypedNumbers {
@@ -18,13 +19,13 @@ public final class TypedNumbers {
   }
 
   /** Data frames have no type for a date, and store it as midnight. */
-  public static String timestamp(LocalDateTime time, boolean utc) {
+  public static String timestamp(LocalDateTime time, @Nullable ZoneOffset offset) {
     if (time.toLocalTime().equals(LocalTime.MIDNIGHT)) {
       return time.toLocalDate().toString();
     }
-    return utc
-        ? time.toInstant(ZoneOffset.UTC).toString()
-        : DateTimeFormatter.ISO_LOCAL_DATE_TIME.format(time);
+    return offset == null
+        ? DateTimeFormatter.ISO_LOCAL_DATE_TIME.format(time)
+        : time.toInstant(ZoneOffset.UTC).toString().replace("Z", offset.getId());
   }
 
   /** The shortest decimal without an exponent. */

@@ -15,7 +15,6 @@ import java.lang.foreign.ValueLayout;
 import java.lang.ref.WeakReference;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -39,7 +38,8 @@ final class ParquetFile implements Closeable {
       FileSchema schema,
       List<RowGroup> groups,
       NavigableSet<Long> starts,
-      Map<Integer, ChronoUnit> durations) {}
+      Map<Integer, ColumnHint> hints,
+      PandasIndex index) {}
 
   /**
    * Every piece of a file brings the same footer, which may describe thousands of columns' chunks.
@@ -77,6 +77,7 @@ final class ParquetFile implements Closeable {
           reader.getFileMetaData().rowGroups().stream()
               .filter(group -> group.numRows() != 0)
               .toList();
+      Map<String, String> metadata = reader.getFileMetaData().keyValueMetadata();
       Layout read =
           new Layout(
               footer,
@@ -87,7 +88,8 @@ final class ParquetFile implements Closeable {
                   .filter(chunk -> chunk.metaData() != null)
                   .map(ColumnChunk::chunkStartOffset)
                   .collect(Collectors.toCollection(TreeSet::new)),
-              durations(reader.getFileMetaData().keyValueMetadata(), schema.getColumnCount()));
+              hints(metadata, schema.getColumnCount()),
+              PandasIndex.of(metadata, reader.getFileMetaData().numRows()));
       if (footer.length > 0) {
         latest = new WeakReference<>(read);
       }
@@ -98,13 +100,17 @@ final class ParquetFile implements Closeable {
     }
   }
 
-  private static Map<Integer, ChronoUnit> durations(Map<String, String> metadata, int columns) {
-    Map<Integer, ChronoUnit> arrow = ArrowDurations.of(metadata, columns);
+  private static Map<Integer, ColumnHint> hints(Map<String, String> metadata, int columns) {
+    Map<Integer, ColumnHint> arrow = ArrowHints.of(metadata, columns);
     return arrow.isEmpty() ? SparkIntervals.of(metadata, columns) : arrow;
   }
 
   GroupNode schema() {
     return layout.schema.getRootNode();
+  }
+
+  PandasIndex index() {
+    return layout.index;
   }
 
   int groups() {
@@ -172,7 +178,7 @@ final class ParquetFile implements Closeable {
           leaf,
           chunk.metaData(),
           map(chunk, arena),
-          new ParquetTexts(leaf, layout.durations.get(column), isId, out));
+          new ParquetTexts(leaf, layout.hints.get(column), isId, out));
     }
   }
 

@@ -23,6 +23,7 @@ import org.evenmatch.format.chunk.ChunkBuilder;
 import org.evenmatch.format.chunk.ChunkBuilder.Field;
 import org.evenmatch.record.Column;
 import org.evenmatch.record.RecordChunk;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads Parquet. Lists are lists, and a struct's members become "a.b". Row groups become {@link
@@ -38,8 +39,11 @@ final class ParquetReader {
   private final ChunkBuilder records;
   private final ParquetMemory memory;
 
-  /** The field of each leaf column, in the file's order. */
+  /** The field of each leaf column in the file's order, but for a data frame's row labels. */
   private final List<Field> fields = new ArrayList<>();
+
+  /** Gives a field that has no column. */
+  private PandasIndex.@Nullable NamedRange range;
 
   private long rowsRead;
 
@@ -59,10 +63,9 @@ final class ParquetReader {
   /** Reads the row groups from {@code first} up to {@code end}. */
   ReaderState read(ParquetFile file, int first, int end, Path tempDir) throws IOException {
     try {
-      for (SchemaNode column : file.schema().children()) {
-        findFields(column, column.name(), 1);
-      }
-      if (!fields.contains(records.id()) && !records.sink().numbersRows()) {
+      findFields(file);
+      boolean rangeIsId = range != null && records.field(range.name()).equals(records.id());
+      if (!fields.contains(records.id()) && !rangeIsId && !records.sink().numbersRows()) {
         throw new BadRecord(
             "there is no column '" + records.id().name() + "'; name the id column with --id");
       }
@@ -70,7 +73,7 @@ final class ParquetReader {
         throw new BadRecord("several Parquet files were joined; load them apart, or as a folder");
       }
       long each = parse(() -> file.memoryToUnpack(first, end));
-      int next = readPlain(file, first, end, each);
+      int next = range == null ? readPlain(file, first, end, each) : first;
       int wanted = Math.min(MOST_THREADS, Runtime.getRuntime().availableProcessors());
       int threads = memory.threads(each, Math.clamp(end - next, 1, wanted));
       if (next < end) {
@@ -121,7 +124,7 @@ final class ParquetReader {
   private Callable<ColumnSpool> unpacker(ParquetFile file, int group, ColumnSpool spool) {
     return () -> {
       ColumnSpool.Writer out = spool.writer(file.rows(group));
-      for (int column = 0; column < file.columns(); column++) {
+      for (int column = 0; column < fields.size(); column++) {
         file.unpack(group, column, column == fields.indexOf(records.id()), out);
         out.endColumn();
       }
@@ -160,6 +163,9 @@ final class ParquetReader {
     for (ColumnSpool.Reader rows = spool.reader(); rows.hasMore(); ) {
       rowsRead++;
       try {
+        if (range != null) {
+          records.add(records.field(range.name()), range.at(rowsRead - 1));
+        }
         rows.addNext(records);
         records.endRecord();
       } catch (BadRecord e) {
@@ -200,6 +206,19 @@ final class ParquetReader {
           "its structure is damaged";
       default -> String.valueOf(cause.getMessage());
     };
+  }
+
+  private void findFields(ParquetFile file) {
+    List<SchemaNode> columns = new ArrayList<>(file.schema().children());
+    // An index comes last.
+    while (columns.size() > 1
+        && file.index().unnamed().contains(columns.getLast().name())
+        && !columns.getLast().name().equals(records.id().name())) {
+      columns.removeLast();
+    }
+    columns.forEach(column -> findFields(column, column.name(), 1));
+    PandasIndex.NamedRange named = file.index().range();
+    range = named == null || fields.contains(records.field(named.name())) ? null : named;
   }
 
   private void findFields(SchemaNode node, String name, int depth) {

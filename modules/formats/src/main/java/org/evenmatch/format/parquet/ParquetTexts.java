@@ -13,9 +13,10 @@ import java.time.DateTimeException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
-import java.time.LocalDateTime;
 import java.time.LocalTime;
+import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.time.ZonedDateTime;
 import java.time.format.DateTimeFormatter;
 import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
@@ -38,14 +39,13 @@ final class ParquetTexts {
   private final ParquetCells out;
   private final PhysicalType stored;
   private final @Nullable LogicalType type;
-  private final @Nullable ChronoUnit durationUnit;
+  private final @Nullable ColumnHint hint;
   private final boolean isId;
   private final boolean unsigned;
   private final byte[] digits = new byte[19];
 
-  ParquetTexts(
-      ColumnSchema column, @Nullable ChronoUnit durationUnit, boolean isId, ParquetCells out) {
-    this.durationUnit = durationUnit;
+  ParquetTexts(ColumnSchema column, @Nullable ColumnHint hint, boolean isId, ParquetCells out) {
+    this.hint = hint;
     this.isId = isId;
     this.out = out;
     stored = column.type();
@@ -85,7 +85,7 @@ final class ParquetTexts {
   }
 
   void addInt(int value) {
-    if (durationUnit == ChronoUnit.MONTHS) {
+    if (hint instanceof ColumnHint.DurationUnit(ChronoUnit unit) && unit == ChronoUnit.MONTHS) {
       addDuration(value, Duration.ZERO);
     } else {
       addInteger(unsigned ? Integer.toUnsignedLong(value) : value);
@@ -93,8 +93,10 @@ final class ParquetTexts {
   }
 
   void addLong(long value) {
-    if (durationUnit != null && type == null) {
-      addDuration(0, Duration.of(value, durationUnit));
+    if (hint instanceof ColumnHint.DurationUnit(ChronoUnit unit) && type == null) {
+      addDuration(0, Duration.of(value, unit));
+    } else if (hint instanceof ColumnHint.PeriodText period) {
+      add(period.text().apply(value));
     } else if (unsigned) {
       add(Long.toUnsignedString(value));
     } else {
@@ -190,7 +192,10 @@ final class ParquetTexts {
   }
 
   private void addTimestamp(Instant time, boolean utc) {
-    add(TypedNumbers.timestamp(LocalDateTime.ofInstant(time, ZoneOffset.UTC), utc));
+    ZonedDateTime shown =
+        time.atZone(
+            utc && hint instanceof ColumnHint.DisplayZone(ZoneId zone) ? zone : ZoneOffset.UTC);
+    add(TypedNumbers.timestamp(shown.toLocalDateTime(), utc ? shown.getOffset() : null));
   }
 
   private void addDuration(int months, Duration duration) {

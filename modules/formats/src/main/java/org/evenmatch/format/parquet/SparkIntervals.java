@@ -15,19 +15,19 @@ final class SparkIntervals {
   private SparkIntervals() {}
 
   /** The units of the leaf columns that hold intervals, by their index. */
-  static Map<Integer, ChronoUnit> of(Map<String, String> metadata, int columns) {
+  static Map<Integer, ColumnHint> of(Map<String, String> metadata, int columns) {
     String schema = metadata.getOrDefault(SCHEMA, "");
     if (!schema.contains("\"interval ")) {
       return Map.of();
     }
     List<String> types = leaves(JsonMapper.shared().readTree(schema)).toList();
-    Map<Integer, ChronoUnit> units = new HashMap<>();
+    Map<Integer, ColumnHint> units = new HashMap<>();
     // A tool that drops columns may leave the old schema behind.
     for (int i = 0; i < columns && types.size() == columns; i++) {
       if (types.get(i).matches("interval (year|month).*")) {
-        units.put(i, ChronoUnit.MONTHS);
+        units.put(i, new ColumnHint.DurationUnit(ChronoUnit.MONTHS));
       } else if (types.get(i).startsWith("interval ")) {
-        units.put(i, ChronoUnit.MICROS);
+        units.put(i, new ColumnHint.DurationUnit(ChronoUnit.MICROS));
       }
     }
     return units;

@@ -134,6 +134,23 @@ class ParquetReaderTest {
   }
 
   @Test
+  void pandasPeriodsAndZonedTimesKeepTheirDay() throws IOException {
+    assertThat(Loaded.records("a.parquet", resource("pandas-times.parquet")))
+        .containsExactly(
+            "a day=[1987-03-09] midnight=[1987-03-09] month=[1969-03] night=[1987-03-09T00:30:00+01:00] quarter=[1969Q4] utc=[1987-03-09T00:30:00Z] year=[1987]");
+    assertThatThrownBy(() -> Loaded.records("a.parquet", resource("pandas-weeks.parquet")))
+        .hasMessageContainingAll("'week'", "W-SUN");
+  }
+
+  @Test
+  void aPandasIndexIsAFieldOnlyIfItHasAName() throws IOException {
+    assertThat(Loaded.records("a.parquet", resource("pandas-filtered.parquet")))
+        .containsExactly("a v=[x]", "b v=[y]", "d v=[z]");
+    assertThat(Loaded.records("a.parquet", resource("pandas-range.parquet")))
+        .containsExactly("101 v=[x]", "103 v=[y]", "105 v=[z]");
+  }
+
+  @Test
   void anEmptyTableFromFastparquetLoads() throws IOException {
     byte[] file = resource("fastparquet-empty.parquet");
     Loaded loaded = Loaded.withRejects("a.parquet", file);
