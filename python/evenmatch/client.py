@@ -60,11 +60,10 @@ class Client:
             ["datasets", dataset, "batches"], {"format": "parquet", **query}, _parquet(table)
         )
 
-    def delete(
-        self, dataset: str, ids: Iterable[str | int], *, source: str | None = None
-    ) -> dict[str, Any]:
-        """Deletes records, and returns the counts."""
-        table = {"id": _texts(ids) or pa.array([], pa.string())}
+    def delete(self, dataset: str, ids: Any, *, source: str | None = None) -> dict[str, Any]:
+        """Deletes some ids, or those in a table's column `id`, and returns the counts."""
+        is_table = isinstance(ids, Mapping) or hasattr(ids, "columns")
+        table = ids if is_table else {"id": _texts(ids) or pa.array([], pa.string())}
         query = {"format": "parquet", "source": source}
         return self._connection.change(["datasets", dataset, "deletions"], query, _parquet(table))
 
@@ -148,6 +147,8 @@ class Client:
 
 def _texts(texts: Iterable[str | int]) -> list[str | int]:
     """One text stands for itself, and not for its letters."""
+    if isinstance(texts, bytes | bytearray | memoryview):
+        raise TypeError("expected text, not bytes")
     return [texts] if isinstance(texts, str) else list(texts)
 
 

@@ -11,8 +11,12 @@ from urllib.parse import quote
 import httpx
 import yaml
 
+from .exchange import Exchange
+
 _PAUSE_SECONDS = 0.2
 _LEAST_TRIES = 5
+# A node takes about this long to notice that its leader is gone.
+_GRACE_SECONDS = 6
 
 
 class EvenmatchError(Exception):
@@ -42,6 +46,7 @@ class Connection:
         self._http = httpx.Client(
             verify=tls,
             trust_env=False,
+            limits=httpx.Limits(max_connections=None),
             timeout=httpx.Timeout(timeout, connect=5),
             headers={"Evenmatch-Cluster": settings["cluster"]} if settings.get("cluster") else {},
         )
@@ -60,20 +65,16 @@ class Connection:
         """Returns a whole, successful answer. A request that is not safe to repeat needs a key."""
         # Dots are escaped too, so that a name such as ".." stays a name.
         target = "/".join(quote(segment, safe="").replace(".", "%2E") for segment in path)
+        params = {name: it for name, it in (query or {}).items() if it is not None}
         deadline = None
         tries = 0
         while True:
             turn = self._turn
+            address = self._addresses[turn % len(self._addresses)]
+            url = httpx.URL(f"https://{address}/v1/{target}", params=params)
+            exchange = Exchange(self._http, url, _GRACE_SECONDS * min(tries + 1, 4))
             try:
-                response = self._http.request(
-                    method,
-                    f"https://{self._addresses[turn % len(self._addresses)]}/v1/{target}",
-                    params={name: it for name, it in (query or {}).items() if it is not None},
-                    content=body,
-                    headers={"Idempotency-Key": key} if key else {},
-                    # Every node's certificate has this name, whatever its address.
-                    extensions={"sni_hostname": "evenmatch"},
-                )
+                response = exchange.run(method, {"Idempotency-Key": key} if key else {}, body)
                 if response.is_success:
                     return response
                 failure = EvenmatchError(response.json())

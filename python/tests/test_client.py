@@ -1,12 +1,14 @@
 """Runs against the cluster that EVENMATCH_CLUSTER names. PythonClientIT starts one."""
 
 import os
+import random
 import socket
 from pathlib import Path
 
 import pyarrow as pa
 import pytest
 import yaml
+from relay import Relay
 
 from evenmatch import Client, EvenmatchError
 
@@ -83,14 +85,51 @@ def test_an_overtaken_load_lands_after_the_other(client, monkeypatch):
     assert rows(client.records("race")) == [("1", "second")]
 
 
-def test_a_dead_node_is_passed_over(tmp_path):
+def connection_file(folder, addresses):
+    """The cluster's file, with the addresses that a function makes of its own."""
     original = Path(os.environ["EVENMATCH_CLUSTER"])
     settings = yaml.load(original.read_text(), yaml.BaseLoader)
     for name in ("authority", "certificate", "key"):
         settings[name] = str(original.parent / settings[name])
+    settings["addresses"] = addresses(settings["addresses"])
+    (folder / "cluster.yaml").write_text(yaml.safe_dump(settings))
+    return folder / "cluster.yaml"
+
+
+def test_a_dead_node_is_passed_over(tmp_path):
     with socket.socket() as dead:
         dead.bind(("127.0.0.1", 0))
-        settings["addresses"].insert(0, f"127.0.0.1:{dead.getsockname()[1]}")
-        (tmp_path / "cluster.yaml").write_text(yaml.safe_dump(settings))
-        with Client(tmp_path / "cluster.yaml") as client:
+        address = f"127.0.0.1:{dead.getsockname()[1]}"
+        with Client(connection_file(tmp_path, lambda own: [address, *own])) as client:
             assert client.load("survivor", BOOKS)["live"] == 3
+
+
+def test_a_node_that_falls_silent_is_left_before_the_timeout(tmp_path):
+    with Relay() as relay:
+        file = connection_file(tmp_path, lambda own: [relay.to(own[0])])
+        with Client(file, patience=0, timeout=60) as client:
+            client.load("silent", BOOKS)
+            relay.open.clear()
+            with pytest.raises(EvenmatchError, match="stopped answering"):
+                client.records("silent")
+
+
+def test_a_steady_upload_outlasts_the_timeout(tmp_path):
+    draw = random.Random(1)
+    table = {"id": range(240), "noise": [draw.randbytes(100_000) for _ in range(240)]}
+    with Relay(bytes_per_second=2_000_000) as relay:
+        file = connection_file(tmp_path, lambda own: [relay.to(own[0])])
+        with Client(file, patience=0, timeout=8) as client:
+            assert client.load("steady", table)["live"] == 240
+
+
+@pytest.mark.parametrize("ids", [{"id": [2, 3]}, pa.table({"id": [2, 3]})])
+def test_a_table_of_ids_is_not_taken_for_its_column_names(client, ids):
+    client.load("tables", {"id": ["id", "2", "3"], "title": ["a", "b", "c"]})
+    client.delete("tables", ids)
+    assert rows(client.records("tables")) == [("id", "a")]
+
+
+def test_bytes_are_not_taken_for_numbers(client):
+    with pytest.raises(TypeError):
+        client.delete("tables", b"12")
