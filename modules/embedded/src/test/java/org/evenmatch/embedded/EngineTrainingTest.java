@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Random;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -219,6 +220,40 @@ class EngineTrainingTest {
       other.add(null, records.subList(0, 80_000));
       assertThat(other.train(job)).isEqualTo(training);
     }
+  }
+
+  @Test
+  void aDisagreementThatNoPairShowsEarnsNoReward() {
+    List<Map<String, String>> records = people.households(2000, 1, 0.3);
+    records.forEach(record -> record.put("country", "de"));
+    add(null, records);
+    List<Double> country =
+        weights(engine.train(JOB + "  - {field: country, levels: *text}\n"), "country");
+    assertThat(country.reversed()).isSorted();
+    assertThat(country.getLast()).isNotPositive();
+  }
+
+  @Test
+  void anEmptyColumnChangesNoOtherWeight() {
+    Random random = new Random(1);
+    List<Map<String, String>> records = people.households(1500, 2, 0.6);
+    for (Map<String, String> record : records) {
+      if (id(record).endsWith("-1") && random.nextInt(10) > 0) {
+        for (String field : List.of("first", "last", "born", "street", "suburb")) {
+          record.computeIfPresent(
+              field,
+              (_, value) ->
+                  random.nextInt(3) == 0
+                      ? "z" + random.nextLong()
+                      : value + "x".repeat(random.nextInt(2)));
+        }
+      }
+    }
+    records.getFirst().put("fax", "1");
+    add(null, records);
+    Training plain = engine.train(JOB);
+    Training wider = engine.train(JOB + "  - {field: fax, levels: [{exact: true, weight: 0}]}\n");
+    assertThat(wider.levels()).containsAll(plain.levels());
   }
 
   private void add(@Nullable String source, List<Map<String, String>> records) {

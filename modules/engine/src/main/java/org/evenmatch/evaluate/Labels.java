@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
 import java.util.function.ObjLongConsumer;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.evenmatch.base.Failure;
@@ -54,6 +55,9 @@ public final class Labels {
 
   private static final Set<String> YES = Set.of("1", "1.0", "true", "yes", "match");
   private static final Set<String> NO = Set.of("0", "0.0", "false", "no", "non-match", "nonmatch");
+
+  /** Other ways to write a label, which are not read: initials and probabilities. */
+  private static final Pattern LABEL_LIKE = Pattern.compile("[ytnf]|[01][.][0-9]+");
 
   /** What an id or an entity costs in the tables, besides its characters. */
   private static final int HEAP_PER_CELL = 100;
@@ -321,6 +325,7 @@ public final class Labels {
     if (row.size() != header.size()) {
       throw bad(line, "the row has " + row.size() + " values but the header has " + header.size());
     }
+    requireNoOtherLabel(row, line);
     rows++;
     for (String cell : row) {
       heapBytes += HEAP_PER_CELL + cell.length();
@@ -367,19 +372,35 @@ public final class Labels {
           "the first row must be a header that starts with two id columns, or an id and an entity_id");
     }
     header = row;
-    columns =
-        LabelColumns.of(names)
-            .orElseThrow(
-                () ->
-                    bad(
-                        line,
-                        "the ids or the label are in doubt; call the columns id_l,id_r,label"));
+    columns = LabelColumns.of(names).orElseThrow(() -> inDoubt(line));
     String label = names.get(columns.label());
     if (columns.kind() == Kind.LABELLED_PAIRS
         && !LabelColumns.LABELS.contains(label)
         && (YES.contains(label) || NO.contains(label))) {
       throw noHeader();
     }
+  }
+
+  /** Unless the header names the label, no further column may hold one that says otherwise. */
+  private void requireNoOtherLabel(List<String> row, long line) {
+    for (int column = 2; column < row.size() && columns.kind() != Kind.ENTITIES; column++) {
+      String cell = FieldNames.canonical(row.get(column));
+      if (column == columns.first()
+          || column == columns.second()
+          || column == columns.label()
+          || !(YES.contains(cell) || NO.contains(cell) || LABEL_LIKE.matcher(cell).matches())) {
+        continue;
+      }
+      if (columns.kind() == Kind.TRUE_PAIRS
+          || !(LabelColumns.LABELS.contains(FieldNames.canonical(header.get(columns.label())))
+              || cell.equals(FieldNames.canonical(row.get(columns.label()))))) {
+        throw inDoubt(line);
+      }
+    }
+  }
+
+  private Failure inDoubt(long line) {
+    return bad(line, "the ids or the label are in doubt; call the columns id_l,id_r,label");
   }
 
   Failure noHeader() {

@@ -89,7 +89,8 @@ final class DatePattern {
       return format.parseUnresolved(text, end) == null || end.getIndex() < text.length()
           ? null
           : LocalDate.parse(text, format);
-    } catch (DateTimeException e) {
+    } catch (RuntimeException e) {
+      // The JDK's parser also reads past the end of some texts, such as "GMT+1" under OOOO.
       return null;
     }
   }

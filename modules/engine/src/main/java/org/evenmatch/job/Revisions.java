@@ -33,7 +33,9 @@ public record Revisions(SortedMap<String, Integer> byName) {
   private static final Map<String, Integer> RAISED =
       Map.ofEntries(
           // Ignores white space around a number.
-          Map.entry("within", 2));
+          Map.entry("within", 2),
+          // A code has no spaces.
+          Map.entry("metaphone", 2));
 
   public Revisions {
     byName = Collections.unmodifiableSortedMap(new TreeMap<>(byName));

@@ -36,6 +36,8 @@ final class TextNormalizers {
             text ->
                 Stream.of(codec.doubleMetaphone(text, false), codec.doubleMetaphone(text, true))
                     .filter(Objects::nonNull)
+                    // The library writes a space for a silent final J.
+                    .map(code -> code.replace(" ", ""))
                     .toList()));
   }
 

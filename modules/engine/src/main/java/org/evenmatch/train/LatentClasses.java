@@ -23,6 +23,9 @@ final class LatentClasses {
   /** By class, comparison and level. */
   private final double[][][] shares;
 
+  /** By class, the comparisons of which it has at least one pair. */
+  private final boolean[][] observed;
+
   /** By class and rule. */
   private final double[][] sizes;
 
@@ -48,6 +51,7 @@ final class LatentClasses {
     this.anchored = anchored;
     shares = new double[byChance.length][][];
     sizes = new double[byChance.length][];
+    observed = new boolean[byChance.length][baseline.comparisons()];
     maximize(patterns, patterns.stream().map(start).toList());
     for (int round = 1; round < rounds; round++) {
       Waits.checkInterrupt();
@@ -71,6 +75,7 @@ final class LatentClasses {
     }
     for (int k = 0; k < count(); k++) {
       for (int c = 0; c < baseline.comparisons(); c++) {
+        observed[k][c] = Arrays.stream(shares[k][c]).map(n -> n - PSEUDO_COUNT).sum() >= 1;
         if (k == 0 && anchored && baseline.rewardsAgreement(c)) {
           int otherwise = baseline.otherwise(c);
           double agreeing = Arrays.stream(shares[k][c], 0, otherwise).sum();
@@ -101,6 +106,11 @@ final class LatentClasses {
     }
     Baseline.normalize(posterior);
     return posterior;
+  }
+
+  /** Whether its {@link #agreement} rests on pairs, and not only on pseudo-counts. */
+  boolean observes(int k, int comparison) {
+    return observed[k][comparison];
   }
 
   /** How often a class reaches any level: 0 if as often as random pairs, and 1 if always. */

@@ -184,6 +184,7 @@ final class MatchFinder {
       boolean lostField =
           IntStream.range(0, baseline.comparisons())
               .filter(baseline::rewardsAgreement)
+              .filter(c -> classes.observes(k, c) && classes.observes(likely[0], c))
               .anyMatch(
                   c ->
                       classes.agreement(k, c) < LOST && classes.agreement(likely[0], c) > 2 * LOST);

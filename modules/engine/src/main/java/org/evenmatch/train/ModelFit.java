@@ -228,6 +228,11 @@ final class ModelFit {
             .fit(
                 (c, level) ->
                     text.isRanked(c, level) && seen[c][level] > 0 && seen[c][level - 1] > 0);
+    for (int c = 0; c < seen.length; c++) {
+      if (!kept(seen, c, baseline.otherwise(c))) {
+        capUnseenElse(fitted.levels()[c], seen[c], text.isRanked(c, baseline.otherwise(c)));
+      }
+    }
     return new WeightRegression.Weights(
         rounded(fitted.prior()),
         baseline.table(
@@ -235,6 +240,18 @@ final class ModelFit {
                 kept(seen, c, level)
                     ? text.weight(c, level)
                     : rounded(interpolated(fitted.levels()[c], seen[c], level))));
+  }
+
+  /** An {@code else} that no pair reaches has only pseudo-counts, so it earns no reward. */
+  private static void capUnseenElse(double[] weights, double[] seen, boolean ranked) {
+    int last = weights.length - 1;
+    if (seen[last] == 0) {
+      weights[last] =
+          IntStream.range(0, last)
+              .filter(level -> ranked && seen[level] > 0)
+              .mapToDouble(level -> weights[level])
+              .reduce(Math.min(0, weights[last]), Math::min);
+    }
   }
 
   /** A level that no pair reaches lies midway between its nearest neighbours that have a weight. */

@@ -122,7 +122,15 @@ class EvaluationTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"pair_id,idDBLP,idACM,label/e,a,b,1", "pair_id,id_l,id_r/e,a,1"})
+  @ValueSource(
+      strings = {
+        "pair_id,idDBLP,idACM,label/e,a,b,1",
+        "pair_id,id_l,id_r/e,a,1",
+        "id_l,id_r,/a,b,1/c,d,0",
+        "id_l,id_r,reviewed,/a,b,yes,1/c,d,yes,0",
+        "id_l,id_r,reviewed,isMatch/a,b,yes,1/c,d,yes,0",
+        "source_l,unique_id_l,source_r,unique_id_r,score/0,a,1,b,1/0,c,1,d,0"
+      })
   void aHeaderThatLeavesTheIdsOrTheLabelInDoubtIsRefused(String labels) {
     assertThatThrownBy(() -> evaluate(labels.replace('/', '\n'), List.of()))
         .hasMessageContaining("id_l,id_r,label");

@@ -31,6 +31,8 @@ class TextNormalizersTest {
           sort_words;                     😀 ﬁ;                      ﬁ 😀
           metaphone;                      smith;                     SM0|XMT
           metaphone;                      knight;                    NT
+          metaphone;                      nikolaj;                   NKLJ|NKL
+          {date: [yyyyMMdd OOOO, yyyyMMdd O]}; 19700102 GMT+1;       1
           metaphone;                      иван 12;                   ``
           {extract: '[0-9]+'};            no. 12 or 34;              12
           {extract: '@(.+)[.](.+)'};      é😀@é😀.org;               é😀

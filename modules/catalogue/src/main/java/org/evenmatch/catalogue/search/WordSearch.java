@@ -103,7 +103,10 @@ public final class WordSearch {
       throw Failure.badInput(
           "'" + term + "' is not FIELD=TEXT; put quotes around a text of several words");
     }
-    String field = FieldNames.canonical(term.substring(0, equals));
+    String name = FieldNames.canonical(term.substring(0, equals));
+    int heading =
+        FieldColumn.after(ID_COLUMNS, fields, Set.of()).indexOf(new FieldColumn(name, false));
+    String field = heading < 0 ? name : fields.get(heading);
     String text = term.substring(equals + 1);
     if (!fields.contains(field) && !field.equals(JobSpec.ID)) {
       throw Failure.badInput(
@@ -113,7 +116,7 @@ public final class WordSearch {
               + String.join(", ", fields));
     }
     var _ = new WordQuery(text);
-    return new Term(fields.contains(field) ? field : null, text, false);
+    return new Term(name.equals(JobSpec.ID) ? null : field, text, false);
   }
 
   /** Writes {@code id}, {@code entity_id} and the fields. The stream stays open. */

@@ -1,0 +1,11 @@
+# Backups and buckets
+
+Each of these took an absence for a fact: no error for a stored object, and no line in a listing for no backup.
+A write now counts once the store shows it, and a file goes once every kept manifest has been read and lacks it.
+
+- [A backup deleted its own files, or could not be found, and exited 0](../backup-trusts-listings.md)
+- [Two backups at once left one backup under `--keep 2`](../two-backups-leave-one.md)
+- [A later backup to a bucket did not read the files that it reused](../backup-trusts-etags.md)
+- [An empty answer to a multipart upload counted as a stored object](../empty-completion-counts-as-stored.md)
+- [An overloaded store exited 2 if its error came with status 200](../store-overload-exits-2.md)
+- [A store that stopped reading an upload hung the command](../stalled-upload-to-a-store-hangs.md)

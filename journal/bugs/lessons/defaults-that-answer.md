@@ -1,0 +1,19 @@
+# Reads, tables and training
+
+In most of these, something empty or unknown got a meaning: an empty selection meant all pairs, a pseudo-count passed for evidence,
+and a number of an unknown type passed for a plain one. Each such case now has a form of its own, or is refused.
+
+- [`pairs --record` on a later job gave other records' pairs](../pairs-of-records-include-strangers.md)
+- [One field named `id` made `find id=` miss every record](../find-by-id-misses-records.md)
+- [pandas periods loaded as counts since 1970](../pandas-periods-load-as-counters.md)
+- [A zoned date in Parquet loaded as the day before](../zoned-date-a-day-early.md)
+- [A data frame's row labels were stored as a field](../pandas-row-labels-become-a-field.md)
+- [An index of evenly spaced ids was lost](../pandas-range-index-lost.md)
+- [The Python client deleted a table's column names](../python-delete-takes-column-names.md)
+- [The Python client's timeout cut a steady upload](../python-timeout-cuts-steady-upload.md)
+- [The Python client waited 15 minutes for one silent node](../python-waits-for-silent-node.md)
+- [One value that ended in `GMT+1` failed the job](../short-gmt-offset-fails-job.md)
+- [A `metaphone` code could end in a space](../metaphone-code-ends-in-space.md)
+- [Labelled non-matches counted as matches](../labelled-non-matches-count-as-matches.md)
+- [`train` rewarded a disagreement that it never saw](../train-rewards-unseen-disagreement.md)
+- [An empty compared column spoiled `train`'s other weights](../train-misled-by-empty-column.md)
