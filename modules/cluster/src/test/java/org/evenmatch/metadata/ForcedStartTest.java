@@ -13,6 +13,7 @@ import org.evenmatch.metadata.batch.BeginUpload;
 import org.evenmatch.metadata.batch.DropDatasetOnce;
 import org.evenmatch.metadata.file.FindFiles;
 import org.evenmatch.metadata.legacy.CommitBatch;
+import org.evenmatch.metadata.member.ChangeCredentials;
 import org.evenmatch.metadata.run.AbortRun;
 import org.evenmatch.metadata.run.CountCompactions;
 import org.evenmatch.metadata.run.DropRun;
@@ -139,6 +140,82 @@ final class ForcedStartTest {
       change.apply(state);
       assertThat(find.read(state).deletable()).isTrue();
     }
+  }
+
+  @Test
+  void noReadAndNoChangeBesideTheRecordsEndsTheWayBack() {
+    load(lost, "key");
+    for (Command<?> request :
+        List.of(
+            new StartRun("export", "records", "d", false, new byte[0], 0),
+            new StartRun("preview", "preview", "d", false, new byte[0], 0),
+            new StartRun("train", "training", "d", false, new byte[0], 0),
+            new ChangeCredentials("revoke", "lib", null, true))) {
+      ClusterState state = forced(SECOND);
+
+      request.apply(state);
+
+      assertThat(state.recoveryMayBeUndone()).as("after %s", request).isTrue();
+    }
+  }
+
+  @Test
+  void filesThatOnlyTheLostHistoryKnowsOutlastChanges() {
+    load(lost, "key");
+    String open = UploadIds.of(1, "open");
+    new BeginUpload(new Upload(open, "d", "open", "a"), null, false).apply(lost);
+    ClusterState state = forced(SECOND);
+    List<String> theirs = List.of(open + ".a", UploadIds.of(7, "later") + ".a", "job-1.a");
+
+    state.datasets().abandon(open, state.files());
+    state.files().closeUploadsBefore(state.datasets().sequence());
+    String job = new StartRun("new", "job", "d", false, new byte[0], 0).apply(state).id();
+    new AbortRun(job, null, RunFigures.NONE, 0).apply(state);
+    state.resume(state.members().ancestry(), SECOND + 1);
+
+    assertThat(new FindFiles(theirs).read(state).held()).isEqualTo(theirs);
+    assertThat(new FindFiles(List.of(job + ".a")).read(state).held()).isEmpty();
+    assertThat(new LostHistories.MayOwn(theirs).read(state)).isTrue();
+    new LostHistories.Discard().apply(state);
+    assertThat(new FindFiles(theirs).read(state).unneeded()).isEqualTo(theirs);
+  }
+
+  @Test
+  void theGarbageOfLaterReadsGoesWhileTheWayBackIsOpen() {
+    load(lost, "key");
+    new StartRun("old", "records", "d", false, new byte[0], 0).apply(lost);
+    ClusterState state = forced(SECOND);
+    String later = new StartRun("new", "records", "d", false, new byte[0], 0).apply(state).id();
+
+    for (String run : List.of("records-1", later)) {
+      new AbortRun(run, null, RunFigures.NONE, 0).apply(state);
+    }
+
+    assertThat(new FindFiles(List.of("records-1.a", later + ".a")).read(state).unneeded())
+        .containsExactly(later + ".a");
+  }
+
+  @Test
+  void aLoadEndsTheWayBack() {
+    ClusterState state = forced(SECOND);
+
+    load(state, "key");
+
+    assertThat(state.recoveryMayBeUndone()).isFalse();
+  }
+
+  @Test
+  void credentialsWaitForTheOperatorAfterAForcedStart() {
+    lost.credentials().add("lib", "ab");
+    CredentialTable.Find caller = new CredentialTable.Find(null, "ab");
+    ClusterState state = forced(SECOND);
+
+    assertThat(caller.read(state)).isEmpty();
+    assertThat(new CredentialTable.Find(null, null).read(state)).hasSize(1);
+
+    new CredentialTable.Resume().apply(state);
+    state.resume(state.members().ancestry(), SECOND + 1);
+    assertThat(caller.read(state)).hasSize(1);
   }
 
   private static BatchReceipt load(ClusterState state, String key) {
