@@ -66,6 +66,10 @@ public record ChangeTileWork(List<Patch> patches) implements Work<MatchSummary> 
         scored += scorer.within(columns);
         continue;
       }
+      if (tile.isStrip()) {
+        scored += new TileStrip(group(context, patch, tile.row()), columns).score(scorer, tile);
+        continue;
+      }
       rows.add(group(context, patch, tile.row()));
       bytes += rows.getLast().members().heapBytes();
       if (bytes > context.memory() / 16) {

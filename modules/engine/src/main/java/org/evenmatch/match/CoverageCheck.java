@@ -1,7 +1,9 @@
 package org.evenmatch.match;
 
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.evenmatch.analysis.BlockDistributionMatrix;
 import org.evenmatch.analysis.Checksum;
 import org.evenmatch.analysis.KeyWork;
@@ -43,12 +45,23 @@ final class CoverageCheck {
 
   /** The tasks hold every tile that owns a pair, once. */
   static void checkPlan(List<Planner.HeavyBlock> blocks, List<Planner.TileTask> tasks) {
+    record Cut(int block, int tile, long position) {}
+    Set<Cut> starts = new HashSet<>();
+    Set<Cut> ends = new HashSet<>();
     List<long[]> left = blocks.stream().map(block -> block.tiles().clone()).toList();
     for (Planner.TileTask task : tasks) {
       for (Planner.Tile tile : task.tiles()) {
-        left.get(task.block())[OwnedPairs.tileIndex(tile.row(), tile.column())] -= tile.pairs();
+        int index = OwnedPairs.tileIndex(tile.row(), tile.column());
+        left.get(task.block())[index] -= tile.pairs();
+        if (tile.before() > 0) {
+          starts.add(new Cut(task.block(), index, tile.before()));
+        }
+        if (tile.after() > 0) {
+          ends.add(new Cut(task.block(), index, tile.before() + tile.pairs()));
+        }
       }
     }
+    requireEqual("cuts between strips", ends, starts);
     requireEqual(
         "tiles not planned once",
         0L,

@@ -40,7 +40,8 @@ record TilePlan(
                         block.home().map(workers::numberOf).orElse(-1),
                         block.subBlocks().stream().mapToLong(SubBlock::bytes).max().orElse(0)))
             .toList();
-    List<Planner.TileTask> tasks = planner.assignHeavy(toPlan, granularity, weights);
+    List<Planner.TileTask> whole = planner.assignHeavy(toPlan, granularity, weights);
+    List<Planner.TileTask> tasks = ofChanges ? planner.levelOut(whole) : whole;
     CoverageCheck.checkPlan(toPlan, tasks);
     ToDoubleFunction<Planner.TileTask> nanos =
         task -> task.pairs() * toPlan.get(task.block()).cost();

@@ -33,7 +33,9 @@ public record TileWork(SubBlockFiles subBlocks, List<Planner.Tile> tiles, long m
                     new Planner.Tile(
                         Arrays.binarySearch(used, tile.row()),
                         Arrays.binarySearch(used, tile.column()),
-                        tile.pairs()))
+                        tile.pairs(),
+                        tile.before(),
+                        tile.after()))
             .toList(),
         0);
   }

@@ -26,6 +26,9 @@ public final class Planner {
   /** Blocks whose costs differ by less than this factor are not worth mixing. */
   private static final double COST_GAP = 1.5;
 
+  /** Above this balance, a change round's tiles are cut into strips. */
+  private static final double STRIPS_FROM = 1.1;
+
   static final int LEAST_BAND = 3;
 
   /** Where fewer sub-blocks fit, each task is likely to prepare its band anew. */
@@ -45,8 +48,27 @@ public final class Planner {
     }
   }
 
-  /** A sub-block with itself or with a later one. */
-  public record Tile(int row, int column, long pairs) {}
+  /**
+   * A sub-block with itself or with a later one. It may be only a strip of their owned pairs, which
+   * are counted column by column.
+   *
+   * @param before the pairs in earlier strips
+   * @param after those in later ones
+   */
+  public record Tile(int row, int column, long pairs, long before, long after) {
+    public Tile(int row, int column, long pairs) {
+      this(row, column, pairs, 0, 0);
+    }
+
+    public boolean isStrip() {
+      return before + after > 0;
+    }
+
+    /** The pairs between two of its own positions. */
+    Tile strip(long from, long to) {
+      return new Tile(row, column, to - from, before + from, after + pairs - to);
+    }
+  }
 
   /** Tiles of one patch, which are scored and accepted together. */
   public record TileTask(int block, List<Tile> tiles, int worker) {
@@ -143,6 +165,39 @@ public final class Planner {
         new Round(blocks, pairs, granularity, levels(costlyPairs, weights, even[0])).assign(costly);
     List<TileTask> tasks = new Round(blocks, pairs, granularity, even).assign(cheap);
     tasks.addAll(last);
+    return tasks;
+  }
+
+  /**
+   * Moves the pairs by which workers pass the mean to the least loaded ones, as tiles or strips. A
+   * change round needs this, as even one changed record meets a whole stored sub-block.
+   */
+  public List<TileTask> levelOut(List<TileTask> assigned) {
+    if (balance() <= STRIPS_FROM) {
+      return assigned;
+    }
+    long level = Math.ceilDiv(pairs(), loads.length);
+    List<TileTask> tasks = new ArrayList<>();
+    for (TileTask task : assigned) {
+      List<Tile> kept = new ArrayList<>();
+      for (Tile tile : task.tiles()) {
+        long end = tile.pairs();
+        while (end > 0 && loads[task.worker()] > level && tile.row() != tile.column()) {
+          int taker = leastLoaded(loads);
+          long moved = Math.min(end, Math.min(loads[task.worker()] - level, level - loads[taker]));
+          tasks.add(new TileTask(task.block(), List.of(tile.strip(end - moved, end)), taker));
+          loads[task.worker()] -= moved;
+          loads[taker] += moved;
+          end -= moved;
+        }
+        if (end > 0) {
+          kept.add(tile.strip(0, end));
+        }
+      }
+      if (!kept.isEmpty()) {
+        tasks.add(new TileTask(task.block(), kept, task.worker()));
+      }
+    }
     return tasks;
   }
 

@@ -61,7 +61,8 @@ public final class FrequencyStages {
     Shards shards = flow.decide("shards", Shards.class, () -> Shards.of(values, flow.workers()));
     List<Task<Long>> senders = new ArrayList<>();
     for (SnapshotParts.Placed placed : SnapshotParts.plan(flow, snapshot, loaded)) {
-      SendValues work = new SendValues(placed.part(), shards.count() * shards.partitionsEach());
+      SendValues work =
+          new SendValues(placed.part(), shards.count() * shards.partitionsEach(), shards.room());
       double nanos = NANOS_PER_VALUE * placed.part().rows() * fields.size();
       senders.add(
           new Task<>(work, List.of(), placed.worker(), 0, nanos)
@@ -103,13 +104,13 @@ public final class FrequencyStages {
   }
 
   /** The tasks that add up. Each holds the values of one partition at a time. */
-  record Shards(int count, int partitionsEach) {
+  record Shards(int count, int partitionsEach, int room) {
     static Shards of(long values, List<FlowContext.Worker> workers) {
       int count = Math.clamp(values / LEAST_VALUES_PER_TASK, 1, Placement.threads(workers));
-      long room =
+      int room =
           ValueCounts.room(
               workers.stream().mapToLong(FlowContext.Worker::memory).min().orElseThrow());
-      return new Shards(count, Math.toIntExact(1 + values / count / room));
+      return new Shards(count, Math.toIntExact(1 + values / count / room), room);
     }
   }
 

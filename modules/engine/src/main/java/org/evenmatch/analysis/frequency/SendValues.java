@@ -14,8 +14,10 @@ import org.evenmatch.task.Work;
  * <pre>
  * record := field high:8 low:8 count
  * </pre>
+ *
+ * @param room the values that it adds up at once. They shape the output, so the flow chooses them.
  */
-record SendValues(SnapshotPart part, int partitions) implements Work<Long> {
+record SendValues(SnapshotPart part, int partitions, int room) implements Work<Long> {
   @Override
   public Long run(TaskContext context) {
     CountedValues values = new CountedValues(context);
@@ -34,7 +36,7 @@ record SendValues(SnapshotPart part, int partitions) implements Work<Long> {
         };
 
     ValueCounts counts = new ValueCounts();
-    int room = ValueCounts.room(context.memory());
+
     CountedValues.Visitor count =
         (_, field, value) -> {
           counts.add(field, value.getMostSignificantBits(), value.getLeastSignificantBits(), 1);
