@@ -53,9 +53,11 @@ class Client:
         id: str | None = None,
         replace: bool = False,
         max_shrink: float | None = None,
+        prefixed_ids: bool = False,
     ) -> dict[str, Any]:
         """Saves a table as one batch, all or nothing, and returns its counts."""
         query = {"source": source, "id": id, "replace": replace, "max_shrink": max_shrink}
+        query["prefixed_ids"] = prefixed_ids or None
         return self._connection.change(
             ["datasets", dataset, "batches"], {"format": "parquet", **query}, _parquet(table)
         )

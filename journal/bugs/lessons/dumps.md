@@ -9,3 +9,28 @@ Entries:
 [stray-quotes-remove-records](../stray-quotes-remove-records.md),
 [usual-rejects-block-a-source](../usual-rejects-block-a-source.md),
 [inputs-that-cannot-be-told-apart](../inputs-that-cannot-be-told-apart.md).
+
+## Sources
+
+A name that a file or an id happens to have is no statement by the caller.
+
+Entries:
+[source-takes-records-without-one](../source-takes-records-without-one.md),
+[renamed-dump-doubles-a-source](../renamed-dump-doubles-a-source.md),
+[one-library-fills-the-metadata](../one-library-fills-the-metadata.md).
+
+## Readers
+
+A rule that holds only for the fields or files that were thought of first fails on the others.
+
+Entries:
+[continued-record-loses-its-id](../continued-record-loses-its-id.md),
+[marcxml-drops-short-text](../marcxml-drops-short-text.md),
+[unused-fields-are-decoded-by-other-rules](../unused-fields-are-decoded-by-other-rules.md),
+[record-is-taken-for-a-header](../record-is-taken-for-a-header.md),
+[dos-end-mark-changes-an-id](../dos-end-mark-changes-an-id.md),
+[unchosen-order-of-files-decides](../unchosen-order-of-files-decides.md),
+[rounded-id-replaces-a-stored-record](../rounded-id-replaces-a-stored-record.md),
+[harvests-without-evidence-or-from-one](../harvests-without-evidence-or-from-one.md),
+[untitled-records-hit-a-needless-limit](../untitled-records-hit-a-needless-limit.md),
+[late-key-of-labels-is-ignored](../late-key-of-labels-is-ignored.md).

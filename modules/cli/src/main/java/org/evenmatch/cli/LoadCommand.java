@@ -8,8 +8,10 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.cli.output.Display;
@@ -68,6 +70,16 @@ final class LoadCommand implements Callable<Integer> {
           "Load one batch for each source that the group finds in the paths: 'feeds/(.+)/'.")
   private @Nullable Pattern sourcePattern;
 
+  @Option(
+      names = "--new-sources",
+      description = "Let names that come from files add sources to a data set that has some.")
+  private boolean newSources;
+
+  @Option(
+      names = "--prefixed-ids",
+      description = "An id NAME:id that is loaded without a source is a record of the source NAME.")
+  private boolean prefixedIds;
+
   @Mixin private InputOptions input;
 
   @Option(names = "--replace", description = "Make this batch the source's whole holding.")
@@ -125,6 +137,9 @@ final class LoadCommand implements Callable<Integer> {
         SideTable list = rejects == null ? null : new SideTable(rejects, files)) {
       ChangeSender changes = new ChangeSender(client);
       loads = new SourceLoads((call, body) -> send(changes, call, body), sources, calls);
+      if (!newSources && (sourcePerFile || replace)) {
+        loads.refuseOthersThan(() -> knownSources(client));
+      }
       loads.run(
           () ->
               replacing(
@@ -158,6 +173,24 @@ final class LoadCommand implements Callable<Integer> {
     return loads.changedNothing() ? Failure.Kind.BAD_INPUT.exitCode() : 1;
   }
 
+  private Set<String> knownSources(Client client) {
+    try {
+      return client
+          .json(ApiCall.get("datasets", dataset))
+          .path("sources")
+          .valueStream()
+          .map(each -> each.path("name").asString(""))
+          .filter(name -> !name.isEmpty())
+          .collect(Collectors.toSet());
+    } catch (Failure failure) {
+      // The data set is new, or the credential is a library's, which names its one source itself.
+      if (failure.kind() == Failure.Kind.NOT_FOUND || failure.kind() == Failure.Kind.BAD_INPUT) {
+        return Set.of();
+      }
+      throw failure;
+    }
+  }
+
   /** A source without a failure of its own was never sent. */
   private static JsonNode error(@Nullable Failure failure) {
     Failure cause =
@@ -176,7 +209,9 @@ final class LoadCommand implements Callable<Integer> {
   }
 
   private ApiCall replacing(ApiCall call) {
-    return call.with("replace", replace ? "true" : null).with("max_shrink", maxShrink);
+    return call.with("replace", replace ? "true" : null)
+        .with("max_shrink", maxShrink)
+        .with("prefixed_ids", prefixedIds ? "true" : null);
   }
 
   private static void publishRejects(List<JsonNode> receipts, @Nullable SideTable list)

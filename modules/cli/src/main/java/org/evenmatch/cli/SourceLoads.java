@@ -15,6 +15,7 @@ import java.util.concurrent.Semaphore;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.commons.io.function.IORunnable;
 import org.apache.commons.io.function.Uncheck;
 import org.evenmatch.base.Failure;
@@ -74,6 +75,25 @@ final class SourceLoads {
     this.calls = new ConcurrentHashMap<>(calls);
   }
 
+  /** Refuses the new sources of a data set that has some, as a renamed file would double one. */
+  void refuseOthersThan(Supplier<Set<String>> existing) {
+    Set<String> known;
+    try {
+      known = existing.get();
+    } catch (Failure failure) {
+      sources.keySet().forEach(name -> failures.put(name, failure));
+      sources.keySet().stream().findFirst().ifPresent(name -> fail(name, failure));
+      return;
+    }
+    Failure refusal =
+        Failure.badInput(
+            "the data set has no source of this name. If a library's file was renamed, rename it back or give its --source;"
+                + " if a library joins, load it once with --source, or add --new-sources");
+    sources.keySet().stream()
+        .filter(name -> !known.isEmpty() && !known.contains(name))
+        .forEach(name -> fail(name, refusal));
+  }
+
   /**
    * Sends small sources in bundles and the others alone, and then alone whatever is not settled
    * yet.
@@ -89,7 +109,7 @@ final class SourceLoads {
       requests.add(new Request(BYTES_AT_ONCE, () -> sendBundle(bundle.get(), names)));
     }
     send(requests);
-    send(alone(name -> !receipts.containsKey(name) && !failures.containsKey(name)));
+    send(alone(name -> !receipts.containsKey(name)));
   }
 
   boolean wasUnavailable() {
@@ -101,8 +121,12 @@ final class SourceLoads {
     return receipts.isEmpty() && !inDoubt;
   }
 
+  private Stream<String> unrefused() {
+    return sources.keySet().stream().filter(name -> !failures.containsKey(name));
+  }
+
   private List<Request> alone(Predicate<String> chosen) {
-    return sources.keySet().stream()
+    return unrefused()
         .filter(chosen)
         .map(name -> new Request(bytesOf(name), () -> sendAlone(name)))
         .collect(Collectors.toCollection(ArrayList::new));
@@ -113,8 +137,7 @@ final class SourceLoads {
    * a bundle, as the node looks them up together.
    */
   private List<List<String>> bundles(boolean onlyTiny) {
-    List<String> small =
-        sources.keySet().stream().filter(name -> isSmall(name, onlyTiny)).sorted().toList();
+    List<String> small = unrefused().filter(name -> isSmall(name, onlyTiny)).sorted().toList();
     if (small.size() < LEAST_BUNDLED) {
       return List.of();
     }

@@ -1,7 +1,9 @@
 package org.evenmatch.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.RandomAccessFile;
@@ -10,7 +12,10 @@ import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.client.ApiCall;
 import org.junit.jupiter.api.Test;
@@ -36,6 +41,22 @@ class SourceLoadsTest {
     assertThat(loads.receipts).hasSize(11);
     assertThat(loads.failures).containsOnlyKeys("lib5");
     assertThat(loads.wasUnavailable()).isFalse();
+  }
+
+  @Test
+  void aNameThatIsNoSourceYetIsNeverSent(@TempDir Path folder) throws IOException {
+    ByteArrayOutputStream sent = new ByteArrayOutputStream();
+    SourceLoads loads =
+        twelve(
+            folder,
+            (_, body) -> {
+              body.writeTo(sent);
+              return JsonNodeFactory.instance.objectNode();
+            },
+            IntStream.range(1, 12).mapToObj(i -> "lib" + i).collect(Collectors.toSet()));
+    assertThat(loads.receipts).hasSize(11);
+    assertThat(loads.failures.get("lib0")).hasMessageContaining("--new-sources");
+    assertThat(sent.toString(UTF_8)).contains("lib1").doesNotContain("lib0");
   }
 
   @Test
@@ -118,6 +139,11 @@ class SourceLoadsTest {
   }
 
   private static SourceLoads twelve(Path folder, SourceLoads.Sender sender) throws IOException {
+    return twelve(folder, sender, Set.of());
+  }
+
+  private static SourceLoads twelve(Path folder, SourceLoads.Sender sender, Set<String> known)
+      throws IOException {
     Map<String, List<Path>> sources = new LinkedHashMap<>();
     Map<String, ApiCall> calls = new LinkedHashMap<>();
     for (int i = 0; i < 12; i++) {
@@ -125,6 +151,7 @@ class SourceLoadsTest {
       calls.put("lib" + i, ApiCall.post("lib" + i));
     }
     SourceLoads loads = new SourceLoads(sender, sources, calls);
+    loads.refuseOthersThan(() -> known);
     loads.run(() -> ApiCall.post("bundle"), false);
     return loads;
   }

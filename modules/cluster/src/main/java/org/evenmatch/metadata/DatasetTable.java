@@ -340,7 +340,7 @@ public final class DatasetTable extends OldKeyHistories.OfDatasets {
   }
 
   /** The data sets that have batches, dropped ones that are still pinned included. */
-  Set<String> stored() {
+  public Set<String> stored() {
     return entries.keySet();
   }
 

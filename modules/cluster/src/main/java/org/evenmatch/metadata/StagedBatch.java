@@ -21,9 +21,12 @@ import org.jspecify.annotations.Nullable;
  * @param digest of the content that the fingerprint covers, and proof against crafted files
  * @param unknownIds the first ids of a deletion that were not live when it was last counted
  * @param firstIds the start of an overtaken deletion's list, from which those are named again
- * @param unread what a replacing batch knows of its rejects, if that matters
+ * @param unread what it knows of its rejects and flaws, if that matters
  * @param damage describes damage that keeps a replacing batch from removing records
- * @param untitled ids of MARC records without a title, which must replace none that has one
+ * @param untitled ids of MARC records without a title, which must replace none that has one; from
+ *     format 7 on they are in {@code unread}
+ * @param prefixedIds whether records without a source may share a source's ids; null before format
+ *     7
  */
 @JsonIgnoreProperties({"openFile", "oaiEnds"}) // Format 5 stored these.
 public record StagedBatch(
@@ -40,7 +43,8 @@ public record StagedBatch(
     @Nullable FileRef unread,
     @JsonAlias("unidentified") @Nullable String damage,
     @Nullable List<String> untitled,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable LossyOriginals lossyOriginals) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable LossyOriginals lossyOriginals,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean prefixedIds) {
   public StagedBatch(
       DatasetTable.Upload upload,
       Batch batch,
@@ -63,6 +67,7 @@ public record StagedBatch(
         null,
         null,
         null,
+        null,
         null);
   }
 
@@ -81,7 +86,8 @@ public record StagedBatch(
         unread,
         damage,
         untitled,
-        lossyOriginals);
+        lossyOriginals,
+        prefixedIds);
   }
 
   public StagedBatch with(Batch copy, List<String> unknown) {
@@ -99,6 +105,7 @@ public record StagedBatch(
         unread,
         damage,
         untitled,
-        lossyOriginals);
+        lossyOriginals,
+        prefixedIds);
   }
 }

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class OlderBatches {
   /** The fields of every MARC reader up to release 0.3.0. */
-  private static final List<String> MARC_FIELDS =
+  static final List<String> MARC_FIELDS =
       List.of(
           ("title title_main title_part responsibility author names edition scale place publisher"
                   + " date extent size series series_number lccn isbn issn publisher_number"
@@ -20,7 +20,7 @@ final class OlderBatches {
               .split(" "));
 
   /** Those that release 0.4.0 added. Release 0.5.0 added none. */
-  private static final List<String> LATER_MARC_FIELDS =
+  static final List<String> LATER_MARC_FIELDS =
       List.of(
           ("corporate_author meeting uniform_title work_number translation names_original"
                   + " place_original publisher_original oclc_former barcode host_title host_part"

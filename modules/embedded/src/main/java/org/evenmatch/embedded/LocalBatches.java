@@ -16,11 +16,13 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.commons.io.function.IOConsumer;
 import org.apache.commons.io.function.Uncheck;
+import org.evenmatch.base.Failure;
 import org.evenmatch.base.Waits;
 import org.evenmatch.dataset.Batch;
 import org.evenmatch.dataset.NameRules;
 import org.evenmatch.dataset.Snapshot;
 import org.evenmatch.dataset.write.BatchWriter;
+import org.evenmatch.dataset.write.SourcePrefixes;
 import org.evenmatch.embedded.Engine.Input;
 import org.evenmatch.embedded.Engine.Loaded;
 import org.evenmatch.format.ReadOptions;
@@ -31,13 +33,14 @@ import org.evenmatch.format.parquet.ParquetFooter;
 import org.evenmatch.format.read.RecordFiles;
 import org.evenmatch.io.LoadSink;
 import org.evenmatch.io.RejectList;
+import org.evenmatch.io.RoundedIds;
 import org.evenmatch.io.StoredTitles;
 import org.evenmatch.runtime.LocalFiles;
 
 /** An engine's batches, and the loads that add to them. Its callers take turns. */
 final class LocalBatches {
   /** A load that has been read, and is not yet part of the data set. */
-  private record Draft(Batch batch, Loaded counts) {}
+  private record Draft(Batch batch, boolean prefixedIds, Loaded counts) {}
 
   /** A load's place: how many share the heap with it, and the data set that it will follow. */
   private record Turn(LocalFiles.Owner files, int atOnce, Supplier<Snapshot> before) {}
@@ -139,9 +142,19 @@ final class LocalBatches {
       records.accept(sink);
       Batch batch = writer.finish(options.source(), false);
       sink.checkOrder(writer);
+      List<String> suspects = RoundedIds.suspects(sink.doubtedIds());
+      String rounded =
+          suspects.isEmpty()
+              ? null
+              : RoundedIds.refusal(
+                  suspects, options.source(), workspace.files(), turn.before().get());
+      if (rounded != null) {
+        throw Failure.badInput(rounded);
+      }
       var lossy = sink.lossyOriginals();
       return new Draft(
           batch,
+          options.prefixedIds(),
           new Loaded(
               batch.rows(),
               batch.displaced(),
@@ -154,6 +167,13 @@ final class LocalBatches {
 
   private Loaded keep(Draft draft, LocalFiles.Owner files) {
     Batch batch = draft.batch();
+    String source = batch.source();
+    if (!draft.prefixedIds() && source == null) {
+      SourcePrefixes.checkIds(
+          workspace.files(), batch, SourcePrefixes.within(batch.ids(), batches.stream()));
+    } else if (!draft.prefixedIds() && source != null) {
+      SourcePrefixes.checkName(workspace.files(), source, batches);
+    }
     files.keep(batch.files());
     batches.add(batch);
     return draft.counts();

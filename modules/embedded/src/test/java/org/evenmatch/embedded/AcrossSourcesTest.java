@@ -1,10 +1,13 @@
 package org.evenmatch.embedded;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -14,8 +17,10 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
+import org.evenmatch.format.ReadOptions;
 import org.evenmatch.format.output.TableFormat;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -96,13 +101,18 @@ class AcrossSourcesTest {
   }
 
   @Test
-  void aNewSourceTakesTheRecordsThatHaveItsName() throws IOException {
+  void aNewSourceTakesTheRecordsThatHaveItsNameIfThatIsMeant(@TempDir Path folder)
+      throws IOException {
     try (Engine engine = Engine.open()) {
       engine.add(
           null, IntStream.range(0, 50).mapToObj(id -> fields("urn:" + id, id / 2, id, 0)).toList());
       assertThat(engine.run(JOB).report().pairs()).isEqualTo(25);
 
-      engine.add("urn", List.of(fields("x", -1, -1, 0)));
+      assertThatThrownBy(() -> engine.add("urn", List.of(fields("x", -1, -1, 0))))
+          .hasMessageContaining("--prefixed-ids");
+      engine.load(
+          Files.writeString(folder.resolve("urn.csv"), "id,a,b,n\nx,-1,-1,0\n"),
+          ReadOptions.DEFAULT.withSource("urn").withPrefixedIds(true));
       JobResult result = engine.run(JOB);
 
       assertThat(result.report().pairs()).isZero();

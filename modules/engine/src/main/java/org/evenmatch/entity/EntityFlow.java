@@ -52,7 +52,7 @@ public record EntityFlow(
    * otherwise.
    */
   public static int revision(JobSpec job) {
-    return job.entities().equals(EntityRules.NONE) ? 1 : 2;
+    return job.entities().equals(EntityRules.NONE) ? 1 : job.entities().onePerSource() ? 3 : 2;
   }
 
   @Override

@@ -39,6 +39,7 @@ import org.evenmatch.files.FileRange;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.job.EntityRules;
 import org.evenmatch.job.JobSpec;
+import org.evenmatch.job.LinkedSources;
 import org.evenmatch.task.Flow;
 import org.evenmatch.task.FlowContext;
 import org.evenmatch.task.Input;
@@ -196,7 +197,9 @@ final class EntityStages {
       List<SnapshotParts.Placed> read,
       @Nullable IdFilter only,
       Map<String, FileRange> lists) {
-    Map<Segment, Integer> sources = ruled ? sources() : Map.of();
+    LinkedSources prefixes =
+        ruled ? LinkedSources.reachedWithoutSource(of.snapshot()) : LinkedSources.NONE;
+    Map<Segment, Integer> sources = ruled ? sources(prefixes) : Map.of();
     ScanPlan plan = new ScanPlan();
     for (int part = 0; part < read.size(); part++) {
       SnapshotParts.Placed placed = read.get(part);
@@ -204,7 +207,8 @@ final class EntityStages {
           placed.part().pieces().stream()
               .mapToInt(piece -> sources.getOrDefault(piece.segment(), RecordView.NO_SOURCE))
               .toArray();
-      plan.add(new SpreadIds(placed.part(), part, ruled ? ofPieces : null), placed.worker());
+      plan.add(
+          new SpreadIds(placed.part(), part, ruled ? ofPieces : null, prefixes), placed.worker());
     }
     ResultShare.plan(flow, "entity-scans", of.manifest(), of.minScore()).forEach(plan::add);
     ContractionLevel level = homes.level();
@@ -215,8 +219,9 @@ final class EntityStages {
   }
 
   /** Numbers the sources from 1, for the segments that have one. */
-  private Map<Segment, Integer> sources() {
+  private Map<Segment, Integer> sources(LinkedSources first) {
     Map<String, Integer> numbers = new HashMap<>();
+    first.names().forEach(name -> numbers.put(name, numbers.size() + 1));
     Map<Segment, Integer> sources = new HashMap<>();
     for (Batch batch : of.snapshot().batches()) {
       String source = batch.source();

@@ -135,7 +135,7 @@ public record IncrementalEntityFlow(EntityFlow full, Earlier earlier, Limits lim
     return stages.runSome(IdFilter.build(flow, dirty, 0, count), count, dirty, set);
   }
 
-  /** A record is unchanged if a batch without a source repeats it, but then has lost its source. */
+  /** An unchanged record of a batch without a source joins a new source that its id names. */
   private boolean sourcesMayDiffer() {
     return Stream.of(earlier.snapshot(), full.snapshot())
             .flatMap(each -> each.batches().stream())

@@ -29,6 +29,8 @@ final class Harvest {
 
   // The list in hand.
   private long records;
+  private long firstCursor;
+  private @Nullable String unproven;
   private long listSize;
   private String set = "";
 
@@ -38,9 +40,16 @@ final class Harvest {
     }
     tokensRepeat |= note(issued, page.next(), page.file());
     tokensRepeat |= note(answered, page.asked(), page.file());
+    if (records == 0) {
+      // Some servers count from 1. A missing first page would have been as long as this one.
+      firstCursor = page.cursor() == 1 && page.records() > 1 ? 1 : 0;
+    }
+    if (latest != null && unproven == null && mayFollowAGap(latest, page)) {
+      unproven = page.file();
+    }
     if (latest != null && records > 0 && startsAList(page)) {
       gap(noPageAfter(latest.file()));
-    } else if (page.cursor() > records || skipsAToken(page)) {
+    } else if (page.cursor() > firstCursor + records || skipsAToken(page)) {
       gap(noPageBefore(page.file()));
     }
     records += page.records();
@@ -51,7 +60,13 @@ final class Harvest {
         gap(
             "%s ends a harvest of %d records, but its resumption token counts %d, so a page is missing"
                 .formatted(page.file(), records, listSize));
+      } else if (listSize == 0 && unproven != null) {
+        gap(
+            "nothing shows whether a page is missing before "
+                + unproven
+                + ", as the server gives no repeated token, cursor or completeListSize");
       }
+      unproven = null;
       anyListEnded = true;
       records = 0;
       listSize = 0;
@@ -75,8 +90,18 @@ final class Harvest {
         : Optional.ofNullable(countedGap);
   }
 
+  /** Pages in one file were joined by their harvester, which followed the tokens. */
+  private static boolean mayFollowAGap(OaiPage before, OaiPage page) {
+    return !before.next().isEmpty()
+        && !before.file().equals(page.file())
+        && page.cursor() < 0
+        && (page.asked().isEmpty() || page.asked().equals(before.asked()));
+  }
+
   private boolean startsAList(OaiPage page) {
-    return page.cursor() == 0 || !(page.set().isEmpty() || page.set().equals(set));
+    return page.cursor() == 0
+        || page.cursor() == firstCursor
+        || !(page.set().isEmpty() || page.set().equals(set));
   }
 
   private boolean skipsAToken(OaiPage page) {

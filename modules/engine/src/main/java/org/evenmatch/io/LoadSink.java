@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 public final class LoadSink implements RecordSink {
   private static final int FILES_NAMED = 10;
   private static final int LONGEST_NAME = 200;
-  private static final int MOST_UNTITLED = 1000;
+  private static final int MOST_UNTITLED_CHARS = 4 << 20;
 
   /** The formats in which nothing tells a file without records from one that was never written. */
   private static final Set<Format> HEADLESS =
@@ -48,9 +48,12 @@ public final class LoadSink implements RecordSink {
   private final Set<String> lastMarcIds = new HashSet<>();
   private final List<String> untitled = new ArrayList<>();
   private final PageOrder pageOrder = new PageOrder();
+  private final FileOrder fileOrder = new FileOrder();
+  private String stepBack = "";
   private @Nullable KnownRecords known;
   private @Nullable LossyOriginals lossy;
   private long rejected;
+  private int untitledChars;
   private boolean hasMarc;
 
   /** The records of the file in hand, rejected ones too. */
@@ -133,11 +136,11 @@ public final class LoadSink implements RecordSink {
     if (lastMarcIds.contains(id) || hasStoredTitle.test(id)) {
       return true;
     }
-    if (untitled.size() == MOST_UNTITLED) {
+    untitledChars += id.length();
+    if (untitledChars > MOST_UNTITLED_CHARS) {
       throw Failure.badInput(
-          "over "
-              + MOST_UNTITLED
-              + " records without a 245 start a file or follow damage; join or mend the files");
+          "the ids of the records without a 245 that start a file or follow damage are over the limit of %d MiB; join or mend the files"
+              .formatted(MOST_UNTITLED_CHARS >> 20));
     }
     untitled.add(id);
     return false;
@@ -199,6 +202,15 @@ public final class LoadSink implements RecordSink {
   }
 
   @Override
+  public void begins(String file, boolean inArchive) {
+    String step = fileOrder.stepBack(file, inArchive);
+    if (step != null && chunks instanceof BatchWriter writer) {
+      stepBack = step;
+      writer.doubtOrder();
+    }
+  }
+
+  @Override
   public void harvested(OaiPage page) {
     pageOrder.add(page);
     if (gaps != null) {
@@ -234,7 +246,7 @@ public final class LoadSink implements RecordSink {
     seen = 0;
   }
 
-  /** Throws BAD_INPUT if a wrong order of pages may have decided a record of the finished batch. */
+  /** Throws BAD_INPUT if a wrong order of files may have decided a record of the finished batch. */
   public void checkOrder(BatchWriter finished) {
     String late = pageOrder.latePage();
     if (late != null && finished.repeatsIds()) {
@@ -242,6 +254,12 @@ public final class LoadSink implements RecordSink {
           NameRules.shorten(late, LONGEST_NAME)
               + " was given after the page that resumes it, and an id comes twice, so an older version could win;"
               + " give the pages in the order of the harvest, or number them and give their folder");
+    }
+    if (finished.repeatsAcrossDoubt()) {
+      throw Failure.badInput(
+          NameRules.shorten(stepBack, 2 * LONGEST_NAME)
+              + ", and an id is in several files, so an older version could win;"
+              + " give the files' folder, or list or pack them in the order of their numbers");
     }
   }
 

@@ -7,6 +7,7 @@ import java.util.stream.Stream;
 import org.evenmatch.dataset.Batch;
 import org.evenmatch.dataset.IdRange;
 import org.evenmatch.dataset.Snapshot;
+import org.evenmatch.dataset.write.SourcePrefixes;
 import org.evenmatch.record.Column;
 
 /**
@@ -36,6 +37,18 @@ public record LinkedSources(List<String> names) {
             .distinct()
             .sorted()
             .toList());
+  }
+
+  /** The sources that may have records in batches without a source. */
+  public static LinkedSources reachedWithoutSource(Snapshot snapshot) {
+    IdRange unnamed =
+        batches(snapshot)
+            .filter(batch -> batch.source() == null)
+            .map(Batch::ids)
+            .filter(Objects::nonNull)
+            .reduce(IdRange::span)
+            .orElse(null);
+    return new LinkedSources(SourcePrefixes.within(unnamed, batches(snapshot)));
   }
 
   /**

@@ -168,15 +168,24 @@ class EntityRulesTest {
   }
 
   @Test
+  void aRecordBelongsToTheSourceThatBeginsItsId() {
+    List<Book> all =
+        List.of(Book.of("s", "1", 1, NONE, 1, 1, 1), Book.of(null, "s:2", 1, NONE, 1, 1, 1));
+    EntitySet set = new Books(all, new EntityRules(-20, true), 1).run(files, scratch, 2, 64 << 20);
+    assertThat(Books.rows(files, set)).isEqualTo(Map.of("s:1", "s:1", "s:2", "s:2"));
+  }
+
+  @Test
   void anIdThatOnlyLooksAsIfItHadASourceHasNone() {
     List<Book> all =
         List.of(
             Book.of("s", "1", 1, NONE, 1, 1, 1),
-            Book.of(null, "s:2", 1, NONE, 1, 1, 1),
+            Book.of(null, "t:1", 1, NONE, 1, 1, 1),
+            Book.of(null, "t:2", 1, NONE, 1, 1, 1),
             Book.of("s", "3", 1, NONE, 1, 1, 1));
     Books books = new Books(all, new EntityRules(-20, true), 1);
     EntitySet set = check(books, 2, 64 << 20);
-    assertThat(explain(books, set, "s:2", "s:3").keptApart())
+    assertThat(explain(books, set, "t:2", "s:3").keptApart())
         .isEqualTo(new Conflict("one_per_source", "s:1", "s:3", null, "s"));
   }
 

@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  * @param delimiter one character or {@code tab}
  * @param skipRows the lines above a table's header
  * @param oaiPrefix what stands before the id in an OAI-PMH identifier; for the id {@code oai-end}
+ * @param prefixedIds the caller's word that a record which is loaded without a source belongs to
+ *     the source whose name begins its id
  */
 public record ReadOptions(
     @Nullable Format format,
@@ -28,7 +30,8 @@ public record ReadOptions(
     @Nullable String encoding,
     @Nullable String delimiter,
     int skipRows,
-    @Nullable String oaiPrefix) {
+    @Nullable String oaiPrefix,
+    boolean prefixedIds) {
   /** The value of {@code --id} that names the identifier in a record's OAI-PMH header. */
   public static final String OAI_ID = "oai";
 
@@ -64,6 +67,18 @@ public record ReadOptions(
     }
   }
 
+  /** Options without {@code prefixedIds}. */
+  public ReadOptions(
+      @Nullable Format format,
+      @Nullable String idColumn,
+      @Nullable String source,
+      @Nullable String encoding,
+      @Nullable String delimiter,
+      int skipRows,
+      @Nullable String oaiPrefix) {
+    this(format, idColumn, source, encoding, delimiter, skipRows, oaiPrefix, false);
+  }
+
   /** Options for any id but {@code oai-end}. */
   public ReadOptions(
       @Nullable Format format,
@@ -89,7 +104,8 @@ public record ReadOptions(
         parameters.apply("encoding"),
         parameters.apply("delimiter"),
         Integer.parseInt(skipRows),
-        parameters.apply("oai_prefix"));
+        parameters.apply("oai_prefix"),
+        Boolean.parseBoolean(parameters.apply("prefixed_ids")));
   }
 
   /** The options that are set, under their names in the HTTP API. */
@@ -102,18 +118,27 @@ public record ReadOptions(
     parameters.compute("delimiter", (_, _) -> delimiter);
     parameters.compute("skip_rows", (_, _) -> skipRows == 0 ? null : Integer.toString(skipRows));
     parameters.compute("oai_prefix", (_, _) -> oaiPrefix);
+    parameters.compute("prefixed_ids", (_, _) -> prefixedIds ? "true" : null);
     return parameters;
   }
 
   public ReadOptions withSource(@Nullable String name) {
-    return new ReadOptions(format, idColumn, name, encoding, delimiter, skipRows, oaiPrefix);
+    return new ReadOptions(
+        format, idColumn, name, encoding, delimiter, skipRows, oaiPrefix, prefixedIds);
+  }
+
+  /** Lets the id {@code lib1:7} without a source name the record 7 of the source {@code lib1}. */
+  public ReadOptions withPrefixedIds(boolean meant) {
+    return new ReadOptions(
+        format, idColumn, source, encoding, delimiter, skipRows, oaiPrefix, meant);
   }
 
   /**
    * Takes each id from what follows this text in an OAI-PMH identifier, as {@code oai-end} does.
    */
   public ReadOptions withOaiPrefix(String prefix) {
-    return new ReadOptions(format, OAI_END, source, encoding, delimiter, skipRows, prefix);
+    return new ReadOptions(
+        format, OAI_END, source, encoding, delimiter, skipRows, prefix, prefixedIds);
   }
 
   /** The format in which the named file will be read. */

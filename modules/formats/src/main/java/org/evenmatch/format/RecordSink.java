@@ -96,6 +96,9 @@ public interface RecordSink {
   /** Hears that nothing ends a plain file's last record. Some are written so, and others cut. */
   default void endedOpen(String file) {}
 
+  /** Hears that a file's records are about to come. */
+  default void begins(String file, boolean inArchive) {}
+
   /** Hears that a file, which may be one in an archive, has given all that it holds. */
   default void ended(String file, Format format) {}
 }

@@ -50,9 +50,17 @@ final class DatasetRoutes {
         Route.get("/v1/datasets/{dataset}", this::describe),
         Route.delete("/v1/datasets/{dataset}", change(this::drop)).taking("position"),
         Route.post("/v1/datasets/{dataset}/batches", change(this::load))
-            .taking(reading("source", "file", "footer_bytes", "replace", "max_shrink", "rejects")),
+            .taking(
+                reading(
+                    "source",
+                    "file",
+                    "footer_bytes",
+                    "replace",
+                    "max_shrink",
+                    "rejects",
+                    "prefixed_ids")),
         Route.post("/v1/datasets/{dataset}/bundles", change(this::loadBundle))
-            .taking(reading("replace", "max_shrink")),
+            .taking(reading("replace", "max_shrink", "prefixed_ids")),
         Route.post("/v1/datasets/{dataset}/deletions", change(this::delete))
             .taking(reading("source", "file", "footer_bytes")),
         Route.post("/v1/datasets/{dataset}/undo", change(this::undo)).taking("source", "position"),

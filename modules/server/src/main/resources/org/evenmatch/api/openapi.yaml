@@ -304,6 +304,7 @@ paths:
         - $ref: "#/components/parameters/footer_bytes"
         - $ref: "#/components/parameters/replace"
         - $ref: "#/components/parameters/max_shrink"
+        - $ref: "#/components/parameters/prefixed_ids"
         - $ref: "#/components/parameters/position"
         - $ref: "#/components/parameters/rejects"
       requestBody: {$ref: "#/components/requestBodies/Files"}
@@ -331,6 +332,7 @@ paths:
         - $ref: "#/components/parameters/oai_prefix"
         - $ref: "#/components/parameters/replace"
         - $ref: "#/components/parameters/max_shrink"
+        - $ref: "#/components/parameters/prefixed_ids"
         - $ref: "#/components/parameters/position"
       requestBody:
         required: true
@@ -1263,6 +1265,13 @@ components:
       in: query
       description: The lines above a table's header.
       schema: {type: integer, minimum: 0}
+    prefixed_ids:
+      name: prefixed_ids
+      in: query
+      description: >-
+        Says that the id lib1:7, loaded without a source, is meant as the record 7 of the source lib1.
+        Without it, a load that would make such a record part of a source is refused.
+      schema: {type: boolean}
     oai_prefix:
       name: oai_prefix
       in: query

@@ -93,6 +93,19 @@ class CommandsIT {
   }
 
   @Test
+  void aRenamedDumpStartsNoSourceUnlessThatIsMeant() throws IOException {
+    String renamed = file("later/North.csv", "id\n1\n");
+    cluster.run("load", "renamed", file("north.csv", "id\n1\n"), "--source-per-file").ok();
+    for (String naming : List.of("--source-per-file", "--source-pattern=(North)")) {
+      assertThat(cluster.run("load", "renamed", renamed, naming, "--replace").exit()).isEqualTo(2);
+    }
+    cluster.run("load", "renamed", renamed, "--source-per-file", "--new-sources").ok();
+    String prefixed = file("prefixed.csv", "id\nnorth:2\n");
+    assertThat(cluster.run("load", "renamed", prefixed).exit()).isEqualTo(2);
+    cluster.run("load", "renamed", prefixed, "--prefixed-ids").ok();
+  }
+
+  @Test
   void aMissingDumpCostsOnlyItsOwnSource() throws IOException {
     String good = file("feeds/a/dump.csv", "id\n1\n");
     Files.createDirectory(temp.resolve("feeds/b"));

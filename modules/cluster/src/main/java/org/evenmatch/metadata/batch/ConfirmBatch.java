@@ -1,11 +1,14 @@
 package org.evenmatch.metadata.batch;
 
+import java.util.List;
 import org.evenmatch.dataset.Batch;
 import org.evenmatch.dataset.write.BatchEffect;
+import org.evenmatch.dataset.write.SourcePrefixes;
 import org.evenmatch.metadata.BatchCommit;
 import org.evenmatch.metadata.BatchCommitter;
 import org.evenmatch.metadata.BatchInfo;
 import org.evenmatch.metadata.BatchKeys;
+import org.evenmatch.metadata.BatchList;
 import org.evenmatch.metadata.BatchReceipt;
 import org.evenmatch.metadata.ClusterState;
 import org.evenmatch.metadata.Command;
@@ -57,11 +60,15 @@ public record ConfirmBatch(
         table.stage(staged);
         return new Answer(null, table.sequence());
       }
-      if (counts == null && exact) {
+      if ((counts == null && exact) || meetsUncheckedPrefix(table)) {
         return new Answer(null, null);
       }
       if (staged.deletion()) {
         table.requireKnown(upload.dataset());
+      }
+      // Entries of earlier formats replay without the limit.
+      if (staged.prefixedIds() != null) {
+        LibraryShare.check(state, upload.dataset(), staged.batch());
       }
     }
     BatchInfo kept = counts == null ? new BatchInfo(info.time(), info.files(), null, null) : counts;
@@ -82,6 +89,31 @@ public record ConfirmBatch(
             staged.digest(),
             staged.lossyOriginals());
     return new Answer(new BatchCommitter(state).commit(commit, kept, staged.unknownIds()), null);
+  }
+
+  /** Whether a source and records without one may have met since the batch was checked for that. */
+  private boolean meetsUncheckedPrefix(DatasetTable table) {
+    String dataset = staged.upload().dataset();
+    String source = staged.batch().source();
+    if (!Boolean.FALSE.equals(staged.prefixedIds())
+        || !table.changedSince(dataset, source, countedAt)) {
+      return false;
+    }
+    if (source != null) {
+      List<BatchList.Entry> reaching = table.batches(dataset).currentOf(source);
+      return reaching.stream().allMatch(entry -> entry.batch().source() == null)
+          && reaching.stream().anyMatch(entry -> entry.added() > countedAt);
+    }
+    return !sourcesWithin(table, countedAt).equals(sourcesWithin(table, table.sequence()));
+  }
+
+  private List<String> sourcesWithin(DatasetTable table, long upTo) {
+    return SourcePrefixes.within(
+        staged.batch().ids(),
+        table
+            .current(staged.upload().dataset())
+            .filter(entry -> entry.added() <= upTo)
+            .map(BatchList.Entry::batch));
   }
 
   /**

@@ -2,6 +2,7 @@ package org.evenmatch.dataset.write;
 
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -63,6 +64,7 @@ public final class BatchWriter implements Consumer<RecordChunk>, AutoCloseable {
   private final Map<Integer, Written> written = Collections.synchronizedMap(new TreeMap<>());
   private final Map<String, Long> fieldBytes = new LinkedHashMap<>();
   private final ChunkJoiner joiner = new ChunkJoiner(this::start);
+  private final BitSet doubts = new BitSet();
   private Executor chunkWriter = threads;
   private int started;
   private long nameBytes;
@@ -70,6 +72,7 @@ public final class BatchWriter implements Consumer<RecordChunk>, AutoCloseable {
   private int rows;
   private int deletions;
   private volatile boolean repeatsIds;
+  private volatile boolean repeatsAcrossDoubt;
 
   /**
    * Starts a batch.
@@ -167,6 +170,17 @@ public final class BatchWriter implements Consumer<RecordChunk>, AutoCloseable {
         stored.omissions());
   }
 
+  /** Notes that the next rows may be meant to come before some earlier ones. */
+  public void doubtOrder() {
+    joiner.flush();
+    doubts.set(started);
+  }
+
+  /** Whether the finished batch has an id on both sides of such a place. */
+  public boolean repeatsAcrossDoubt() {
+    return repeatsAcrossDoubt;
+  }
+
   /** Whether the finished batch has an id twice, in rows or deletions. */
   public boolean repeatsIds() {
     return repeatsIds;
@@ -243,6 +257,7 @@ public final class BatchWriter implements Consumer<RecordChunk>, AutoCloseable {
       List<List<IndexFile>> runs, int[] firstRows, HashRange range, @Nullable DumpLayout layout) {
     IndexWriter index = new IndexWriter(layout == null ? sink : spool, (long) rows + deletions);
     int[] displaced = {0};
+    int[] nextDoubt = {-1};
     IndexMerge.run(
         spool,
         runs,
@@ -256,6 +271,10 @@ public final class BatchWriter implements Consumer<RecordChunk>, AutoCloseable {
             index.add(id, position);
             layout.keep(position);
           }
+          if (nextDoubt[0] >= 0 && run >= nextDoubt[0]) {
+            repeatsAcrossDoubt = true;
+          }
+          nextDoubt[0] = latest ? -1 : doubts.nextSetBit(run + 1);
           if (!latest) {
             repeatsIds = true;
             displaced[0] += position < 0 || IndexFile.holdsRow(position) ? 1 : 0;

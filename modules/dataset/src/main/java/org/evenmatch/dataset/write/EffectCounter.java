@@ -69,9 +69,14 @@ public final class EffectCounter {
     if (areApart(batches.batches(), source)) {
       return batches.batches().stream().mapToLong(each -> each.rows() - each.displaced()).sum();
     }
-    Batch nothing = new Batch(source, true, List.of(), List.of(), null, 0, Map.of(), 0, 0, 0);
-    EffectCounter counter = new EffectCounter(files, batches, nothing);
+    EffectCounter counter = ofEmptying(files, batches, source);
     return counter.isCheap() ? counter.count(_ -> {}).removed() : null;
+  }
+
+  /** Counts a dump without records, which removes all that is live. */
+  static EffectCounter ofEmptying(FileSource files, Snapshot batches, @Nullable String source) {
+    Batch nothing = new Batch(source, true, List.of(), List.of(), null, 0, Map.of(), 0, 0, 0);
+    return new EffectCounter(files, batches, nothing);
   }
 
   /** Whether all are of the source and none touches an earlier one, as parts of a sorted dump. */

@@ -361,6 +361,7 @@ public final class ChunkBuilder {
   }
 
   public void finish() {
+    faults.release();
     sink.onceIds().addAll(idRules.seenOnce());
     if (ids.rows() > 0 || !emitted) {
       emit(true);

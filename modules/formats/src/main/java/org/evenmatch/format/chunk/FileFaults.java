@@ -18,6 +18,8 @@ public final class FileFaults {
   private final String fileName;
   private final RecordSink sink;
   private @Nullable RejectedRecord justRejected;
+  private @Nullable RejectedRecord held;
+  private boolean holdsNext;
   private boolean open;
   private final Set<String> habits = new HashSet<>();
 
@@ -30,8 +32,38 @@ public final class FileFaults {
   void reject(String position, BadRecord cause, @Nullable String id) {
     String content = cause.content() == null && id != null ? id + cause.reason() : cause.content();
     Long hash = content == null ? null : hash(content);
+    release();
     justRejected = new RejectedRecord(new Reject(fileName, position, cause.reason()), id, hash);
-    sink.reject(justRejected);
+    held = justRejected;
+    if (!holdsNext) {
+      release();
+    }
+    holdsNext = false;
+  }
+
+  /** Keeps the next reject back until another record ends, which may complete it. */
+  public void holdNext() {
+    release();
+    holdsNext = true;
+  }
+
+  public boolean isHolding() {
+    return held != null;
+  }
+
+  /** Forgets the reject that is held. */
+  public void withdraw() {
+    held = null;
+    justRejected = null;
+  }
+
+  /** Reports the reject that is held. */
+  public void release() {
+    RejectedRecord reject = held;
+    held = null;
+    if (reject != null) {
+      sink.reject(reject);
+    }
   }
 
   /** Reports a {@link Flaw}, which is the same wherever the content is. */
@@ -71,6 +103,7 @@ public final class FileFaults {
   }
 
   void recordKept() {
+    release();
     justRejected = null;
   }
 
@@ -81,6 +114,7 @@ public final class FileFaults {
 
   /** Notes that the file lacks the line end or terminator of its last record. */
   public void endsUnterminated() {
+    release();
     if (justRejected != null) {
       sink.endedInside(justRejected.reject());
     }

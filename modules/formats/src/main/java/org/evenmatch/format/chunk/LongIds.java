@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * 15th.
  */
 public final class LongIds {
-  private static final int KEPT_DIGITS = 15;
+  public static final int KEPT_DIGITS = 15;
   private static final int MOST_REMEMBERED = 250_000;
 
   private final LongSet seen = new LongOpenHashSet();
@@ -46,6 +46,12 @@ public final class LongIds {
     if ((!seen.add(number) || earlier.contains(number)) && repeated == null) {
       repeated = new String(bytes, start, length, StandardCharsets.US_ASCII);
     }
+  }
+
+  /** The id that a member of {@code earlier} stands for. */
+  public static String spelled(long number) {
+    int length = (int) (number / 1_000_000_000_000_000L);
+    return number % 1_000_000_000_000_000L + "0".repeat(Math.max(0, length - KEPT_DIGITS));
   }
 
   /** Whether an id has shown that none was cut. */

@@ -4,7 +4,7 @@ import java.util.Comparator;
 import java.util.regex.Pattern;
 
 /** Orders names by their characters, but a run of digits by its number: page-9 before page-10. */
-final class NaturalOrder {
+public final class NaturalOrder {
   private static final Pattern NUMBER = Pattern.compile("0*([0-9]+)");
 
   /** A run of this many digits or more is a date, which the time of day may lengthen. */
@@ -19,9 +19,13 @@ final class NaturalOrder {
         .replaceAll(number -> "0" + Math.min(number.group(1).length(), DATE_DIGITS) + "$1");
   }
 
+  /** What names have in common if they differ only in their numbers. */
+  public static String series(String name) {
+    return NUMBER.matcher(name).replaceAll("0");
+  }
+
   /** Whether two names differ only in their numbers, and the first has the greater ones. */
-  static boolean descend(String first, String second) {
-    return NUMBER.matcher(first).replaceAll("0").equals(NUMBER.matcher(second).replaceAll("0"))
-        && key(first).compareTo(key(second)) > 0;
+  public static boolean descend(String first, String second) {
+    return series(first).equals(series(second)) && key(first).compareTo(key(second)) > 0;
   }
 }

@@ -177,17 +177,24 @@ final class Iso2709Decoder {
   }
 
   /**
-   * Judges a record whose used fields are ASCII. Where its bytes leave a doubt, its leader decides.
+   * Judges a record whose used fields are ASCII. Where its bytes leave a doubt, its leader decides,
+   * and the file's other records must bear that out.
    */
   private boolean othersShowMarc8(byte[] bytes, Iso2709Layout layout, MarcRecord ascii) {
+    if (Marc8Fields.hasEscapes(bytes, layout)) {
+      return true;
+    }
     Verdict verdict =
         verdict(
             bytes,
             layout,
             ascii,
             field -> !Utf8Check.isValid(bytes, layout.start(field), layout.end(field)));
-    return verdict == Verdict.MARC8
-        || (ascii.leader(9) != 'a' && (verdict == null || verdict == Verdict.UNCLEAR));
+    boolean labelled = ascii.leader(9) != 'a';
+    return verdict == null
+        ? labelled
+        : (verdict == Verdict.MARC8 || (labelled && verdict == Verdict.UNCLEAR))
+            && tally.admits(verdict);
   }
 
   /**
@@ -195,15 +202,16 @@ final class Iso2709Decoder {
    */
   private MarcRecord original(byte[] bytes, Iso2709Layout layout, boolean isMarc8) {
     MarcRecord original = newRecord(layout);
+    int stripped = isMarc8 ? Marc8Fields.withLostEscape(bytes, layout) : -1;
     for (int field = 0; field < layout.fields(); field++) {
       String text = text(bytes, layout, field);
       boolean broken = isBroken(text, bytes, layout, field);
       if (isMarc8
           && (Utf8Check.isAscii(bytes, layout.start(field), layout.end(field))
-              ? text.indexOf(ESCAPE) >= 0 || text.contains(LOST_ESCAPE)
+              ? text.indexOf(ESCAPE) >= 0 || Marc8Fields.mayLackEscapes(text)
               : marc8 || utf8Lead(text, broken) <= 0)) {
         boolean spelled = text.contains(UNDEFINED_BYTE);
-        text = converter().content(bytes, layout, field);
+        text = converter().content(bytes, layout, field, stripped);
         broken = text.indexOf(UNDECODED) >= 0 || (!spelled && text.contains(UNDEFINED_BYTE));
       }
       if (broken) {

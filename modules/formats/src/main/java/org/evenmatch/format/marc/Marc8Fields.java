@@ -6,6 +6,9 @@ import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.evenmatch.base.ByteWriter;
 import org.evenmatch.format.BadRecord;
 import org.marc4j.Constants;
@@ -18,7 +21,34 @@ final class Marc8Fields {
   /** Starts a subfield of MARC-8 Chinese from which the escapes were stripped. */
   static final String LOST_ESCAPE = "a$1!";
 
+  /** Such text with any first character, as opposed to a price. */
+  private static final Pattern STRIPPED = Pattern.compile("\\$1(?![0-9.,]*+ )[^\\x1F]{3,999}\\(B");
+
+  private static final Pattern TO_OTHER_SET = Pattern.compile("\\e[-(,)$gbp]");
+
   private final Marc8Converter converter = new Marc8Converter();
+
+  /** Whether any field has an escape of MARC-8, or has lost one. */
+  static boolean hasEscapes(byte[] bytes, Iso2709Layout layout) {
+    return first(bytes, layout, TO_OTHER_SET.asPredicate()) >= 0
+        || withLostEscape(bytes, layout) >= 0;
+  }
+
+  /** The first field that shows that escapes were stripped from its record, or -1. */
+  static int withLostEscape(byte[] bytes, Iso2709Layout layout) {
+    return first(bytes, layout, text -> text.contains(LOST_ESCAPE));
+  }
+
+  static boolean mayLackEscapes(String field) {
+    return field.contains(LOST_ESCAPE) || STRIPPED.matcher(field).find();
+  }
+
+  private static int first(byte[] bytes, Iso2709Layout layout, Predicate<String> test) {
+    return IntStream.range(0, layout.fields())
+        .filter(field -> test.test(layout.text(bytes, field, StandardCharsets.ISO_8859_1)))
+        .findFirst()
+        .orElse(-1);
+  }
 
   /**
    * Converts the used fields. With {@code all} false, marc4j is spared those that it would not
@@ -70,17 +100,20 @@ final class Marc8Fields {
   /**
    * The content of any field, with its delimiters. Only a field in another script is mended, and a
    * subfield that does not convert keeps its ASCII.
+   *
+   * @param stripped see {@link #withLostEscape}
    */
-  String content(byte[] bytes, Iso2709Layout layout, int field) {
+  String content(byte[] bytes, Iso2709Layout layout, int field, int stripped) {
     String raw = layout.text(bytes, field, StandardCharsets.ISO_8859_1);
-    boolean lostEscapes = raw.contains(LOST_ESCAPE);
+    boolean lostEscapes = stripped >= 0 && mayLackEscapes(raw);
     if ((lostEscapes || Marc8Converter.hasScriptWithBar(raw)) && raw.length() < 9999) {
       try {
-        List<DataField> mended =
-            convert(bytes, layout, new int[] {field}, lostEscapes).getDataFields();
-        if (!mended.isEmpty()) {
+        // marc4j mends a field only in a record that shows the loss.
+        int[] fields = lostEscapes ? new int[] {stripped, field} : new int[] {field};
+        List<DataField> mended = convert(bytes, layout, fields, lostEscapes).getDataFields();
+        if (mended.size() == fields.length) {
           MarcRecord record = new MarcRecord(MarcRecord.Syntax.MARKUP);
-          add(mended.getFirst(), record);
+          add(mended.getLast(), record);
           return record.content(0);
         }
       } catch (BadRecord _) {

@@ -100,6 +100,9 @@ public final class MarcJsonReader {
       }
       passedOver = true;
     }
+    if (hasOthers[0]) {
+      record.markLossy();
+    }
     record.addText(new String(indicators));
     subfields.forEach(subfield -> record.addSubfield(subfield.code(), subfield.text()));
   }

@@ -1,6 +1,7 @@
 package org.evenmatch.format.marc;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -16,6 +17,7 @@ import org.evenmatch.format.InputLimits;
 import org.evenmatch.format.ReadOptions;
 import org.evenmatch.format.RejectedRecord;
 import org.evenmatch.format.chunk.ChunkBuilder;
+import org.evenmatch.format.chunk.FileFaults;
 import org.evenmatch.format.marc.MarcRecord.Syntax;
 import org.evenmatch.record.KnownRecords;
 import org.evenmatch.record.LossyOriginals;
@@ -35,6 +37,12 @@ public final class MarcRecords {
 
   private static final int MOST_CONTINUED_FIELDS = 100_000;
 
+  /** A full record of short fields has this much beside its directory. */
+  private static final int LEAST_CONTINUED_BYTES = 40_000;
+
+  /** What even the shortest record takes on the heap. */
+  private static final int PART_BYTES = 4096;
+
   /** Each continuation derives the row anew, from all fields so far. This bounds their sum. */
   private static final long MOST_DERIVED_FIELDS = 50_000_000;
 
@@ -49,11 +57,15 @@ public final class MarcRecords {
   private final String idTag;
   private final @Nullable Character idCode;
   private final List<MarcRecord> blanks =
-      List.of(new MarcRecord(Syntax.BINARY), new MarcRecord(Syntax.BINARY));
+      Arrays.asList(new MarcRecord(Syntax.BINARY), new MarcRecord(Syntax.BINARY));
 
   /** The control and id fields of a continued record, which its further parts may repeat. */
   private final Set<String> repeated = new HashSet<>();
 
+  /** The parts of a record whose id has not come yet. Its reject is held back meanwhile. */
+  private final List<MarcRecord> unnamed = new ArrayList<>();
+
+  private int unnamedBytes;
   private boolean isContinued;
   private long derivedFields;
 
@@ -161,7 +173,16 @@ public final class MarcRecords {
       throw new BadRecord(
           "the record is not bibliographic: its leader gives the type '" + type + "'");
     }
+    if (joinsByControlNumber(record, id)) {
+      return;
+    }
     if (id.isEmpty()) {
+      if (idCode != null && hasTitle(record) && !record.isDeleted()) {
+        records.faults().holdNext();
+        unnamed.clear();
+        unnamedBytes = 0;
+        setAside(record);
+      }
       throw new BadRecord(
           usesOaiIds()
               ? "the record has no OAI-PMH header to take its id from"
@@ -183,6 +204,58 @@ public final class MarcRecords {
     } else {
       keep(record, id);
     }
+  }
+
+  /** Adds a continuation to its record if only one of them has the subfield with the id. */
+  private boolean joinsByControlNumber(MarcRecord part, String id) {
+    if (idCode == null || hasTitle(part) || part.isDeleted()) {
+      return false;
+    }
+    FileFaults faults = records.faults();
+    if (faults.isHolding()
+        && unnamedBytes <= InputLimits.CONTINUED_RECORD_BYTES
+        && continues(unnamed.getFirst(), part)) {
+      setAside(part);
+      if (!id.isEmpty()) {
+        faults.withdraw();
+        keep(unnamed.getFirst(), id);
+        for (MarcRecord rest : unnamed.subList(1, unnamed.size())) {
+          extend(unnamed.getFirst(), rest);
+          noteLoss(rest, id);
+        }
+      }
+      return true;
+    }
+    if (id.isEmpty()
+        && previous != null
+        && faults.justRejected() == null
+        && continues(previous, part)) {
+      extend(previous, part);
+      noteLoss(part, previousId);
+      return true;
+    }
+    return false;
+  }
+
+  /** Parts share their 001. Without one, only a record that needed more room is continued. */
+  private static boolean continues(MarcRecord first, MarcRecord part) {
+    String number = controlNumber(first.original());
+    return number.equals(controlNumber(part.original()))
+        && (!number.isEmpty() || first.original().size() > LEAST_CONTINUED_BYTES);
+  }
+
+  private static String controlNumber(MarcRecord record) {
+    return IntStream.range(0, record.fields())
+        .mapToObj(record::spelling)
+        .filter(field -> field.startsWith("001"))
+        .findFirst()
+        .orElse("");
+  }
+
+  private void setAside(MarcRecord part) {
+    unnamed.add(part);
+    unnamedBytes += Math.max(PART_BYTES, part.original().size());
+    blanks.replaceAll(blank -> blank.equals(part) ? new MarcRecord(Syntax.BINARY) : blank);
   }
 
   /** Whether a record without a title is a continuation, which alone would empty a stored one. */

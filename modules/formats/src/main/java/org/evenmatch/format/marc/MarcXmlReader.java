@@ -169,6 +169,9 @@ public final class MarcXmlReader extends DefaultHandler {
       identifier.append(chars, start, length);
     } else if (frames.isEmpty()) {
       response.characters(chars, start, length);
+    } else if (frames.getLast().depth == depth
+        && frames.getLast().marc instanceof MarcXmlRecord open) {
+      open.characters(chars, start, length);
     }
   }
 
@@ -242,6 +245,7 @@ public final class MarcXmlReader extends DefaultHandler {
   }
 
   private void add(MarcXmlRecord read, Frame envelope) {
+    read.endGap();
     MarcRecord record = read.record();
     String named = envelope.identifier;
     String id =

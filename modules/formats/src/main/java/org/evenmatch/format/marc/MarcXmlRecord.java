@@ -13,7 +13,8 @@ final class MarcXmlRecord {
   private static final MarcFactory FACTORY = MarcFactory.newInstance();
   private static final Set<String> PARTS =
       Set.of("leader", "controlfield", "datafield", "subfield");
-  private static final Pattern WORD = Pattern.compile("(?<![&#\\p{L}\\p{N}])[\\p{L}\\p{N}]{2}");
+  private static final Pattern ESCAPED_SPACE =
+      Pattern.compile("\\\\[nrt]|&(?:nbsp|#0*(?:9|10|13|32|160)|#[xX]0*(?:[9aAdD]|20|[aA]0));");
 
   private final UsedTags usedTags;
   private final MarcRecord record = new MarcRecord(MarcRecord.Syntax.MARKUP);
@@ -74,6 +75,7 @@ final class MarcXmlRecord {
   }
 
   private void startField(String name, Attributes attributes) {
+    endGap();
     element = name;
     String stated = attributes.getValue("tag");
     tag = stated == null ? "" : stated.strip();
@@ -118,13 +120,16 @@ final class MarcXmlRecord {
 
   /**
    * Text beside the subfields would be missing from derived values. In an unused field it stays
-   * where it stands. A stray sign or an escaped line end is no text, unless the field has nothing
-   * else.
+   * where it stands. A stray sign is left out as a loss, and an escaped line end as none, unless
+   * the field has nothing else.
    */
   private void takeStrayText(boolean alone) {
-    if (!element.equals("datafield")
-        || Text.isBlank(text)
-        || !(alone || WORD.matcher(text).find())) {
+    if (!element.equals("datafield") || Text.isBlank(text)) {
+      return;
+    }
+    String stray = ESCAPED_SPACE.matcher(text).replaceAll("");
+    if (!alone && stray.codePoints().noneMatch(Character::isLetterOrDigit)) {
+      leaveOut(stray);
       return;
     }
     if (key == MarcRecord.UNUSED) {
@@ -132,6 +137,18 @@ final class MarcXmlRecord {
     } else {
       spoil(BadRecord.noSubfield(tag).reason());
     }
+  }
+
+  private void leaveOut(CharSequence stray) {
+    if (!Text.isBlank(stray) && !Text.isBlank(ESCAPED_SPACE.matcher(stray).replaceAll(""))) {
+      record.markLossy();
+    }
+  }
+
+  /** Ends the text between two fields, for which a record has no place. */
+  void endGap() {
+    leaveOut(text);
+    text.setLength(0);
   }
 
   private void keep(String value) {
@@ -170,7 +187,11 @@ final class MarcXmlRecord {
     return fault;
   }
 
-  private static char first(@Nullable String text) {
-    return text == null || text.isEmpty() ? ' ' : text.charAt(0);
+  private char first(@Nullable String value) {
+    if (value == null || value.isEmpty()) {
+      return ' ';
+    }
+    leaveOut(value.substring(1));
+    return value.charAt(0);
   }
 }

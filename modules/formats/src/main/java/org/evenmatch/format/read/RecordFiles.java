@@ -70,8 +70,14 @@ public final class RecordFiles {
           () -> {
             if (Archives.isArchive(upload)) {
               Archives.read(
-                  upload, tempDir, member -> readFile(member, new byte[0], options, tempDir, sink));
+                  upload,
+                  tempDir,
+                  member -> {
+                    sink.begins(member.fileName(), true);
+                    readFile(member, new byte[0], options, tempDir, sink);
+                  });
             } else {
+              sink.begins(fileName, false);
               readFile(upload, footer, options, tempDir, sink);
             }
           });

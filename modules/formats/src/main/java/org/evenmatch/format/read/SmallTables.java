@@ -77,6 +77,11 @@ public final class SmallTables {
         header = List.copyOf(chunk.fields().keySet());
         rows.accept(header, ++line);
       }
+      if (chunk.fields().size() > header.size()) {
+        throw Failure.badInput(
+            "%s: a key first comes after line %d; give the first row all of the keys %s"
+                .formatted(file, line, chunk.fields().keySet()));
+      }
       List<Column> columns = header.stream().map(chunk::field).toList();
       for (int i = 0; i < chunk.rows(); i++) {
         int row = i;

@@ -149,8 +149,8 @@ final class TableHeader {
     // As a record it would have this id.
     String id = row.get(idColumn);
     if (Text.isBlank(id) || names.contains(named.get(idColumn))) {
-      boolean sure = mostly || spelled == row.size() - blank || named.get(idColumn).equals(idName);
-      return sure ? Kind.HEADER : Kind.UNCLEAR;
+      // With an unknown name it may be a record, as ID,Country,Indonesia under id,level,country.
+      return spelled == row.size() - blank ? Kind.HEADER : Kind.UNCLEAR;
     }
     return id.codePoints().anyMatch(Character::isLetter) ? Kind.UNCLEAR : Kind.RECORD;
   }

@@ -6,9 +6,9 @@ import de.siegmar.fastcsv.reader.CsvRecord;
 import de.siegmar.fastcsv.reader.CsvRecordHandler;
 import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
 import java.io.BufferedReader;
-import java.io.FilterReader;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.PushbackReader;
 import java.io.Reader;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -164,8 +164,8 @@ public final class TableReader {
     return doubted ? new StrayQuotes(delimiter) : null;
   }
 
-  /** Remembers the last character that the parser took. */
-  private static final class Tail extends FilterReader {
+  /** Remembers the file's last character, and keeps it from the parser if it is DOS's end mark. */
+  private static final class Tail extends PushbackReader {
     private char last = '\n';
 
     Tail(Reader in) {
@@ -176,6 +176,13 @@ public final class TableReader {
     public int read(char[] chars, int start, int length) throws IOException {
       int count = super.read(chars, start, length);
       last = count > 0 ? chars[start + count - 1] : last;
+      if (count > 0 && last == '\u001A') {
+        int next = read();
+        if (next < 0) {
+          return count == 1 ? -1 : count - 1;
+        }
+        unread(next);
+      }
       return count;
     }
   }

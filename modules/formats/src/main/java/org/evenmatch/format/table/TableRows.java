@@ -198,7 +198,8 @@ final class TableRows extends AbstractBaseCsvCallbackHandler<TableRows> {
     } else if (kind == Kind.UNCLEAR) {
       throw records.unreadable(
           positions.apply(line()),
-          "the row could be a record, or a second header with a new column; if files were joined, load them apart");
+          "the row could be a record, or a second header with a new column; if files were joined, load them apart,"
+              + " and if it is a record, rename the columns that it spells");
     } else if (!keepHiddenRows(columns, staged)) {
       if (strayQuotes != null && !multiline.isEmpty()) {
         EnclosedIds.report(cells(staged, held), columns, strayQuotes.delimiter(), records);

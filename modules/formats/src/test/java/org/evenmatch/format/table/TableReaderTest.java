@@ -133,12 +133,8 @@ class TableReaderTest {
   void aSecondHeaderIsNeverARecord(String encoding) throws IOException {
     Charset charset = Charset.forName(encoding);
     for (String second :
-        List.of(
-            " y ,ID , t/9,2,b",
-            ",id,t/0,2,b",
-            "n,t,y,id/9,b,9,2",
-            "id,t,n/2,b,9",
-            "y,\u00A0id,t/9,2,b")) {
+        List.of(" y ,ID , t/9,2,b", ",id,t/0,2,b", "n,t,y,id/9,b,9,2", "y,\u00A0id,t/9,2,b")) {
+
       byte[] file = ("id, t, y\n1,a,9\n" + second.replace('/', '\n')).getBytes(charset);
       assertThat(Loaded.withRejects("a.csv", file).ids()).as(second).containsExactly("1", "2");
     }
@@ -148,6 +144,20 @@ class TableReaderTest {
     assertThat(
             Loaded.withRejects("a.csv", "name,id,label\nname,2,ID\na,3,b".getBytes(charset)).ids())
         .containsExactly("2", "3");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"ID,Country,Indonesia", "id,level,name"})
+  void aRowOfKnownNamesAndANewOneIsInDoubt(String row) {
+    assertThatThrownBy(
+            () -> records("a.csv", "id,level,country\nHU,Country,Hungary\n" + row + "\n"))
+        .hasMessageContaining("line 3: the row could be a record, or a second header");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\u001A", "\r\n\u001A"})
+  void theEndMarkOfDosIsNoData(String end) throws IOException {
+    assertThat(records("a.csv", "t,id\r\na\u001A,1" + end)).containsExactly("1 t=[a\u001A]");
   }
 
   @Test

@@ -139,7 +139,7 @@ final class BatchConfirmer {
       }
     }
     throw Failure.notNow(
-        staged.batch().source()
+        Objects.requireNonNullElse(staged.batch().source(), staged.upload().dataset())
             + (checked
                 ? " changes too fast to check what --replace removes"
                 : " changes too fast to compare the batch with its stored records"));
@@ -229,6 +229,9 @@ final class BatchConfirmer {
     String source = staged.batch().source();
     if (count.refusal() != null) {
       throw Failure.badInput(count.refusal());
+    }
+    if (Boolean.FALSE.equals(staged.prefixedIds())) {
+      counter.checkPrefixes(dataset, staged.batch(), count.before());
     }
     BatchEffect effect = count.effect();
     if (effect == null) {

@@ -4,20 +4,24 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.dataset.Batch;
 import org.evenmatch.dataset.Snapshot;
 import org.evenmatch.dataset.write.BatchEffect;
 import org.evenmatch.dataset.write.EffectCounter;
+import org.evenmatch.dataset.write.SourcePrefixes;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSource;
 import org.evenmatch.io.FlawList;
+import org.evenmatch.io.RoundedIds;
 import org.evenmatch.io.StoredTitles;
 import org.evenmatch.metadata.BatchInfo;
 import org.evenmatch.metadata.Metadata;
 import org.evenmatch.metadata.StagedBatch;
 import org.evenmatch.metadata.batch.CurrentBatches;
 import org.evenmatch.metadata.batch.ListDatasets;
+import org.evenmatch.metadata.batch.SourcesWithin;
 import org.jspecify.annotations.Nullable;
 
 /** Counts live records, and what a batch would do to them, from the current batches' indexes. */
@@ -80,13 +84,26 @@ final class BatchCounter {
     CurrentBatches.Answer before = answer;
     StoredVersions.Unread unread = stored.unread(staged);
     List<FlawList.Entry> flaws = Objects.requireNonNullElse(unread.flaws(), List.of());
+    List<String> untitled =
+        Stream.of(staged.untitled(), unread.untitled())
+            .filter(Objects::nonNull)
+            .flatMap(List::stream)
+            .toList();
     while (true) {
       Batch batch = null;
       BatchEffect effect = null;
       String refusal = null;
       try {
         batch = stored.complete(staged, unread.ids(), before.batches());
-        refusal = lostTitle(staged, before.batches());
+        refusal = lostTitle(untitled, before.batches());
+        if (refusal == null && unread.rounded() != null) {
+          refusal =
+              RoundedIds.refusal(
+                  unread.rounded(),
+                  batch.source(),
+                  files,
+                  Objects.requireNonNull(before.batches()));
+        }
         effect = effect(before.batches(), batch, needed, unknown);
         if (refusal == null
             && needed
@@ -106,7 +123,7 @@ final class BatchCounter {
           continue;
         }
         // Otherwise a load goes on, since it may be meant to make up for the damaged batches.
-        boolean titlesUnknown = staged.untitled() != null && failure.kind() != Failure.Kind.DAMAGED;
+        boolean titlesUnknown = !untitled.isEmpty() && failure.kind() != Failure.Kind.DAMAGED;
         if (needed || batch == null || titlesUnknown) {
           throw failure;
         }
@@ -121,9 +138,32 @@ final class BatchCounter {
     }
   }
 
+  /**
+   * Applies the rules of {@link SourcePrefixes} to a state that is no older than {@code before}.
+   */
+  void checkPrefixes(String dataset, Batch batch, CurrentBatches.Answer before) {
+    String source = batch.source();
+    if (source == null && before.datasetExists()) {
+      SourcePrefixes.checkIds(
+          files, batch, List.of(metadata.query(new SourcesWithin(dataset, batch.ids()))));
+    } else if (source != null && !before.sourceExists() && !Objects.equals(before.live(), 0L)) {
+      CurrentBatches query = new CurrentBatches(dataset, source, null, Integer.MAX_VALUE);
+      CurrentBatches.Answer now = metadata.query(query);
+      try {
+        SourcePrefixes.checkName(files, source, Objects.requireNonNull(now.batches()).batches());
+      } catch (Failure failure) {
+        if (fileNames(metadata.query(query)).equals(fileNames(now))) {
+          throw failure;
+        }
+        // The file may have gone with its batch.
+        checkPrefixes(dataset, batch, before);
+      }
+    }
+  }
+
   /** A record's start may have been stored while its continuation was read. */
-  private @Nullable String lostTitle(StagedBatch staged, @Nullable Snapshot before) {
-    return Objects.requireNonNullElse(staged.untitled(), List.<String>of()).stream()
+  private @Nullable String lostTitle(List<String> untitled, @Nullable Snapshot before) {
+    return untitled.stream()
         .filter(id -> StoredTitles.has(files, Objects.requireNonNull(before), id))
         .findFirst()
         .map(

@@ -106,9 +106,11 @@ record BatchRequest(
         sink.files(),
         List.of(),
         null,
-        stored.saveUnread(upload, batch, gaps),
+        stored.saveUnread(upload, batch, gaps, sink),
         gaps.damage(),
-        sink.untitled().isEmpty() ? null : sink.untitled(),
-        sink.lossyOriginals());
+        null,
+        sink.lossyOriginals(),
+        // A deletion names records that exist, by whichever spelling.
+        options.prefixedIds() || deleted != null);
   }
 }

@@ -20,6 +20,8 @@ import org.evenmatch.files.FileSink;
 import org.evenmatch.files.FileWork;
 import org.evenmatch.io.DumpGaps;
 import org.evenmatch.io.FlawList;
+import org.evenmatch.io.LoadSink;
+import org.evenmatch.io.RoundedIds;
 import org.evenmatch.metadata.DatasetTable.Upload;
 import org.evenmatch.metadata.StagedBatch;
 import org.evenmatch.record.FieldNames;
@@ -36,11 +38,15 @@ final class StoredVersions {
    *
    * @param ids the ids of rejects that it lacks
    * @param enclosedIds see {@link DumpGaps#enclosedIds}
+   * @param untitled ids of MARC records without a title, which must replace none that has one
+   * @param rounded see {@link RoundedIds#suspects}
    */
   record Unread(
       List<String> ids,
       @JsonAlias("idless") @Nullable List<FlawList.Entry> flaws,
-      long @Nullable [] enclosedIds) {}
+      long @Nullable [] enclosedIds,
+      @Nullable List<String> untitled,
+      @Nullable List<String> rounded) {}
 
   private final Datasets.Storage storage;
   private final FileWork.Runner runner;
@@ -55,21 +61,30 @@ final class StoredVersions {
   }
 
   /** Stores what a dump knows of its rejects, if anything, for whichever node confirms it. */
-  @Nullable FileRef saveUnread(Upload upload, Batch dump, DumpGaps gaps) {
+  @Nullable FileRef saveUnread(Upload upload, Batch dump, DumpGaps gaps, LoadSink sink) {
+    List<String> untitled = sink.untitled();
+    List<String> rounded = RoundedIds.suspects(sink.doubtedIds());
     List<String> ids = RecordLookup.lacking(runner, dump, gaps.ids());
     List<FlawList.Entry> flaws = gaps.flaws();
     long[] enclosed = gaps.enclosedIds();
-    if (ids.isEmpty() && flaws.isEmpty() && enclosed.length == 0) {
+    if (Stream.of(ids, flaws, untitled, rounded).allMatch(List::isEmpty) && enclosed.length == 0) {
       return null;
     }
-    byte[] bytes = Wire.compress(new Unread(ids, flaws, enclosed.length == 0 ? null : enclosed));
+    byte[] bytes =
+        Wire.compress(
+            new Unread(
+                ids,
+                flaws,
+                enclosed.length == 0 ? null : enclosed,
+                untitled,
+                rounded.isEmpty() ? null : rounded));
     return storage.sink(upload.id()).save(bytes, bytes.length);
   }
 
   Unread unread(StagedBatch staged) {
     FileRef file = staged.unread();
     return file == null
-        ? new Unread(List.of(), null, null)
+        ? new Unread(List.of(), null, null, null, null)
         : Wire.decode(storage.files().read(file), Unread.class);
   }
 

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.evenmatch.format.ReadOptions;
 import org.evenmatch.format.Reject;
 import org.evenmatch.metadata.BatchReceipt;
@@ -49,6 +50,16 @@ class ContinuationsTest extends DatasetsFixture {
     String upload = Objects.requireNonNull(overtaken.upload());
     assertThatThrownBy(() -> datasets.confirm("d", upload, overtaken.position()))
         .hasMessageContaining("s:1 has no 245");
+  }
+
+  @Test
+  void thousandsOfFilesMayStartWithoutATitle() throws IOException {
+    String[] texts =
+        IntStream.range(0, 1500)
+            .mapToObj(id -> record(id, "500  10$aA note"))
+            .toArray(String[]::new);
+    assertThat(datasets.load("d", caller("x"), SOURCE, null, files("a.mrk", texts), null).live())
+        .isEqualTo(1500);
   }
 
   private static String record(int id, String field) {

@@ -64,7 +64,7 @@ abstract class DatasetsFixture {
     return datasets.load(
         "d",
         caller("k" + keys++),
-        ReadOptions.DEFAULT.withSource(source),
+        ReadOptions.DEFAULT.withSource(source).withPrefixedIds(true),
         replace ? 100.0 : null,
         csv("id,v\n" + rows),
         null);

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.evenmatch.service.load.BatchCountsTest.rows;
 
 import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.evenmatch.format.ReadOptions;
 import org.evenmatch.metadata.BatchReceipt;
@@ -70,6 +72,28 @@ class HarvestsTest extends DatasetsFixture {
     }
     String sameSet = last.replace("<request ", "<request set='a'");
     assertThat(harvest(10.0, first, sameSet, otherSet).removed()).isEqualTo(2);
+  }
+
+  @Test
+  void aHarvestThatCannotBeShownWholeRemovesNothing() throws IOException {
+    load("s", false, rows(0, 3));
+    var pages = List.of(file("1.xml", page("none", 0)), file("3.xml", page("none", 2)));
+    assertThatThrownBy(() -> datasets.load("d", caller("x"), OPTIONS, 10.0, pages.iterator(), null))
+        .hasMessageContainingAll("before 3.xml", "lacks: 1\n");
+  }
+
+  @Test
+  void aServerMayCountItsCursorFromOne() throws IOException {
+    load("s", false, rows(0, 4));
+    String[] pages = new String[3];
+    Arrays.setAll(
+        pages,
+        n ->
+            page("cursor", n)
+                .replace("cursor='" + n, "cursor='" + (1 + 2 * n))
+                .replaceFirst("(?s)<record>.*</record>", "$0$0"));
+    assertThatThrownBy(() -> harvest(10.0, pages[0], pages[2])).hasMessageContaining("is missing");
+    assertThat(harvest(10.0, pages).removed()).isOne();
   }
 
   @Test

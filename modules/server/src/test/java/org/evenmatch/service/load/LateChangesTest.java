@@ -120,7 +120,7 @@ class LateChangesTest extends DatasetsFixture {
   }
 
   private static ReadOptions source(String name) {
-    return ReadOptions.DEFAULT.withSource(name);
+    return ReadOptions.DEFAULT.withSource(name).withPrefixedIds(true);
   }
 
   @Test

@@ -192,7 +192,7 @@ class NightHistoriesTest extends NightsFixture {
     datasets.load(
         "d",
         caller("k" + keys++),
-        ReadOptions.DEFAULT.withSource(source),
+        ReadOptions.DEFAULT.withSource(source).withPrefixedIds(true),
         replace ? 100.0 : null,
         List.of(records.file(rows.values())).iterator(),
         null);

@@ -1,0 +1,147 @@
+package org.evenmatch.format.marc;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.evenmatch.format.MarcSamples.book;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.evenmatch.format.Loaded;
+import org.evenmatch.format.MarcSamples;
+import org.evenmatch.format.whole.WholeRecords;
+import org.evenmatch.record.RecordChunk;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.marc4j.MarcStreamWriter;
+import org.marc4j.marc.Record;
+
+/** An original has all that its file had, or the load says so. */
+class WholeOriginalsTest {
+  @ParameterizedTest
+  @ValueSource(strings = {"a.mrc", "a.xml", "a.marc.json", "a.mrk"})
+  void anyPartOfAContinuedRecordMayHaveItsId(String name) throws IOException {
+    for (int place = 0; place < 3; place++) {
+      List<Record> parts = new ArrayList<>();
+      List<String> all = new ArrayList<>();
+      for (String field : List.of("245 10$aGazette", "952   $pitem", "700 1 $aQuorn")) {
+        List<String> own = parts.size() == place ? List.of(field, "999   $c42") : List.of(field);
+        parts.add(book("x1", own.toArray(String[]::new)));
+        all.addAll(own);
+      }
+      Loaded joined = koha(name, parts.toArray(Record[]::new));
+      Loaded whole = koha(name, book("x1", all.toArray(String[]::new)));
+      assertThat(joined.rejects).isEmpty();
+      assertThat(joined.rows().getLast()).isEqualTo(whole.rows().getLast());
+      assertThat(lastFields(joined)).isEqualTo(lastFields(whole));
+    }
+  }
+
+  @Test
+  void alsoWithoutA001IfItsFirstPartIsFull() throws IOException {
+    List<String> fields = new ArrayList<>(List.of("245 10$aGazette"));
+    IntStream.range(0, 2000).forEach(n -> fields.add("952   $pon the shelves of the room " + n));
+    Record[] parts = {book("", fields.toArray(String[]::new)), book("", "999   $c42")};
+    Arrays.stream(parts).forEach(part -> part.removeVariableField(part.getControlNumberField()));
+    Loaded joined = koha("a.mrc", parts);
+    assertThat(joined.rejects).isEmpty();
+    assertThat(lastFields(joined)).hasSize(2002);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a.mrc", "a.xml", "a.marc.json", "a.mrk"})
+  void aRecordWhoseIdNeverComesIsRejectedInItsPlace(String name) throws IOException {
+    Loaded loaded =
+        koha(
+            name,
+            book("1", "245 10$aA"),
+            book("2", "999   $c2"),
+            book("3", "245 10$aB"),
+            book("4", "245 10$aC"));
+    assertThat(loaded.ids()).containsExactly("s:2");
+    assertThat(loaded.rejected)
+        .map(each -> each.reject().position().split(" ", -1)[1])
+        .containsExactly("1", "3", "4");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"C++", "v. 7", "下"})
+  void shortTextBesideSubfieldsIsText(String text) throws IOException {
+    String field = "<datafield tag='%s'><subfield code='a'>In</subfield> " + text + "</datafield>";
+    assertThat(xml(field.formatted("245")).rejects).hasSize(1);
+    assertThat(lastFields(xml(field.formatted("852"))).getLast()).endsWith("In " + text);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "<datafield tag='245'><subfield code='a'>C</subfield>++</datafield>",
+        "<datafield tag='852'><subfield code='ab'>Shelf</subfield></datafield>",
+        "Bound with<datafield tag='852'><subfield code='a'>Shelf</subfield></datafield>",
+        "Bound with"
+      })
+  void whatHasNoPlaceCountsAsLost(String fields) throws IOException {
+    assertThat(xml(fields).lossy).isNotNull();
+  }
+
+  @Test
+  void soDoesAnUnknownMemberOfAFieldInJson() throws IOException {
+    String json =
+        new String(MarcSamples.json(book("1", "245 10$aA")), UTF_8)
+            .replace("\"ind1\"", "\"b\":\"more\",\"ind1\"");
+    assertThat(Loaded.withRejects("a.marc.json", json.getBytes(UTF_8), "source", "s").lossy)
+        .isNotNull();
+  }
+
+  @Test
+  void aSubjectThatReadsBothWaysNeedsItsEncoding() {
+    assertThatThrownBy(() -> binary(' ', "245 10$aA history", "650  0$aPérez"))
+        .hasMessageContaining("--encoding latin1");
+  }
+
+  @Test
+  void escapesInAnyFieldShowMarc8() throws IOException {
+    assertThat(binary('a', "245 10$aWater", "520   $aH\u001Bb2\u001BsO").getLast()).endsWith("H₂O");
+  }
+
+  @Test
+  void lostEscapesAreMendedInAllFields() throws IOException {
+    List<String> fields =
+        binary('a', "245 10$a~1!2H!?5(B", "590   $a~15 (Box)", "700 1 $a~1'=G!K>(B.");
+    assertThat(fields.get(2)).endsWith("15 (Box)");
+    assertThat(fields.get(3)).endsWith("张玲.");
+  }
+
+  /** Each character is a byte, and a tilde stands for a dollar sign. */
+  private static List<String> binary(char coding, String... fields) throws IOException {
+    Record record = book("1", fields);
+    ByteArrayOutputStream out = new ByteArrayOutputStream();
+    new MarcStreamWriter(out, "ISO8859_1").write(record);
+    byte[] bytes = out.toString(ISO_8859_1).replace('~', '$').getBytes(ISO_8859_1);
+    bytes[9] = (byte) coding;
+    return lastFields(Loaded.withRejects("a.mrc", bytes, "source", "s"));
+  }
+
+  private static Loaded xml(String fields) throws IOException {
+    String text =
+        "<record><leader>00000nam a2200000 a 4500</leader><controlfield tag='001'>1</controlfield>"
+            + fields
+            + "</record>";
+    return Loaded.withRejects("a.xml", text.getBytes(UTF_8), "source", "s");
+  }
+
+  private static Loaded koha(String name, Record... records) throws IOException {
+    return Loaded.withRejects(name, MarcSamples.file(name, records), "source", "s", "id", "999$c");
+  }
+
+  private static List<String> lastFields(Loaded loaded) {
+    RecordChunk chunk = loaded.chunks.getLast();
+    return WholeRecords.lines(MarcOriginal.read(chunk.originals().get(chunk.rows() - 1)));
+  }
+}

@@ -1,0 +1,120 @@
+package org.evenmatch.service.load;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.evenmatch.service.load.BatchCountsTest.rows;
+
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipOutputStream;
+import org.evenmatch.base.KnownIssue;
+import org.evenmatch.format.Loaded;
+import org.evenmatch.format.MarcSamples;
+import org.evenmatch.format.ReadOptions;
+import org.evenmatch.format.read.SmallTables;
+import org.evenmatch.record.RecordChunk;
+import org.junit.jupiter.api.Test;
+
+/** Faulty inputs that have, or nearly have, the bytes of ordinary ones. */
+class AmbiguousInputsTest extends DatasetsFixture {
+  @Test
+  void aRoundedIdReplacesNoOtherRecord() throws IOException {
+    load("s", false, "991234567890123000,Emma\n991234567890123456,Dune\n");
+    assertThatThrownBy(() -> load("s", false, "991234567890123000,Dune\n"))
+        .hasMessageContaining("spreadsheet");
+    load("s", false, "991234567890124000,Salt\n");
+    assertThat(load("s", false, "991234567890124000,Tides\n").replaced()).isOne();
+  }
+
+  @Test
+  void aLabelsKeyThatComesLateIsNotIgnored() {
+    String labels =
+        "{\"id_l\":1,\"id_r\":2}\n".repeat(RecordChunk.MAX_ROWS)
+            + "{\"id_l\":1,\"id_r\":3,\"match\":false}\n";
+    assertThatThrownBy(() -> SmallTables.read("a.jsonl", file("", labels).bytes(), (_, _) -> {}))
+        .hasMessageContaining("a key first comes");
+  }
+
+  @Test
+  void anOrderOfFilesThatNobodyChoseDecidesNoRecord() throws IOException {
+    assertThatThrownBy(
+            () -> loadAll(file("p-10.csv", "id,v\n1,new\n"), file("p-9.csv", "id,v\n1,old\n")))
+        .hasMessageContaining("p-9.csv comes after p-10.csv");
+    ByteArrayOutputStream zip = new ByteArrayOutputStream();
+    try (ZipOutputStream out = new ZipOutputStream(zip)) {
+      for (String name : List.of("p-2.csv", "p-1.csv")) {
+        out.putNextEntry(new ZipEntry(name));
+        out.write("id,v\n1,v\n".getBytes(UTF_8));
+      }
+    }
+    assertThatThrownBy(
+            () -> loadAll(new Datasets.File("p.zip", new ByteArrayInputStream(zip.toByteArray()))))
+        .hasMessageContaining("p-1.csv comes after");
+
+    loadAll(file("p-10.csv", "id,v\n1,a\n1,b\n"), file("p-9.csv", "id,v\n2,a\n2,b\n"));
+    loadAll(file("p-2.csv", "id,v\n3,a\n"), file("p-1.csv", "id,v\n3,b\n"));
+    assertThat(current()).isEqualTo(Map.of("1", "b", "2", "b", "3", "b"));
+  }
+
+  @Test
+  @KnownIssue(
+      value = "a lone rounded id of 16 or 17 digits replaces another record",
+      failsAt = "refusal")
+  void norDoesAnIdThatLostOneDigit() throws IOException {
+    load("s", false, "9912345678901230,Emma\n9912345678901234,Dune\n");
+    Throwable refusal = catchThrowable(() -> load("s", false, "9912345678901230,Dune\n"));
+    assertThat(refusal).as("refusal").isNotNull();
+  }
+
+  @Test
+  @KnownIssue(value = "a dump that was cut between records removes the rest", failsAt = "refusal")
+  void aCutDumpRemovesNothing() throws IOException {
+    load("s", false, rows(0, 1000));
+    assertThat(catchThrowable(() -> load("s", true, rows(0, 950)))).as("refusal").isNotNull();
+  }
+
+  @Test
+  @KnownIssue(value = "ragged rows between stray quotes load as one record", failsAt = "records")
+  void strayQuotesJoinNoNewRows() throws IOException {
+    loadAll(file("a.csv", "id,v,y\n1,\"Ahoy,said,1990\n3,On 7\",1980\n"));
+    assertThat(current()).as("records").hasSize(2);
+  }
+
+  @Test
+  @KnownIssue(value = "Latin-1 that is spelled like MARC-8 is read as MARC-8", failsAt = "title")
+  void latin1IsNotTakenForMarc8() throws IOException {
+    assertThat(latin1("245 10$aT~oism").rows().getFirst()).as("title").contains("Tâoism");
+  }
+
+  @Test
+  @KnownIssue(value = "an original loses undecodable bytes of unused fields", failsAt = "losses")
+  void anOriginalKeepsEveryByte() throws IOException {
+    assertThat(latin1("245 10$aŁódź", "590   $aCh~teau").lossy).as("losses").isNull();
+  }
+
+  @Test
+  @KnownIssue(
+      value = "a folder's text that looks like a number is also that number",
+      failsAt = "values")
+  void aFoldersTextStaysText() throws IOException {
+    assertThat(Loaded.records("v=2.0/a.csv", "id\n1\n")).as("values").containsExactly("1 v=[2.0]");
+  }
+
+  /** A tilde stands for the byte of â. */
+  private static Loaded latin1(String... fields) throws IOException {
+    String text = new String(MarcSamples.utf8(MarcSamples.book("1", fields)), ISO_8859_1);
+    return Loaded.withRejects("a.mrc", text.replace('~', 'â').getBytes(ISO_8859_1), "source", "s");
+  }
+
+  private void loadAll(Datasets.File... input) throws IOException {
+    datasets.load(
+        "d", caller("k" + keys++), ReadOptions.DEFAULT, null, List.of(input).iterator(), null);
+  }
+}
