@@ -139,7 +139,7 @@ class EngineRecordsTest {
   private void load(String name, String text, @Nullable String source) throws IOException {
     engine.load(
         Files.writeString(folder.resolve(name), text),
-        new ReadOptions(null, null, source, null, null, 0));
+        ReadOptions.DEFAULT.withSource(source).withPrefixedIds(true));
   }
 
   private String text(@Nullable String source, String format) throws IOException {
