@@ -19,3 +19,5 @@ Among the real MARC files at hand with over 20 records, two had flaws: one recor
 Giving flawed records no digest stored them again each night, which `ReloadTest` caught. They get the mark of lossy records instead.
 
 A hole that is filled with ordinary text, or closed up, shows only in binary MARC. Elsewhere it equals [a cut dump](inputs-that-cannot-be-told-apart.md).
+
+Parquet came last, as I had assumed checksums. pyarrow writes none by default, and up to 42 of 150 holes changed ids unseen; with checksums none did. A hole decodes to one id over and over, so such a run is now a flaw. A hole of a few bytes still shows nothing, which is a known issue in `DamageTest`.

@@ -7,11 +7,14 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.Charset;
+import java.util.Arrays;
 import java.util.HexFormat;
 import org.evenmatch.base.Failure;
+import org.evenmatch.base.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Damage in one place does not spread to sound records. */
 class DamageTest {
@@ -26,6 +29,32 @@ class DamageTest {
     assertThatThrownBy(() -> Loaded.records("a.parquet", sound))
         .isInstanceOf(Failure.class)
         .hasMessageContaining("Parquet");
+  }
+
+  @ParameterizedTest
+  @ValueSource(bytes = {0, -1})
+  void aHoleInParquetsIdsShowsWithoutAChecksum(byte filling) throws IOException {
+    for (int length = 3 * Long.BYTES; length <= 512; length += 7) {
+      assertThat(holedParquet(length, filling).flaws).as("%d bytes", length).isNotEmpty();
+    }
+    assertThat(holedParquet(0, filling).flaws).isEmpty();
+  }
+
+  @Test
+  @KnownIssue(
+      value = "a short hole in Parquet without checksums changes ids unseen",
+      failsAt = "flaws")
+  void soDoesAShortOne() throws IOException {
+    assertThat(holedParquet(Long.BYTES, (byte) 0).flaws).as("flaws").isNotEmpty();
+  }
+
+  /** The file has 100 plain integers from before its 100th byte on. */
+  private static Loaded holedParquet(int length, byte filling) throws IOException {
+    try (InputStream in = DamageTest.class.getResourceAsStream("plain-ids.parquet")) {
+      byte[] bytes = in.readAllBytes();
+      Arrays.fill(bytes, 100, 100 + length, filling);
+      return Loaded.withRejects("a.parquet", bytes, "source", "s");
+    }
   }
 
   @ParameterizedTest

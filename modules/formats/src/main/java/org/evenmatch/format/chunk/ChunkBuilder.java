@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 import org.evenmatch.base.ByteWriter;
 import org.evenmatch.base.Failure;
 import org.evenmatch.format.BadRecord;
+import org.evenmatch.format.Format;
 import org.evenmatch.format.InputLimits;
 import org.evenmatch.format.Piece;
 import org.evenmatch.format.ReadOptions;
@@ -85,6 +86,8 @@ public final class ChunkBuilder {
   private boolean emitted;
   private boolean sized;
   private boolean fromTable;
+  private boolean fromParquet;
+  private long rowsBefore;
 
   public ChunkBuilder(String fileName, ReadOptions options, RecordSink sink, ReaderState state) {
     this.fileName = fileName;
@@ -102,6 +105,8 @@ public final class ChunkBuilder {
   /** Starts a piece, whose records get the fields that its folders name. */
   public static ChunkBuilder of(Piece piece, RecordSink sink) {
     ChunkBuilder records = new ChunkBuilder(piece.file(), piece.options(), sink, piece.state());
+    records.fromParquet = piece.format() == Format.PARQUET;
+    records.rowsBefore = piece.state().count();
     if (!piece.format().isMarc()) {
       records.folderFields.addAll(piece.file());
     }
@@ -294,7 +299,7 @@ public final class ChunkBuilder {
       for (Field field : fields.all()) {
         columns.put(field.name, chunks.get(i).get(order.indexOf(field)));
       }
-      sink.accept(new RecordChunk(allIds.get(i), columns, new BitSet()));
+      pass(new RecordChunk(allIds.get(i), columns, new BitSet()));
     }
     return true;
   }
@@ -440,8 +445,15 @@ public final class ChunkBuilder {
     deletions = new BitSet();
     chunkBytes = 0;
     emitted = true;
-    sink.accept(
-        originals == null ? chunk : chunk.with(Originals.of(originals.finish(chunk.rows()))));
+    pass(originals == null ? chunk : chunk.with(Originals.of(originals.finish(chunk.rows()))));
+  }
+
+  private void pass(RecordChunk chunk) {
+    if (fromParquet) {
+      faults.checkDecoded(chunk.ids(), rowsBefore);
+      rowsBefore += chunk.rows();
+    }
+    sink.accept(chunk);
   }
 
   private static void endRows(Field field, int rows) {

@@ -5,16 +5,24 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.nio.ByteBuffer;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.apache.commons.codec.digest.DigestUtils;
 import org.evenmatch.format.BadRecord;
 import org.evenmatch.format.Flaw;
 import org.evenmatch.format.RecordSink;
 import org.evenmatch.format.Reject;
 import org.evenmatch.format.RejectedRecord;
+import org.evenmatch.record.Column;
 import org.jspecify.annotations.Nullable;
 
 /** Tells a sink of one file's rejects and flaws, and of the signs that the file was cut short. */
 public final class FileFaults {
+  /** An export may repeat a record a few times. */
+  private static final int LONG_RUN = 8;
+
+  /** The integers whose bytes are all 0x00 or all 0xFF. */
+  private static final Pattern FILLED_NUMBER = Pattern.compile("([^:]*:)?(0|-1)");
+
   private final String fileName;
   private final RecordSink sink;
   private @Nullable RejectedRecord justRejected;
@@ -96,6 +104,29 @@ public final class FileFaults {
         .filter(c -> c > 0 && isNoText(c))
         .distinct()
         .forEach(c -> habit(position, "a value has the control character " + c));
+  }
+
+  /**
+   * Reports the ids that a hole leaves in a Parquet page without a checksum, where any bytes
+   * decode.
+   *
+   * @param before the rows of the file before these
+   */
+  void checkDecoded(Column ids, long before) {
+    byte[] bytes = ids.bytes();
+    for (int row = 0, run = 0; row < ids.rows(); row++) {
+      run = row > 0 && ids.compare(row, ids, row - 1) == 0 ? run + 1 : 1;
+      if (run == LONG_RUN || (run == 2 && FILLED_NUMBER.matcher(ids.text(row)).matches())) {
+        habit("row " + (before + row + 1), "the id " + ids.text(row) + " fills a run of rows");
+      }
+      boolean noText = false;
+      for (int at = ids.start(row), end = at + ids.length(row); at < end; at++) {
+        noText |= isNoText(bytes[at]);
+      }
+      if (noText) {
+        noText("row " + (before + row + 1), ids.text(row));
+      }
+    }
   }
 
   private static long hash(String content) {

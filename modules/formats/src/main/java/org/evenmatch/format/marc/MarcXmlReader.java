@@ -169,9 +169,11 @@ public final class MarcXmlReader extends DefaultHandler {
       identifier.append(chars, start, length);
     } else if (frames.isEmpty()) {
       response.characters(chars, start, length);
-    } else if (frames.getLast().depth == depth
-        && frames.getLast().marc instanceof MarcXmlRecord open) {
-      open.characters(chars, start, length);
+    } else {
+      Frame frame = frames.getLast();
+      if (frame.depth == depth && frame.marc != null) {
+        frame.marc.characters(chars, start, length);
+      }
     }
   }
 
