@@ -41,6 +41,7 @@ public record DropDatasetOnce(String dataset, String key, @Nullable String keptB
     }
     state.files().held().free(dataset);
     state.datasets().releaseUnneeded(state.files());
+    state.keepRecovery();
   }
 
   @Override

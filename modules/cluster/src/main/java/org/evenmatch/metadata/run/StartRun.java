@@ -8,6 +8,7 @@ import org.evenmatch.dataset.compact.Compaction;
 import org.evenmatch.files.FileNames;
 import org.evenmatch.metadata.ClusterState;
 import org.evenmatch.metadata.Command;
+import org.evenmatch.metadata.Compactions;
 import org.evenmatch.metadata.Run;
 import org.evenmatch.metadata.RunInfo;
 import org.evenmatch.metadata.RunTable;
@@ -56,6 +57,9 @@ public record StartRun(
     if (!child) {
       state.datasets().pin(dataset, id);
       runs.recoveredAt = null;
+    }
+    if (kind.equals(Compactions.JOB)) {
+      state.keepRecovery();
     }
     state.files().openRun(kind, runs.nextNumber());
     String parent = child ? source : null;
