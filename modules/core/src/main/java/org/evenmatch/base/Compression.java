@@ -132,7 +132,7 @@ public final class Compression {
   }
 
   /** Bytes that are no frame have none, and fail once they are unpacked. */
-  private static int contentSize(byte[] source, int offset, int length) {
+  public static int contentSize(byte[] source, int offset, int length) {
     return Math.max(0, (int) Zstd.getFrameContentSize(source, offset, length));
   }
 

@@ -3,8 +3,10 @@ package org.evenmatch.base;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -72,6 +74,9 @@ public final class MemoryBudget {
   /** The waiting requests, oldest first. */
   private final List<Reservation> line = new ArrayList<>();
 
+  /** The reservations that have been asked for, and not closed. */
+  private final Set<Reservation> unclosed = new HashSet<>();
+
   /** The capacity is raised to the sum of the floors if it is less. */
   public MemoryBudget(long capacity, Map<MemoryUse, Quota> quotas) {
     this.quotas = Map.copyOf(quotas);
@@ -92,6 +97,7 @@ public final class MemoryBudget {
   public final class Reservation implements AutoCloseable {
     private final MemoryUse use;
     private final CountDownLatch granted = new CountDownLatch(1);
+    private final Thread owner = Thread.currentThread();
     private long wanted;
     private long bytes;
 
@@ -130,10 +136,23 @@ public final class MemoryBudget {
       }
     }
 
+    /** Asks for more without waiting. It gets it within its use's limit, or as the only holder. */
+    public boolean tryEnlarge(long most) {
+      synchronized (MemoryBudget.this) {
+        long others = asked[use.ordinal()] - wanted;
+        if (others > 0 && others + most > quota(use).limit) {
+          return false;
+        }
+        set(most, grow(most));
+        return true;
+      }
+    }
+
     /** Gives back its bytes, or its place in the line. */
     @Override
     public void close() {
       synchronized (MemoryBudget.this) {
+        unclosed.remove(this);
         if (line.remove(this)) {
           wanted = 0;
         }
@@ -172,6 +191,13 @@ public final class MemoryBudget {
     return line.stream().anyMatch(next -> next.use == use || owed[next.use.ordinal()] > 0);
   }
 
+  /** Whether a request waits in the line of a use of which this thread has reserved some. */
+  public synchronized boolean isHeldUpBy(Thread holder) {
+    return unclosed.stream()
+        .filter(each -> each.owner.equals(holder) && each.granted.getCount() == 0)
+        .anyMatch(each -> line.stream().anyMatch(next -> next.use == each.use));
+  }
+
   /** A reservation of no bytes, for a use that only {@linkplain Reservation#resize resizes}. */
   public Reservation open(MemoryUse use) {
     return new Reservation(use, 0);
@@ -203,7 +229,12 @@ public final class MemoryBudget {
 
   /** Waits for the use's usual share, and returns null if that takes longer than the timeout. */
   public @Nullable Reservation tryReserve(MemoryUse use, Duration timeout) {
-    Reservation request = enqueue(use, quota(use).share);
+    return tryReserve(use, quota(use).share, timeout);
+  }
+
+  /** The same for so many bytes. */
+  public @Nullable Reservation tryReserve(MemoryUse use, long bytes, Duration timeout) {
+    Reservation request = enqueue(use, bytes);
     boolean got = false;
     try {
       got = await(request, timeout.toNanos());
@@ -230,6 +261,7 @@ public final class MemoryBudget {
               .formatted(Math.ceilDiv(bytes, 1 << 20), capacity >> 20));
     }
     Reservation request = new Reservation(use, bytes);
+    unclosed.add(request);
     line.add(request);
     grant();
     return request;

@@ -17,6 +17,9 @@ public enum MemoryUse {
   EXPORT,
   /** A load, with the chunk that it is parsing. */
   LOAD,
+
+  /** The {@link WorkingMemory} of a request that needs far more than its share. */
+  OVERSIZE,
   /** A piece of a file while it is parsed and stored. */
   PIECE,
   /** The decoded pages of a Parquet reader. */

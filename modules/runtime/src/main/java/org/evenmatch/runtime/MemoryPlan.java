@@ -28,6 +28,9 @@ public record MemoryPlan(long memory, long partitions, long cache, long tasks, l
   /** A chunk of records with its compressed copy. A look-up works in steps of this size too. */
   private static final long CHUNK = 16 << 20;
 
+  /** Enough for nearly every request that outgrows its share, so that few must ask twice. */
+  private static final long OVERSIZE = 256 << 20;
+
   /** The plan for a heap of {@code memory} bytes, and for up to {@code slots} tasks at once. */
   public static MemoryPlan of(long memory, int slots) {
     long heap = Math.max(memory - BASE, memory / 2);
@@ -59,6 +62,7 @@ public record MemoryPlan(long memory, long partitions, long cache, long tasks, l
     quotas.put(MemoryUse.EXPORT, Quota.shares(unit() * 3 / 2, exportsAtOnce(memory)));
     int atOnce = Math.clamp(memory / 4 / CHUNK, 2, 64);
     quotas.put(MemoryUse.LOAD, Quota.shares(unit(), atOnce));
+    quotas.put(MemoryUse.OVERSIZE, new Quota(Math.min(memory / 2, OVERSIZE), 0, memory / 4));
     quotas.put(
         MemoryUse.LOOK_UP, new Quota(unit(), unit() * Math.max(1, atOnce / 4), unit() * atOnce));
     return budget(quotas);

@@ -41,7 +41,11 @@ final class AnswerStream extends OutputStream {
     while (true) {
       mayGiveWay = true;
       try {
-        ResumedStream.after(sent, checksum.getValue(), whole).writeTo(this);
+        running.reserving(
+            () -> {
+              ResumedStream.after(sent, checksum.getValue(), whole).writeTo(this);
+              return true;
+            });
       } catch (IOException | RuntimeException e) {
         if (!givingWay) {
           throw e;
@@ -78,7 +82,9 @@ final class AnswerStream extends OutputStream {
   }
 
   void finish() throws IOException {
-    running.giveShareBack();
+    if (!running.holdsBody()) {
+      running.giveShareBack();
+    }
     send(false);
     send(true);
   }
@@ -103,7 +109,12 @@ final class AnswerStream extends OutputStream {
         buffer.clear();
         return;
       } catch (TimeoutException _) {
-        givingWay = mayGiveWay && running.holdsOthersUp(start);
+        if (running.holdsOthersUp(start)) {
+          if (!mayGiveWay || running.holdsBody()) {
+            throw new IOException("the caller stood still while another request waited");
+          }
+          givingWay = true;
+        }
       } catch (ExecutionException e) {
         throw new IOException(e.getCause());
       } catch (InterruptedException _) {

@@ -87,7 +87,7 @@ public final class Api implements AutoCloseable {
             new SearchRoutes(services).routes(),
             new BackupRoutes(services).routes(),
             new ReviewRoutes(services).routes(),
-            Assets.routes())
+            Assets.routes().stream().map(Route::asLight).toList())
         .flatMap(List::stream)
         .map(route -> route.changes() ? needingDisk(route, services) : route)
         .toList();

@@ -30,12 +30,16 @@ import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.server.Response;
 import org.eclipse.jetty.util.Callback;
 import org.eclipse.jetty.util.URIUtil;
+import org.eclipse.jetty.util.thread.Scheduler;
 import org.evenmatch.base.Failure;
+import org.evenmatch.base.MemoryUse;
 import org.evenmatch.base.Waits;
 import org.evenmatch.membership.ClusterIds;
 import org.evenmatch.metadata.Metadata;
 import org.evenmatch.rpc.TlsRpc;
+import org.evenmatch.runtime.TaskMemory;
 import org.evenmatch.security.Role;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -49,6 +53,10 @@ final class ApiHandler extends JsonHandler {
   /** Hears of every answered request. */
   interface Observer {
     void served(String route, int status, long nanos);
+  }
+
+  private interface Serving {
+    void run(SourceTurns.@Nullable Turns source, List<Semaphore> turns);
   }
 
   private record Match(Route route, Map<String, String> variables) {}
@@ -68,6 +76,7 @@ final class ApiHandler extends JsonHandler {
       Executors.newCachedThreadPool(Thread.ofPlatform().name("api-", 0).daemon().factory());
   private final ExecutorService lightThreads = Executors.newVirtualThreadPerTaskExecutor();
   private final Semaphore freeThreads;
+  private final SourceTurns sourceTurns;
   private final LongAdder requests = new LongAdder();
 
   /** Every answer to a known caller names the cluster, and {@code otherNodes} to turn to. */
@@ -81,6 +90,7 @@ final class ApiHandler extends JsonHandler {
     this.metadata = metadata;
     this.memory = memory;
     this.freeThreads = new Semaphore(memory.threads(), true);
+    this.sourceTurns = new SourceTurns(memory);
     this.cluster = cluster;
     this.otherNodes = otherNodes;
     this.templates = routes.stream().map(route -> new Template(route, route.matcher())).toList();
@@ -91,10 +101,10 @@ final class ApiHandler extends JsonHandler {
   public boolean handle(Request request, Response response, Callback callback) {
     requests.increment();
     Optional<Match> match = routeOf(request);
-    Runnable serving =
-        () -> {
+    Serving serving =
+        (source, turns) -> {
           try {
-            serve(request, response, match);
+            serve(request, response, match, new RunningRequest(request, memory, source, turns));
             callback.succeeded();
           } catch (IOException | RuntimeException | Error e) {
             abort(request, callback, e);
@@ -104,9 +114,9 @@ final class ApiHandler extends JsonHandler {
       if (match.isPresent() && !match.get().route().light()) {
         lightThreads.execute(() -> inTurn(serving, request, callback));
       } else if (Thread.currentThread().isVirtual() && !lightThreads.isShutdown()) {
-        serving.run();
+        serving.run(null, List.of());
       } else {
-        lightThreads.execute(serving);
+        lightThreads.execute(() -> serving.run(null, List.of()));
       }
     } catch (RejectedExecutionException _) {
       Response.writeError(
@@ -125,25 +135,31 @@ final class ApiHandler extends JsonHandler {
   }
 
   /** Waits until fewer than the most requests have a thread of the system. */
-  private void inTurn(Runnable serving, Request request, Callback callback) {
+  private void inTurn(Serving serving, Request request, Callback callback) {
     try {
-      Waits.acquire(freeThreads, 1);
-    } catch (Failure stopping) {
-      abort(request, callback, stopping);
-      return;
-    }
-    try {
-      threads.execute(
-          () -> {
-            try {
-              serving.run();
-            } finally {
-              freeThreads.release();
-            }
-          });
-    } catch (RejectedExecutionException | OutOfMemoryError e) {
-      freeThreads.release();
+      String certificate = SourceCaller.certificate(request);
+      if (certificate == null) {
+        inTurn(serving, null, List.of(freeThreads));
+      } else {
+        sourceTurns.serve(
+            certificate, own -> inTurn(serving, own, List.of(own.threads(), freeThreads)));
+      }
+    } catch (RuntimeException | OutOfMemoryError e) {
       abort(request, callback, e);
+    }
+  }
+
+  private void inTurn(Serving serving, SourceTurns.@Nullable Turns source, List<Semaphore> turns) {
+    int taken = 0;
+    try {
+      for (; taken < turns.size(); taken++) {
+        Waits.acquire(turns.get(taken), 1);
+      }
+      Waits.result(threads.submit(() -> serving.run(source, turns), true));
+    } finally {
+      while (taken > 0) {
+        turns.get(--taken).release();
+      }
     }
   }
 
@@ -153,13 +169,15 @@ final class ApiHandler extends JsonHandler {
     callback.failed(new Request.Handler.AbortException(cause));
   }
 
-  private void serve(Request request, Response response, Optional<Match> found) throws IOException {
+  private void serve(
+      Request request, Response response, Optional<Match> found, RunningRequest running)
+      throws IOException {
     long start = System.nanoTime();
     String template = "unknown";
-    InputStream body = Content.Source.asInputStream(request);
+    InputStream rawBody = Content.Source.asInputStream(request);
+    InputStream body = running.inTransfers(rawBody);
     HttpFields.Mutable headers = response.getHeaders();
     headers.put("X-Content-Type-Options", "nosniff").put(HttpHeader.CACHE_CONTROL, "no-store");
-    RunningRequest running = new RunningRequest(request, memory);
     try (running) {
       SourceCaller source = SourceCaller.of(request, metadata);
       String own = cluster.get();
@@ -177,12 +195,15 @@ final class ApiHandler extends JsonHandler {
       }
       ApiRequest apiRequest =
           source == null
-              ? new ApiRequest(request, body, running, match.route(), match.variables())
+              ? new ApiRequest(request, body, running, match.route(), match.variables(), null)
               : source.admit(request, body, running, match.route(), match.variables());
       if (!match.route().changes()) {
         running.endWithCaller();
       }
-      Object answer = match.route().endpoint().answer(apiRequest);
+      if (match.route().startsWithShare()) {
+        running.takeShare(MemoryUse.LOOK_UP);
+      }
+      Object answer = running.reserving(() -> match.route().endpoint().answer(apiRequest));
       if (match.route().changes()) {
         // Its reader may have stopped at the end of the last file.
         body.transferTo(OutputStream.nullOutputStream());
@@ -197,7 +218,7 @@ final class ApiHandler extends JsonHandler {
       }
     } catch (IOException | RuntimeException | OutOfMemoryError e) {
       Failure endedBy = running.endedBy();
-      HttpFailure failure = failure(request, endedBy == null ? e : endedBy);
+      HttpFailure failure = failure(request, endedBy == null || TaskMemory.ranOut(e) ? e : endedBy);
       if (response.isCommitted()) {
         LOG.info("{} broke off: {}", template, failure.failure().getMessage());
         throw e;
@@ -208,7 +229,7 @@ final class ApiHandler extends JsonHandler {
     } finally {
       observer.served(template, response.getStatus(), System.nanoTime() - start);
     }
-    linger(body);
+    linger(request, rawBody);
   }
 
   /** Credentials do not tell, as several clusters can share them. */
@@ -260,6 +281,9 @@ final class ApiHandler extends JsonHandler {
         return httpFailure;
       } else if (cause instanceof Failure failure) {
         return HttpFailure.of(failure);
+      } else if (cause instanceof OutOfMemoryError) {
+        LOG.error("{} ran out of memory", request.getHttpURI().getPath(), problem);
+        return HttpFailure.of(RunningRequest.HEAP_FULL);
       }
     }
     if (problem instanceof IOException || problem instanceof UncheckedIOException) {
@@ -289,16 +313,23 @@ final class ApiHandler extends JsonHandler {
   }
 
   /** Closing on a client that still sends would reset the connection before it reads the answer. */
-  private static void linger(InputStream body) {
-    long end = System.nanoTime() + LINGER.toNanos();
+  private static void linger(Request request, InputStream body) {
+    boolean hasBody =
+        request.getLength() > 0 || request.getHeaders().contains(HttpHeader.TRANSFER_ENCODING);
+    Scheduler.Task cut =
+        hasBody
+            ? request.getComponents().getScheduler().schedule(endPoint(request)::close, LINGER)
+            : null;
     try (body) {
       if (body.read() >= 0) {
-        while (System.nanoTime() - end < 0) {
-          body.skipNBytes(16 << 10);
-        }
+        body.transferTo(OutputStream.nullOutputStream());
       }
     } catch (IOException | RuntimeException _) {
-      // The body has ended, or the client has hung up.
+      // The time is up, or the client has hung up.
+    } finally {
+      if (cut != null) {
+        cut.cancel();
+      }
     }
   }
 

@@ -14,7 +14,11 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeSet;
 import java.util.UUID;
+import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
+import org.apache.commons.io.IOUtils;
 import org.eclipse.jetty.http.HttpHeader;
+import org.eclipse.jetty.http.HttpMethod;
 import org.eclipse.jetty.http.MultiPart;
 import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.util.MultiMap;
@@ -37,10 +41,14 @@ final class ApiRequest {
   /** A longer one needs a share of the heap. */
   private static final int SHORT_TEXT_BYTES = 16 << 10;
 
+  /** The parser refuses a longer job file at once. */
+  private static final int MAX_JOB_CHARS = 500_000;
+
   private final Request request;
   private final InputStream body;
   private final RunningRequest running;
   private final Map<String, String> variables;
+  private final @Nullable String callerSource;
 
   /** Not Jetty's Fields, which copy all values of a name for each one that is added. */
   private final MultiMap<String> parameters = new MultiMap<>();
@@ -50,15 +58,17 @@ final class ApiRequest {
       InputStream body,
       RunningRequest running,
       Route route,
-      Map<String, String> variables)
+      Map<String, String> variables,
+      @Nullable String callerSource)
       throws IOException {
+    this.callerSource = callerSource;
     this.request = request;
     this.body = body;
     this.running = running;
     this.variables = variables;
     decode(Objects.requireNonNullElse(request.getHttpURI().getQuery(), ""));
     if (route.takesForm() && !route.parameters().contains("file")) {
-      decode(textWithinShare());
+      decode(text());
     }
     for (String name : parameters.keySet()) {
       if (!route.parameters().contains(name)) {
@@ -81,9 +91,35 @@ final class ApiRequest {
     running.takeShare(use);
   }
 
-  /** Call it before a long wait. */
-  void giveShareBack() {
+  /** Waits for an eighth of a look-up's share, which holds a few pages of a file. */
+  void takeSmallShare() {
+    running.takeShare(MemoryUse.LOOK_UP, budget().quota(MemoryUse.LOOK_UP).share() / 8);
+  }
+
+  /** Gives the share back for a wait, as for a run or for the log, and then takes it again. */
+  <T> T waiting(Supplier<T> wait) {
+    MemoryUse use = running.shareUse();
+    if (use == null || running.holdsBody()) {
+      return wait.get();
+    }
     running.giveShareBack();
+    T result = wait.get();
+    running.takeShare(use);
+    return result;
+  }
+
+  /** Waits for a permit, which the request keeps to its end. */
+  void takeTurn(Semaphore turn) {
+    running.takeTurn(turn);
+  }
+
+  /** See {@link RunningRequest#atEnd}. */
+  void atEnd(Runnable action) {
+    running.atEnd(action);
+  }
+
+  boolean isHead() {
+    return HttpMethod.HEAD.is(request.getMethod());
   }
 
   MemoryBudget budget() {
@@ -92,6 +128,11 @@ final class ApiRequest {
 
   boolean readOnly() {
     return TlsRpc.role(request) == Role.READ_ONLY;
+  }
+
+  /** The source whose credential sent the request. Null for the other roles. */
+  @Nullable String callerSource() {
+    return callerSource;
   }
 
   String variable(String name) {
@@ -168,23 +209,23 @@ final class ApiRequest {
     return body;
   }
 
-  /** The whole body, as UTF-8. */
-  String text() throws IOException {
-    String text = textWithinShare();
-    giveShareBack();
+  /** The whole body as a job file, which is short enough to be held while a run lasts. */
+  String jobFile() throws IOException {
+    String text = text();
+    if (text.length() <= MAX_JOB_CHARS) {
+      running.giveShareBack();
+    }
     return text;
   }
 
-  private String textWithinShare() throws IOException {
+  /** The whole body, as UTF-8. For a long one, the request keeps a share to its end. */
+  String text() throws IOException {
     if (request.getLength() <= MAX_TEXT_BYTES) {
       ByteArrayOutputStream read = new ByteArrayOutputStream();
       read.write(body.readNBytes(SHORT_TEXT_BYTES));
       if (read.size() == SHORT_TEXT_BYTES) {
-        takeShare(MemoryUse.LOOK_UP);
-        for (int size = 0; size < read.size() && read.size() <= MAX_TEXT_BYTES; ) {
-          size = read.size();
-          running.transfer(() -> read.write(body.readNBytes(SHORT_TEXT_BYTES)));
-        }
+        running.holdBody();
+        read.write(body.readNBytes(MAX_TEXT_BYTES));
       }
       return text(new ByteArrayInputStream(read.toByteArray()));
     }
@@ -220,6 +261,11 @@ final class ApiRequest {
 
   /** The files of a multipart body, or else the body as one file. */
   Iterator<Datasets.File> files() throws IOException {
+    running.admitLoad();
+    return files(body);
+  }
+
+  private Iterator<Datasets.File> files(InputStream body) throws IOException {
     if (!isMultipart()) {
       String name = Objects.requireNonNullElse(optional("file"), "request");
       byte[] footer = body.readNBytes(integer("footer_bytes", 0, 0, ParquetFooter.MAX_BYTES));
@@ -230,5 +276,21 @@ final class ApiRequest {
       throw Failure.badInput("the multipart request has no boundary");
     }
     return new MultipartFiles(boundary, body);
+  }
+
+  /**
+   * Copies the files to disk until the request ends, so that a slow caller holds no memory.
+   *
+   * @param copies a permit for each request that may have such copies at once
+   * @param tooLong the refusal of files that have over {@code mostBytes} together
+   */
+  CopiedFiles copyFiles(Semaphore copies, long mostBytes, Supplier<Failure> tooLong)
+      throws IOException {
+    running.giveShareBack();
+    running.admitCopy(copies);
+    CopiedFiles copied = new CopiedFiles();
+    atEnd(() -> IOUtils.closeQuietly(copied));
+    copied.addAll(files(body), mostBytes, tooLong);
+    return copied;
   }
 }

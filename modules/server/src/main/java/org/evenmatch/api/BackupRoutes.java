@@ -49,10 +49,17 @@ final class BackupRoutes {
     FileRef file = find(request);
     return new Download(
         "application/octet-stream",
-        ResumedStream.from(request.optional("resume"), out -> backups.copy(file, out)));
+        ResumedStream.from(
+            request.optional("resume"),
+            out -> {
+              // It holds one block at a time.
+              request.takeSmallShare();
+              backups.copy(file, out);
+            }));
   }
 
   private Object checksum(ApiRequest request) throws IOException {
+    request.takeSmallShare();
     return Map.of("crc32c", backups.checksum(find(request)));
   }
 

@@ -202,8 +202,9 @@ final class CatalogueRoutes {
         PartedTables.layout(services.cluster(), PublishedEntities.parts(rows)));
   }
 
-  /** The members are read as they are sent, so a look-up holds a few pages and needs no share. */
+  /** The members are read as they are sent, so a look-up holds a few pages. */
   private Entity entity(ApiRequest request) {
+    request.takeSmallShare();
     PublishedEntities.Entity found = lookUp(services.publications(), request);
     return new Entity(found.id().toString(), found.members().map(ByteSlice::toString).iterator());
   }

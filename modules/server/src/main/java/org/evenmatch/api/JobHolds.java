@@ -34,7 +34,7 @@ final class JobHolds {
 
     boolean continues = request.optional("part") != null || request.optional("resume") != null;
     String reader = request.optional("reader");
-    RunInfo run = hold(request, reader, continues);
+    RunInfo run = request.waiting(() -> hold(request, reader, continues));
     String job = run.id();
     Object answer;
     try (ReadLeases.Renewal _ = leases.renew(job, reader)) {

@@ -61,11 +61,10 @@ final class JobRoutes {
 
   private Object submit(ApiRequest request) throws IOException {
     return Map.of(
-        "job", jobs.submit(request.idempotencyKey(), request.text(), request.flag("full")));
+        "job", jobs.submit(request.idempotencyKey(), request.jobFile(), request.flag("full")));
   }
 
   private Object report(ApiRequest request) {
-    request.takeShare(MemoryUse.LOOK_UP);
     return jobs.report(job(request));
   }
 
@@ -98,7 +97,7 @@ final class JobRoutes {
   private Preview preview(ApiRequest request) throws IOException {
     return jobs.preview(
             request.idempotencyKey(),
-            request.text(),
+            request.jobFile(),
             request.flag("matrix"),
             LONGEST_PREVIEW,
             () -> request.takeShare(MemoryUse.LOOK_UP))

@@ -1,13 +1,7 @@
 package org.evenmatch.api;
 
 import java.io.IOException;
-import java.io.InputStream;
-import java.nio.channels.Channels;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
-import java.nio.file.StandardOpenOption;
 import java.time.Duration;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Semaphore;
@@ -15,9 +9,7 @@ import java.util.function.BiConsumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import org.apache.commons.io.IOUtils;
 import org.apache.commons.io.function.Uncheck;
-import org.apache.commons.io.input.CloseShieldInputStream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.MemoryUse;
 import org.evenmatch.evaluate.Evaluation;
@@ -26,7 +18,6 @@ import org.evenmatch.evaluate.JobOutput;
 import org.evenmatch.evaluate.Labels;
 import org.evenmatch.service.CommittedJob;
 import org.evenmatch.service.Results;
-import org.evenmatch.service.load.Datasets;
 import org.evenmatch.train.Trainer;
 import org.evenmatch.train.Training;
 import org.evenmatch.train.TrainingFlow;
@@ -45,8 +36,12 @@ final class LabelRoutes {
   /** What it holds to find the record and the entity of each id in the labels. */
   private static final long HEAP_PER_LABELLED_ID = 160;
 
+  /** So many requests may have their labels on the node's disk. */
+  private static final int COPIES = 4;
+
   private final Api.Services services;
   private final Semaphore turn = new Semaphore(1, true);
+  private final Semaphore copies = new Semaphore(COPIES, true);
 
   LabelRoutes(Api.Services services) {
     this.services = services;
@@ -54,82 +49,49 @@ final class LabelRoutes {
 
   List<Route> routes() {
     return List.of(
-        Route.post("/v1/trainings", inTurn(this::train)).taking("source"),
-        Route.post("/v1/jobs/{job}/evaluations", inTurn(this::evaluate))
+        Route.post("/v1/trainings", this::train).taking("source"),
+        Route.post("/v1/jobs/{job}/evaluations", this::evaluate)
             .taking("source", "file", "min_score", "sweep", "reader"));
-  }
-
-  private Route.Endpoint inTurn(Route.Endpoint endpoint) {
-    return request -> {
-      try {
-        turn.acquire();
-      } catch (InterruptedException e) {
-        throw Failure.interrupted(e);
-      }
-      try {
-        return endpoint.answer(request);
-      } finally {
-        turn.release();
-      }
-    };
   }
 
   private Training train(ApiRequest request) throws IOException {
     if (!request.isMultipart()) {
-      String jobFile = request.text();
-      return train(request, jobFile, () -> null, new Trainer(jobFile, null).request());
+      String jobFile = request.jobFile();
+      TrainingFlow.Request sample = new Trainer(jobFile, null).request();
+      request.takeTurn(turn);
+      return train(request, jobFile, () -> null, sample);
     }
-    Iterator<Datasets.File> files = request.files();
-    String jobFile = ApiRequest.text(next(files).bytes());
-    Datasets.File file = next(files);
-    try (FileChannel copy = scratchFile()) {
-      copyLast(file, files, copy);
-      TrainingFlow.Request sample;
-      try (var _ = new TrainingMemory(request.budget())) {
-        sample = new Trainer(jobFile, reread(request, file.name(), copy, _ -> {})).request();
-      }
-      return train(
-          request,
-          jobFile,
-          () -> Uncheck.get(() -> reread(request, file.name(), copy, _ -> {})),
-          sample);
+    CopiedFiles files = receive(request, 2);
+    String jobFile = ApiRequest.text(files.open(files.entries().getFirst()));
+    TrainingFlow.Request sample;
+    try (var _ = new TrainingMemory(request.budget())) {
+      sample = new Trainer(jobFile, labels(request, files, _ -> {})).request();
     }
+    return train(request, jobFile, () -> labels(request, files, _ -> {}), sample);
   }
 
-  private static FileChannel scratchFile() throws IOException {
-    return FileChannel.open(
-        Files.createTempFile("labels", null),
-        StandardOpenOption.READ,
-        StandardOpenOption.WRITE,
-        StandardOpenOption.DELETE_ON_CLOSE);
-  }
-
-  /** Copies the request's last file, so that a slow caller holds no memory. */
-  private void copyLast(Datasets.File file, Iterator<Datasets.File> rest, FileChannel copy)
-      throws IOException {
-    if (IOUtils.copyLarge(file.bytes(), Channels.newOutputStream(copy), 0, memory() + 1)
-        > memory()) {
+  /** Takes so many files, of which the last has the labels, and only then waits for the turn. */
+  private CopiedFiles receive(ApiRequest request, int count) throws IOException {
+    CopiedFiles files =
+        request.copyFiles(
+            copies,
+            memory(),
+            () -> Failure.badInput("the labels do not fit in the node's memory; send fewer rows"));
+    if (files.entries().size() != count) {
       throw Failure.badInput(
-          file.name() + ": the labels do not fit in the node's memory; send fewer rows");
+          "send the labels as one file; for training, send the job file before them");
     }
-    if (rest.hasNext()) {
-      throw wrongParts();
-    }
+    request.takeTurn(turn);
+    return files;
   }
 
   private Object evaluate(ApiRequest request) throws IOException {
-    Iterator<Datasets.File> files = request.files();
-    Datasets.File file = next(files);
-    try (FileChannel copy = scratchFile()) {
-      copyLast(file, files, copy);
-      return new JobHolds(services.leases(), JobRoutes::job, false)
-          .during(
-              request,
-              (_, run) -> evaluate(request, services.results().open(run), file.name(), copy));
-    }
+    CopiedFiles files = receive(request, 1);
+    return new JobHolds(services.leases(), JobRoutes::job, false)
+        .during(request, (_, run) -> evaluate(request, services.results().open(run), files));
   }
 
-  private Evaluation evaluate(ApiRequest request, CommittedJob job, String name, FileChannel copy) {
+  private Evaluation evaluate(ApiRequest request, CommittedJob job, CopiedFiles files) {
     double threshold =
         Objects.requireNonNullElse(request.number("min_score"), job.spec().threshold());
     long forRecords = HEAP_PER_RECORD * job.result().findings().records();
@@ -140,7 +102,7 @@ final class LabelRoutes {
     JobOutput output = output(job, services.entities().prepare(job.id(), threshold));
     request.takeShare(MemoryUse.EXPORT);
     try (EvaluationMemory memory = new EvaluationMemory(request.budget())) {
-      Labels labels = Uncheck.get(() -> reread(request, name, copy, memory::need));
+      Labels labels = labels(request, files, memory::need);
       memory.need(labels.heapBytes() + HEAP_PER_LABELLED_ID * labels.size() + forRecords);
       return Evaluator.evaluate(output, labels, threshold, request.flag("sweep"), null);
     }
@@ -210,25 +172,13 @@ final class LabelRoutes {
         .orElseThrow(() -> HttpFailure.conflict("the training has not ended after a day"));
   }
 
-  private Labels reread(ApiRequest request, String name, FileChannel copy, LongConsumer reserve)
-      throws IOException {
-    InputStream bytes = CloseShieldInputStream.wrap(Channels.newInputStream(copy.position(0)));
-    return new Labels(name, bytes, request.all("source"), memory(), reserve);
+  private Labels labels(ApiRequest request, CopiedFiles files, LongConsumer reserve) {
+    CopiedFiles.Entry file = files.entries().getLast();
+    return Uncheck.get(
+        () -> new Labels(file.name(), files.open(file), request.all("source"), memory(), reserve));
   }
 
   private long memory() {
     return services.cluster().self().member().memory() / MEMORY_PARTS;
-  }
-
-  private static Datasets.File next(Iterator<Datasets.File> files) {
-    if (!files.hasNext()) {
-      throw wrongParts();
-    }
-    return files.next();
-  }
-
-  private static Failure wrongParts() {
-    return Failure.badInput(
-        "send the labels as one file; for training, send the job file before them");
   }
 }

@@ -6,7 +6,6 @@ import java.util.Objects;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.Json;
 import org.evenmatch.base.MemoryUse;
-import org.evenmatch.dataset.override.Decision;
 import org.evenmatch.format.output.TableFormat;
 import org.evenmatch.io.OverrideTables;
 import org.evenmatch.service.load.Caller;
@@ -68,11 +67,17 @@ final class OverrideRoutes {
   private Download list(ApiRequest request) {
     TableFormat format =
         TableFormat.named(Objects.requireNonNullElse(request.optional("format"), "csv"));
-    request.takeShare(MemoryUse.EXPORT);
-    List<Decision> decisions = overrides.list(request.variable("dataset"));
+    String dataset = request.variable("dataset");
+    Download.Writer table =
+        out -> {
+          request.takeShare(MemoryUse.EXPORT);
+          OverrideTables.write(overrides.list(dataset), format, out);
+        };
+    if (request.isHead()) {
+      // For its refusal of an unknown data set.
+      var _ = overrides.list(dataset);
+    }
     return new Download(
-        format.contentType(),
-        ResumedStream.from(
-            request.optional("resume"), out -> OverrideTables.write(decisions, format, out)));
+        format.contentType(), ResumedStream.from(request.optional("resume"), table));
   }
 }

@@ -57,7 +57,7 @@ final class RecordRoutes {
   /** No other request knows this export, so it is freed as soon as the answer ends. */
   private Download whole(ApiRequest request, Start start) {
     String reader = UUID.randomUUID().toString();
-    RunInfo run = start.begin(request, reader);
+    RunInfo run = request.waiting(() -> start.begin(request, reader));
     Download download =
         holds.during(run.id(), reader, orRelease(run, reader, () -> download(request, run)));
     return new Download(
@@ -73,7 +73,7 @@ final class RecordRoutes {
 
   private Begun parts(ApiRequest request, Start start) {
     String reader = request.optional("reader");
-    RunInfo run = start.begin(request, reader);
+    RunInfo run = request.waiting(() -> start.begin(request, reader));
     int parts = orRelease(run, reader, () -> open(run).parts());
     return new Begun(run.id(), PartedTables.layout(services.cluster(), parts));
   }
@@ -121,7 +121,12 @@ final class RecordRoutes {
     if (format != null && !OutputFormat.named(format).equals(export.format())) {
       throw Failure.badInput(run.id() + " was begun for the format " + export.format().label());
     }
-    return PartedTables.download(request, export.format(), export.parts(), export::write);
+    // Its list of fields may be long, and must not be held while the request waits for its turn.
+    return PartedTables.download(
+        request,
+        export.format(),
+        export.parts(),
+        (first, end, out) -> open(run).write(first, end, out));
   }
 
   private static String export(ApiRequest request) {

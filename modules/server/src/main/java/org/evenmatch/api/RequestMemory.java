@@ -9,6 +9,11 @@ import org.evenmatch.base.MemoryBudget;
 record RequestMemory(long heap, MemoryBudget budget) {
   private static final long HEAP_PER_THREAD = 1 << 20;
 
+  /** The most that one request may hold beside its share, which is half of the heap. */
+  long mostForOne() {
+    return heap / 2;
+  }
+
   /** How many requests may have a thread, whose stack lies beside the heap. */
   int threads() {
     return Math.clamp(heap / HEAP_PER_THREAD, 128, 2048);

@@ -60,7 +60,6 @@ final class ResultRoutes {
   }
 
   private Object plan(ApiRequest request, RunInfo run) {
-    request.takeShare(MemoryUse.LOOK_UP);
     return services.jobs().plan(run.id());
   }
 
@@ -95,7 +94,7 @@ final class ResultRoutes {
     return PartedTables.download(
         request,
         ResultTables::openEntities,
-        entities.prepare(job, minScore),
+        request.waiting(() -> entities.prepare(job, minScore)),
         (part, rows) ->
             entities.read(
                 job, minScore, part, (ids, of) -> ResultTables.writeEntities(ids, of, rows)));
@@ -104,7 +103,8 @@ final class ResultRoutes {
   private PartedTables.Layout entityParts(ApiRequest request, RunInfo run) {
     String job = run.id();
     return PartedTables.layout(
-        services.cluster(), entitiesFor(request, job).prepare(job, request.number("min_score")));
+        services.cluster(),
+        request.waiting(() -> entitiesFor(request, job).prepare(job, request.number("min_score"))));
   }
 
   /** The service, once it is clear that the caller may have these entities computed. */
@@ -115,26 +115,31 @@ final class ResultRoutes {
     return services.entities();
   }
 
+  /** The same, once the entities are there. */
+  private Entities prepared(ApiRequest request, String job) {
+    Entities entities = entitiesFor(request, job);
+    var _ = request.waiting(() -> entities.prepare(job, request.number("min_score")));
+    return entities;
+  }
+
   private Object largest(ApiRequest request, RunInfo run) {
     int limit = ReviewRoutes.limit(request);
     LargestEntities all =
-        entitiesFor(request, run.id()).largest(run.id(), request.number("min_score"));
+        request.waiting(
+            () -> entitiesFor(request, run.id()).largest(run.id(), request.number("min_score")));
     return Map.of("entities", all.first(limit));
   }
 
   private NearestPairs nearest(ApiRequest request, RunInfo run) {
     int limit = request.integer("limit", NearestPairs.MOST_PAIRS, 1, NearestPairs.MOST_PAIRS);
     Results results = services.results();
-    request.takeShare(MemoryUse.LOOK_UP);
     return NearestPairs.of(results.open(run), results.holders(), !request.flag("below"), limit);
   }
 
   private Object entity(ApiRequest request, RunInfo run) {
     String job = run.id();
     String record = request.required("record");
-    Entities entities = entitiesFor(request, job);
-    entities.prepare(job, request.number("min_score"));
-    request.takeShare(MemoryUse.LOOK_UP);
+    Entities entities = prepared(request, job);
     return entities
         .entityOf(job, request.number("min_score"), record, ENTITY_MEMBERS)
         .orElseThrow(() -> Failure.notFound(job + " has no record " + record));
@@ -143,7 +148,6 @@ final class ResultRoutes {
   private RecordNeighbours neighbours(ApiRequest request, RunInfo run) {
     String record = request.required("record");
     Results results = services.results();
-    request.takeShare(MemoryUse.LOOK_UP);
     return RecordNeighbours.of(
         record, batches -> results.pairs(results.open(run), filter(request), 0, batches));
   }
@@ -154,16 +158,13 @@ final class ResultRoutes {
     boolean pairOnly = request.flag("pair_only");
     Results results = services.results();
     CommittedJob job = results.open(run);
-    request.takeShare(MemoryUse.LOOK_UP);
     Explanation pair = results.explain(job, one, other);
     if (pairOnly) {
       return new Explained(pair, null);
     }
-    request.giveShareBack();
     EntityExplainer entities =
-        entitiesFor(request, job.id())
+        prepared(request, job.id())
             .explainer(job, request.number("min_score"), results.lookUp(job));
-    request.takeShare(MemoryUse.LOOK_UP);
     return new Explained(pair, entities.explain(one, other));
   }
 

@@ -58,6 +58,14 @@ record Route(
     return method.equals("GET") ? List.of("GET", "HEAD") : List.of(method);
   }
 
+  /**
+   * Whether its endpoint is called within a share for look-ups, which holds for every read that is
+   * not light. A change waits for the log, so it reserves only for what it reads.
+   */
+  boolean startsWithShare() {
+    return !changes && !light;
+  }
+
   boolean takesForm() {
     return method.equals("POST") && !changes;
   }

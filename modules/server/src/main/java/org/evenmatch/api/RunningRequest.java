@@ -1,8 +1,15 @@
 package org.evenmatch.api;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import org.eclipse.jetty.io.EndPoint;
 import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.util.BufferUtil;
@@ -10,6 +17,8 @@ import org.eclipse.jetty.util.thread.Scheduler;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.MemoryBudget;
 import org.evenmatch.base.MemoryUse;
+import org.evenmatch.base.Waits;
+import org.evenmatch.base.WorkingMemory;
 import org.evenmatch.runtime.HeapReserve;
 import org.jspecify.annotations.Nullable;
 
@@ -18,26 +27,43 @@ import org.jspecify.annotations.Nullable;
  *
  * <ul>
  *   <li>if it only reads, and its caller has gone;
- *   <li>if a {@link #transfer} takes long, and another request waits for its share;
- *   <li>if it is a look-up, and the heap has filled up.
+ *   <li>if a {@link #transfer} takes long, and another request waits for anything that it holds;
+ *   <li>if it holds memory or reads a body, and the heap has filled up.
  * </ul>
  */
 final class RunningRequest implements AutoCloseable {
   static final Duration PERIOD = Duration.ofMillis(250);
   private static final Duration LONGEST_STALL = Duration.ofSeconds(5);
 
+  /** So much of a body must come within the longest stall. */
+  private static final int LEAST_PROGRESS = 16 << 10;
+
+  /** How long a load waits before it is told to try another node. */
+  private static final Duration ADMISSION = Duration.ofSeconds(20);
+
+  /** Made beforehand, as there may be no room for it when it is needed. */
+  static final Failure HEAP_FULL =
+      Failure.notNow("the node's heap is full: try again, or give the nodes more with --memory");
+
   /** A read or write that lasts as long as the caller takes. */
   interface Transfer {
     void run() throws IOException;
   }
 
-  private record Share(MemoryUse use, MemoryBudget.Reservation reservation, HeapReserve watched) {}
+  private record Share(MemoryUse use, long bytes, MemoryBudget.Reservation reservation) {}
 
   private final Thread thread = Thread.currentThread();
   private final RequestMemory memory;
   private final EndPoint connection;
   private final Scheduler scheduler;
 
+  private final SourceTurns.@Nullable Turns source;
+  private final List<Semaphore> turns = new ArrayList<>();
+  private final Deque<Runnable> atEnd = new ArrayDeque<>();
+  private final Runnable heapWatcher = this::endIfHeapIsFull;
+
+  private @Nullable HeapReserve watched;
+  private boolean holdsBody;
   private Scheduler.@Nullable Task nextCheck;
   private @Nullable Share share;
   private @Nullable Failure endedBy;
@@ -48,6 +74,17 @@ final class RunningRequest implements AutoCloseable {
 
   /** Call it on the request's thread. */
   RunningRequest(Request request, RequestMemory memory) {
+    this(request, memory, null, List.of());
+  }
+
+  /** The same for a request that has some turns already, and may come from a source. */
+  RunningRequest(
+      Request request,
+      RequestMemory memory,
+      SourceTurns.@Nullable Turns source,
+      List<Semaphore> turns) {
+    this.source = source;
+    this.turns.addAll(turns);
     this.memory = memory;
     this.connection = ApiHandler.endPoint(request);
     this.scheduler = request.getComponents().getScheduler();
@@ -59,26 +96,63 @@ final class RunningRequest implements AutoCloseable {
     startChecks();
   }
 
-  /** Waits for a share, after giving back one of another use. */
+  /** Waits for a share, after giving back one of another use or size. */
   void takeShare(MemoryUse use) {
+    takeShare(use, budget().quota(use).share());
+  }
+
+  /** The same for a share of so many bytes. */
+  void takeShare(MemoryUse use, long bytes) {
     synchronized (this) {
-      if (share != null && share.use() == use) {
+      if (share != null && share.use() == use && share.bytes() == bytes) {
         return;
       }
     }
     giveShareBack();
-    MemoryBudget.Reservation reservation = memory.budget().reserve(use);
-    Share taken;
+    watchHeap();
+    Semaphore turn = turnAt(use);
+    if (turn != null) {
+      Waits.acquire(turn, 1);
+    }
+    MemoryBudget.Reservation reservation = null;
     try {
-      taken = new Share(use, reservation, HeapReserve.current());
-    } catch (OutOfMemoryError e) {
-      reservation.close();
+      reservation = budget().reserve(use, bytes, Runnable::run);
+      synchronized (this) {
+        share = new Share(use, bytes, reservation);
+      }
+    } catch (RuntimeException | OutOfMemoryError e) {
+      release(use, reservation);
       throw e;
     }
-    synchronized (this) {
-      share = taken;
-      startChecks();
+  }
+
+  private @Nullable Semaphore turnAt(MemoryUse use) {
+    return source != null && use == MemoryUse.EXPORT ? source.exports() : null;
+  }
+
+  private void release(MemoryUse use, MemoryBudget.@Nullable Reservation reservation) {
+    if (reservation != null) {
+      reservation.close();
     }
+    Semaphore turn = turnAt(use);
+    if (turn != null) {
+      turn.release();
+    }
+  }
+
+  synchronized @Nullable MemoryUse shareUse() {
+    return share == null ? null : share.use();
+  }
+
+  /** Takes the share in which a long body stays in memory. */
+  void holdBody() {
+    takeShare(MemoryUse.LOOK_UP);
+    holdsBody = true;
+  }
+
+  /** Whether it would keep much memory even if it gave its share back. */
+  boolean holdsBody() {
+    return holdsBody;
   }
 
   MemoryBudget budget() {
@@ -87,23 +161,117 @@ final class RunningRequest implements AutoCloseable {
 
   synchronized void giveShareBack() {
     if (share != null) {
-      share.reservation().close();
+      release(share.use(), share.reservation());
       share = null;
     }
   }
 
-  void transfer(Transfer transfer) throws IOException {
-    synchronized (this) {
-      transferring = true;
-      transferStart = System.nanoTime();
+  /** Runs work, and reserves the {@link WorkingMemory} that it announces until it returns. */
+  <T> T reserving(ScopedValue.CallableOp<T, IOException> work) throws IOException {
+    try (OversizeAccount account = new OversizeAccount(memory, this::patience)) {
+      return WorkingMemory.charging(account, work);
     }
+  }
+
+  /** A look-up is last in the order of {@link MemoryUse}, and so may wait for nothing. */
+  private Duration patience() {
+    MemoryUse use = shareUse();
+    if (use == null) {
+      return ADMISSION;
+    }
+    return use == MemoryUse.LOOK_UP ? Duration.ZERO : Duration.ofNanos(Long.MAX_VALUE);
+  }
+
+  /** Waits for a permit, and keeps it to the request's end. */
+  void takeTurn(Semaphore turn) {
+    Waits.acquire(turn, 1);
+    keep(turn);
+  }
+
+  /** Waits until a source has fewer loads here than it may. */
+  void admitLoad() {
+    if (source == null) {
+      return;
+    }
+    try {
+      if (!source.loads().tryAcquire(ADMISSION.toNanos(), TimeUnit.NANOSECONDS)) {
+        throw Failure.notNow("this node is busy with other loads of this credential");
+      }
+    } catch (InterruptedException e) {
+      throw Failure.interrupted(e);
+    }
+    keep(source.loads());
+  }
+
+  /** Waits until the request may copy its body to the node's disk. */
+  void admitCopy(Semaphore copies) {
+    if (source != null) {
+      takeTurn(source.copies());
+    }
+    takeTurn(copies);
+  }
+
+  private synchronized void keep(Semaphore turn) {
+    atEnd(turn::release);
+    turns.add(turn);
+  }
+
+  /** Frees something when the request ends, however it does. The action must not wait or throw. */
+  synchronized void atEnd(Runnable action) {
+    atEnd.push(action);
+  }
+
+  void transfer(Transfer transfer) throws IOException {
+    beginTransfer(System.nanoTime());
     try {
       transfer.run();
     } finally {
-      synchronized (this) {
-        transferring = false;
-      }
+      endTransfer();
     }
+  }
+
+  private synchronized void beginTransfer(long sinceNanos) {
+    transferring = true;
+    transferStart = sinceNanos;
+  }
+
+  private synchronized void endTransfer() {
+    transferring = false;
+  }
+
+  /** Makes the waits for each 16 KiB one transfer, so that a trickle counts as standing still. */
+  InputStream inTransfers(InputStream body) {
+    return new InputStream() {
+      private long waited;
+      private long received;
+
+      @Override
+      public int read() throws IOException {
+        byte[] one = new byte[1];
+        return readNBytes(one, 0, 1) == 0 ? -1 : one[0] & 0xFF;
+      }
+
+      @Override
+      public int read(byte[] bytes, int from, int length) throws IOException {
+        watchHeap();
+        long since = System.nanoTime() - waited;
+        beginTransfer(since);
+        try {
+          int count = body.read(bytes, from, length);
+          received += Math.max(0, count);
+          waited = received < LEAST_PROGRESS && count >= 0 ? System.nanoTime() - since : 0;
+          received %= LEAST_PROGRESS;
+          return count;
+        } finally {
+          endTransfer();
+        }
+      }
+
+      @Override
+      public int available() throws IOException {
+        return body.available();
+      }
+    };
   }
 
   /** Makes each write a transfer of its own, so that a caller who reads on is not cut off. */
@@ -131,11 +299,19 @@ final class RunningRequest implements AutoCloseable {
     };
   }
 
-  /** Whether it has waited long for its caller since then, and another waits for its share. */
+  /** Whether it has waited long for its caller since then, and another waits for its memory. */
   synchronized boolean holdsOthersUp(long sinceNanos) {
-    return share != null
-        && System.nanoTime() - sinceNanos > LONGEST_STALL.toNanos()
-        && memory.budget().isAwaited(share.use());
+    if (!isLongAgo(sinceNanos)) {
+      return false;
+    }
+    Semaphore turn = share == null ? null : turnAt(share.use());
+    return budget().isHeldUpBy(thread)
+        || (share != null && budget().isAwaited(share.use()))
+        || (turn != null && turn.hasQueuedThreads());
+  }
+
+  private static boolean isLongAgo(long nanos) {
+    return System.nanoTime() - nanos > LONGEST_STALL.toNanos();
   }
 
   /** Why it was ended early, if it was. */
@@ -148,11 +324,30 @@ final class RunningRequest implements AutoCloseable {
   public synchronized void close() {
     working = false;
     giveShareBack();
+    HeapReserve.unwatch(heapWatcher);
     if (nextCheck != null) {
       nextCheck.cancel();
     }
     if (endedBy != null) {
       Thread.interrupted();
+    }
+    while (!atEnd.isEmpty()) {
+      atEnd.pop().run();
+    }
+  }
+
+  private synchronized void watchHeap() {
+    if (watched == null && working) {
+      watched = HeapReserve.current();
+      HeapReserve.watch(heapWatcher);
+      startChecks();
+    }
+  }
+
+  private synchronized void endIfHeapIsFull() {
+    if (working && endedBy == null && watched != null && watched.isUsed()) {
+      endedBy = HEAP_FULL;
+      thread.interrupt();
     }
   }
 
@@ -166,6 +361,7 @@ final class RunningRequest implements AutoCloseable {
     if (!working) {
       return;
     }
+    endIfHeapIsFull();
     if (endedBy == null) {
       String reason = reasonToEnd();
       endedBy = reason == null ? null : Failure.notNow(reason);
@@ -181,16 +377,13 @@ final class RunningRequest implements AutoCloseable {
     if (endsWithCaller && hasHungUp()) {
       return "the caller has gone";
     }
-    if (share == null) {
-      return null;
-    }
-    if (transferring && holdsOthersUp(transferStart)) {
+    if (transferring
+        && isLongAgo(transferStart)
+        && (holdsOthersUp(transferStart) || turns.stream().anyMatch(Semaphore::hasQueuedThreads))) {
       connection.close(new IOException("the caller stood still"));
       return "its caller stood still while another request waited";
     }
-    return share.use() == MemoryUse.LOOK_UP && share.watched().isUsed()
-        ? "the node's heap is full: try again, or give the nodes more with --memory"
-        : null;
+    return null;
   }
 
   private boolean hasHungUp() {

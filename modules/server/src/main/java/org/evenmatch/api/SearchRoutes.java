@@ -4,12 +4,13 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
 import java.util.HashSet;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.Semaphore;
 import java.util.function.Function;
-import org.evenmatch.base.MemoryUse;
+import org.apache.commons.io.function.Uncheck;
+import org.evenmatch.base.MemoryBudget;
 import org.evenmatch.catalogue.Catalogue;
 import org.evenmatch.catalogue.search.MatchSearch;
 import org.evenmatch.catalogue.search.NewRecords;
@@ -17,7 +18,6 @@ import org.evenmatch.catalogue.search.PublishedRecords;
 import org.evenmatch.catalogue.search.WordSearch;
 import org.evenmatch.format.ReadOptions;
 import org.evenmatch.format.output.TableFormat;
-import org.evenmatch.service.load.Datasets;
 
 /** Searching the published records, by words or by new records. */
 final class SearchRoutes {
@@ -25,7 +25,11 @@ final class SearchRoutes {
     void write(PublishedRecords published, TableFormat format, OutputStream out);
   }
 
+  /** So many requests may have their files on the node's disk. */
+  private static final int COPIES = 16;
+
   private final Api.Services services;
+  private final Semaphore copies = new Semaphore(COPIES, true);
 
   SearchRoutes(Api.Services services) {
     this.services = services;
@@ -65,21 +69,24 @@ final class SearchRoutes {
   private Download match(ApiRequest request) throws IOException {
     Double minScore = request.number("min_score");
     Function<Search, Download> table = table(request);
-    NewRecords records =
-        new NewRecords(
-            ReadOptions.fromParameters(
-                name -> request.optional(name.equals("format") ? "input_format" : name)));
-    request.takeShare(MemoryUse.EXPORT);
-    for (Iterator<Datasets.File> files = request.files(); files.hasNext(); ) {
-      Datasets.File file = files.next();
-      records.read(
-          file.name(),
-          file.bytes(),
-          Path.of(System.getProperty("java.io.tmpdir")),
-          request.budget());
-    }
+    ReadOptions options =
+        ReadOptions.fromParameters(
+            name -> request.optional(name.equals("format") ? "input_format" : name));
+    CopiedFiles files =
+        request.copyFiles(copies, NewRecords.MOST_FILE_BYTES, NewRecords::filesTooLong);
     return table.apply(
-        (published, format, out) -> MatchSearch.write(published, records, minScore, format, out));
+        (published, format, out) ->
+            MatchSearch.write(
+                published, read(files, options, request.budget()), minScore, format, out));
+  }
+
+  private static NewRecords read(CopiedFiles files, ReadOptions options, MemoryBudget budget) {
+    NewRecords records = new NewRecords(options);
+    Path tempDir = Path.of(System.getProperty("java.io.tmpdir"));
+    for (CopiedFiles.Entry file : files.entries()) {
+      Uncheck.run(() -> records.read(file.name(), files.open(file), tempDir, budget));
+    }
+    return records;
   }
 
   /** Fixes the publication and the format, so that either is refused before a file is read. */

@@ -41,15 +41,22 @@ final class SourceCaller {
 
   /** Null for the roles that the authority has signed. Throws for an unregistered certificate. */
   static @Nullable SourceCaller of(Request request, Supplier<Metadata> metadata) {
-    if (TlsRpc.role(request) != Role.SOURCE) {
+    String sha256 = certificate(request);
+    if (sha256 == null) {
       return null;
     }
-    String sha256 = Credentials.sha256(TlsRpc.certificate(request));
     String source = sourceOf(metadata.get(), sha256);
     if (source == null) {
       throw HttpFailure.unregistered();
     }
     return new SourceCaller(metadata.get(), sha256, source);
+  }
+
+  /** The SHA-256 of a source's certificate, registered or not. Null for the other roles. */
+  static @Nullable String certificate(Request request) {
+    return TlsRpc.role(request) == Role.SOURCE
+        ? Credentials.sha256(TlsRpc.certificate(request))
+        : null;
   }
 
   /** The request as its endpoint sees it, if the source has the right to it. */
@@ -63,7 +70,12 @@ final class SourceCaller {
     SourceRights.requireOpen(route, source);
     ApiRequest admitted =
         new ApiRequest(
-            withOwnKey(request), untilRevoked(body), running, route, withOwnUpload(variables));
+            withOwnKey(request),
+            untilRevoked(body),
+            running,
+            route,
+            withOwnUpload(variables),
+            source);
     SourceRights.require(route, admitted, source);
     return admitted;
   }

@@ -38,7 +38,8 @@ abstract class RouteFixture {
   volatile List<String> otherNodes = List.of();
   String cluster = "c1";
   final List<TlsRpc> servers = new ArrayList<>();
-  final RequestMemory memory = new RequestMemory(0, MemoryPlan.of(128 << 20, 4).nodeBudget(1));
+  final RequestMemory memory =
+      new RequestMemory(128 << 20, MemoryPlan.of(128 << 20, 4).nodeBudget(1));
   Path credentials;
   private SSLContext tls;
 

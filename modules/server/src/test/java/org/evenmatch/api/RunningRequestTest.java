@@ -199,9 +199,9 @@ class RunningRequestTest extends RouteFixture {
     Route slow =
         Route.get(
             "/v1/x",
-            _ -> {
+            request -> {
               begun.release();
-              return answer.join();
+              return request.waiting(answer::join);
             });
     String address =
         serve(slow, Route.get("/v1/y", _ -> Thread.currentThread().isVirtual()).asLight());

@@ -9,6 +9,7 @@ import org.evenmatch.base.ByteReader;
 import org.evenmatch.base.ByteWriter;
 import org.evenmatch.base.Compression;
 import org.evenmatch.base.Waits;
+import org.evenmatch.base.WorkingMemory;
 import org.evenmatch.catalogue.publish.PublishStages;
 import org.evenmatch.catalogue.table.ByteSlice;
 import org.evenmatch.catalogue.table.KeyedRow;
@@ -39,11 +40,15 @@ final class MergedPages {
   }
 
   static void read(byte[] file, Reader pages) throws IOException {
-    for (ByteReader in = new ByteReader(file); in.hasMore(); ) {
-      Waits.checkInterrupt();
-      int length = in.readVarInt();
-      pages.accept(Compression.decompress(file, in.position(), length));
-      in.skip(length);
+    try (WorkingMemory memory = new WorkingMemory("reading the largest merged record")) {
+      for (ByteReader in = new ByteReader(file); in.hasMore(); ) {
+        Waits.checkInterrupt();
+        int length = in.readVarInt();
+        // A table's page is decoded into a copy.
+        memory.need(file.length + 2L * Compression.contentSize(file, in.position(), length));
+        pages.accept(Compression.decompress(file, in.position(), length));
+        in.skip(length);
+      }
     }
   }
 

@@ -4,7 +4,9 @@ import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
@@ -12,6 +14,7 @@ import java.util.function.BiPredicate;
 import java.util.function.Function;
 import org.evenmatch.analysis.Key;
 import org.evenmatch.base.Failure;
+import org.evenmatch.base.WorkingMemory;
 import org.evenmatch.catalogue.index.IndexUnit;
 import org.evenmatch.dataset.segment.Segment;
 import org.evenmatch.format.output.RowWriter;
@@ -24,6 +27,12 @@ import org.jspecify.annotations.Nullable;
 /** The pairs that the published job would find between new records and the published ones. */
 public final class MatchSearch {
   private static final int MOST_MATCHES = 250_000;
+
+  /** The new records are held as read, as chosen, and as normalized in slices and whole. */
+  private static final int COPIES_OF_RECORDS = 4;
+
+  private static final int BYTES_PER_KEY = 160;
+  private static final int BYTES_PER_MATCH = 48;
 
   private record Found(int record, String id, double score, Segment segment, int row) {}
 
@@ -41,14 +50,28 @@ public final class MatchSearch {
       @Nullable Double minScore,
       TableFormat format,
       OutputStream out) {
+    try (WorkingMemory memory = new WorkingMemory("matching so many records at once")) {
+      memory.add(COPIES_OF_RECORDS * records.bytes());
+      write(published, records, minScore, memory, format, out);
+    }
+  }
+
+  private static void write(
+      PublishedRecords published,
+      NewRecords records,
+      @Nullable Double minScore,
+      WorkingMemory memory,
+      TableFormat format,
+      OutputStream out) {
     JobSpec job = published.rules().job();
     List<RecordChunk> chunks = records.live();
     requireFields(job, chunks);
     List<String> ids = records.ids();
     LinkedSources sources = LinkedSources.of(job, published.snapshot());
     NewRecordScorer scorer = new NewRecordScorer(job, chunks, ids, sources);
+    memory.add((long) BYTES_PER_KEY * scorer.keys().size());
     List<Found> matches =
-        matches(published, scorer, Objects.requireNonNullElse(minScore, job.threshold()));
+        matches(published, scorer, Objects.requireNonNullElse(minScore, job.threshold()), memory);
     RowWriter rows = format.open(List.of("id", "match_id", "entity_id"), "score", out);
     for (Found match : matches) {
       rows.text(ids.get(match.record()));
@@ -73,11 +96,12 @@ public final class MatchSearch {
   }
 
   private static List<Found> matches(
-      PublishedRecords published, NewRecordScorer scorer, double minScore) {
+      PublishedRecords published, NewRecordScorer scorer, double minScore, WorkingMemory memory) {
     List<Found> matches = new ArrayList<>();
     published.visit(
         candidates(published, scorer.keys()),
         (segment, found) -> {
+          Map<Integer, String> ids = new HashMap<>();
           scorer.score(
               found.chunk(),
               (record, row, score) -> {
@@ -85,8 +109,11 @@ public final class MatchSearch {
                   if (matches.size() == MOST_MATCHES) {
                     throw NewRecords.tooMuch(MOST_MATCHES, "pairs that reach the lowest score");
                   }
-                  matches.add(
-                      new Found(record, found.ids().text(row), score, segment, found.rows()[row]));
+                  int idBytes =
+                      ids.containsKey(row) ? 0 : BYTES_PER_MATCH + found.ids().length(row);
+                  memory.add(BYTES_PER_MATCH + idBytes);
+                  String id = ids.computeIfAbsent(row, found.ids()::text);
+                  matches.add(new Found(record, id, score, segment, found.rows()[row]));
                 }
               });
           return true;

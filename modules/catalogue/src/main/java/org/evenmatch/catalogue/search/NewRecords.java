@@ -25,7 +25,7 @@ import org.evenmatch.record.RecordChunk;
 public final class NewRecords {
   static final int MOST_RECORDS = 10_000;
   private static final int MOST_BYTES = 16 << 20;
-  private static final int MOST_FILE_BYTES = 128 << 20;
+  public static final int MOST_FILE_BYTES = 128 << 20;
 
   /** MARC readers insist on a source, to keep stored ids apart. Nothing is stored here. */
   private static final String NO_SOURCE = "new";
@@ -49,7 +49,7 @@ public final class NewRecords {
     protected void afterRead(int count) {
       fileBytes += Math.max(0, count);
       if (fileBytes > MOST_FILE_BYTES) {
-        throw tooMuch(MOST_FILE_BYTES >> 20, "MiB of files");
+        throw filesTooLong();
       }
     }
   }
@@ -126,6 +126,15 @@ public final class NewRecords {
   /** The ids of the {@link #live} records, as the user knows them. */
   List<String> ids() {
     return List.copyOf(latest.keySet());
+  }
+
+  /** What the records take, without their MARC originals. */
+  long bytes() {
+    return bytes;
+  }
+
+  public static Failure filesTooLong() {
+    return tooMuch(MOST_FILE_BYTES >> 20, "MiB of files");
   }
 
   static Failure tooMuch(long limit, String what) {

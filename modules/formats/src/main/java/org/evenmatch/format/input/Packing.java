@@ -10,7 +10,6 @@ import org.apache.commons.compress.compressors.bzip2.BZip2CompressorInputStream;
 import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import org.apache.commons.io.function.IOSupplier;
 import org.jspecify.annotations.Nullable;
-import org.tukaani.xz.XZInputStream;
 
 /**
  * The ways in which one file may be packed. Each allows several streams in a row, and after the
@@ -23,8 +22,6 @@ public enum Packing {
   XZ("xz", "\\xFD7zXZ"),
   /** A frame of data, or one to skip. */
   ZSTANDARD("Zstandard", "\\(\\xB5/\\xFD|[P-_]\\*M\\x18");
-
-  private static final int XZ_MEMORY_KIB = 128 << 10;
 
   private final String label;
   private final Pattern magic;
@@ -61,7 +58,7 @@ public enum Packing {
         yield new Streams(in, () -> limit.header(() -> new GzipCompressorInputStream(limit)));
       }
       case BZIP2 -> new Streams(in, () -> new BZip2CompressorInputStream(kept));
-      case XZ -> new XZInputStream(in, XZ_MEMORY_KIB);
+      case XZ -> new XzDecoder(in);
       case ZSTANDARD ->
           new Streams(
               in, () -> new ZstdInputStream(new ZstdFrame(in), RecyclingBufferPool.INSTANCE));

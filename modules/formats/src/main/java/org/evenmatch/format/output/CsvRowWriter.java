@@ -88,20 +88,39 @@ final class CsvRowWriter implements RowWriter {
     if (json == null) {
       json = JsonMapper.shared().writer().withRootValueSeparator("").createGenerator(jsonText);
     }
+    boolean quoted = values.count(number) > 0;
+    append(quoted ? "\"" : "");
     jsonText.reset();
     json.writeStartArray();
     for (int value = values.rowStarts()[number]; value < values.rowStarts()[number + 1]; value++) {
       json.writeString(values.text(value));
+      if (jsonText.size() >= BUFFER_BYTES) {
+        moveJson(json);
+        drain();
+      }
     }
     json.writeEndArray();
-    json.flush();
-    cell(jsonText.toString());
+    moveJson(json);
+    if (quoted) {
+      buffer.writeByte('"');
+    }
+  }
+
+  /** Each piece starts with a bracket or a comma, so no formula spans two. */
+  private void moveJson(JsonGenerator from) {
+    from.flush();
+    buffer.write(
+        guarded(jsonText.toString()).replace("\"", "\"\"").getBytes(StandardCharsets.UTF_8));
+    jsonText.reset();
   }
 
   private void cell(String value) {
-    String text =
-        forSpreadsheet && mayHoldFormula(value) ? FORMULA.matcher(value).replaceAll("'") : value;
+    String text = guarded(value);
     append(needsQuotes(text) ? '"' + text.replace("\"", "\"\"") + '"' : text);
+  }
+
+  private String guarded(String value) {
+    return forSpreadsheet && mayHoldFormula(value) ? FORMULA.matcher(value).replaceAll("'") : value;
   }
 
   /** Some readers take a line that starts with a bare # for a comment. */

@@ -17,13 +17,14 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
+import org.evenmatch.base.WorkingMemory;
 import org.evenmatch.record.Column;
 import org.jspecify.annotations.Nullable;
 
 /** Writes Parquet, holding one row group in memory. */
 final class ParquetRowWriter implements RowWriter {
   private static final int BATCH_ROWS = 4096;
-  private static final int BATCH_FIELD_BYTES = 1 << 20;
+  private static final int BATCH_BYTES = 1 << 20;
   private static final long ROW_GROUP_BYTES = 16 << 20;
 
   /**
@@ -31,12 +32,25 @@ final class ParquetRowWriter implements RowWriter {
    */
   private static final HardwoodContext NO_THREADS = HardwoodContext.create(0);
 
+  /** What the library takes for a column before its first value. */
+  private static final long BYTES_PER_COLUMN = 10 << 10;
+
+  /** What it keeps of each column in each row group, and takes to write that into the footer. */
+  private static final long BYTES_PER_CHUNK = 3 << 10;
+
+  /** A batch is copied into the row group, which grows by doubling, and from there into pages. */
+  private static final int COPIES_OF_A_BATCH = 5;
+
+  private final WorkingMemory memory;
+  private final StreamFile stream;
+  private final long chunkBytes;
+  private long keptBytes;
   private final ParquetFileWriter file;
   private final byte[][][] texts;
   private final double[] numbers = new double[BATCH_ROWS];
   private final boolean hasNumber;
   private final List<ParquetField> fields;
-  private long fieldBytes;
+  private long batchBytes;
   private int rows;
   private int column;
 
@@ -46,6 +60,14 @@ final class ParquetRowWriter implements RowWriter {
       @Nullable String numberColumn,
       boolean recurring,
       OutputStream out) {
+    int columns = textColumns.size() + fieldColumns.size();
+    memory = new WorkingMemory("writing these %d columns as Parquet".formatted(columns));
+    chunkBytes =
+        BYTES_PER_CHUNK * columns
+            + 4 * fieldColumns.stream().mapToLong(field -> field.name().length()).sum();
+    keptBytes = BYTES_PER_COLUMN * columns + chunkBytes;
+    memory.need(keptBytes);
+    stream = new StreamFile(out);
     texts = new byte[textColumns.size()][BATCH_ROWS][];
     hasNumber = numberColumn != null;
     FileSchema.Builder schema = FileSchema.builder("schema");
@@ -64,8 +86,7 @@ final class ParquetRowWriter implements RowWriter {
       config.columnEncoding(name, recurring ? ColumnEncoding.AUTO : ColumnEncoding.PLAIN);
     }
     try {
-      file =
-          ParquetFileWriter.create(new StreamFile(out), schema.build(), NO_THREADS, config.build());
+      file = ParquetFileWriter.create(stream, schema.build(), NO_THREADS, config.build());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -73,12 +94,13 @@ final class ParquetRowWriter implements RowWriter {
 
   @Override
   public void text(byte[] utf8, int offset, int length) {
+    batchBytes += length;
     texts[column++][rows] = Arrays.copyOfRange(utf8, offset, offset + length);
   }
 
   @Override
   public void field(Column values, int row) {
-    fieldBytes +=
+    batchBytes +=
         Integer.BYTES * (1L + values.count(row))
             + fields.get(column++ - texts.length).add(values, row);
   }
@@ -96,7 +118,7 @@ final class ParquetRowWriter implements RowWriter {
   @Override
   public void endRow() {
     column = 0;
-    if (++rows == BATCH_ROWS || fieldBytes >= BATCH_FIELD_BYTES) {
+    if (++rows == BATCH_ROWS || batchBytes >= BATCH_BYTES) {
       writeBatch();
     }
   }
@@ -106,7 +128,7 @@ final class ParquetRowWriter implements RowWriter {
     if (rows > 0) {
       writeBatch();
     }
-    try {
+    try (memory) {
       file.close();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -114,6 +136,8 @@ final class ParquetRowWriter implements RowWriter {
   }
 
   private void writeBatch() {
+    memory.need(keptBytes + COPIES_OF_A_BATCH * batchBytes);
+    long before = stream.written;
     try {
       file.columnWriter()
           .writeBatch(
@@ -131,13 +155,20 @@ final class ParquetRowWriter implements RowWriter {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+    if (stream.written > before) {
+      keptBytes += chunkBytes;
+    }
+    for (byte[][] cells : texts) {
+      Arrays.fill(cells, 0, rows, null);
+    }
     rows = 0;
-    fieldBytes = 0;
+    batchBytes = 0;
   }
 
   /** Lets the library write to a stream that it must not close. */
   private static final class StreamFile extends AbstractOutputFile {
     private final OutputStream out;
+    private long written;
 
     StreamFile(OutputStream out) {
       super("output");
@@ -149,6 +180,7 @@ final class ParquetRowWriter implements RowWriter {
       byte[] bytes = new byte[data.remaining()];
       data.get(bytes);
       out.write(bytes);
+      written += bytes.length;
     }
 
     @Override
