@@ -283,7 +283,7 @@ final class ApiHandler extends JsonHandler {
         return HttpFailure.of(failure);
       } else if (cause instanceof OutOfMemoryError) {
         LOG.error("{} ran out of memory", request.getHttpURI().getPath(), problem);
-        return HttpFailure.of(RunningRequest.HEAP_FULL);
+        return HttpFailure.of(Failure.notNow(RunningRequest.HEAP_FULL));
       }
     }
     if (problem instanceof IOException || problem instanceof UncheckedIOException) {

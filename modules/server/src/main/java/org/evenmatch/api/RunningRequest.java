@@ -41,9 +41,8 @@ final class RunningRequest implements AutoCloseable {
   /** How long a load waits before it is told to try another node. */
   private static final Duration ADMISSION = Duration.ofSeconds(20);
 
-  /** Made beforehand, as there may be no room for it when it is needed. */
-  static final Failure HEAP_FULL =
-      Failure.notNow("the node's heap is full: try again, or give the nodes more with --memory");
+  static final String HEAP_FULL =
+      "the node's heap is full: try again, or give the nodes more with --memory";
 
   /** A read or write that lasts as long as the caller takes. */
   interface Transfer {
@@ -66,7 +65,7 @@ final class RunningRequest implements AutoCloseable {
   private boolean holdsBody;
   private Scheduler.@Nullable Task nextCheck;
   private @Nullable Share share;
-  private @Nullable Failure endedBy;
+  private @Nullable String endedBy;
   private boolean endsWithCaller;
   private boolean working = true;
   private boolean transferring;
@@ -316,7 +315,7 @@ final class RunningRequest implements AutoCloseable {
 
   /** Why it was ended early, if it was. */
   synchronized @Nullable Failure endedBy() {
-    return endedBy;
+    return endedBy == null ? null : Failure.notNow(endedBy);
   }
 
   /** No interrupt comes after this, and none is left. */
@@ -363,8 +362,7 @@ final class RunningRequest implements AutoCloseable {
     }
     endIfHeapIsFull();
     if (endedBy == null) {
-      String reason = reasonToEnd();
-      endedBy = reason == null ? null : Failure.notNow(reason);
+      endedBy = reasonToEnd();
     }
     if (endedBy != null) {
       // A library may swallow an interrupt, so it is repeated.
