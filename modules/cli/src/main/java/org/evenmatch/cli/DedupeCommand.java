@@ -212,7 +212,7 @@ final class DedupeCommand implements Callable<Integer> {
           rejects.addAll(loaded.rejects());
         });
     if (skipUnreadable) {
-      try (SideTable list = new SideTable(rejectsFile, List.of())) {
+      try (SideTable list = new SideTable(rejectsFile, List.of(), tableFormat())) {
         list.publish(
             LoadCommand.REJECT_COLUMNS,
             rejects.stream().map(r -> List.of(r.file(), r.position(), r.cause())).toList());

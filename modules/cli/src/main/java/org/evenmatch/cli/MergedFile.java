@@ -61,6 +61,7 @@ final class MergedFile {
         format != null
             ? OutputFormat.named(format)
             : result.hasOriginals() ? new OutputFormat.Marc(MarcFormat.MARC) : usual;
+    chosen = chosen == TableFormat.CSV ? usual : chosen;
     Path file = folder.path().resolve("merged" + chosen.extension());
     String refusal = null;
     try (OutputStream out = Files.newOutputStream(file)) {

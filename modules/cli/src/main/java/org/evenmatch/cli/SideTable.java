@@ -19,12 +19,19 @@ import org.jspecify.annotations.Nullable;
  */
 final class SideTable implements AutoCloseable {
   private final Path name;
+  private final TableFormat csv;
 
   /** Null for one of the {@link OpenOutputs}, which is written directly. */
   private final @Nullable AtomicOutput output;
 
   /** Refuses a name that cannot be written, or that is an input's, before the work is done. */
   SideTable(Path name, List<Path> inputs) throws IOException {
+    this(name, inputs, TableFormat.CSV);
+  }
+
+  /** The same, with another form of CSV. */
+  SideTable(Path name, List<Path> inputs, TableFormat csv) throws IOException {
+    this.csv = csv;
     if (Files.isRegularFile(name)) {
       for (Path input : inputs.stream().flatMap(SideTable::filesOf).toList()) {
         if (OpenOutputs.isSame(name, input)) {
@@ -48,7 +55,8 @@ final class SideTable implements AutoCloseable {
   }
 
   void publish(List<String> columns, List<List<String>> rows) throws IOException {
-    TableFormat format = TableFormat.find(name.toString()).orElse(TableFormat.CSV);
+    TableFormat format =
+        TableFormat.find(name.toString()).filter(named -> named != TableFormat.CSV).orElse(csv);
     TableOutput.writeFile(
         out -> {
           RowWriter writer = format.open(columns, null, out);

@@ -26,6 +26,7 @@ final class FieldEvaluator {
   private final FieldGraph graph;
   private final int[] dependents;
   private final int[] pauses;
+  private final boolean truncates;
 
   /** By node, made on first use. Like steps share one, and so what it remembers. */
   private final @Nullable Normalizer[] normalizerOf;
@@ -35,6 +36,7 @@ final class FieldEvaluator {
   FieldEvaluator(FieldGraph graph, JobSpec job) {
     this.graph = graph;
     dependents = graph.dependents();
+    truncates = job.truncates();
     pauses = new int[graph.size()];
     normalizerOf = new Normalizer[graph.size()];
     normalizers.putAll(Rarity.normalizers(job));
@@ -126,7 +128,8 @@ final class FieldEvaluator {
     DictionaryColumn[] aligned = align(ids.rows(), inputs, true);
     DictionaryColumn first = aligned[0];
     return first.with(
-        FieldJoiner.join(graph.name(node), list -> ids.text(first.firstRow(list)), lists(aligned)));
+        FieldJoiner.join(
+            graph.name(node), list -> ids.text(first.firstRow(list)), lists(aligned), truncates));
   }
 
   private static Column[] lists(DictionaryColumn[] columns) {

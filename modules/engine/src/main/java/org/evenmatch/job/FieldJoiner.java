@@ -14,8 +14,12 @@ final class FieldJoiner {
 
   private FieldJoiner() {}
 
-  /** Asks for a row's id only to refuse it. */
-  static Column join(String name, IntFunction<String> ids, Column[] inputs) {
+  /**
+   * Asks for a row's id only to refuse it.
+   *
+   * @param truncates whether a row keeps what fits the limits instead
+   */
+  static Column join(String name, IntFunction<String> ids, Column[] inputs, boolean truncates) {
     int values = 0;
     long byteSize = 0;
     for (Column input : inputs) {
@@ -32,8 +36,9 @@ final class FieldJoiner {
         combinations = Math.min(MAX_COMBINATIONS + 1, combinations * input.count(row));
         longest = Math.max(longest, input.count(row));
       }
+      combinations = truncates ? Math.min(combinations, MAX_COMBINATIONS) : combinations;
       long bytes = 0;
-      for (int combination = 0; combination < combinations; combination++) {
+      for (int combination = 0; combination < combinations && bytes <= MAX_BYTES; combination++) {
         int rest = combination;
         for (Column input : inputs) {
           int element = input.rowStarts()[row];
@@ -41,17 +46,18 @@ final class FieldJoiner {
             element += rest % input.count(row);
             rest /= input.count(row);
           }
+          int length = fitting(input, element, MAX_BYTES - bytes);
           bytes += input.length(element);
-          if (combinations > MAX_COMBINATIONS || bytes > MAX_BYTES) {
+          if (!truncates && (combinations > MAX_COMBINATIONS || bytes > MAX_BYTES)) {
             throw Failure.badInput(
-                "the field '%s' would give the record '%s' more than %d values or 1 MiB; join fields with fewer or shorter values"
+                "the field '%s' would give the record '%s' more than %d values or 1 MiB; join fields with fewer or shorter values, or set 'oversized: truncate'"
                     .formatted(name, ids.apply(row), MAX_COMBINATIONS));
           }
-          value.writeValue(input.bytes(), input.start(element), input.length(element));
+          value.writeValue(input.bytes(), input.start(element), length);
           value.writeByte(' ');
         }
         value.truncate(value.size() - 1);
-        if (combinations == longest) {
+        if (combinations == longest && longest < MAX_COMBINATIONS && bytes <= MAX_BYTES) {
           // The values of one list stay distinct.
           field.endNewValue();
         } else {
@@ -61,5 +67,17 @@ final class FieldJoiner {
       field.endRow();
     }
     return field.build();
+  }
+
+  /** The bytes of a value's whole characters that fit. */
+  private static int fitting(Column input, int element, long room) {
+    if (input.length(element) <= room) {
+      return input.length(element);
+    }
+    int length = (int) Math.max(0, room);
+    while (length > 0 && (input.bytes()[input.start(element) + length] & 0xC0) == 0x80) {
+      length--;
+    }
+    return length;
   }
 }

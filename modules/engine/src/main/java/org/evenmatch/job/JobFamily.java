@@ -28,6 +28,7 @@ public record JobFamily(JobSpec shape, Revisions revisions) {
             Set.of(),
             Set.of(),
             job.acrossSources(),
+            job.truncates(),
             new ScoreModel(0, comparisons),
             0,
             EntityRules.NONE,
@@ -38,7 +39,8 @@ public record JobFamily(JobSpec shape, Revisions revisions) {
 
   /** A short name by which to find its jobs. Rarely, other families have it too. */
   public String name() {
-    return hash(toString());
+    // Format 6 stored names that were made without this component.
+    return hash(toString().replace(", truncates=false", ""));
   }
 
   /** A short name for a job's weights, prior and threshold. */

@@ -27,6 +27,7 @@ public final class JobFile {
           "fields",
           "blocking",
           "link",
+          "oversized",
           "prior",
           "threshold",
           "compare",
@@ -101,7 +102,8 @@ public final class JobFile {
       }
       blocking.add(rule(marked == null ? rule : marked));
     }
-    boolean acrossSources = link(job.get("link"));
+    boolean acrossSources = isSet(job, "link", "across_sources");
+    boolean truncates = isSet(job, "oversized", "truncate");
     ScoreModel model = model(job.get("prior"), YamlTree.unlessEmpty(job.get("compare")));
     double threshold = yaml.number(job.get("threshold"), "'threshold'");
     EntityRules entities = entityRules(YamlTree.unlessEmpty(job.get("entities")));
@@ -126,6 +128,7 @@ public final class JobFile {
         Set.copyOf(optional),
         Set.copyOf(optionalRules),
         acrossSources,
+        truncates,
         model,
         threshold,
         entities,
@@ -133,11 +136,14 @@ public final class JobFile {
         null);
   }
 
-  private boolean link(@Nullable Node node) {
-    String value = yaml.text(node, "'link'");
-    if (node != null && value != null && !value.equals("across_sources")) {
+  /** Whether the job has a key that can have only one value. */
+  private boolean isSet(Map<String, Node> job, String key, String only) {
+    Node node = job.get(key);
+    String value = yaml.text(node, "'" + key + "'");
+    if (node != null && value != null && !value.equals(only)) {
       errors.add(
-          node, "'link' can only be across_sources, but is " + ValidationErrors.quote(value));
+          node,
+          "'%s' can only be %s, but is %s".formatted(key, only, ValidationErrors.quote(value)));
     }
     return node != null;
   }

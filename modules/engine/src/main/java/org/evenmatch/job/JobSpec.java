@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  * @param optionalFields the loaded fields that records may lack
  * @param optionalRules the indexes of the rules that may well give no record a key
  * @param acrossSources whether a key counts only between different {@link LinkedSources}
+ * @param truncates whether a record beyond a limit on joined values or keys gets only the first
+ *     ones, instead of failing the job
  * @param commonValues those of a snapshot, without which no {@link Preparer} takes a job that has a
  *     {@link Rarity}
  */
@@ -30,6 +32,7 @@ public record JobSpec(
     Set<String> optionalFields,
     Set<Integer> optionalRules,
     boolean acrossSources,
+    boolean truncates,
     ScoreModel model,
     double threshold,
     EntityRules entities,
@@ -62,6 +65,7 @@ public record JobSpec(
         optionalFields,
         optionalRules,
         acrossSources,
+        truncates,
         scores,
         threshold,
         entities,

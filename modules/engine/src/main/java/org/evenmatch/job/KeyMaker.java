@@ -24,6 +24,7 @@ public final class KeyMaker {
   }
 
   private final KeyHash hasher;
+  private final int mostPerRule;
   private final Column ids;
   private final Column[][] rules;
   private long @Nullable [] rowStarts;
@@ -31,8 +32,9 @@ public final class KeyMaker {
   /** By rule and row, the number of keys, or one past the limit. */
   private int[][] counts = {};
 
-  KeyMaker(KeyHash hasher, Column ids, Column[][] rules) {
-    this.hasher = hasher;
+  KeyMaker(JobSpec job, Column ids, Column[][] rules) {
+    hasher = job.keyHash();
+    mostPerRule = job.truncates() ? MAX_KEYS / Math.max(1, rules.length) : MAX_KEYS + 1;
     this.ids = ids;
     this.rules = rules;
   }
@@ -224,7 +226,7 @@ public final class KeyMaker {
       }
       if (count > MAX_KEYS) {
         throw Failure.badInput(
-            "record '%s' has more than %d blocking keys, as a rule gives one for each combination of list elements; shorten its lists or block on other fields"
+            "record '%s' has more than %d blocking keys, as a rule gives one for each combination of list elements; shorten its lists or block on other fields, or set 'oversized: truncate'"
                 .formatted(ids.text(row), MAX_KEYS));
       }
       rowStarts[row + 1] = rowStarts[row] + count;
@@ -239,7 +241,7 @@ public final class KeyMaker {
       int[] starts = field.rowStarts();
       for (int row = 0; row < products.length; row++) {
         products[row] =
-            (int) Math.min((long) products[row] * (starts[row + 1] - starts[row]), MAX_KEYS + 1);
+            (int) Math.min((long) products[row] * (starts[row + 1] - starts[row]), mostPerRule);
       }
     }
     return products;

@@ -77,7 +77,7 @@ public final class PreparedChunk {
     if (keyMaker == null) {
       keyMaker =
           new KeyMaker(
-              preparer.job().keyHash(),
+              preparer.job(),
               ids,
               Arrays.stream(preparer.ruleNodes()).map(fields::columns).toArray(Column[][]::new));
     }

@@ -10,6 +10,10 @@ dataset: DATASET
 # Records loaded before Evenmatch 0.6 lack these fields. Load them again for better matches.
 optional: [computer_medium, document_former, document_scheme, doi, multipart, other_carrier, recording_format]
 
+# One library's freak record must not fail everyone's job. A record keeps only the first 1,000 values
+# of a join, and the first 111,111 keys of a blocking rule.
+oversized: truncate
+
 fields:
   # The title in every script, without articles and small words, and with numbers in digits.
   titles:        {from: [title, title_original], normalize: [scripts, signs]}

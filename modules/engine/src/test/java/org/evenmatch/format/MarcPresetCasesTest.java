@@ -171,6 +171,27 @@ class MarcPresetCasesTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"40, 1", "200, 1", "1, 120000"})
+  void noRecordFailsTheJobOrMissesItsCopy(int repeats, int words) throws IOException {
+    StringBuilder text = new StringBuilder("=LDR  00000nam a2200000 a 4500\n=001  1\n");
+    text.append("=245  10$a").append("Annualé ".repeat(words)).append("report, volume 2\n");
+    text.append("=035  \\\\$a(OCoLC)7\n");
+    for (int i = 0; i < repeats; i++) {
+      text.append("=880  10$6245-00$aAnnual report, volume ").append(i + 2);
+      text.append("\n=700  1\\$aLee").append(i).append("\n=300  \\\\$a").append(100 + i);
+      text.append(" p.\n=260  \\\\$c1380 [").append(1800 + i).append("]\n");
+    }
+    PreparedChunk prepared =
+        new Preparer(JOB)
+            .prepare(
+                Loaded.withRejects("a.mrk", text.toString().getBytes(UTF_8), "source", "s")
+                    .chunks
+                    .getFirst());
+    assertThat(keys(prepared.keys(), 0)).isNotEmpty();
+    assertThat(score(prepared, 0, prepared, 0)).isNotNegative();
+  }
+
   @Test
   void noAgreementLiftsAVetoAboveApartBelow() {
     List<DoubleSummaryStatistics> weights =

@@ -153,7 +153,7 @@ final class CatalogueRoutes {
   }
 
   private Download published(ApiRequest request) {
-    Predicate<ByteSlice> wanted = CatalogueTables.ofSource(request.optional("source"));
+    Predicate<ByteSlice> wanted = ofSource(request);
     Chosen chosen = choose(request);
     PublishedEntities published =
         services.publications().open(chosen.catalogue(), chosen.info().number());
@@ -172,7 +172,7 @@ final class CatalogueRoutes {
   }
 
   private Download changes(ApiRequest request) {
-    Predicate<ByteSlice> wanted = CatalogueTables.ofSource(request.optional("source"));
+    Predicate<ByteSlice> wanted = ofSource(request);
     PublishedChanges changes = changesUntil(choose(request), request);
     int parts = PublishedEntities.parts(changes.storedRows());
     return PartedTables.download(
@@ -189,6 +189,21 @@ final class CatalogueRoutes {
   private Parts changeParts(ApiRequest request) {
     Chosen chosen = choose(request);
     return parts(chosen, changesUntil(chosen, request).storedRows());
+  }
+
+  /** Of a table in parts, the first answers for an unknown source. */
+  private Predicate<ByteSlice> ofSource(ApiRequest request) {
+    String source = request.optional("source");
+    Predicate<ByteSlice> wanted = CatalogueTables.ofSource(source);
+    if (source != null && Objects.requireNonNullElse(request.optional("part"), "0").equals("0")) {
+      Catalogue catalogue = catalogue(request);
+      CatalogueTables.requireKnown(
+          source,
+          catalogue,
+          services.publications().files(),
+          () -> services.publications().snapshot(catalogue, catalogue.latest().number()));
+    }
+    return wanted;
   }
 
   private PublishedChanges changesUntil(Chosen chosen, ApiRequest request) {

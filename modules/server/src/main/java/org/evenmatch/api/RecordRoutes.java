@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.function.Supplier;
 import org.evenmatch.base.Failure;
+import org.evenmatch.catalogue.export.MarcOptions;
 import org.evenmatch.format.output.OutputFormat;
 import org.evenmatch.io.PartedExport;
 import org.evenmatch.metadata.RunInfo;
@@ -45,9 +46,9 @@ final class RecordRoutes {
         Route.get("/v1/datasets/{dataset}/records/parts", request -> parts(request, this::begin))
             .taking("source", "format", "reader"),
         Route.get("/v1/datasets/{dataset}/merged", request -> whole(request, this::merge))
-            .taking("prefer", "publication", "since", "source", "format", "resume"),
+            .taking("prefer", "adapt", "publication", "since", "source", "format", "resume"),
         Route.get("/v1/datasets/{dataset}/merged/parts", request -> parts(request, this::merge))
-            .taking("prefer", "publication", "since", "source", "format", "reader"),
+            .taking("prefer", "adapt", "publication", "since", "source", "format", "reader"),
         Route.get("/v1/exports/{export}", request -> holds.during(request, this::download))
             .taking("reader", "format", "part", "resume"),
         new Route("POST", reader, false, true, Set.of(), holds::renew),
@@ -105,7 +106,8 @@ final class RecordRoutes {
             since == null ? null : CatalogueRoutes.number("since", since),
             request.optional("source"),
             request.all("prefer"),
-            format(request).label()),
+            format(request).label(),
+            new MarcOptions(request.flag("adapt"), request.callerSource())),
         reader);
   }
 
@@ -118,6 +120,11 @@ final class RecordRoutes {
   }
 
   private Download download(ApiRequest request, RunInfo run) {
+    // What another has begun may have notes that are private to others.
+    String library = request.callerSource();
+    if (library != null && !library.equals(MergedExports.library(run))) {
+      throw Failure.notFound("there is no export " + run.id());
+    }
     PartedExport export = open(run);
     String format = request.optional("format");
     if (format != null && !OutputFormat.named(format).equals(export.format())) {

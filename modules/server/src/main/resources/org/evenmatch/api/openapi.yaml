@@ -1059,6 +1059,7 @@ paths:
         - $ref: "#/components/parameters/prefer"
         - $ref: "#/components/parameters/merged_publication"
         - $ref: "#/components/parameters/merged_since"
+        - $ref: "#/components/parameters/adapt"
         - $ref: "#/components/parameters/holder"
         - $ref: "#/components/parameters/record_format"
         - $ref: "#/components/parameters/resume"
@@ -1074,6 +1075,7 @@ paths:
         - $ref: "#/components/parameters/prefer"
         - $ref: "#/components/parameters/merged_publication"
         - $ref: "#/components/parameters/merged_since"
+        - $ref: "#/components/parameters/adapt"
         - $ref: "#/components/parameters/holder"
         - $ref: "#/components/parameters/record_format"
         - $ref: "#/components/parameters/reader"
@@ -1354,6 +1356,7 @@ components:
     export: {name: export, in: path, required: true, schema: {type: string}}
     prefer: {name: prefer, in: query, description: "The sources whose members become the base, best first", schema: {type: array, items: {type: string}}}
     merged_publication: {name: publication, in: query, description: The latest publication (the default) or the one before, schema: {type: integer, format: int64}}
+    adapt: {name: adapt, in: query, description: Adapt what MARC cannot hold instead of refusing it, schema: {type: boolean, default: false}}
     merged_since: {name: since, in: query, description: "Only the entities that differ from this publication, and a deletion for each retired id", schema: {type: integer, minimum: 0}}
     holder: {name: source, in: query, description: Only the entities that this source holds, schema: {type: string}}
     record_format:

@@ -1,5 +1,6 @@
 package org.evenmatch.catalogue.export;
 
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -18,13 +19,17 @@ import org.jspecify.annotations.Nullable;
 /**
  * Merges one task's entities into the frames of {@link MergedPages}.
  *
- * <p>A member travels as a row under its entity's id. The row's value starts with the member's rank
+ * <p>A member travels as rows under its entity's id. A row's value starts with the member's rank
  * and id, so sorting brings the base first and the others in an order that depends only on the
  * members.
  */
 abstract sealed class EntityMerger permits MarcMerger, TableMerger {
   private static final int RANK_BYTES = 2 * Long.BYTES;
   private static final int MEMBERS_PER_CHECK = 1024;
+  private static final int PIECE_BYTES = 32 << 10;
+
+  /** About how often a member is in memory while it is merged. */
+  private static final int COPIES = 6;
 
   final MergePlan plan;
   final Set<String> lists = new TreeSet<>();
@@ -71,31 +76,61 @@ abstract sealed class EntityMerger permits MarcMerger, TableMerger {
 
   abstract void endPage();
 
-  final KeyedRow row(ByteSlice entity, ByteSlice id, ByteSlice content) {
-    ByteWriter value = new ByteWriter(2 * RANK_BYTES + id.length() + content.length());
-    value.writeLong(Long.reverseBytes(preference(id, content)));
-    value.writeLong(Long.reverseBytes(~fullness(id, content)));
-    id.writeSortable(value);
-    content.write(value);
-    return new KeyedRow(entity, ByteSlice.of(value));
+  /** Gives a member's rows. A sorter holds a row of each spilled run, so none may be large. */
+  final void rows(ByteSlice entity, ByteSlice id, ByteSlice content, Consumer<KeyedRow> rows) {
+    announce((long) COPIES * content.length());
+    long preference = preference(id, content);
+    long fullness = fullness(id, content);
+    ByteReader in = content.reader();
+    int from = 0;
+    do {
+      int length = Math.min(PIECE_BYTES, content.length() - from);
+      ByteWriter value = new ByteWriter(2 * RANK_BYTES + id.length() + length);
+      value.writeLong(Long.reverseBytes(preference));
+      value.writeLong(Long.reverseBytes(~fullness));
+      id.writeSortable(value);
+      value.writeInt(Integer.reverseBytes(~(content.length() - from)));
+      value.write(in.array(), in.position() + from, length);
+      rows.accept(new KeyedRow(entity, ByteSlice.of(value)));
+      from += length;
+    } while (from < content.length());
+  }
+
+  /** Takes all rows of the next member. Each tells how many bytes are left. */
+  private void addNext(RowCursor rows) {
+    ByteSlice id;
+    byte[] content = null;
+    int left;
+    do {
+      ByteReader in = Objects.requireNonNull(rows.take()).value().reader();
+      in.skip(RANK_BYTES);
+      id = ByteSlice.readSortable(in);
+      left = ~Integer.reverseBytes(in.readInt());
+      if (content == null) {
+        announce((long) COPIES * left);
+        content = new byte[left];
+      }
+      System.arraycopy(
+          in.array(), in.position(), content, content.length - left, Math.min(PIECE_BYTES, left));
+    } while (left > PIECE_BYTES);
+    add(id, ByteSlice.of(content));
   }
 
   /** Writes an entity that has only this member. */
   final void writeAlone(ByteSlice entity, ByteSlice id, ByteSlice content) {
     if (refusal == null) {
       members++;
+      announce((long) COPIES * content.length());
       add(id, content);
       writeOrRefuse(entity);
     }
   }
 
-  /** Writes the entities of some sorted {@link #row rows}. */
+  /** Writes the entities of some sorted {@link #rows}. */
   final void writeAll(RowCursor rows) {
     for (KeyedRow first; refusal == null && (first = rows.peek()) != null; ) {
-      for (KeyedRow row; (row = rows.takeAt(first)) != null; ) {
-        ByteReader in = row.value().reader();
-        in.skip(RANK_BYTES);
-        add(ByteSlice.readSortable(in), ByteSlice.read(in));
+      while (rows.isAt(first)) {
+        addNext(rows);
         refusal = tooLarge(first.key());
         if (refusal != null) {
           return;
@@ -124,8 +159,12 @@ abstract sealed class EntityMerger permits MarcMerger, TableMerger {
     if (++members % MEMBERS_PER_CHECK == 0) {
       context.progress(0);
     }
-    if (heapBytes() > announced) {
-      announced = heapBytes() * 5 / 4;
+    announce(heapBytes());
+  }
+
+  private void announce(long bytes) {
+    if (bytes > announced) {
+      announced = bytes * 5 / 4;
       context.needs(announced + context.memory() / 2);
     }
   }

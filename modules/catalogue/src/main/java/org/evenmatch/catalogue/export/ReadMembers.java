@@ -71,7 +71,7 @@ record ReadMembers(SnapshotPart records, int part, ShardRange entities)
             if (content != null && member.alone()) {
               merger.writeAlone(member.entity(), id, content);
             } else if (content != null) {
-              out.send(entities, merger.row(member.entity(), id, content));
+              merger.rows(member.entity(), id, content, piece -> out.send(entities, piece));
             }
           }
         });
