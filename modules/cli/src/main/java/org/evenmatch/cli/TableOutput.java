@@ -1,5 +1,8 @@
 package org.evenmatch.cli;
 
+import org.evenmatch.client.Client;
+import org.evenmatch.client.ApiCall;
+import org.evenmatch.client.RecordsRead;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;

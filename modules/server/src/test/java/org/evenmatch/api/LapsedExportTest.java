@@ -41,7 +41,7 @@ class LapsedExportTest extends RouteFixture {
         serve(
             Route.get(
                 "/v1/parts",
-                _ -> Map.of("export", "e" + begun.incrementAndGet(), "parts", List.of(Map.of()))),
+                _ -> Map.of("export", "e" + begun.incrementAndGet(), "parts", List.of(Map.of()))).taking("reader", "format"),
             Route.get("/v1/exports/{export}", LapsedExportTest::stored).taking("reader", "format"),
             Route.post("/v1/exports/{export}/readers/{reader}", LapsedExportTest::stored));
     Client client =
