@@ -1,8 +1,5 @@
 package org.evenmatch.cli;
 
-import org.evenmatch.client.Client;
-import org.evenmatch.client.ApiCall;
-import org.evenmatch.client.RecordsRead;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -18,7 +15,10 @@ import org.evenmatch.base.Failure;
 import org.evenmatch.cli.output.AtomicOutput;
 import org.evenmatch.cli.output.Display;
 import org.evenmatch.cli.output.OpenOutputs;
+import org.evenmatch.client.ApiCall;
+import org.evenmatch.client.Client;
 import org.evenmatch.client.Export;
+import org.evenmatch.client.RecordsRead;
 import org.evenmatch.format.Format;
 import org.evenmatch.format.output.OutputFormat;
 import org.evenmatch.format.output.TableFormat;

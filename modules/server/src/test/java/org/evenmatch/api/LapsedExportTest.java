@@ -40,8 +40,10 @@ class LapsedExportTest extends RouteFixture {
     String node =
         serve(
             Route.get(
-                "/v1/parts",
-                _ -> Map.of("export", "e" + begun.incrementAndGet(), "parts", List.of(Map.of()))).taking("reader", "format"),
+                    "/v1/parts",
+                    _ ->
+                        Map.of("export", "e" + begun.incrementAndGet(), "parts", List.of(Map.of())))
+                .taking("reader", "format"),
             Route.get("/v1/exports/{export}", LapsedExportTest::stored).taking("reader", "format"),
             Route.post("/v1/exports/{export}/readers/{reader}", LapsedExportTest::stored));
     Client client =
