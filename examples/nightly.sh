@@ -91,15 +91,8 @@ drop_old_jobs() {
     $3 == "committed" { committed[++count] = $1 }
     END { for (i = 1; i <= count - keep; i++) print committed[i] }
   ' | while read -r old; do
-    evenmatch drop job "$old" || exit
+    evenmatch drop job "$old"
   done
-}
-
-# A night whose publication or export fails drops its old jobs too, and keeps its exit code.
-finish() {
-  local code=$?
-  drop_old_jobs || code=$((code > loaded ? code : $?))
-  exit "$code"
 }
 
 # Otherwise a night that runs late could put its dumps and entities on top of the next one's.
@@ -122,8 +115,8 @@ if [[ $job ]]; then
   evenmatch jobs | awk -v job="$job" '$1 == job { print $1, $4 }' >>"$entities.jobs"
 fi
 ((ran == 0)) || exit "$ran"
-trap finish EXIT
 evenmatch entities "$job" --out "$entities"
+drop_old_jobs
 
 if [[ ${EXPORTS:-} ]]; then
   number=$(evenmatch publish "$job")

@@ -6,7 +6,7 @@
 
 **Cause.** The latest folder's publication was lost with the restore. Old jobs were dropped only after a whole night.
 
-**Fix.** The script [recognizes the folder](nightly-exports-nothing-on-a-rebuilt-cluster.md) and says what to do. Once its job has committed, it drops old jobs however the night ends, also if `publish` refuses.
+**Fix.** The script [recognizes the folder](nightly-exports-nothing-on-a-rebuilt-cluster.md) and says what to do. It drops old jobs before it publishes. A first version dropped them on exit, which buried the advice under "Dropped".
 
 **Test.** `NightlyFeedIT`.
 

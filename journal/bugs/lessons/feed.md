@@ -25,3 +25,13 @@ Entries:
 [library-reads-others-donors-and-prices](../library-reads-others-donors-and-prices.md),
 [one-long-field-stops-all-nightly-exports](../one-long-field-stops-all-nightly-exports.md),
 [one-large-entity-stops-all-merged-exports](../one-large-entity-stops-all-merged-exports.md).
+
+## One record among all
+
+A limit that fails the job suits a mistake in the job, not a record that someone else sent. Decide for each limit what becomes of the one record.
+
+Entries:
+[one-marc-record-fails-the-presets-job](../one-marc-record-fails-the-presets-job.md),
+[merged-within-its-limit-runs-out-of-memory](../merged-within-its-limit-runs-out-of-memory.md),
+[preset-misses-stated-vetoes](../preset-misses-stated-vetoes.md),
+[dedupe-spreadsheet-leaves-formulas](../dedupe-spreadsheet-leaves-formulas.md).

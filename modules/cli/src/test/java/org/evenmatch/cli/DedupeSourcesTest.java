@@ -33,6 +33,13 @@ class DedupeSourcesTest {
     assertThat(temp.resolve("out")).doesNotExist();
   }
 
+  @Test
+  void mergedRecordsForASpreadsheetHaveNoFormula() throws IOException {
+    String formula = write("east.csv", "id,name\n3,=1+1\n");
+    assertThat(dedupe("out", "--spreadsheet", "--merged=csv", "--source=crm", formula)).isZero();
+    assertThat(temp.resolve("out/merged.csv")).content().contains("'=1+1");
+  }
+
   private int dedupe(String out, String... options) throws IOException {
     Stream<String> arguments =
         Stream.of(

@@ -171,6 +171,20 @@ final class EditionNormalizers {
 
   /** The first letters of the words that give no number and are not routine. */
   static void words(Words words) {
+    var _ = keepWords(words);
+  }
+
+  /** The same with their count, so that "Virginia" is no part of "West Virginia". */
+  static void name(Words words) {
+    int count = keepWords(words);
+    if (count > 0) {
+      words.add("#" + count);
+    }
+  }
+
+  /** Returns how many it keeps, but for countries and letters. */
+  private static int keepWords(Words words) {
+    int count = 0;
     for (int i = 0, end = end(words); i < end; i++) {
       int country = words.find(i, INITIALS) == 1 ? words.find(i + 1, INITIALS) : 0;
       Ordinals.Found ordinal = Ordinals.at(words, i);
@@ -189,8 +203,10 @@ final class EditionNormalizers {
         boolean compound = words.isIn(i + 1, SCREEN);
         keepStems(words, i, compound ? words.text(i) + words.text(i + 1) : words.text(i));
         i += compound ? 1 : 0;
+        count++;
       }
     }
+    return count;
   }
 
   /** A long word gives more, so that "Miss." is part of "Missouri", which is not "Mississippi". */

@@ -38,6 +38,7 @@ final class MapScales {
           Map.entry("chains?", 20_116.8),
           Map.entry("mi|miles?", 1_609_344.0));
 
+  private static final Pattern UNIT = Pattern.compile("[0-9] ?(\\p{L}{1,2})");
   private static final Pattern VERTICAL = Pattern.compile("\\bvertical");
 
   private static final Pattern FRACTION = Pattern.compile("[¼-¾⅐-⅞]");
@@ -52,6 +53,10 @@ final class MapScales {
    * their order, so that it still differs from another.
    */
   static List<String> ratios(String statement) {
+    return ratios(statement, false);
+  }
+
+  private static List<String> ratios(String statement, boolean withUnits) {
     String text = plain(statement);
     List<String> stated = RATIO.matcher(text).results().map(MapScales::ratio).toList();
     if (!stated.isEmpty()) {
@@ -71,7 +76,19 @@ final class MapScales {
     }
     List<String> numbers =
         NUMBER.matcher(text).results().map(number -> digits(number.group())).toList();
-    return List.of((numbers.size() == 1 ? "1:" : "") + String.join(":", numbers));
+    String units =
+        withUnits && (numbers.size() > 1 || text.contains(" to "))
+            ? UNIT.matcher(text)
+                .results()
+                .map(unit -> ":" + unit.group(1))
+                .collect(Collectors.joining())
+            : "";
+    return List.of((numbers.size() == 1 ? "1:" : "") + String.join(":", numbers) + units);
+  }
+
+  /** Like {@link #ratios(String)}, but lengths in unknown units keep the starts of those. */
+  static List<String> withUnits(String statement) {
+    return ratios(statement, true);
   }
 
   /** The second number may have decimals, and may count millions. */

@@ -55,6 +55,8 @@ final class Normalizers {
           text("doi", Identifiers::doi),
           text("doi_prefix", Identifiers::doiPrefix),
           Map.entry("scale", () -> new NormalizerCache(Normalizer.ofTexts(MapScales::ratios))),
+          Map.entry(
+              "scale_units", () -> new NormalizerCache(Normalizer.ofTexts(MapScales::withUnits))),
           Map.entry("subunits", ExtentScan::subunits),
           Map.entry("year", () -> NormalizerCache.ofText(NumberNormalizers::year)),
           Map.entry("pages", ExtentScan::pages),
@@ -66,7 +68,8 @@ final class Normalizers {
           Map.entry("numbers", NumberNormalizers::numbers),
           Map.entry("thousands", NumberNormalizers::thousands),
           words("captions", NumberNormalizers::captions),
-          Map.entry("part_kinds", () -> new NormalizerCache(PartStatement.normalizer())),
+          Map.entry("part_kinds", () -> new NormalizerCache(PartStatement.normalizer(false))),
+          Map.entry("part_names", () -> new NormalizerCache(PartStatement.normalizer(true))),
           cachedWords("designation", Designations::designation),
           cachedWords("meeting", Designations::meeting),
           text("venue", Designations::venue),
@@ -75,6 +78,7 @@ final class Normalizers {
           words("platform", EditionNormalizers::platform),
           cachedWords("edition", EditionNormalizers::number),
           cachedWords("edition_words", EditionNormalizers::words),
+          cachedWords("edition_name", EditionNormalizers::name),
           words("edition_variant", EditionNormalizers::variant));
 
   /** Written as {@code {name: N}}, where N is at least 1. */

@@ -45,13 +45,17 @@ final class PartStatement {
   private boolean hasRange;
   private boolean hasSpareLetters;
 
-  private PartStatement() {}
+  private final boolean wholeWords;
 
-  /** Gives each way to read it, as one word for the numbering and the stems of the name. */
-  static Normalizer normalizer() {
+  private PartStatement(boolean wholeWords) {
+    this.wholeWords = wholeWords;
+  }
+
+  /** Gives each way to read it, as one word for the numbering and the name's words or stems. */
+  static Normalizer normalizer(boolean wholeWords) {
     PartClauses clauses = new PartClauses();
     return (utf8, offset, length, results) -> {
-      PartStatement part = new PartStatement();
+      PartStatement part = new PartStatement(wholeWords);
       clauses.forEach(utf8, offset, length, part::read);
       if (part.numbered) {
         part.addReadings(results);
@@ -127,10 +131,12 @@ final class PartStatement {
     return (keepsE ? BEFORE_E : UMLAUT_E).matcher(word).replaceAll("");
   }
 
-  private static void addStems(String word, String place, StringBuilder stems) {
+  private void addStems(String word, String place, StringBuilder stems) {
     int length = word.codePointCount(0, word.length());
-    if (length < STEMS[0] || Character.isDigit(word.charAt(0))) {
-      stems.append(' ').append(word).append('@').append(place);
+    if (wholeWords || length < STEMS[0] || Character.isDigit(word.charAt(0))) {
+      boolean plural =
+          wholeWords && length > 3 && word.endsWith("s") && !Character.isDigit(word.charAt(0));
+      stems.append(' ').append(word, 0, word.length() - (plural ? 1 : 0)).append('@').append(place);
       return;
     }
     for (int i = 0; i < STEMS.length && STEMS[i] <= length; i++) {

@@ -7,8 +7,8 @@
 # which no sum of the others lifts above apart_below.
 dataset: DATASET
 
-# Records loaded before Evenmatch 0.6 lack these fields. Load them again for better matches.
-optional: [computer_medium, document_former, document_scheme, doi, multipart, other_carrier, recording_format]
+# Records loaded before Evenmatch 0.7 lack some of these fields. Load them again for better matches.
+optional: [computer_medium, disc_format, document_former, document_scheme, doi, multipart, other_carrier, recording_format]
 
 # One library's freak record must not fail everyone's job. A record keeps only the first 1,000 values
 # of a join, and the first 111,111 keys of a blocking rule.
@@ -49,7 +49,7 @@ fields:
   part:          {from: part_words, normalize: [{default: 1}]}
   has_part:      {from: title_part, normalize: [present]}
   part_number:   {from: part_words, normalize: [numbers]}
-  numbered_part: {from: title_part, normalize: [letters, part_kinds]}
+  numbered_part: {from: title_part, normalize: [letters, part_names]}
   not_just_1:    {from: part, normalize: [{missing: [1]}, present]}
   unnumbered:    {join: [not_just_1, numbered_part], normalize: *absent}
   named_part:    {join: [unnumbered, part], normalize: [squeeze, umlauts]}
@@ -110,9 +110,13 @@ fields:
   # Every other title is closed by a mark, so that it starts none.
   substantial:   {from: [personal, many_pages], normalize: [present]}
   leaflet:       {from: [substantial, long_title], normalize: &not [{default: 1}, {missing: [yes]}]}
-  form_title:    {from: main_words, normalize: [generic]}
+  form_last:     {from: main_words, normalize: [generic]}
+  census:        {from: main_words, normalize: [{extract: '^(?:\d{4} )?census of \w+(?: and \w+)?(?: \d{4})?$'}]}
+  form_title:    {from: [form_last, census]}
   stock_title:   {from: [form_title, leaflet]}
-  generic:       {join: [stock_title, pages], normalize: [present]}
+  counted_stock: {join: [stock_title, pages]}
+  full_form:     {join: [full, form_title]}
+  generic:       {from: [counted_stock, full_form], normalize: [present]}
   specific:      {from: generic, normalize: *not}
   open_title:    {join: [generic, all_words]}
   closed_title:  {join: [described, all_words, described]}
@@ -159,7 +163,7 @@ fields:
   edition_number: {from: edition, normalize: [edition]}
   edition_or_1:  {from: edition_number, normalize: [{default: 1}]}
   numbered:      {from: edition_number, normalize: [{missing: [revised]}, present]}
-  edition_words: {from: edition, normalize: [edition_words]}
+  edition_words: {from: edition, normalize: [edition_name]}
   worded:        {from: edition_words, normalize: [present]}
   unworded:      {from: worded, normalize: *absent}
   edition_spelling: {join: [worded, edition], normalize: [squeeze, umlauts]}
@@ -174,11 +178,12 @@ fields:
   format_or_1:   {from: format, normalize: [{default: 1}]}
   always_1:      {from: format, normalize: [present, {missing: [yes]}, {default: 1}]}
   disc_or_1:     {from: computer_medium, normalize: [squeeze, {default: 1}]}
+  kind_or_1:     {from: disc_format, normalize: [{default: 1}]}
   in_host:       {from: level, normalize: [{missing: [c, d, i, m, s]}, present]}
   component:     {from: in_host, normalize: [{default: 1}]}
   carriers:      {from: [carrier, other_carrier]}
   issued_as:     {join: [carriers, one_or_set, component], normalize: [squeeze]}
-  medium:        {join: [issued_as, always_1, format_or_1, disc_or_1]}
+  medium:        {join: [issued_as, always_1, format_or_1, disc_or_1, kind_or_1]}
 
   type:          {from: type, normalize: [{default: 1}]}
   long_type:     {join: [long_title, type]}
@@ -199,13 +204,13 @@ fields:
   designation:   {from: [host_part, work_number], normalize: [signs, letters, fold, designation]}
   venue:         {from: meeting, normalize: [venues, letters, fold, city, publisher]}
   edition_or_venue: {from: [edition_words, edition_spelling, venue]}
-  scale:         {from: scale, normalize: [scale, together]}
+  scale:         {from: scale, normalize: [scale_units, together]}
   numbering:     {from: [session, designation, scale]}
   performers:    {from: performers, normalize: [proper_names]}
   performers_or_host: {from: [performers, host_title], normalize: [letters, fold, publisher]}
   work:          {from: uniform_title, normalize: [letters, fold, publisher]}
   report_numbers: {from: report_number, normalize: [fold, squeeze, together]}
-  issue_number:  {from: publisher_number, normalize: [fold, squeeze, numbers, squeeze]}
+  issue_number:  {from: publisher_number, normalize: [fold, squeeze, numbers, squeeze, together]}
   report:        {from: [report_numbers, issue_number]}
   issn:          {from: issn, normalize: [issn]}
   barcode:       {from: barcode, normalize: [fold, squeeze, numbers]}

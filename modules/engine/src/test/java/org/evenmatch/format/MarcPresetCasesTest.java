@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.DoubleStream;
 import java.util.stream.Stream;
+import org.evenmatch.base.KnownIssue;
 import org.evenmatch.job.Comparison;
 import org.evenmatch.job.JobFile;
 import org.evenmatch.job.JobSpec;
@@ -41,6 +42,7 @@ class MarcPresetCasesTest {
   private static final Set<String> NEWER_FIELDS =
       Set.of(
           "computer_medium",
+          "disc_format",
           "doi",
           "document_former",
           "document_scheme",
@@ -125,6 +127,42 @@ class MarcPresetCasesTest {
         MarcSamples.utf8(record("7", changed(BOOK, "a")), record("8", changed(BOOK, "a " + field)));
     Column fingerprints = load(file, "s", false).field("fingerprint");
     assertThat(fingerprints.text(1)).isEqualTo(fingerprints.text(0));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '~',
+      value = {
+        "245 $aMills.$nVol. 1,$pVirginia~245 $aMills.$nVol. 1,$pVirginia Beach~020 $a9781900000611|035 $a(OCoLC)7001001",
+        "250 $aIndia ed.~250 $aIndiana ed.~LDR am",
+        "245 $aCounty business patterns~245 $aCounty business patterns :$bVermont~-100",
+        "245 $aThe mills of Virginia~245 $aThe mills of West Virginia~LDR am1|008 040506s1904|260 $aNew York :$bWrenfield,$c1904",
+        "490 $aPapers ;$v12~490 $aPapers ;$v13~LDR am",
+        "250 $a2., durchges. Nachdr.~250 $a3. Aufl.~020 $a9781900000611|035 $a(OCoLC)7001001"
+      })
+  @KnownIssue(value = "the preset takes some look-alikes for copies", failsAt = "the score")
+  void lookAlikesStayApart(String one, String other, String both) throws IOException {
+    assertThat(scoreOfChanged(one, other, both)).as("the score").isNegative();
+  }
+
+  @Test
+  @KnownIssue(value = "the preset parts copies of a reworded volume", failsAt = "the score")
+  void aRewordedVolumeMatchesItsCopy() throws IOException {
+    String volume = "245 $aMills.$nVol. 2,$p";
+    assertThat(
+            scoreOfChanged(
+                volume + "Civil War", volume + "American Civil War", "020 $a9781900000611"))
+        .as("the score")
+        .isNotNegative();
+  }
+
+  private static double scoreOfChanged(String one, String other, String both) throws IOException {
+    List<String> base = changed(BOOK, "* " + both);
+    byte[] file =
+        MarcSamples.utf8(
+            record("1", changed(base, "a " + one)), record("2", changed(base, "b " + other)));
+    PreparedChunk prepared = prepare(file, "s", false);
+    return score(prepared, 0, prepared, 1);
   }
 
   @Test

@@ -16,7 +16,7 @@ class PartStatementTest {
 
   @Test
   void anyStatementHasFewAndShortReadings() {
-    Normalizer readings = PartStatement.normalizer();
+    Normalizer readings = PartStatement.normalizer(false);
     Random random = new Random(1);
     for (int i = 0; i < 20_000; i++) {
       String statement =

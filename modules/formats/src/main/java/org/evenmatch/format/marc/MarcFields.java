@@ -88,6 +88,7 @@ final class MarcFields {
     FORMAT,
     COMPUTER_MEDIUM,
     RECORDING_FORMAT,
+    DISC_FORMAT,
     OTHER_CARRIER,
     DOCUMENT_SCHEME,
     DOCUMENT_FORMER,
@@ -191,11 +192,15 @@ final class MarcFields {
     }
     put(Computed.FORMAT, carrier.format());
     MarcMedium medium = new MarcMedium(record);
-    for (String possible : medium.computerMedia(carrier)) {
+    List<String> media = medium.computerMedia(carrier);
+    for (String possible : media) {
       putUnhashed(Computed.COMPUTER_MEDIUM, possible);
     }
     String recording = medium.recordingFormat();
     putUnhashed(Computed.RECORDING_FORMAT, recording);
+    for (String possible : medium.discFormats(media, recording)) {
+      putUnhashed(Computed.DISC_FORMAT, possible);
+    }
     putUnhashed(Computed.OTHER_CARRIER, carrier.otherCarrier(recording));
     values.putFingerprint(target(Computed.FINGERPRINT), id);
   }

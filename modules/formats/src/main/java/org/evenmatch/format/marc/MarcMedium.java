@@ -20,6 +20,8 @@ final class MarcMedium {
   private static final String CHIP = "chip";
   private static final List<String> DIRECT_ACCESS = List.of(DISC, MAGNETIC_DISK, TAPE, CHIP);
 
+  private static final List<String> DATA_DISCS = List.of("cd-rom", "dvd-rom");
+
   /** By 007/04 of a videorecording. */
   private static final Map<Character, String> VIDEO_FORMATS =
       Map.ofEntries(
@@ -77,6 +79,27 @@ final class MarcMedium {
       return coded;
     }
     return described || carriers.equals(List.of(DISC)) ? DIRECT_ACCESS : List.of();
+  }
+
+  /** The discs that share a code in 007, by the first field that names one. Else all may be. */
+  List<String> discFormats(List<String> computerMedia, String recordingFormat) {
+    boolean video = recordingFormat.equals("dvd");
+    if (!video && !computerMedia.contains(DISC)) {
+      return List.of();
+    }
+    List<String> texts =
+        Stream.of(text(300, "a").split("\\+", 2)[0], text(347, "b"), text(250, "a"), text(538, "a"))
+            .map(text -> text.replace(' ', '-'))
+            .toList();
+    if (video) {
+      return List.of(
+          texts.stream().anyMatch(text -> startsAWord("hd-dvd", text)) ? "hd-dvd" : "dvd-video");
+    }
+    return texts.stream()
+        .map(text -> DATA_DISCS.stream().filter(disc -> startsAWord(disc, text)).toList())
+        .filter(named -> !named.isEmpty())
+        .findFirst()
+        .orElse(DATA_DISCS);
   }
 
   /** By 007/01 of an electronic resource. */

@@ -16,7 +16,7 @@ public final class MarcRevisions {
   /**
    * This program's reader. Reader N came with release 0.N.0, and 3 also stands for earlier ones.
    */
-  public static final int READER = 6;
+  public static final int READER = 7;
 
   private static final Map<Integer, String> ADDED =
       Map.of(
@@ -30,7 +30,9 @@ public final class MarcRevisions {
               + " performers description fingerprint",
           6,
           "doi multipart computer_medium recording_format other_carrier document_scheme"
-              + " document_former");
+              + " document_former",
+          7,
+          "disc_format");
 
   private static final Map<Integer, String> CHANGED =
       Map.of(4, "oclc year carrier", 5, "year carrier format fingerprint");
