@@ -6,9 +6,11 @@
 
 **Cause.** The SDK reads an empty body as a result without fields.
 
-**Fix.** `BucketStore.write`, which every write passes, needs an ETag, and then a HEAD that shows that ETag and size.
+**Fix.** `BucketStore.write`, which every write passes, needs an ETag, and then a HEAD that shows the object. If that has another ETag, the object is read back and compared.
 
 **Test.** `BucketWritesTest.aCompletionThatStoresNothingIsWorthAnotherTry` and `aConfirmedWriteThatIsLostFails`.
+
+**Wrong guess.** The first fix demanded equal ETags. The finder's control, whose store answers a completion with one tag and shows another, then exited 3.
 
 **Not taken.** The size alone would let last night's object pass for tonight's.
 

@@ -10,4 +10,6 @@
 
 **Test.** `ParquetReaderTest.aPandasIndexIsAFieldOnlyIfItHasAName`.
 
-**Cost.** Such a file is read row by row, which is slower.
+**The fix caused a loss,** which an independent test of it found. A cluster reads a large file in pieces, and each piece began the range anew, so ids repeated. Such a file is now read in sequence (`PiecesTest.parquetWithARangeOfIds`).
+
+**Cost.** One node reads such a file, row by row.

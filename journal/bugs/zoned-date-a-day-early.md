@@ -11,3 +11,5 @@
 **Test.** `ParquetReaderTest.pandasPeriodsAndZonedTimesKeepTheirDay`.
 
 **Cost.** One instant in two zones now has two texts, as it has in CSV.
+
+**Still open.** A partition folder names such a date in UTC (`ParquetReaderTest.aZonedDateKeepsItsDayAsAPartition`). Before 1970, Java's rules for some zones, such as Oslo, also differ from Debian's.

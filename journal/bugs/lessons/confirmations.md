@@ -9,3 +9,4 @@ A write now counts once the store shows it, and a file goes once every kept mani
 - [An empty answer to a multipart upload counted as a stored object](../empty-completion-counts-as-stored.md)
 - [An overloaded store exited 2 if its error came with status 200](../store-overload-exits-2.md)
 - [A store that stopped reading an upload hung the command](../stalled-upload-to-a-store-hangs.md)
+- [An `Error` in the client made a cut upload look whole](../error-in-upload-looks-whole.md)

@@ -19,3 +19,4 @@ and a number of an unknown type passed for a plain one. Each such case now has a
 - [An empty compared column spoiled `train`'s other weights](../train-misled-by-empty-column.md)
 - [A later job with few changes passed 1.25 times the mean](../later-job-is-uneven.md)
 - [One lost node failed a job with `rarer_than` on nodes of unequal memory](../counting-depends-on-memory.md)
+- [A date format that fitted no record gave no message](../unfit-date-format-is-silent.md)

@@ -114,10 +114,10 @@ class MergeFlowTest {
 
   @Test
   void anEntityNeedNotFitInATasksSorter() throws IOException {
-    TestCatalogue test = new TestCatalogue(scratch, 128 << 10);
+    TestCatalogue test = new TestCatalogue(scratch, 1 << 20);
     test.load(
         "a",
-        IntStream.range(0, 8_000)
+        IntStream.range(0, 60_000)
             .mapToObj(id -> row("a:" + id, id % 4 == 0 ? 0 : id, id))
             .toList());
     test.publish(100);

@@ -165,7 +165,7 @@ class NightTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"FIVE_FIELDS, 0, 200", "FIVE_FIELDS, 2, 200", "MARC, 2, 4"})
+  @CsvSource({"FIVE_FIELDS, 0, 200", "FIVE_FIELDS, 2, 200", "MARC, 2, 20"})
   void theOracleEqualsBruteForceOverAllRecords(Profile profile, int nights, int count)
       throws IOException {
     Night first = Night.atScale(profile, 1e-6, 4);

@@ -1,8 +1,6 @@
 package org.evenmatch.backup;
 
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -13,7 +11,6 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.zip.CRC32C;
-import java.util.zip.CheckedInputStream;
 import java.util.zip.CheckedOutputStream;
 import org.apache.commons.io.function.IORunnable;
 import org.apache.commons.io.function.Uncheck;
@@ -223,7 +220,7 @@ public final class BackupWriter {
           known != null
               ? known.crc32c()
               : client.json(about(moment, file, "checksum")).required("crc32c").asLong();
-      if (hasChecksum(there, expected)) {
+      if (store.hasChecksum(there, expected)) {
         return new BackupManifest.File(file.name(), file.size(), expected, there.tag());
       }
     }
@@ -231,17 +228,6 @@ public final class BackupWriter {
       repaired.add(file.name());
     }
     return copy(moment, file);
-  }
-
-  private boolean hasChecksum(ObjectStore.Entry object, long expected) {
-    CRC32C checksum = new CRC32C();
-    try (InputStream in = new CheckedInputStream(store.open(object), checksum)) {
-      return in.transferTo(OutputStream.nullOutputStream()) == object.size()
-          && checksum.getValue() == expected;
-    } catch (IOException | Failure _) {
-      // What cannot be read is written again.
-      return false;
-    }
   }
 
   private BackupManifest.File copy(Moment moment, Offered file) throws IOException {

@@ -164,9 +164,12 @@ final class NodeConnection implements AutoCloseable {
               socket.getOutputStream().flush();
             }
           });
-    } catch (RuntimeException e) {
+    } catch (RuntimeException | Error e) {
       // Closing first keeps the final chunk from going out, which would make the body look whole.
-      localFault = e;
+      localFault =
+          e instanceof RuntimeException fault
+              ? fault
+              : new Failure(Failure.Kind.INTERNAL, "the upload broke off: " + e, e);
       close();
     }
   }

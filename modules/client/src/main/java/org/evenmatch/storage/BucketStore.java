@@ -14,7 +14,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedOutputStream;
 import org.apache.commons.io.function.IORunnable;
 import org.apache.commons.io.output.CloseShieldOutputStream;
 import org.evenmatch.base.Failure;
@@ -133,14 +136,20 @@ public final class BucketStore implements ObjectStore {
   @Override
   public Entry write(String key, Content content) throws IOException {
     try (BucketUpload upload = new BucketUpload(s3, url(key), lag.multipliedBy(2))) {
-      content.writeTo(CloseShieldOutputStream.wrap(upload));
+      CRC32C checksum = new CRC32C();
+      content.writeTo(new CheckedOutputStream(CloseShieldOutputStream.wrap(upload), checksum));
       Entry written = new Entry(key, upload.size(), upload.finish());
-      Visibility.await(
-          lag,
-          () -> find(key),
-          Optional.of(written)::equals,
-          url(key) + ": the store has confirmed the object, but does not show it");
-      return written;
+      // Some stores show another ETag than they have answered with.
+      Predicate<Entry> isWritten =
+          shown ->
+              shown.size() == written.size()
+                  && (shown.equals(written) || hasChecksum(shown, checksum.getValue()));
+      return Visibility.await(
+              lag,
+              () -> find(key).filter(isWritten),
+              Optional::isPresent,
+              url(key) + ": the store has confirmed the object, but does not show it")
+          .orElseThrow();
     }
   }
 

@@ -8,7 +8,10 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedInputStream;
 import org.apache.commons.io.function.IORunnable;
+import org.evenmatch.base.Failure;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,6 +54,17 @@ public interface ObjectStore {
 
   /** Throws {@link java.nio.file.NoSuchFileException} if the object has gone. */
   InputStream open(Entry object) throws IOException;
+
+  /** Whether an object can be read whole, and has this CRC32C. */
+  default boolean hasChecksum(Entry object, long expected) {
+    CRC32C checksum = new CRC32C();
+    try (InputStream in = new CheckedInputStream(open(object), checksum)) {
+      return in.transferTo(OutputStream.nullOutputStream()) == object.size()
+          && checksum.getValue() == expected;
+    } catch (IOException | Failure _) {
+      return false;
+    }
+  }
 
   /** Adds or replaces an object durably, unless the content throws. */
   Entry write(String key, Content content) throws IOException;

@@ -55,7 +55,7 @@ class AcrossSourcesTest {
   private final TreeMap<String, Row> live = new TreeMap<>();
 
   static IntStream seeds() {
-    return IntStream.range(0, Integer.getInteger("link.seeds", 2));
+    return IntStream.range(0, Integer.getInteger("link.seeds", 3));
   }
 
   @ParameterizedTest

@@ -40,6 +40,12 @@ public final class Warnings {
     }
     job.model().comparisons().forEach(comparison -> addHiddenLevels(job, comparison, warnings));
     for (AnalysisReport.Field field : found.fields()) {
+      List<String> formats = job.dateFormats(field.name());
+      if (found.records() > 0 && field.missing() == found.records() && !formats.isEmpty()) {
+        warnings.add(
+            "No record has a date in '%s', so that field adds nothing to any score. Check the formats %s."
+                .formatted(field.name(), formats));
+      }
       if (field.notNumbers() > 0) {
         warnings.add(
             String.format(

@@ -61,8 +61,8 @@ class MatchFlowTest {
   }
 
   static IntStream someSeeds() {
-    return IntStream.range(0, Integer.getInteger("link.seeds", 7))
-        .map(number -> number * 13 % 90 + number / 90 * 90);
+    return IntStream.range(0, Integer.getInteger("link.seeds", 13))
+        .map(number -> number * 7 % 90 + number / 90 * 90);
   }
 
   @ParameterizedTest

@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import org.evenmatch.base.KnownIssue;
 import org.evenmatch.base.Wire;
 import org.evenmatch.dataset.Batch;
 import org.evenmatch.dataset.Snapshot;
@@ -105,12 +106,41 @@ class WarningsTest {
         .allMatch(warning -> warning.startsWith("Level 2 of 'a' never counts"));
   }
 
+  @Test
+  void aDateThatFitsNoRecordIsNamed() {
+    assertThat(warningsOfDates("1950-03-09", "1951-03-09"))
+        .singleElement()
+        .asString()
+        .contains("'day'", "dd/MM/yyyy");
+    assertThat(warningsOfDates("09/03/1950", "09/03/1951")).isEmpty();
+  }
+
+  @Test
+  @KnownIssue(value = "a date that fits only some records gives no warning", failsAt = "warnings")
+  void aDateThatFitsOnlySomeRecordsIsNamed() {
+    assertThat(warningsOfDates("09/03/1950", "1951-03-09")).as("warnings").isNotEmpty();
+  }
+
+  private List<String> warningsOfDates(String one, String other) {
+    String yaml =
+        """
+        {dataset: d, fields: {day: {from: born, normalize: [{date: [dd/MM/yyyy]}]}},
+         blocking: [[born]], compare: [{field: day, levels: [{exact: true, weight: 1}]}]}""";
+    Snapshot snapshot = new Snapshot(List.of(batch("a", "born", one), batch("b", "born", other)));
+    Object result = new LocalFlows(2, files).run(new MatchFlow(yaml, snapshot)).commit().result();
+    return Warnings.of(JobFile.parse(yaml), ((MatchResult) result).findings());
+  }
+
   private Batch batch(String source, String field) {
+    return batch(source, field, "Smith");
+  }
+
+  private Batch batch(String source, String field, String value) {
     try (BatchWriter writer = new BatchWriter(files, scratch, 1)) {
       writer.accept(
           new RecordChunk(
               Column.of(List.of(List.of(source + ":1"), List.of(source + ":2"))),
-              Map.of(field, Column.of(List.of(List.of("Smith"), List.of("Smith")))),
+              Map.of(field, Column.of(List.of(List.of(value), List.of(value)))),
               new BitSet()));
       return writer.finish(source, false);
     }

@@ -173,6 +173,13 @@ class PiecesTest {
         .contains("does not end in the footer");
   }
 
+  @Test
+  void parquetWithARangeOfIds() throws IOException {
+    try (InputStream in = getClass().getResourceAsStream("pandas-long-range.parquet")) {
+      compare("a.parquet", in.readAllBytes(), NO_FOOTER);
+    }
+  }
+
   private byte[] oddMarc(String id) {
     Record record = book(id, "245 10$aCaf#e");
     switch (random.nextInt(9)) {

@@ -39,6 +39,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -201,8 +202,9 @@ class TransportTest extends RouteFixture {
     assertFails(() -> client(serve(route)).json(call), Failure.Kind.BAD_INPUT, "line 2 is bad");
   }
 
-  @Test
-  void anUploadThatFailsLocallyNeverLooksWhole() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anUploadThatFailsLocallyNeverLooksWhole(boolean byError) throws Exception {
     CompletableFuture<Boolean> whole = new CompletableFuture<>();
     Route route =
         Route.post(
@@ -223,9 +225,15 @@ class TransportTest extends RouteFixture {
                     out -> {
                       out.write(new byte[200_000]);
                       out.flush();
+                      if (byError) {
+                        throw new OutOfMemoryError("the disk failed");
+                      }
                       throw Failure.damaged("the disk failed");
                     }));
-    assertFails(() -> client(serve(route)).json(call), Failure.Kind.DAMAGED, "the disk failed");
+    assertFails(
+        () -> client(serve(route)).json(call),
+        byError ? Failure.Kind.INTERNAL : Failure.Kind.DAMAGED,
+        "the disk failed");
     assertThat(whole.get()).isFalse();
   }
 

@@ -34,14 +34,14 @@ final class StoredClusterIT {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3, 4, 5})
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6})
   void keepsItsRecordsAndResultsAtANewAddress(int format, @TempDir Path scratch)
       throws IOException {
     try (TestCluster cluster = new TestCluster(scratch)) {
       start(cluster, format);
       Files.writeString(scratch.resolve("job.yaml"), JOB);
 
-      String stored = format < 5 ? "job-1" : KEYED_JOB;
+      String stored = format == 5 ? KEYED_JOB : "job-1";
       for (String job : List.of(stored, cluster.run("run", "job.yaml").ok().strip())) {
         cluster.run("verify", job).ok();
         assertThat(rows(cluster, "pairs", job))
@@ -157,6 +157,45 @@ final class StoredClusterIT {
 
       assertThat(stored).hasSize(1);
       assertThat(computed).hasSize(1).isNotEqualTo(stored).isEqualTo(entityRuns(cluster));
+    }
+  }
+
+  /**
+   * Version 6 also has the data set "people", blocked by metaphone. Its snapshot holds an override
+   * and a publication. Its log adds one more of each, and a revert. A backup has all of that.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsPublicationsAndOverrides(boolean fromBackup, @TempDir Path scratch) throws IOException {
+    try (TestCluster cluster =
+        fromBackup ? TestCluster.start(scratch, 1) : new TestCluster(scratch)) {
+      if (fromBackup) {
+        TestCluster.system("tar", "-xzf", stored(6), "-C", scratch.toString(), "backup");
+        cluster.run("restore", "backup").ok();
+      } else {
+        start(cluster, 6);
+      }
+      assertThat(cluster.run("revert", "people", "--idempotency-key", "back").ok().strip())
+          .isEqualTo("3");
+      assertThat(rows(cluster, "published", "people"))
+          .containsExactlyInAnyOrder(
+              "s:1,e4-5", "s:2,e4-3", "s:3,e4-4", "s:4,e4-1", "s:5,e4-2", "s:6,e4-2");
+      assertThat(rows(cluster, "find", "people", "name=jones")).hasSize(2);
+
+      Files.writeString(
+          scratch.resolve("job.yaml"),
+          """
+          dataset: people
+          fields: {sound: {from: name, normalize: [fold, metaphone]}}
+          blocking: [[sound]]
+          compare: [{field: sound, levels: [{exact: true, weight: 1}]}]
+          """);
+      String job = cluster.run("run", "job.yaml").ok().strip();
+      assertThat(rows(cluster, "entities", job))
+          .containsExactlyInAnyOrder(
+              "s:1,s:1", "s:2,s:1", "s:3,s:3", "s:4,s:4", "s:5,s:5", "s:6,s:6");
+      cluster.run("publish", job, "--max-churn", "100").ok();
+      assertThat(rows(cluster, "published", "people")).contains("s:3,e4-4", "s:4,e4-1");
     }
   }
 

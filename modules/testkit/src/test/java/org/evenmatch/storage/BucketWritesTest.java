@@ -30,7 +30,8 @@ final class BucketWritesTest {
       })
   void aCompletionThatStoresNothingIsWorthAnotherTry(String completion) {
     byte[] large = new byte[9 << 20];
-    bucket.objects.put("a", large);
+    bucket.objects.put("a", large.clone());
+    large[0] = 1;
     bucket.completion = completion;
     assertFailsForNow(() -> bucket.store("").write("a", out -> out.write(large)));
   }
@@ -54,6 +55,16 @@ final class BucketWritesTest {
   void anUploadThatTheStoreStopsReadingEnds() {
     bucket.readsNoUploads = true;
     assertFailsForNow(() -> bucket.store("").write("a", out -> out.write(new byte[8 << 20])));
+  }
+
+  @Test
+  void anObjectWithAnotherTagCountsIfItHasTheContent() throws IOException {
+    byte[] large = new byte[9 << 20];
+    bucket.objects.put("a", large);
+    bucket.completion =
+        "<CompleteMultipartUploadResult><ETag>other</ETag></CompleteMultipartUploadResult>";
+    BucketStore store = bucket.store("");
+    assertThat(store.list("")).containsExactly(store.write("a", out -> out.write(large)));
   }
 
   private static void assertFailsForNow(ThrowingCallable write) {

@@ -200,7 +200,10 @@ public final class ParquetSplitter {
         }
         ranges.add(new Range(first, end, parquet.start(first), rows));
       }
-      return ranges.size() > 1 && parquet.hasGroupsInOrder() ? ranges : List.of();
+      // A piece does not know how many rows came before it, which a range index needs.
+      return ranges.size() > 1 && parquet.hasGroupsInOrder() && parquet.index().range() == null
+          ? ranges
+          : List.of();
     } catch (Failure failure) {
       if (failure.kind() != Failure.Kind.BAD_INPUT) {
         throw failure;

@@ -15,6 +15,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
+import org.evenmatch.base.KnownIssue;
 import org.evenmatch.format.Loaded;
 import org.evenmatch.format.ReadOptions;
 import org.evenmatch.format.ReaderState;
@@ -140,6 +141,18 @@ class ParquetReaderTest {
             "a day=[1987-03-09] midnight=[1987-03-09] month=[1969-03] night=[1987-03-09T00:30:00+01:00] quarter=[1969Q4] utc=[1987-03-09T00:30:00Z] year=[1987]");
     assertThatThrownBy(() -> Loaded.records("a.parquet", resource("pandas-weeks.parquet")))
         .hasMessageContainingAll("'week'", "W-SUN");
+  }
+
+  @Test
+  @KnownIssue(value = "a zoned date that names a folder stays in UTC", failsAt = "day")
+  void aZonedDateKeepsItsDayAsAPartition() throws IOException {
+    assertThat(
+            Loaded.records(
+                    "day=1990-03-08%2023%3A00%3A00.000000Z/a.parquet",
+                    resource("pandas-partition.parquet"))
+                .getFirst())
+        .as("day")
+        .contains("1990-03-09");
   }
 
   @Test

@@ -51,7 +51,7 @@ class NightHistoriesTest extends NightsFixture {
   }
 
   static IntStream someSeeds() {
-    return seeds().filter(seed -> seed % 4 == 0);
+    return seeds().filter(seed -> seed % 2 == 0);
   }
 
   @ParameterizedTest
