@@ -28,7 +28,8 @@ public final class PageProxy implements AutoCloseable {
 
   private static final int MOST_BODY_BYTES = 4 << 20;
   private static final Pattern OVERRIDES = Pattern.compile("/v1/datasets/([^/]+)/overrides");
-  private static final String JSON = "application/json";
+  private static final Pattern POSITION = Pattern.compile("position=([0-9]+)");
+private static final String JSON = "application/json";
   private static final String POLICY =
       "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self';"
           + " img-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
@@ -113,11 +114,17 @@ public final class PageProxy implements AutoCloseable {
     if (body.length > MOST_BODY_BYTES) {
       return Reply.text(413, "The override is too large.");
     }
+    // Only the page knows whether it still waits, so only the page may take a newer position.
+    Matcher position = POSITION.matcher(String.valueOf(exchange.getRequestURI().getRawQuery()));
+    if (!position.matches()) {
+      return Reply.text(400, "An override needs a position.");
+    }
     ApiCall call =
         ApiCall.post("datasets", dataset, "overrides")
+            .with("position", position.group(1))
             .withKey(headers.getFirst("Idempotency-Key"))
             .sending(JSON, body);
-    return new Reply(200, JSON, Json.encode(new ChangeSender(client).apply(call)));
+    return client.call(call, PageProxy::read);
   }
 
   private static Reply read(ApiResponse response) throws IOException {

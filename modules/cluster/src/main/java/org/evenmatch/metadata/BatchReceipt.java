@@ -61,9 +61,9 @@ public record BatchReceipt(
         commit.lossyOriginals());
   }
 
-  /** Whether it confirms that upload, as far as it can tell. */
+  /** Whether it confirms that upload. Without a fingerprint it confirms none. */
   public boolean isOf(BatchFingerprint other, @Nullable String otherDigest) {
-    return (fingerprint == null || fingerprint.matches(other))
+    return fingerprint != null && fingerprint.matches(other)
         && (digest == null || digest.equals(otherDigest));
   }
 }

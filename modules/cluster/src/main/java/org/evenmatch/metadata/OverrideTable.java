@@ -1,5 +1,6 @@
 package org.evenmatch.metadata;
 
+import java.util.function.Consumer;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -58,8 +59,12 @@ public final class OverrideTable {
 
   private long bytes;
 
-  /** Makes a decision, and returns the number that it replaced. A refusal changes nothing. */
-  public int decide(String dataset, Decision decision, long position, long smallestHeap) {
+  /**
+   * Makes a decision, and returns the number that it replaced. A refusal changes nothing.
+   *
+   * @param check throws if a decision may not be ended
+   */
+  public int decide(String dataset, Decision decision, long position, long smallestHeap, Consumer<Decision> check) {
     long most = Math.clamp(smallestHeap / HEAP_SHARE, LEAST_BYTES, MOST_BYTES);
     if (bytes + bytes(decision) > most) {
       throw Refusals.full(
@@ -68,15 +73,17 @@ public final class OverrideTable {
               .formatted(most >> 20));
     }
     List<Decision> replaced = of(dataset).graph.replacedBy(decision);
-    end(dataset, replaced, position);
+    replaced.forEach(check);
+end(dataset, replaced, position);
     add(dataset, new Made(position, decision));
     return replaced.size();
   }
 
   /** Ends the decisions on two records, and returns their number. A refusal changes nothing. */
-  public int forget(String dataset, String one, String other, long position) {
+  public int forget(String dataset, String one, String other, long position, Consumer<Decision> check) {
     List<Decision> forgotten = of(dataset).graph.toForget(one, other);
-    end(dataset, forgotten, position);
+    forgotten.forEach(check);
+end(dataset, forgotten, position);
     return forgotten.size();
   }
 

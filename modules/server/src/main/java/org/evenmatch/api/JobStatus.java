@@ -1,5 +1,7 @@
 package org.evenmatch.api;
 
+import org.evenmatch.task.WorkerFigures;
+import org.evenmatch.task.RunEvent;
 import java.util.List;
 import org.evenmatch.execution.coordinator.RunStatus;
 import org.evenmatch.match.Report;
@@ -11,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * Where a job stands.
  *
  * @param progress the share of the current phase's known work that is done
- * @param secondsLeft an estimate, once pairs are being scored
+ * @param secondsLeft an estimate, once pairs are being scored, unless that was held up
  */
 record JobStatus(
     String job,
@@ -37,9 +39,13 @@ record JobStatus(
           default -> Report.shareDone(all);
         };
     Double left = null;
-    if (matching && progress > 0.02 && !run.state().ended()) {
+    if (matching && progress > 0.02 && !run.state().ended() && !wasHeldUp(status)) {
       left = status.phaseSeconds().getOrDefault("match", 0.0) * (1 - progress) / progress;
     }
+    long total = scoring.stream().mapToLong(StageProgress::comparisons).sum();
+    long finished = scoring.stream().mapToLong(StageProgress::comparisonsDone).sum();
+    // A giant block's tasks are long, and only their workers know how far they are.
+    long scored = status.workers().stream().mapToLong(WorkerFigures::comparisons).sum();
     return new JobStatus(
         run.id(),
         run.dataset(),
@@ -48,9 +54,17 @@ record JobStatus(
         status.waitingFor(),
         status.phase(),
         progress,
-        scoring.stream().mapToLong(StageProgress::comparisonsDone).sum(),
-        scoring.stream().mapToLong(StageProgress::comparisons).sum(),
+        Math.max(finished, Math.min(scored, total)),
+        total,
         status.seconds(),
         left);
+  }
+
+  /** Nothing tells how long the cluster was without a leader, so the phase's time gives no pace. */
+  private static boolean wasHeldUp(RunStatus status) {
+    return status.waitingFor() != null
+        || status.timeline().reversed().stream()
+            .takeWhile(event -> event.type() != RunEvent.Type.PHASE)
+            .anyMatch(event -> event.text().equals(RunEvent.TAKEOVER));
   }
 }

@@ -95,6 +95,13 @@ final class Browser implements AutoCloseable {
         .sendKeys(Keys.ENTER);
   }
 
+  /** Clicks an element, and then the same spot once the page shows some texts. */
+  void clickTwice(String selector, String... between) {
+    new Actions(driver).click(find(selector)).perform();
+    await(between);
+    new Actions(driver).click().perform();
+  }
+
   /** Types wherever the focus is. */
   void type(CharSequence... keys) {
     new Actions(driver).sendKeys(keys).perform();

@@ -103,7 +103,7 @@ class CataloguerPageIT {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"0-306-40615-2", "ISBN-13: 978\u20110 306 40615 7"})
+  @ValueSource(strings = {"0-306-40615-2", "0306406152 (pbk.)", "ISBN-13: 978\u20110 306 40615 7"})
   void findsBothFormsOfAnIsbnHoweverItIsTyped(String typed) {
     open("catalog");
     browser.find("input:focus").sendKeys(typed, Keys.ENTER);
@@ -173,6 +173,110 @@ class CataloguerPageIT {
     browser.press("Forget the decision");
     browser.await("Forgotten.");
     assertThat(browser.takeErrors()).singleElement().asString().contains("400");
+  }
+
+  @Test
+  void aDoubleClickMakesOneDecision() throws IOException {
+    String dataset = publishTitles("clicks", "a,Emma\nb,Emma\n");
+    open(dataset + "/compare?a=a&b=b");
+    browser.find("[name=by]").sendKeys("Bo", Keys.TAB, "Seen on the shelf");
+
+    browser.clickTwice("[value=apart]", "Saved.", "Seen on the shelf");
+
+    assertThat(browser.find(".outcome").getText()).startsWith("Saved.");
+    assertThat(cluster.run("overrides", dataset).ok()).contains("apart");
+  }
+
+  @Test
+  void aDecisionReplacesNoneThatThePageHasNotShown() throws IOException {
+    String dataset = publishTitles("rivals", "a,Emma\nb,Emma\n");
+    open(dataset + "/compare?a=a&b=b");
+    browser.await("Nobody has decided");
+    cluster.run("override", dataset, "--apart", "a", "b", "--reason", "Two bindings").ok();
+
+    decide("Keep together");
+
+    browser.await("Not saved:", "Two bindings");
+    assertThat(browser.takeErrors()).singleElement().asString().contains("400");
+    browser.press("Keep together");
+    browser.await("Saved.");
+  }
+
+  @Test
+  void blanksAreNoReason() {
+    open("catalog/compare?a=north:1&b=north:c20");
+    browser.find("[name=by]").sendKeys("Bo", Keys.TAB, "  ");
+
+    browser.press("Keep apart");
+
+    browser.await("Give your name and a reason");
+  }
+
+  @Test
+  void aSplitIsRefusedOnceTheEntityMayHaveOtherMembers() throws IOException {
+    String dataset = publishTitles("stale", "a,Emma\nb,Emma\nc,Dune\n");
+    JsonNode entity = cluster.run("entity", dataset, "--record", "b", "--json").json();
+    open(dataset + "/entity?id=" + entity.path("entity_id").asString());
+    browser.find("[aria-label='Tick b']").sendKeys(Keys.SPACE);
+    publishTitles(dataset, "b,Dune\n");
+
+    decide("Split off the ticked records");
+
+    browser.await("Not saved:", "look at it again");
+    assertThat(browser.takeErrors()).singleElement().asString().contains("400");
+  }
+
+  @Test
+  void theProxyLandsNoOverrideOnOneThatBeganLater() throws IOException {
+    String dataset = publishTitles("late", "a,Emma\nb,Emma\n");
+    String position = client.json(ApiCall.get("position")).path("position").asString();
+    cluster.run("override", dataset, "--apart", "a", "b").ok();
+
+    assertThat(post("v1/datasets/late/overrides?position=" + position, "application/json")).isEqualTo(409);
+  }
+
+  @Test
+  void pointsAddUpToTheScore() throws IOException {
+    open(publishTitles("points", "a,Emma\nb,Emma\n") + "/compare?a=a&b=b");
+
+    browser.await("+3.25", "scores 3.25");
+  }
+
+  @Test
+  void anOlderPublicationSaysWhoseRecordsItShows() {
+    open("catalog/publication?number=1&source=north");
+
+    browser.await("as they are now, in publication 2");
+  }
+
+  @Test
+  void findsATitleInItsOwnScript() throws IOException {
+    open(publish("scripts", "id,title,title_original\na,Hong lou meng,紅樓夢\n") + "/search?q=紅樓夢");
+
+    browser.await("Hong lou meng");
+  }
+
+  @Test
+  void findsAnIdWhoseAccentIsDecomposed() throws IOException {
+    open(publishTitles("accents", "cafe\u0301,Emma\n") + "/search?in=%20record");
+
+    browser.find("input:focus").sendKeys("caf\u00e9", Keys.ENTER);
+
+    browser.await("Emma");
+  }
+
+  private static String publishTitles(String dataset, String rows) throws IOException {
+    return publish(dataset, "id,title\n" + rows);
+  }
+
+  private static String publish(String dataset, String csv) throws IOException {
+    Files.writeString(folder.resolve("titles.csv"), csv);
+    Files.writeString(
+        folder.resolve("titles.yaml"),
+        "{dataset: %s, blocking: [[title]], threshold: 1, compare: [{field: title, levels: [{exact: true, weight: 3.25}]}]}".formatted(dataset));
+    cluster.run("load", dataset, "titles.csv").ok();
+    cluster.run("publish", cluster.run("run", "titles.yaml").ok().strip()).ok();
+    return dataset;
   }
 
   private static void decide(String button) {
@@ -277,6 +381,8 @@ class CataloguerPageIT {
         (HttpURLConnection) proxy.uri().resolve(path).toURL().openConnection();
     connection.setRequestMethod("POST");
     connection.setRequestProperty("Content-Type", type);
+    connection.setDoOutput(true);
+    connection.getOutputStream().write("{\"action\": \"together\", \"ids\": [\"a\", \"b\"]}".getBytes(StandardCharsets.UTF_8));
     return connection.getResponseCode();
   }
 

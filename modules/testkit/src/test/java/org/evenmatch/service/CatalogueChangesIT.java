@@ -174,7 +174,7 @@ class CatalogueChangesIT {
     ok("publish", run(1));
     record Head(String cluster, Catalogue catalogue) {}
     ListReferences.Answer head =
-        cluster.metadataAt("node1").query(new ListReferences(CatalogueNames.head(dataset), false));
+        cluster.metadataAt("node1").query(new ListReferences("catalogue/" + dataset + "/head", false));
     Catalogue catalogue = Wire.decode(head.references().getFirst().value(), Head.class).catalogue();
     FileSource disk =
         (file, offset, length) -> {

@@ -1,5 +1,6 @@
 package org.evenmatch.catalogue.review;
 
+import java.util.Comparator;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -144,7 +145,18 @@ public final class PairReasons {
       }
     }
     return new Reason(
-        comparison.field(), causes.isEmpty() ? List.of(suspects.getFirst()) : causes, weight);
+        comparison.field(), causes.isEmpty() ? List.of(likeliest(pair, tested)) : causes, weight);
+  }
+
+  /** Where no trial tells: a field behind the tested one that differs, or else that a record has. */
+  private String likeliest(Map<String, Column> pair, String tested) {
+    return Collections.min(
+        job.loadedFields(List.of(tested)),
+        Comparator.comparingInt(
+            name -> {
+              Column both = pair.getOrDefault(name, Column.missing(2));
+              return both.values() == 0 ? 2 : both.texts(0).equals(both.texts(1)) ? 1 : 0;
+            }));
   }
 
   /** The same record's row, whichever of the two comes first. */

@@ -39,6 +39,16 @@ class PairReasonsTest {
         .isEqualTo(judged.score());
   }
 
+  @ParameterizedTest
+  @CsvSource({"Tide tables for the outer islands", "Tide tables for the outer islnds"})
+  void namesNoFieldThatBothRecordsLack(String title) {
+    RecordChunk book = book("a:1", Map.of());
+
+    assertThat(PairReasons.of(PRESET, LinkedSources.NONE, book, book("b:1", Map.of("title", title))).reasons())
+        .flatMap(PairReasons.Reason::fields)
+        .isSubsetOf(book.fields().keySet());
+  }
+
   @Test
   void leavesOutADifferenceThatCostsNothing() {
     RecordChunk online = book("b:1", Map.of("carrier", "online", "description", "partial"));

@@ -1,5 +1,6 @@
 package org.evenmatch.execution.coordinator;
 
+import org.evenmatch.task.RunEvent;
 import java.util.List;
 import java.util.function.Supplier;
 import org.evenmatch.base.Failure;
@@ -113,6 +114,9 @@ final class RunDriver {
     LOG.info("this node now drives the run");
     try {
       stats.restore(leader.leadership.read(state -> state.runs().get(id).figures()));
+      if (leader.leadership.read(state -> state.runs().get(id).hasSteps())) {
+        stats.note(RunEvent.Type.RETRY, RunEvent.TAKEOVER);
+      }
       boolean ended = false;
       while (!ended) {
         ended = patiently(this::play, () -> {});

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param decision the one to make, or null
  * @param forget the two records, or none
  * @param refusal what the node found wrong with the request's records, or null
+ * @param replaces if not null, the times of the only decisions that it may end
  */
 public record ChangeOverrides(
     String dataset,
@@ -30,8 +31,7 @@ public record ChangeOverrides(
     long fingerprint,
     @Nullable Decision decision,
     List<String> forget,
-    @Nullable String refusal)
-    implements KeyedCommand<ChangeOverrides.Answer> {
+    @Nullable String refusal, @Nullable List<Long> replaces) implements KeyedCommand<ChangeOverrides.Answer> {
   /** Under DATASET/KEY. */
   private static final RequestKind<Answer> KIND = new RequestKind<>("override", Answer.class);
 
@@ -53,8 +53,11 @@ public record ChangeOverrides(
     }
   }
 
-  @Override
-  public Answer apply(ClusterState state) {
+  public ChangeOverrides(String dataset, String key, long fingerprint, @Nullable Decision decision, List<String> forget, @Nullable String refusal) {
+    this(dataset, key, fingerprint, decision, forget, refusal, null);
+  }
+
+  @Override public Answer apply(ClusterState state) {
     Answer answer = earlier(state);
     if (answer == null) {
       try {
@@ -77,14 +80,20 @@ public record ChangeOverrides(
     OverrideTable overrides = table.overrides();
     int removed =
         decision == null
-            ? overrides.forget(dataset, forget.getFirst(), forget.getLast(), table.sequence())
+            ? overrides.forget(dataset, forget.getFirst(), forget.getLast(), table.sequence(), this::requireSeen)
             : overrides.decide(
                 dataset,
                 decision.at(state.runs().time(decision.note().time())),
                 table.sequence(),
-                Member.smallestHeap(state.members().all()));
+                Member.smallestHeap(state.members().all()), this::requireSeen);
     table.releaseOverrides();
     return removed;
+  }
+
+  private void requireSeen(Decision ending) {
+    if (replaces != null && !replaces.contains(ending.note().time())) {
+      throw Failure.badInput("this would end a decision that you have not seen: " + ending.describe());
+    }
   }
 
   @Override

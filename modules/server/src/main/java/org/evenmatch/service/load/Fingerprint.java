@@ -54,6 +54,12 @@ final class Fingerprint {
   /** Returns the receipt, unless it confirms some other upload. */
   static BatchReceipt check(
       BatchReceipt receipt, BatchFingerprint fingerprint, @Nullable String digest) {
+    if (receipt.fingerprint() == null) {
+      throw Failure.badInput(
+          ("this Idempotency-Key saved batch %d of %s under a release that kept no fingerprint of the"
+                  + " files, so nothing was saved now; take a new key for a new request")
+              .formatted(receipt.batch(), receipt.dataset()));
+    }
     if (!receipt.isOf(fingerprint, digest)) {
       throw Failure.badInput(
           "this Idempotency-Key saved batch %d of %s from other files or options, so these were not saved"

@@ -1,5 +1,7 @@
 package org.evenmatch.service.load;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import java.time.Instant;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
@@ -32,16 +34,31 @@ public final class Overrides {
     FORGET
   }
 
-  /** A request, as the API takes it. */
+  /**
+   * A request, as the API takes it.
+   *
+   * @param publication for a split, the one in which the caller saw the entity
+   * @param replaces if not null, the times of the only decisions that it may replace or forget
+   */
   public record Request(
-      Action action, List<String> ids, @Nullable String by, @Nullable String reason) {}
+      Action action, List<String> ids, @Nullable String by, @Nullable String reason,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long publication,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Instant> replaces) {
+    public Request {
+      replaces = replaces == null ? null : List.copyOf(replaces);
+    }
+
+    public Request(Action action, List<String> ids, @Nullable String by, @Nullable String reason) {
+      this(action, ids, by, reason, null, null);
+    }
+  }
 
   /** {@code removed} counts the decisions that the change replaced or forgot. */
   public record Receipt(String dataset, int removed) {}
 
-  /** Reads the latest publication. */
+  /** Reads the latest publication, and refuses if that is not the one that was {@code seen}. */
   public interface Published {
-    List<String> membersWith(String dataset, String recordId, int most);
+    List<String> membersWith(String dataset, @Nullable Long seen, String recordId, int most);
   }
 
   private final Published published;
@@ -78,7 +95,7 @@ public final class Overrides {
       Decision.Note note =
           Decision.Note.of(kind, System.currentTimeMillis(), request.by(), request.reason());
       try {
-        decision = decide(dataset, ids, note);
+        decision = decide(dataset, request, note);
       } catch (Failure failure) {
         // The log decides between attempts under one key, of which some may find the records.
         if (!Refusals.isRefusal(failure)) {
@@ -94,16 +111,16 @@ public final class Overrides {
             caller.key(),
             StrongHash.of(encoded, 0, encoded.length).getAsLong(),
             decision,
-            request.action() == Action.FORGET ? ids : List.of(),
-            refusal);
+            request.action() == Action.FORGET ? ids : List.of(), refusal, request.replaces == null ? null : request.replaces.stream().map(Instant::toEpochMilli).toList());
     return new Receipt(
         dataset, caller.submit(metadata, dataset, ChangeOverrides.SOURCE, change).orThrow());
   }
 
-  private Decision decide(String dataset, List<String> ids, Decision.Note note) {
+  private Decision decide(String dataset, Request request, Decision.Note note) {
+ List<String> ids = request.ids();
     if (note.kind() == Decision.Kind.SPLIT) {
       return Decision.split(
-          ids, published.membersWith(dataset, ids.getFirst(), Decision.MAX_RECORDS + 1), note);
+          ids, published.membersWith(dataset, request.publication(), ids.getFirst(), Decision.MAX_RECORDS + 1), note);
     }
     ids.forEach(id -> requireLive(dataset, id));
     return Decision.of(ids.getFirst(), ids.getLast(), note);

@@ -8,8 +8,8 @@ async function call(path, options) {
   });
   if (response.ok) return response;
   const isJson = response.headers.get("Content-Type")?.startsWith("application/json");
-  const message = isJson ? (await response.json()).message : await response.text();
-  throw Object.assign(new Error(message), { status: response.status });
+  const { message, position } = isJson ? await response.json() : { message: await response.text() };
+  throw Object.assign(new Error(message), { status: response.status, position });
 }
 
 let reads = new AbortController();
@@ -22,9 +22,18 @@ export function abandonReads() {
 
 export const get = async (path, parameters = {}) => (await call(path + queryText(parameters), { signal: reads.signal })).json();
 
+const MOST_TRIES = 5;
+
+/** The position keeps a change that is given up from landing on a later one. */
 export async function post(path, body, key) {
   const headers = { "Content-Type": "application/json", "Idempotency-Key": key };
-  // The proxy keeps changes in order itself. A node that the browser reaches directly needs this.
-  const { position } = await (await call("position")).json();
-  return (await call(path + queryText({ position }), { method: "POST", headers, body })).json();
+  let { position } = await (await call("position")).json();
+  for (let tries = 1; ; tries++) {
+    try {
+      return await (await call(path + queryText({ position }), { method: "POST", headers, body })).json();
+    } catch (error) {
+      if (error.status !== 409 || tries === MOST_TRIES) throw error;
+      position = error.position;
+    }
+  }
 }

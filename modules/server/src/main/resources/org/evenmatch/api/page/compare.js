@@ -12,27 +12,26 @@ const ACTIONS = [["together", "Keep together"], ["apart", "Keep apart"], ["forge
 export async function compareView(dataset, query) {
   const ids = [query.get("a") ?? "", query.get("b") ?? ""];
   const pair = { id_l: ids[0], id_r: ids[1] };
-  const [records, judged] = await Promise.all([dataset.wholeRecords(ids), dataset.get("published/comparison", pair)]);
-  return [verdict(dataset, records, judged), decision(dataset, ids, pair), sideBySide(dataset, records, query)];
+  const read = async () => (await dataset.get("overrides/latest", pair)).decisions;
+  const [records, judged, decisions] = await Promise.all([dataset.wholeRecords(ids), dataset.get("published/comparison", pair), read()]);
+  return [verdict(dataset, records, judged), decision(dataset, ids, decisions, read), sideBySide(dataset, records, query)];
 }
 
-function decision(dataset, ids, pair) {
+function decision(dataset, ids, first, read) {
+  let replaces;
   const standing = el("div", { id: "standing" });
-  const form = decisionForm(dataset, ACTIONS, () => ids, show);
-  const forget = form.querySelector("[value=forget]");
-
-  function show() {
-    forget.hidden = true;
-    standing.replaceChildren(later(async () => {
-      const { decisions } = await dataset.get("overrides/latest", pair);
-      forget.hidden = decisions.length === 0;
-      if (decisions.length === 0) return note("Nobody has decided on these two records.");
-      return [decisions.map((each) => decisionLine(each)),
-        decisions.some((each) => each.count_l + each.count_r > 2) && note("Forgetting takes back the whole split, for all its records.")];
-    }));
+  const form = decisionForm(dataset, ACTIONS, () => ids, () => ({ replaces }),
+    () => read().then(show, (error) => standing.replaceChildren(note(error.message, "bad"))));
+  function show(decisions) {
+    replaces = decisions.map((each) => each.time);
+    // It keeps its place, so that no button moves.
+    form.querySelector("[value=forget]").disabled = decisions.length === 0;
+    standing.replaceChildren(el("div", { class: "stack" },
+      decisions.length === 0 && note("Nobody has decided on these two records."),
+      decisions.map((each) => decisionLine(each)),
+      decisions.some((each) => each.count_l + each.count_r > 2) && note("Forgetting takes back the whole split, for all its records.")));
   }
-
-  show();
+  show(first);
   return card("Your decision", standing, form);
 }
 

@@ -5,9 +5,10 @@ const NAME = "cataloguer";
 
 /**
  * The form that records a decision on the records that `ids` gives. Each action is an override's
- * name and its button's label.
+ * name and its button's label. `seen` gives the fields that tell the cluster what the user was shown.
+ * `answered` learns whether the decision was saved or refused.
  */
-export function decisionForm(dataset, actions, ids, saved) {
+export function decisionForm(dataset, actions, ids, seen, answered) {
   const by = el("input", { name: "by", required: true, maxlength: 200, autocomplete: "name", value: localStorage.getItem(NAME) });
   const reason = el("input", { name: "reason", required: true, maxlength: 2000, autocomplete: "off" });
   const outcome = el("div", { role: "status", class: "outcome" });
@@ -17,19 +18,22 @@ export function decisionForm(dataset, actions, ids, saved) {
 
   async function send(action) {
     if (ids().length === 0) return note("Tick at least one record first.", "notice bad");
-    const body = JSON.stringify({ action, ids: ids(), by: by.value.trim(), reason: reason.value.trim() });
+    const signed = { by: by.value.trim(), reason: reason.value.trim() };
+    if (action !== "forget" && !(signed.by && signed.reason)) return note("Give your name and a reason.", "notice bad");
+    const body = JSON.stringify({ action, ids: ids(), ...signed, ...seen() });
     if (unanswered?.body !== body) unanswered = { body, key: crypto.randomUUID() };
     try {
       await dataset.decide(body, unanswered.key);
     } catch (error) {
       if (!isFinal(error)) return note(`The decision may not be saved. It is safe to try again. ${error.message}`, "notice bad");
       unanswered = null;
+      await answered(false);
       return note(`Not saved: ${error.message}`, "notice bad");
     }
     unanswered = null;
     localStorage.setItem(NAME, by.value.trim());
     reason.value = "";
-    saved();
+    await answered(true);
     return note(`${action === "forget" ? "Forgotten" : "Saved"}. The catalogue changes when the next job is run and published.`, "notice up");
   }
 
@@ -44,7 +48,9 @@ export function decisionForm(dataset, actions, ids, saved) {
 
   // Enter in a field would press the first button, which is no choice of the user's.
   const keydown = (event) => actions.length > 1 && event.key === "Enter" && event.target.matches("input") && event.preventDefault();
-  const choice = ([value, label]) => el("button", { value, class: value !== "forget" && "primary", formnovalidate: value === "forget" }, label);
+  // The first click of a double click may bring another button under the pointer.
+  const click = (event) => event.detail > 1 && event.preventDefault();
+  const choice = ([value, label]) => el("button", { value, click, class: value !== "forget" && "primary", formnovalidate: value === "forget" }, label);
   return el("form", { submit, keydown, class: "decision" },
     el("label", {}, "Your name", by), el("label", { class: "grow" }, "Why", reason),
     el("div", { class: "actions" }, actions.map(choice)), outcome);

@@ -53,7 +53,7 @@ export function table(headings, rows) {
 export const count = (number) => number.toLocaleString("en-US");
 export const plural = (number, noun) => `${count(number)} ${noun}${number === 1 ? "" : "s"}`;
 export const moment = (time) => new Date(time).toLocaleString(undefined, { dateStyle: "medium", timeStyle: "short" });
-export const points = (score) => score.toLocaleString("en-US", { maximumFractionDigits: 3 }).replace("-", "−");
+export const points = (score) => score.toLocaleString("en-US", { maximumFractionDigits: 6 }).replace("-", "−");
 export const short = new Intl.NumberFormat("en-US", { notation: "compact", maximumSignificantDigits: 3 }).format;
 export const sum = (numbers) => numbers.reduce((a, b) => a + b, 0);
 

@@ -14,7 +14,8 @@ export async function entityView(dataset, query, { publication }) {
   const toForm = button("Split off…", () => form.querySelector("input").focus());
   // In a later publication, the ticked records may belong to another entity.
   const ticked = selection(dataset, `${id} ${publication}`, "Tick two records to compare them, or tick those that do not belong here.", toForm);
-  const form = decisionForm(dataset, [["split", "Split off the ticked records"]], () => [...ticked.ids], ticked.clear);
+  const form = decisionForm(dataset, [["split", "Split off the ticked records"]], () => [...ticked.ids],
+    () => ({ publication, replaces: [] }), (saved) => saved && ticked.clear());
 
   function item(record) {
     const content = citation(dataset, record,
@@ -26,7 +27,7 @@ export async function entityView(dataset, query, { publication }) {
     el("div", {},
       note(`Entity ${id} · ${size > MOST_COUNTED ? `over ${count(MOST_COUNTED)} records` : plural(size, "record")}`),
       el("h2", { class: "title" }, quoted(records.has(first) ? titleOf(records.get(first)) : id)),
-      asked !== id && note(`${asked} is retired. This entity took most of its records.`, "warn")),
+      asked !== id && note(`${asked} is retired. This entity is its successor.`, "warn")),
     el("div", { class: "stack" },
       size > 1 && ticked.bar,
       el("ul", { class: "rows" }, members.map((member) => records.get(member)).filter(Boolean).map(item)),

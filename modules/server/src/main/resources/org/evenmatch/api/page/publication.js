@@ -8,7 +8,7 @@ import { empty, later } from "./states.js";
 const changed = ({ added, removed, edited, moved }) => added + removed + edited + moved;
 
 /** What one publication changed: the counts of each source, or with `source` the records. */
-export async function publicationView(dataset, query) {
+export async function publicationView(dataset, query, latest) {
   const number = Number.parseInt(query.get("number"), 10) || 0;
   const publication = await dataset.get(`publications/${number}`);
   const source = query.get("source");
@@ -19,7 +19,9 @@ export async function publicationView(dataset, query) {
     note(`${moment(publication.time)} · ${publication.job} · ${count(publication.records)} records`
       + (publication.reverts == null ? "" : ` · takes back publication ${publication.reverts}`)),
     counts && figures(...changeCounts(counts).map((value, i) => [CHANGE_HEADINGS[i].slice(1), value])),
-    legend());
+    legend(),
+    source !== null && number !== latest.publication
+      && note(`The changes are those of publication ${number}. Records and entities are shown as they are now, in publication ${latest.publication}.`, "warn"));
   if (!counts || changed(counts) === 0) return [head, empty("Nothing changed")];
   return [head, source === null ? sources(dataset, publication, query) : later(() => records(dataset, number, source, query))];
 }

@@ -41,10 +41,13 @@ export function findings(reasons, records) {
   for (const { fields, weight } of reasons.toSorted((a, b) => Math.abs(b.weight) - Math.abs(a.weight))) {
     const telling = fields.filter((name) => !(marc && weight < 0 && INCIDENTAL.includes(name)));
     const causes = telling.length ? telling : fields;
+    // The first cause takes what is left over, so that the points add up as they are shown.
+    const each = Math.trunc((100 * weight) / causes.length) / 100;
     for (const name of causes) {
+      const share = name === causes[0] ? weight - each * (causes.length - 1) : each;
       const label = fieldLabel(name, marc);
       const topic = topics.get(label) ?? { fields: [], weight: 0 };
-      topics.set(label, { fields: new Set([...topic.fields, name]), weight: topic.weight + weight / causes.length });
+      topics.set(label, { fields: new Set([...topic.fields, name]), weight: topic.weight + share });
     }
   }
   return [...topics]
@@ -60,7 +63,7 @@ function item({ text, values, weight }) {
   const texts = values.map((each) => each.join("; "));
   const shown = (i) => (texts[i] ? quoted(marked(shortened(texts[i], 400), wordsIn(values[1 - i]))) : el("i", {}, "none"));
   return el("li", {},
-    el("p", { class: "reason" }, el("b", {}, sentence(text)), el("span", {}, (weight > 0 ? "+" : "") + points(Number(weight.toFixed(1))))),
+    el("p", { class: "reason" }, el("b", {}, sentence(text)), el("span", {}, (weight > 0 ? "+" : "") + points(weight))),
     texts[0] === texts[1] ? texts[0] && note(quoted(shortened(texts[0], 160))) : [0, 1].map((i) => note([side(i), shown(i)], "faint sided")));
 }
 

@@ -13,15 +13,23 @@ const MARC_CHOICES = [["title", "Title or ISBN"], ["names", "Author"], ["title_o
 const RECORD_ID = " record";
 const ENTITY_ID = " entity";
 
-/** The digits of a text that has the shape of an ISBN, or else undefined. */
+/** The digits of a text that has the shape of an ISBN, perhaps before a qualifier such as "(pbk.)", or else undefined. */
 const isbnIn = (text) =>
-  text.normalize("NFKC").replace(/^\s*isbn(-?1[03](?=[\s:]))?:?/i, "").replace(/[\s\p{Pd}\p{Cf}−.]/gu, "").match(/^(\d{9}[\dx]|97[89]\d{10})$/i)?.[0];
+  text.normalize("NFKC").replace(/^\s*isbn(-?1[03](?=[\s:]))?:?/i, "").replace(/[(:;].*/, "")
+    .replace(/[\s\p{Pd}\p{Cf}−.]/gu, "").match(/^(\d{9}[\dx]|97[89]\d{10})$/i)?.[0];
 
 function choicesFor(fields) {
   const rank = (name) => ["name", "title"].indexOf(name);
   const named = areMarc(fields) ? MARC_CHOICES.filter(([name]) => fields.includes(name))
     : fields.toSorted((a, b) => rank(b) - rank(a)).map((name) => [name, sentence(name.replaceAll("_", " "))]);
   return [...named, [RECORD_ID, "Record id"], [ENTITY_ID, "Entity id"]];
+}
+
+/** Nobody can see whether an id's accents are composed. If this fails, the record's view says why. */
+async function asStored(dataset, id) {
+  const forms = [...new Set([id, id.normalize("NFC"), id.normalize("NFD")])];
+  const found = forms.length > 1 ? await dataset.records(forms).catch(() => null) : null;
+  return forms.find((form) => found?.has(form)) ?? id;
 }
 
 /** Finds published records by words, by an ISBN or by an id. */
@@ -33,10 +41,11 @@ export function searchView(dataset, query, latest) {
   const where = el("select", { "aria-label": "Search in" },
     choices.map(([value, label]) => el("option", { value, selected: value === field }, label)));
 
-  function submit(event) {
+  async function submit(event) {
     event.preventDefault();
     const typed = words.value.trim();
-    go([RECORD_ID, ENTITY_ID].includes(where.value) ? dataset.address(where.value.trim(), { id: typed })
+    const id = where.value === RECORD_ID ? await asStored(dataset, typed) : typed;
+    go([RECORD_ID, ENTITY_ID].includes(where.value) ? dataset.address(where.value.trim(), { id })
       : dataset.address("search", { q: typed, in: where.value }));
   }
 
@@ -50,9 +59,12 @@ export function searchView(dataset, query, latest) {
 
 async function results(dataset, query, latest, field, text) {
   const isbn = ["title", "isbn"].includes(field) && latest.fields.includes("isbn") && isbnIn(text);
-  const rows = await dataset.get("find", {
-    ...(isbn ? { isbn } : { where: `${field}=${text}` }), limit: PAGE_ROWS + 1, after: cursor(query), format: "json",
-  });
+  const find = (terms) => dataset.get("find", { ...terms, limit: PAGE_ROWS + 1, after: cursor(query), format: "json" });
+  let rows = await find(isbn ? { isbn } : { where: `${field}=${text}` });
+  // A title in another script is usually catalogued in Latin letters, with the original beside it.
+  if (rows.length === 0 && !isbn && field === "title" && latest.fields.includes("title_original")) {
+    rows = await find({ where: `title_original=${text}` });
+  }
   if (rows.length === 0) {
     return isbn ? empty("No record has this ISBN", "Both its 10-digit and its 13-digit form were searched. Try the title.")
       : empty("No record has all of these words", "Words must be whole. Try fewer words.");

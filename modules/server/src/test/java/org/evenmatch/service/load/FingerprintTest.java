@@ -1,5 +1,7 @@
 package org.evenmatch.service.load;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import org.evenmatch.metadata.BatchReceipt;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.ByteArrayInputStream;
@@ -20,6 +22,14 @@ class FingerprintTest {
     assertThat(of("a.csv").value().content())
         .isEqualTo(of("monday/a.csv").value().content())
         .isEqualTo(of("branch=north/a.csv").value().content());
+  }
+
+  @Test
+  void aReceiptWithoutAFingerprintConfirmsNoUpload() throws IOException {
+    BatchReceipt old = new BatchReceipt("d", 1, 1, 0, 0, null, 0, null, null, null, null, null, null, null, null);
+    Fingerprint upload = of("a.csv");
+
+    assertThatThrownBy(() -> Fingerprint.check(old, upload.value(), upload.digest())).hasMessageContaining("take a new key");
   }
 
   private static Fingerprint of(String name) throws IOException {
