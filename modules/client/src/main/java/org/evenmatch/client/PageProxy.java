@@ -16,7 +16,6 @@ import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.evenmatch.base.Failure;
-import org.evenmatch.base.Json;
 
 /**
  * Shows a cluster's web page to a browser that has no certificate. It listens on loopback only,
@@ -29,7 +28,7 @@ public final class PageProxy implements AutoCloseable {
   private static final int MOST_BODY_BYTES = 4 << 20;
   private static final Pattern OVERRIDES = Pattern.compile("/v1/datasets/([^/]+)/overrides");
   private static final Pattern POSITION = Pattern.compile("position=([0-9]+)");
-private static final String JSON = "application/json";
+  private static final String JSON = "application/json";
   private static final String POLICY =
       "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self';"
           + " img-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";

@@ -63,7 +63,8 @@ public record BatchReceipt(
 
   /** Whether it confirms that upload. Without a fingerprint it confirms none. */
   public boolean isOf(BatchFingerprint other, @Nullable String otherDigest) {
-    return fingerprint != null && fingerprint.matches(other)
+    return fingerprint != null
+        && fingerprint.matches(other)
         && (digest == null || digest.equals(otherDigest));
   }
 }

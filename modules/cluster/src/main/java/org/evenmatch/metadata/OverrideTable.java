@@ -1,6 +1,5 @@
 package org.evenmatch.metadata;
 
-import java.util.function.Consumer;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -12,6 +11,7 @@ import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.evenmatch.dataset.override.Decision;
@@ -64,7 +64,12 @@ public final class OverrideTable {
    *
    * @param check throws if a decision may not be ended
    */
-  public int decide(String dataset, Decision decision, long position, long smallestHeap, Consumer<Decision> check) {
+  public int decide(
+      String dataset,
+      Decision decision,
+      long position,
+      long smallestHeap,
+      Consumer<Decision> check) {
     long most = Math.clamp(smallestHeap / HEAP_SHARE, LEAST_BYTES, MOST_BYTES);
     if (bytes + bytes(decision) > most) {
       throw Refusals.full(
@@ -74,16 +79,17 @@ public final class OverrideTable {
     }
     List<Decision> replaced = of(dataset).graph.replacedBy(decision);
     replaced.forEach(check);
-end(dataset, replaced, position);
+    end(dataset, replaced, position);
     add(dataset, new Made(position, decision));
     return replaced.size();
   }
 
   /** Ends the decisions on two records, and returns their number. A refusal changes nothing. */
-  public int forget(String dataset, String one, String other, long position, Consumer<Decision> check) {
+  public int forget(
+      String dataset, String one, String other, long position, Consumer<Decision> check) {
     List<Decision> forgotten = of(dataset).graph.toForget(one, other);
     forgotten.forEach(check);
-end(dataset, forgotten, position);
+    end(dataset, forgotten, position);
     return forgotten.size();
   }
 

@@ -7,7 +7,8 @@ import java.util.Map;
 /** An entry of a run's timeline, at {@code time} milliseconds since 1970. */
 public record RunEvent(long time, Type type, String text) {
   /** The text of the retry by which a new leader goes on with a run. */
-  public static final String TAKEOVER = "a new leader took over, and repeats any work that was lost";
+  public static final String TAKEOVER =
+      "a new leader took over, and repeats any work that was lost";
 
   /** The text of the first three is the name of the phase or stage. */
   public enum Type {

@@ -1,12 +1,12 @@
 package org.evenmatch.api;
 
-import org.evenmatch.task.WorkerFigures;
-import org.evenmatch.task.RunEvent;
 import java.util.List;
 import org.evenmatch.execution.coordinator.RunStatus;
 import org.evenmatch.match.Report;
 import org.evenmatch.metadata.RunInfo;
+import org.evenmatch.task.RunEvent;
 import org.evenmatch.task.StageProgress;
+import org.evenmatch.task.WorkerFigures;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,14 +1,16 @@
 package org.evenmatch.api;
 
-import org.evenmatch.task.WorkerFigures;
-import org.evenmatch.task.StageProgress;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
 import org.evenmatch.execution.coordinator.RunStatus;
 import org.evenmatch.metadata.RunInfo;
 import org.evenmatch.task.RunEvent;
+import org.evenmatch.task.StageProgress;
+import org.evenmatch.task.WorkerFigures;
 import org.junit.jupiter.api.Test;
-import java.util.Map;
-import java.util.List;
-import static org.assertj.core.api.Assertions.assertThat;
+
 class JobStatusTest {
   private static final RunEvent MATCH = new RunEvent(0, RunEvent.Type.PHASE, "match");
   private static final RunEvent TAKEOVER = new RunEvent(0, RunEvent.Type.RETRY, RunEvent.TAKEOVER);
@@ -25,10 +27,28 @@ class JobStatusTest {
   }
 
   private static JobStatus status(RunEvent... timeline) {
-    RunInfo run = new RunInfo("job-1", "job", "d", null, List.of(), new byte[0], RunInfo.State.RUNNING, null, null, 0, 0);
+    RunInfo run =
+        new RunInfo(
+            "job-1",
+            "job",
+            "d",
+            null,
+            List.of(),
+            new byte[0],
+            RunInfo.State.RUNNING,
+            null,
+            null,
+            0,
+            0);
     return JobStatus.of(
-        new RunStatus(run, null, "match", 10, Map.of("match", 10.0),
+        new RunStatus(
+            run,
+            null,
+            "match",
+            10,
+            Map.of("match", 10.0),
             List.of(new StageProgress("tiles", 1, 4, 250, 1000, 1, 4)),
-            List.of(new WorkerFigures("a", 800, 10, 0, null)), List.of(timeline)));
+            List.of(new WorkerFigures("a", 800, 10, 0, null)),
+            List.of(timeline)));
   }
 }

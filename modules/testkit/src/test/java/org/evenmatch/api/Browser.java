@@ -107,6 +107,19 @@ final class Browser implements AutoCloseable {
     new Actions(driver).sendKeys(keys).perform();
   }
 
+  /** Unhides an element, and scrolls far down. */
+  boolean staysInViewAtTheEnd(String selector) {
+    String script =
+        """
+        const shown = document.querySelector(arguments[0]);
+        shown.hidden = false;
+        document.querySelector('main').style.minHeight = '5000px';
+        scrollTo(0, 3000);
+        return shown.getBoundingClientRect().top >= 0;
+        """;
+    return Boolean.TRUE.equals(driver.executeScript(script, selector));
+  }
+
   boolean scrolled() {
     return Boolean.TRUE.equals(driver.executeScript("return scrollY > 0"));
   }

@@ -232,7 +232,8 @@ class CataloguerPageIT {
     String position = client.json(ApiCall.get("position")).path("position").asString();
     cluster.run("override", dataset, "--apart", "a", "b").ok();
 
-    assertThat(post("v1/datasets/late/overrides?position=" + position, "application/json")).isEqualTo(409);
+    assertThat(post("v1/datasets/late/overrides?position=" + position, "application/json"))
+        .isEqualTo(409);
   }
 
   @Test
@@ -273,7 +274,8 @@ class CataloguerPageIT {
     Files.writeString(folder.resolve("titles.csv"), csv);
     Files.writeString(
         folder.resolve("titles.yaml"),
-        "{dataset: %s, blocking: [[title]], threshold: 1, compare: [{field: title, levels: [{exact: true, weight: 3.25}]}]}".formatted(dataset));
+        "{dataset: %s, blocking: [[title]], threshold: 1, compare: [{field: title, levels: [{exact: true, weight: 3.25}]}]}"
+            .formatted(dataset));
     cluster.run("load", dataset, "titles.csv").ok();
     cluster.run("publish", cluster.run("run", "titles.yaml").ok().strip()).ok();
     return dataset;
@@ -382,7 +384,10 @@ class CataloguerPageIT {
     connection.setRequestMethod("POST");
     connection.setRequestProperty("Content-Type", type);
     connection.setDoOutput(true);
-    connection.getOutputStream().write("{\"action\": \"together\", \"ids\": [\"a\", \"b\"]}".getBytes(StandardCharsets.UTF_8));
+    connection
+        .getOutputStream()
+        .write(
+            "{\"action\": \"together\", \"ids\": [\"a\", \"b\"]}".getBytes(StandardCharsets.UTF_8));
     return connection.getResponseCode();
   }
 

@@ -70,6 +70,7 @@ class LargePageIT {
       assertThat(browser.count("[aria-label='Busy time by worker'] rect.over")).isEqualTo(10);
       assertThat(browser.text()).contains("in 40 s", "node333 stopped answering");
       browser.finishPage("job-1000");
+      assertThat(browser.staysInViewAtTheEnd("#trouble")).as("the sign of stale figures").isTrue();
     }
   }
 

@@ -19,7 +19,6 @@ import org.evenmatch.client.Client;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSource;
 import org.evenmatch.local.TestCluster;
-import org.evenmatch.metadata.reference.CatalogueNames;
 import org.evenmatch.metadata.reference.ListReferences;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -174,7 +173,9 @@ class CatalogueChangesIT {
     ok("publish", run(1));
     record Head(String cluster, Catalogue catalogue) {}
     ListReferences.Answer head =
-        cluster.metadataAt("node1").query(new ListReferences("catalogue/" + dataset + "/head", false));
+        cluster
+            .metadataAt("node1")
+            .query(new ListReferences("catalogue/" + dataset + "/head", false));
     Catalogue catalogue = Wire.decode(head.references().getFirst().value(), Head.class).catalogue();
     FileSource disk =
         (file, offset, length) -> {

@@ -1,9 +1,9 @@
 package org.evenmatch.catalogue.review;
 
-import java.util.Comparator;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -148,7 +148,9 @@ public final class PairReasons {
         comparison.field(), causes.isEmpty() ? List.of(likeliest(pair, tested)) : causes, weight);
   }
 
-  /** Where no trial tells: a field behind the tested one that differs, or else that a record has. */
+  /**
+   * Where no trial tells: a field behind the tested one that differs, or else that a record has.
+   */
   private String likeliest(Map<String, Column> pair, String tested) {
     return Collections.min(
         job.loadedFields(List.of(tested)),

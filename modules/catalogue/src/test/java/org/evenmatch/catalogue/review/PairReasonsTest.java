@@ -44,7 +44,9 @@ class PairReasonsTest {
   void namesNoFieldThatBothRecordsLack(String title) {
     RecordChunk book = book("a:1", Map.of());
 
-    assertThat(PairReasons.of(PRESET, LinkedSources.NONE, book, book("b:1", Map.of("title", title))).reasons())
+    assertThat(
+            PairReasons.of(PRESET, LinkedSources.NONE, book, book("b:1", Map.of("title", title)))
+                .reasons())
         .flatMap(PairReasons.Reason::fields)
         .isSubsetOf(book.fields().keySet());
   }

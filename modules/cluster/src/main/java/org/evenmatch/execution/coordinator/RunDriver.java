@@ -1,6 +1,5 @@
 package org.evenmatch.execution.coordinator;
 
-import org.evenmatch.task.RunEvent;
 import java.util.List;
 import java.util.function.Supplier;
 import org.evenmatch.base.Failure;
@@ -14,6 +13,7 @@ import org.evenmatch.schedule.RunKey;
 import org.evenmatch.schedule.RunSchedule;
 import org.evenmatch.task.Flow;
 import org.evenmatch.task.Input;
+import org.evenmatch.task.RunEvent;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

@@ -31,7 +31,9 @@ public record ChangeOverrides(
     long fingerprint,
     @Nullable Decision decision,
     List<String> forget,
-    @Nullable String refusal, @Nullable List<Long> replaces) implements KeyedCommand<ChangeOverrides.Answer> {
+    @Nullable String refusal,
+    @Nullable List<Long> replaces)
+    implements KeyedCommand<ChangeOverrides.Answer> {
   /** Under DATASET/KEY. */
   private static final RequestKind<Answer> KIND = new RequestKind<>("override", Answer.class);
 
@@ -53,11 +55,18 @@ public record ChangeOverrides(
     }
   }
 
-  public ChangeOverrides(String dataset, String key, long fingerprint, @Nullable Decision decision, List<String> forget, @Nullable String refusal) {
+  public ChangeOverrides(
+      String dataset,
+      String key,
+      long fingerprint,
+      @Nullable Decision decision,
+      List<String> forget,
+      @Nullable String refusal) {
     this(dataset, key, fingerprint, decision, forget, refusal, null);
   }
 
-  @Override public Answer apply(ClusterState state) {
+  @Override
+  public Answer apply(ClusterState state) {
     Answer answer = earlier(state);
     if (answer == null) {
       try {
@@ -80,19 +89,22 @@ public record ChangeOverrides(
     OverrideTable overrides = table.overrides();
     int removed =
         decision == null
-            ? overrides.forget(dataset, forget.getFirst(), forget.getLast(), table.sequence(), this::requireSeen)
+            ? overrides.forget(
+                dataset, forget.getFirst(), forget.getLast(), table.sequence(), this::requireSeen)
             : overrides.decide(
                 dataset,
                 decision.at(state.runs().time(decision.note().time())),
                 table.sequence(),
-                Member.smallestHeap(state.members().all()), this::requireSeen);
+                Member.smallestHeap(state.members().all()),
+                this::requireSeen);
     table.releaseOverrides();
     return removed;
   }
 
   private void requireSeen(Decision ending) {
     if (replaces != null && !replaces.contains(ending.note().time())) {
-      throw Failure.badInput("this would end a decision that you have not seen: " + ending.describe());
+      throw Failure.badInput(
+          "this would end a decision that you have not seen: " + ending.describe());
     }
   }
 

@@ -143,6 +143,8 @@ class ExecutionServiceTest {
     gate.opened.countDown();
     assertCommits(id, flow);
     assertThat(gate.made.get() - before).isBetween(1, 19);
+    assertThat(nodes.runs.status(id).timeline())
+        .anyMatch(event -> event.text().contains("a new leader took over"));
   }
 
   @Test

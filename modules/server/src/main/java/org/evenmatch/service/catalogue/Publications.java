@@ -1,6 +1,5 @@
 package org.evenmatch.service.catalogue;
 
-import org.jspecify.annotations.Nullable;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import java.util.List;
@@ -22,6 +21,7 @@ import org.evenmatch.metadata.batch.PinnedSnapshot;
 import org.evenmatch.metadata.reference.ReferencesVersion;
 import org.evenmatch.service.JobSnapshot;
 import org.evenmatch.store.FileStore;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads catalogues. Every call sees all that was confirmed before it. To learn that what it has
@@ -92,13 +92,17 @@ public final class Publications {
     return open(catalogue, catalogue.latest().number()).through(this::readCached);
   }
 
-  /** Up to so many members of a record's entity in the latest publication, which must be any that was {@code seen}. */
+  /**
+   * Up to so many members of a record's entity in the latest publication, which must be any that
+   * was {@code seen}.
+   */
   public List<String> membersWith(String dataset, @Nullable Long seen, String recordId, int most) {
     Catalogue catalogue = catalogue(dataset);
     long number = catalogue.latest().number();
     if (seen != null && seen != number) {
       throw Failure.badInput(
-          "the latest publication is now %d, not %d, and the entity may have other members; look at it again".formatted(number, seen));
+          "the latest publication is now %d, not %d, and the entity may have other members; look at it again"
+              .formatted(number, seen));
     }
     PublishedEntities latest = open(catalogue, number).through(this::readCached);
     return latest

@@ -1,8 +1,8 @@
 package org.evenmatch.service.load;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import java.time.Instant;
 import java.nio.charset.StandardCharsets;
+import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -41,7 +41,10 @@ public final class Overrides {
    * @param replaces if not null, the times of the only decisions that it may replace or forget
    */
   public record Request(
-      Action action, List<String> ids, @Nullable String by, @Nullable String reason,
+      Action action,
+      List<String> ids,
+      @Nullable String by,
+      @Nullable String reason,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long publication,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Instant> replaces) {
     public Request {
@@ -111,16 +114,23 @@ public final class Overrides {
             caller.key(),
             StrongHash.of(encoded, 0, encoded.length).getAsLong(),
             decision,
-            request.action() == Action.FORGET ? ids : List.of(), refusal, request.replaces == null ? null : request.replaces.stream().map(Instant::toEpochMilli).toList());
+            request.action() == Action.FORGET ? ids : List.of(),
+            refusal,
+            request.replaces == null
+                ? null
+                : request.replaces.stream().map(Instant::toEpochMilli).toList());
     return new Receipt(
         dataset, caller.submit(metadata, dataset, ChangeOverrides.SOURCE, change).orThrow());
   }
 
   private Decision decide(String dataset, Request request, Decision.Note note) {
- List<String> ids = request.ids();
+    List<String> ids = request.ids();
     if (note.kind() == Decision.Kind.SPLIT) {
       return Decision.split(
-          ids, published.membersWith(dataset, request.publication(), ids.getFirst(), Decision.MAX_RECORDS + 1), note);
+          ids,
+          published.membersWith(
+              dataset, request.publication(), ids.getFirst(), Decision.MAX_RECORDS + 1),
+          note);
     }
     ids.forEach(id -> requireLive(dataset, id));
     return Decision.of(ids.getFirst(), ids.getLast(), note);

@@ -1,12 +1,12 @@
 package org.evenmatch.service.load;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import org.evenmatch.metadata.BatchReceipt;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import org.evenmatch.format.ReadOptions;
+import org.evenmatch.metadata.BatchReceipt;
 import org.junit.jupiter.api.Test;
 
 class FingerprintTest {
@@ -26,10 +26,12 @@ class FingerprintTest {
 
   @Test
   void aReceiptWithoutAFingerprintConfirmsNoUpload() throws IOException {
-    BatchReceipt old = new BatchReceipt("d", 1, 1, 0, 0, null, 0, null, null, null, null, null, null, null, null);
+    BatchReceipt old =
+        new BatchReceipt("d", 1, 1, 0, 0, null, 0, null, null, null, null, null, null, null, null);
     Fingerprint upload = of("a.csv");
 
-    assertThatThrownBy(() -> Fingerprint.check(old, upload.value(), upload.digest())).hasMessageContaining("take a new key");
+    assertThatThrownBy(() -> Fingerprint.check(old, upload.value(), upload.digest()))
+        .hasMessageContaining("take a new key");
   }
 
   private static Fingerprint of(String name) throws IOException {

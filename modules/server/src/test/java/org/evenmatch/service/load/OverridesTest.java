@@ -36,7 +36,9 @@ class OverridesTest extends DatasetsFixture {
   void loadRecords() throws IOException {
     overrides =
         new Overrides(
-            cluster.add("o").metadata(), files, (_, _, _, _) -> List.of("x:0", "x:1", "x:2", "x:3"));
+            cluster.add("o").metadata(),
+            files,
+            (_, _, _, _) -> List.of("x:0", "x:1", "x:2", "x:3"));
     load("x", false, "0,v\n1,v\n2,v\n3,v\n4,v\n5,v\n");
   }
 
