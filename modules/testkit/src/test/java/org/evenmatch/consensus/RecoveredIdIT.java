@@ -5,14 +5,17 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.evenmatch.base.Failure;
+import org.evenmatch.base.KnownIssue;
 import org.evenmatch.membership.ClusterIds;
 import org.evenmatch.membership.DataFolder;
 import org.evenmatch.metadata.Ancestry;
 import org.evenmatch.metadata.Mark;
+import org.evenmatch.metadata.UploadIds;
 import org.evenmatch.metadata.member.DrainMember;
 import org.evenmatch.node.AdminClient;
 import org.junit.jupiter.api.Test;
@@ -85,6 +88,19 @@ final class RecoveredIdIT extends LiveClusterFixture {
     assertThat(node(5).id()).isEqualTo(recovered);
   }
 
+  @Test
+  @KnownIssue(
+      value = "old voters out of reach cannot tell a recovered voter from a dead one",
+      failsAt = "the recovered cluster's change")
+  void oldVotersOutOfReachGiveNoOldAnswer() throws IOException {
+    recoverWithoutFourVoters();
+    stop(survivor, 5);
+
+    start(lost);
+
+    assertThat(has(lost[0], "recovered")).as("the recovered cluster's change").isTrue();
+  }
+
   /** Two voters run on, out of reach of the third. Nothing restarts, so their generation stays. */
   @Test
   void oldVotersThatKeptRunningAreTakenInOnlyOnTheOperatorsWord() throws IOException {
@@ -109,6 +125,26 @@ final class RecoveredIdIT extends LiveClusterFixture {
     recover(admin(0), true);
     assertThat(has(1, "apart")).isFalse();
     assertThat(List.of(node(1).id(), node(2).id())).containsOnly(recovered);
+  }
+
+  @Test
+  void aWorkerWithFilesOfALostLoadIsTakenInOnlyOnTheOperatorsWord() throws IOException {
+    create(1);
+    join(3);
+    metadata(3).submit(Mark.of("both"));
+    int leader = IntStream.range(0, 3).filter(this::leads).findAny().orElseThrow();
+    stopAll();
+    Path files = Files.createDirectories(data(3).resolve("store/files"));
+    Files.createFile(files.resolve(UploadIds.of(1, "lost") + ".a"));
+    start(leader);
+    String recovered = recover(leader);
+    start(3);
+    await("its advice", () -> node(3).trouble().contains("missed a recovery; run"));
+
+    assertThatThrownBy(() -> recover(leader)).hasMessageContainingAll("n3", "--discard");
+
+    recover(admin(leader), true);
+    assertThat(node(3).id()).isEqualTo(recovered);
   }
 
   @Test
