@@ -16,7 +16,6 @@ import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.evenmatch.base.Failure;
-import org.evenmatch.base.Json;
 
 /**
  * Shows a cluster's web page to a browser that has no certificate. It listens on loopback only,
@@ -28,6 +27,7 @@ public final class PageProxy implements AutoCloseable {
 
   private static final int MOST_BODY_BYTES = 4 << 20;
   private static final Pattern OVERRIDES = Pattern.compile("/v1/datasets/([^/]+)/overrides");
+  private static final Pattern POSITION = Pattern.compile("position=([0-9]+)");
   private static final String JSON = "application/json";
   private static final String POLICY =
       "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self';"
@@ -113,11 +113,17 @@ public final class PageProxy implements AutoCloseable {
     if (body.length > MOST_BODY_BYTES) {
       return Reply.text(413, "The override is too large.");
     }
+    // Only the page knows whether it still waits, so only the page may take a newer position.
+    Matcher position = POSITION.matcher(String.valueOf(exchange.getRequestURI().getRawQuery()));
+    if (!position.matches()) {
+      return Reply.text(400, "An override needs a position.");
+    }
     ApiCall call =
         ApiCall.post("datasets", dataset, "overrides")
+            .with("position", position.group(1))
             .withKey(headers.getFirst("Idempotency-Key"))
             .sending(JSON, body);
-    return new Reply(200, JSON, Json.encode(new ChangeSender(client).apply(call)));
+    return client.call(call, PageProxy::read);
   }
 
   private static Reply read(ApiResponse response) throws IOException {

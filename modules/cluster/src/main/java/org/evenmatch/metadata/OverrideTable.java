@@ -11,6 +11,7 @@ import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.evenmatch.dataset.override.Decision;
@@ -58,8 +59,17 @@ public final class OverrideTable {
 
   private long bytes;
 
-  /** Makes a decision, and returns the number that it replaced. A refusal changes nothing. */
-  public int decide(String dataset, Decision decision, long position, long smallestHeap) {
+  /**
+   * Makes a decision, and returns the number that it replaced. A refusal changes nothing.
+   *
+   * @param check throws if a decision may not be ended
+   */
+  public int decide(
+      String dataset,
+      Decision decision,
+      long position,
+      long smallestHeap,
+      Consumer<Decision> check) {
     long most = Math.clamp(smallestHeap / HEAP_SHARE, LEAST_BYTES, MOST_BYTES);
     if (bytes + bytes(decision) > most) {
       throw Refusals.full(
@@ -68,14 +78,17 @@ public final class OverrideTable {
               .formatted(most >> 20));
     }
     List<Decision> replaced = of(dataset).graph.replacedBy(decision);
+    replaced.forEach(check);
     end(dataset, replaced, position);
     add(dataset, new Made(position, decision));
     return replaced.size();
   }
 
   /** Ends the decisions on two records, and returns their number. A refusal changes nothing. */
-  public int forget(String dataset, String one, String other, long position) {
+  public int forget(
+      String dataset, String one, String other, long position, Consumer<Decision> check) {
     List<Decision> forgotten = of(dataset).graph.toForget(one, other);
+    forgotten.forEach(check);
     end(dataset, forgotten, position);
     return forgotten.size();
   }

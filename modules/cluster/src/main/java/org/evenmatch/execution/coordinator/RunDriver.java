@@ -13,6 +13,7 @@ import org.evenmatch.schedule.RunKey;
 import org.evenmatch.schedule.RunSchedule;
 import org.evenmatch.task.Flow;
 import org.evenmatch.task.Input;
+import org.evenmatch.task.RunEvent;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -113,6 +114,9 @@ final class RunDriver {
     LOG.info("this node now drives the run");
     try {
       stats.restore(leader.leadership.read(state -> state.runs().get(id).figures()));
+      if (leader.leadership.read(state -> state.runs().get(id).hasSteps())) {
+        stats.note(RunEvent.Type.RETRY, RunEvent.TAKEOVER);
+      }
       boolean ended = false;
       while (!ended) {
         ended = patiently(this::play, () -> {});
