@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.util.concurrent.Callable;
 import org.evenmatch.client.ApiCall;
 import org.evenmatch.client.Client;
-import org.evenmatch.client.RecordsRead;
 import org.evenmatch.format.output.OutputFormat;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -37,9 +36,8 @@ final class RecordsCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     OutputFormat format = output.recordFormat();
     ApiCall records = ApiCall.get("datasets", dataset, "records", "parts").with("source", source);
-    try (Client client = connection.client();
-        RecordsRead read = new RecordsRead(client, records, format)) {
-      output.write(read.export());
+    try (Client client = connection.client()) {
+      output.writeRecords(client, records, format);
     }
     return 0;
   }

@@ -15,7 +15,10 @@ import org.evenmatch.base.Failure;
 import org.evenmatch.cli.output.AtomicOutput;
 import org.evenmatch.cli.output.Display;
 import org.evenmatch.cli.output.OpenOutputs;
+import org.evenmatch.client.ApiCall;
+import org.evenmatch.client.Client;
 import org.evenmatch.client.Export;
+import org.evenmatch.client.RecordsRead;
 import org.evenmatch.format.Format;
 import org.evenmatch.format.output.OutputFormat;
 import org.evenmatch.format.output.TableFormat;
@@ -78,8 +81,23 @@ final class TableOutput {
     }
   }
 
+  /** Writes the records that a call stores. */
+  void writeRecords(Client client, ApiCall parts, OutputFormat form) throws IOException {
+    RecordsRead.write(client, parts, form, appearsWhole(), this::write);
+  }
+
+  private boolean appearsWhole() {
+    return out != null
+        && !isStandard(out)
+        && (BucketUrl.isOne(out) || !OpenOutputs.isOne(Path.of(out)));
+  }
+
+  private static boolean isStandard(String name) {
+    return name.equals("-") || name.equals("/dev/stdout");
+  }
+
   void write(Export export) throws IOException {
-    if (out == null || out.equals("-") || out.equals("/dev/stdout")) {
+    if (out == null || isStandard(out)) {
       export.writeTo(new StandardOutput());
       return;
     }

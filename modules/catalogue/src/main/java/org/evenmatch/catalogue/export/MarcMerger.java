@@ -1,6 +1,8 @@
 package org.evenmatch.catalogue.export;
 
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -9,9 +11,14 @@ import org.evenmatch.base.ByteReader;
 import org.evenmatch.base.ByteWriter;
 import org.evenmatch.catalogue.merge.MarcMember;
 import org.evenmatch.catalogue.merge.MergedMarc;
+import org.evenmatch.catalogue.merge.Overflow;
+import org.evenmatch.catalogue.merge.PublicFields;
 import org.evenmatch.catalogue.table.ByteSlice;
+import org.evenmatch.catalogue.table.RowSorter;
 import org.evenmatch.format.marc.MarcOriginal;
+import org.evenmatch.format.whole.FittedFields;
 import org.evenmatch.format.whole.MarcFormat;
+import org.evenmatch.format.whole.WholeField;
 import org.evenmatch.format.whole.WholeRecord;
 import org.evenmatch.record.Column;
 import org.evenmatch.record.FieldNames;
@@ -23,10 +30,7 @@ import org.jspecify.annotations.Nullable;
 final class MarcMerger extends EntityMerger {
   private static final String OCLC = "oclc";
 
-  static final List<String> FIELDS = List.of(FieldNames.ORIGINAL, OCLC);
-
-  /** A field's objects, its entry in a set, and its places in the lists that order it. */
-  private static final int HEAP_BYTES_PER_FIELD = 160;
+  private static final String TITLE = "title";
 
   private final MarcFormat form;
   private final ByteWriter page = new ByteWriter();
@@ -37,74 +41,117 @@ final class MarcMerger extends EntityMerger {
     this.form = form;
   }
 
+  /** The fields to read. */
+  static List<String> fields(MarcOptions options) {
+    return options.adapt()
+        ? List.of(FieldNames.ORIGINAL, OCLC, TITLE)
+        : List.of(FieldNames.ORIGINAL, OCLC);
+  }
+
+  /** The original and the OCLC numbers, or else an empty original and the title. */
   @Override
   IntFunction<@Nullable ByteSlice> contents(RecordChunk chunk) {
     Column oclc = chunk.field(OCLC);
+    Column title = chunk.field(TITLE);
     return row -> {
       byte[] original = chunk.originals().get(row);
+      Column values = original == null ? title : oclc;
       if (original == null) {
-        lackingOriginals.add(
-            Objects.requireNonNullElse(plan.sourceOf(ByteSlice.of(chunk.ids(), row)), ""));
-        return null;
+        String source =
+            Objects.requireNonNullElse(plan.sourceOf(ByteSlice.of(chunk.ids(), row)), "");
+        if (!plan.mayBeBrief().contains(source)) {
+          lackingOriginals.add(source);
+          return null;
+        }
+        original = new byte[0];
       }
       ByteWriter content = new ByteWriter(original.length + 48);
       content.writeSized(original, 0, original.length);
-      for (int value = oclc.rowStarts()[row]; value < oclc.rowStarts()[row + 1]; value++) {
-        ByteSlice.of(oclc, value).write(content);
+      for (int value = values.rowStarts()[row]; value < values.rowStarts()[row + 1]; value++) {
+        ByteSlice.of(values, value).write(content);
       }
       return ByteSlice.of(content);
     };
   }
 
-  private MarcMember member(ByteSlice id, ByteSlice content) {
+  /** The member as the reader may see it, or for a null reader as it is. */
+  private MarcMember member(ByteSlice id, ByteSlice content, @Nullable String reader) {
     ByteReader in = content.reader();
-    WholeRecord original = MarcOriginal.read(in.readSized());
-    List<String> oclc = new ArrayList<>();
+    byte[] stored = in.readSized();
+    List<String> values = new ArrayList<>();
     while (in.hasMore()) {
-      oclc.add(ByteSlice.read(in).toString());
+      values.add(ByteSlice.read(in).toString());
     }
-    return new MarcMember(id.toString(), plan.sourceOf(id), original, oclc);
+    String source = plan.sourceOf(id);
+    if (stored.length == 0) {
+      WholeRecord brief = MarcMember.brief(String.join(" ; ", values));
+      return new MarcMember(id.toString(), source, brief, List.of());
+    }
+    WholeRecord original = MarcOriginal.read(stored);
+    boolean seesAll = reader == null || reader.equals(source);
+    return new MarcMember(
+        id.toString(), source, seesAll ? original : PublicFields.of(original), values);
+  }
+
+  /** A brief record is the base only if there is no other. */
+  @Override
+  int preference(ByteSlice id, ByteSlice content) {
+    boolean brief = content.reader().readVar() == 0;
+    return super.preference(id, content) + (brief ? plan.prefer().size() + 1 : 0);
   }
 
   @Override
   long fullness(ByteSlice id, ByteSlice content) {
-    return member(id, content).fullness();
+    return member(id, content, null).fullness();
   }
 
   @Override
   void add(ByteSlice id, ByteSlice content) {
+    MarcMember member = member(id, content, plan.marc().library());
     if (open == null) {
-      open = new MergedMarc(member(id, content));
+      open =
+          new MergedMarc(member, form, () -> new Overflow(new RowSorter(context), this::adapted));
     } else {
-      open.add(member(id, content));
+      open.add(member);
     }
   }
 
   @Override
-  long bytes() {
-    return Objects.requireNonNull(open).bytes();
-  }
-
-  @Override
   long heapBytes() {
-    return 2 * bytes() + HEAP_BYTES_PER_FIELD * Objects.requireNonNull(open).fields();
+    return Objects.requireNonNull(open).heapBytes();
   }
 
   @Override
   void write(String entity) {
     WholeRecord record = Objects.requireNonNull(open).record(plan.dataset(), entity);
-    open = null;
-    write(record, entity);
+    try (Overflow rest = open.overflow()) {
+      open = null;
+      write(record, rest == null ? Collections.emptyIterator() : rest.fields(), entity);
+    }
   }
 
-  private void write(WholeRecord record, String entity) {
-    form.write(record, "entity " + entity, page, this::endFullPage);
+  private void write(WholeRecord record, Iterator<WholeField> more, String entity) {
+    List<WholeField> fields = new ArrayList<>(record.fields().size());
+    record.fields().forEach(field -> fields.addAll(adapted(field)));
+    form.write(
+        new WholeRecord(record.leader(), fields),
+        more,
+        "entity " + entity,
+        page,
+        this::endFullPage);
     endFullPage();
   }
 
   @Override
   void writeDeletion(String entity, @Nullable String successor) {
-    write(MergedMarc.deletion(plan.dataset(), entity, successor), entity);
+    write(
+        MergedMarc.deletion(plan.dataset(), entity, successor),
+        Collections.emptyIterator(),
+        entity);
+  }
+
+  private List<WholeField> adapted(WholeField field) {
+    return plan.marc().adapt() && form == MarcFormat.MARC ? FittedFields.of(field) : List.of(field);
   }
 
   private void endFullPage() {
