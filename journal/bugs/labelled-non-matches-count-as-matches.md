@@ -6,7 +6,9 @@
 
 **Cause.** The third column was the label whatever followed, and nameless columns were dropped with their values.
 
-**Fix.** Unless the header names the label, a row is refused if a further column holds something like a label that says otherwise.
+**Fix.** Unless the header names the label, `UnnamedLabel` judges whole columns. It refuses a filled nameless column, a third column that never varies beside one that does, and a second column of labels that contradicts the third.
+
+**Wrong guess.** The first fix judged single cells. An independent test of it showed that a score of 0.97 or the sex `F` refused sound labels, and that the words `same` and `different` still passed.
 
 **Test.** `EvaluationTest.aHeaderThatLeavesTheIdsOrTheLabelInDoubtIsRefused`.
 

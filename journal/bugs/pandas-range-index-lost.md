@@ -12,4 +12,6 @@
 
 **The fix caused a loss,** which an independent test of it found. A cluster reads a large file in pieces, and each piece began the range anew, so ids repeated. Such a file is now read in sequence (`PiecesTest.parquetWithARangeOfIds`).
 
+The same test showed that Arrow keeps the range when it sorts the rows. The Python client now drops the metadata of an Arrow table. A file that was written after such a sorting cannot be told from a sound one, and loads as pandas reads it.
+
 **Cost.** One node reads such a file, row by row.

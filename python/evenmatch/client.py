@@ -155,6 +155,9 @@ def _texts(texts: Iterable[str | int]) -> list[str | int]:
 
 
 def _parquet(table: Any) -> bytes:
+    if isinstance(table, pa.Table | pa.RecordBatch):
+        # An index that only the metadata has would not have followed a sorting of the rows.
+        table = table.replace_schema_metadata()
     buffer = pa.BufferOutputStream()
     pq.write_table(pa.table(table), buffer, compression="zstd", row_group_size=65_536)
     return bytes(buffer.getvalue())

@@ -133,3 +133,10 @@ def test_a_table_of_ids_is_not_taken_for_its_column_names(client, ids):
 def test_bytes_are_not_taken_for_numbers(client):
     with pytest.raises(TypeError):
         client.delete("tables", b"12")
+
+
+def test_an_arrow_table_has_no_ids_but_its_columns(client):
+    index = '{"index_columns": [{"name": "id", "start": 1, "stop": 3, "step": 1}]}'
+    table = pa.table({"title": ["b", "a"]}, metadata={"pandas": index}).sort_by("title")
+    with pytest.raises(EvenmatchError, match="no column 'id'"):
+        client.load("sorted", table)

@@ -19,7 +19,6 @@ import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
 import java.util.function.ObjLongConsumer;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.evenmatch.base.Failure;
@@ -53,11 +52,8 @@ public final class Labels {
     }
   }
 
-  private static final Set<String> YES = Set.of("1", "1.0", "true", "yes", "match");
-  private static final Set<String> NO = Set.of("0", "0.0", "false", "no", "non-match", "nonmatch");
-
-  /** Other ways to write a label, which are not read: initials and probabilities. */
-  private static final Pattern LABEL_LIKE = Pattern.compile("[ytnf]|[01][.][0-9]+");
+  static final Set<String> YES = Set.of("1", "1.0", "true", "yes", "match");
+  static final Set<String> NO = Set.of("0", "0.0", "false", "no", "non-match", "nonmatch");
 
   /** What an id or an entity costs in the tables, besides its characters. */
   private static final int HEAP_PER_CELL = 100;
@@ -68,6 +64,7 @@ public final class Labels {
 
   private final String file;
   private final List<String> sources;
+  private final UnnamedLabel unnamed = new UnnamedLabel();
   private final Numbering ids = new Numbering();
   private final LongSet matches = new LongOpenHashSet();
   private final LongSet nonMatches = new LongOpenHashSet();
@@ -118,6 +115,9 @@ public final class Labels {
     table.read(this::add);
     if (rows == 0) {
       throw Failure.badInput(file + " has no rows below its header");
+    }
+    if (unnamed.isInDoubt(header, columns)) {
+      throw inDoubt(1);
     }
     for (int side = 0; side < 2 && columns.kind() == Kind.TRUE_PAIRS; side++) {
       if (sides.get(side).cardinality() == rows && sides.get(1 - side).cardinality() < rows) {
@@ -325,7 +325,7 @@ public final class Labels {
     if (row.size() != header.size()) {
       throw bad(line, "the row has " + row.size() + " values but the header has " + header.size());
     }
-    requireNoOtherLabel(row, line);
+    unnamed.add(row, columns);
     rows++;
     for (String cell : row) {
       heapBytes += HEAP_PER_CELL + cell.length();
@@ -378,24 +378,6 @@ public final class Labels {
         && !LabelColumns.LABELS.contains(label)
         && (YES.contains(label) || NO.contains(label))) {
       throw noHeader();
-    }
-  }
-
-  /** Unless the header names the label, no further column may hold one that says otherwise. */
-  private void requireNoOtherLabel(List<String> row, long line) {
-    for (int column = 2; column < row.size() && columns.kind() != Kind.ENTITIES; column++) {
-      String cell = FieldNames.canonical(row.get(column));
-      if (column == columns.first()
-          || column == columns.second()
-          || column == columns.label()
-          || !(YES.contains(cell) || NO.contains(cell) || LABEL_LIKE.matcher(cell).matches())) {
-        continue;
-      }
-      if (columns.kind() == Kind.TRUE_PAIRS
-          || !(LabelColumns.LABELS.contains(FieldNames.canonical(header.get(columns.label())))
-              || cell.equals(FieldNames.canonical(row.get(columns.label()))))) {
-        throw inDoubt(line);
-      }
     }
   }
 

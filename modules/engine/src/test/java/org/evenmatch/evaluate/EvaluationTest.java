@@ -110,6 +110,7 @@ class EvaluationTest {
         "idDBLP,idACM,annotator_id,label/a,b,e,1/c,d,e,1/a,c,e,0",
         "row,pair_id,id_l,id_r,label/e,e,a,b,1/f,f,c,d,1/g,g,a,c,0",
         "entity_id,candidate_id/a,b/c,d",
+        "id_l,id_r,truth,score,sex,reviewer,same/a,b,1,0.97,F,1,yes/c,d,1,1.5,M,1,yes/a,c,0,0.2,F,1,no",
         "id,person/a,a/b,a/c,c/d,c",
         "entity_id,duplicate_id/a,b/a,d",
         "identity,alias/a,b/a,d",
@@ -127,6 +128,9 @@ class EvaluationTest {
         "pair_id,idDBLP,idACM,label/e,a,b,1",
         "pair_id,id_l,id_r/e,a,1",
         "id_l,id_r,/a,b,1/c,d,0",
+        "id_l,id_r,/a,b,same/c,d,no match",
+        "id_l,id_r,reviewed,verdict/a,b,yes,same/c,d,yes,different",
+        "id_l,id_r,sure,isMatch/a,b,no,1/c,d,yes,0",
         "id_l,id_r,reviewed,/a,b,yes,1/c,d,yes,0",
         "id_l,id_r,reviewed,isMatch/a,b,yes,1/c,d,yes,0",
         "source_l,unique_id_l,source_r,unique_id_r,score/0,a,1,b,1/0,c,1,d,0"

@@ -32,7 +32,7 @@ record PandasIndex(Set<String> unnamed, @Nullable NamedRange range) {
         JSON.readTree(metadata.getOrDefault("pandas", "")).path("index_columns")) {
       if (level.isString() && level.asString().matches("__index_level_[0-9]+__")) {
         unnamed.add(level.asString());
-      } else if (level.hasNonNull("name")) {
+      } else if (level.hasNonNull("name") && !level.get("name").asString().isBlank()) {
         long start = level.path("start").asLong();
         long step = level.path("step").asLong();
         // A tool that drops rows may leave the old range behind, which pandas ignores too.
