@@ -33,4 +33,8 @@ Entries:
 [rounded-id-replaces-a-stored-record](../rounded-id-replaces-a-stored-record.md),
 [harvests-without-evidence-or-from-one](../harvests-without-evidence-or-from-one.md),
 [untitled-records-hit-a-needless-limit](../untitled-records-hit-a-needless-limit.md),
-[late-key-of-labels-is-ignored](../late-key-of-labels-is-ignored.md).
+[late-key-of-labels-is-ignored](../late-key-of-labels-is-ignored.md),
+[partial-harvests-remove-records](../partial-harvests-remove-records.md),
+[stored-titles-change-a-repeated-load](../stored-titles-change-a-repeated-load.md),
+[subscript-leaves-a-note-in-mnemonics](../subscript-leaves-a-note-in-mnemonics.md),
+[byte-order-mark-enters-an-id](../byte-order-mark-enters-an-id.md).

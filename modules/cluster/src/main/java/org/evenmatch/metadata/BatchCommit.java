@@ -17,7 +17,8 @@ public record BatchCommit(
     @Nullable BatchFingerprint fingerprint,
     int kept,
     @Nullable String digest,
-    @Nullable LossyOriginals lossyOriginals) {
+    @Nullable LossyOriginals lossyOriginals,
+    @Nullable String storedTitles) {
   /** In place of the number of unknown ids. */
   public static final long NOT_COUNTED = -1;
 }

@@ -64,7 +64,8 @@ public final class BatchCommitter {
               own.fingerprint(),
               0,
               own.digest(),
-              own.lossyOriginals());
+              own.lossyOriginals(),
+              own.storedTitles());
       add(commit, start, each.info(), List.of());
     }
   }

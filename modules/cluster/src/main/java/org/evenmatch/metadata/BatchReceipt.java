@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  *     getting in while they were counted
  * @param unknownIds the first of those, if there are any
  * @param fingerprint of what was uploaded; null if a release before 0.3.0 confirmed it
+ * @param storedTitles as in {@link StagedBatch}, so that a repeat finds the same rejects
  * @param digest as in {@link StagedBatch}; null before format 5
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
@@ -37,7 +38,8 @@ public record BatchReceipt(
     @Nullable List<String> unknownIds,
     @Nullable BatchFingerprint fingerprint,
     @Nullable String digest,
-    @Nullable LossyOriginals lossyOriginals) {
+    @Nullable LossyOriginals lossyOriginals,
+    @Nullable String storedTitles) {
   static BatchReceipt of(
       BatchCommit commit, long number, @Nullable BatchInfo info, List<String> unknownIds) {
     Batch batch = commit.batch();
@@ -58,7 +60,8 @@ public record BatchReceipt(
         stale || unknownIds.isEmpty() ? null : unknownIds,
         commit.fingerprint(),
         commit.digest(),
-        commit.lossyOriginals());
+        commit.lossyOriginals(),
+        commit.storedTitles());
   }
 
   /** Whether it confirms that upload, as far as it can tell. */

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param damage describes damage that keeps a replacing batch from removing records
  * @param untitled ids of MARC records without a title, which must replace none that has one; from
  *     format 7 on they are in {@code unread}
+ * @param storedTitles the bits of the untitled records that a stored title made rejects, if any
  * @param prefixedIds whether records without a source may share a source's ids; null before format
  *     7
  */
@@ -44,7 +45,8 @@ public record StagedBatch(
     @JsonAlias("unidentified") @Nullable String damage,
     @Nullable List<String> untitled,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable LossyOriginals lossyOriginals,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean prefixedIds) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean prefixedIds,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String storedTitles) {
   public StagedBatch(
       DatasetTable.Upload upload,
       Batch batch,
@@ -63,6 +65,7 @@ public record StagedBatch(
         null,
         files,
         List.of(),
+        null,
         null,
         null,
         null,
@@ -87,7 +90,8 @@ public record StagedBatch(
         damage,
         untitled,
         lossyOriginals,
-        prefixedIds);
+        prefixedIds,
+        storedTitles);
   }
 
   public StagedBatch with(Batch copy, List<String> unknown) {
@@ -106,6 +110,7 @@ public record StagedBatch(
         damage,
         untitled,
         lossyOriginals,
-        prefixedIds);
+        prefixedIds,
+        storedTitles);
   }
 }

@@ -81,7 +81,7 @@ public final class DumpGaps {
     if (last != null) {
       throw Failure.badInput(
           last
-              + " is the last page but has a resumption token, so the harvest broke off, and --replace would remove the records that it lacks;"
+              + " is the last page but has a resumption token or a next position, so the harvest broke off, and --replace would remove the records that it lacks;"
               + " finish the harvest, and give its pages in order or as a folder");
     }
     harvest.gap().ifPresent(gap -> damage(NameRules.shorten(gap, 2 * LONGEST_TEXT)));

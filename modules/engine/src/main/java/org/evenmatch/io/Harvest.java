@@ -24,6 +24,7 @@ final class Harvest {
 
   private boolean tokensRepeat;
   private boolean anyListEnded;
+  private boolean anyRecord;
   private @Nullable OaiPage latest;
   private @Nullable String countedGap;
 
@@ -53,6 +54,7 @@ final class Harvest {
       gap(noPageBefore(page.file()));
     }
     records += page.records();
+    anyRecord |= page.records() > 0;
     set = page.set().isEmpty() ? set : page.set();
     listSize = page.listSize() >= 0 ? page.listSize() : listSize;
     if (page.next().isEmpty()) {
@@ -83,6 +85,9 @@ final class Harvest {
 
   /** Says where a page is missing. */
   Optional<String> gap() {
+    if (latest != null && !anyRecord) {
+      return Optional.of(latest.file() + " ends a harvest without any record");
+    }
     return isChained()
         ? unmatched(issued, answered)
             .map(Harvest::noPageAfter)

@@ -3,7 +3,9 @@ package org.evenmatch.io;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashSet;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -47,6 +49,7 @@ public final class LoadSink implements RecordSink {
   private final LongSet doubtedIds = new LongOpenHashSet();
   private final Set<String> lastMarcIds = new HashSet<>();
   private final List<String> untitled = new ArrayList<>();
+  private final BitSet storedTitles = new BitSet();
   private final PageOrder pageOrder = new PageOrder();
   private final FileOrder fileOrder = new FileOrder();
   private String stepBack = "";
@@ -54,6 +57,7 @@ public final class LoadSink implements RecordSink {
   private @Nullable LossyOriginals lossy;
   private long rejected;
   private int untitledChars;
+  private int titlesAsked;
   private boolean hasMarc;
 
   /** The records of the file in hand, rejected ones too. */
@@ -108,6 +112,11 @@ public final class LoadSink implements RecordSink {
     return untitled;
   }
 
+  /** What {@code hasStoredTitle} has answered, as bits in hexadecimal, or null for always no. */
+  public @Nullable String storedTitles() {
+    return storedTitles.isEmpty() ? null : HexFormat.of().formatHex(storedTitles.toByteArray());
+  }
+
   public long rejected() {
     return rejected;
   }
@@ -133,7 +142,12 @@ public final class LoadSink implements RecordSink {
 
   @Override
   public boolean wouldReplaceItsStart(String id) {
-    if (lastMarcIds.contains(id) || hasStoredTitle.test(id)) {
+    if (lastMarcIds.contains(id)) {
+      return true;
+    }
+    boolean stored = hasStoredTitle.test(id);
+    storedTitles.set(titlesAsked++, stored);
+    if (stored) {
       return true;
     }
     untitledChars += id.length();

@@ -26,7 +26,9 @@ import org.jspecify.annotations.Nullable;
 final class DatasetRoutes {
 
   private record Receipt(
-      @JsonUnwrapped @JsonIgnoreProperties({"fingerprint", "digest"}) BatchReceipt batch,
+      @JsonUnwrapped
+          @JsonIgnoreProperties({"fingerprint", "digest", "storedTitles", "stored_titles"})
+          BatchReceipt batch,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Collection<Reject> rejects) {}
 
   /** Applies a change for a caller. */

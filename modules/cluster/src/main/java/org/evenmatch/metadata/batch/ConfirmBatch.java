@@ -87,7 +87,8 @@ public record ConfirmBatch(
             staged.fingerprint(),
             batch.rows() - staged.batch().rows(),
             staged.digest(),
-            staged.lossyOriginals());
+            staged.lossyOriginals(),
+            staged.storedTitles());
     return new Answer(new BatchCommitter(state).commit(commit, kept, staged.unknownIds()), null);
   }
 

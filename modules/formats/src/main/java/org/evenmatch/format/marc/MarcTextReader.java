@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.Reader;
 import java.nio.charset.StandardCharsets;
 import java.util.Map;
+import java.util.Objects;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -32,6 +33,10 @@ public final class MarcTextReader {
 
   /** In MARC-8 a mark stands before its letter, as in "{acute}e". */
   private static final Pattern MNEMONICS = Pattern.compile("(?:" + MNEMONIC + "){1,8}[A-Za-z]?");
+
+  /** MARC-8's subscripts, superscripts and Greek symbols. */
+  private static final Pattern SMALL_SET =
+      Pattern.compile("\\{esc}(?:[bp][-+()0-9]++|g[abc]++)\\{esc}s");
 
   /** Where a record was cut inside a line, and another file's first record follows. */
   private static final Pattern LATE_LEADER = Pattern.compile("=LDR\\h{1,2}[0-9]{5}[a-z]{2}");
@@ -216,18 +221,27 @@ public final class MarcTextReader {
     open.endField(key);
   }
 
-  /** In a field that is not used, text in another script stays as it is spelled. */
+  /**
+   * In a field that is not used, text in another script stays as it is spelled, which is a loss.
+   */
   private String text(String spelled, boolean used) {
     try {
       return spelled.indexOf('{') < 0
           ? spelled
-          : MNEMONICS.matcher(spelled).replaceAll(this::named);
+          : MNEMONICS
+              .matcher(SMALL_SET.matcher(spelled).replaceAll(this::inSmallSet))
+              .replaceAll(this::named);
     } catch (BadRecord e) {
       if (used) {
         throw e;
       }
+      Objects.requireNonNull(record).markLossy();
       return spelled;
     }
+  }
+
+  private String inSmallSet(MatchResult stretch) {
+    return Matcher.quoteReplacement(marc8.convert(stretch.group().replace("{esc}", "\u001B")));
   }
 
   private String named(MatchResult mnemonics) {

@@ -56,6 +56,7 @@ public final class MarcXmlReader extends DefaultHandler {
   private final ReadOptions options;
   private final OaiHeaders headers;
   private final OaiEnvelope response;
+  private final SruEnvelope search;
   private final List<Frame> frames = new ArrayList<>();
   private @Nullable XmlDocument document;
 
@@ -80,6 +81,7 @@ public final class MarcXmlReader extends DefaultHandler {
     this.marcRecords = marcRecords;
     headers = new OaiHeaders(records, marcRecords, options.oaiPrefix());
     response = new OaiEnvelope(records);
+    search = new SruEnvelope(records);
   }
 
   public void read(InputStream in, @Nullable Charset charset, int stretch) throws IOException {
@@ -108,6 +110,7 @@ public final class MarcXmlReader extends DefaultHandler {
   public void startElement(String uri, String name, String qualified, Attributes attributes) {
     depth++;
     afterStartTag = true;
+    search.start(name);
     Frame frame = frames.isEmpty() ? null : frames.getLast();
     if (name.equals("record")) {
       noteNesting();
@@ -163,6 +166,9 @@ public final class MarcXmlReader extends DefaultHandler {
 
   @Override
   public void characters(char[] chars, int start, int length) {
+    if (inField == null) {
+      search.characters(chars, start, length);
+    }
     if (inField != null) {
       inField.characters(chars, start, length);
     } else if (identifier != null) {
@@ -180,6 +186,9 @@ public final class MarcXmlReader extends DefaultHandler {
   @Override
   public void endElement(String uri, String name, String qualified) {
     depth--;
+    if (inField == null) {
+      search.end(name, line());
+    }
     endedElements += name.equals("record") && !afterStartTag ? 1 : 0;
     afterStartTag = false;
     afterBareRecord =

@@ -22,6 +22,7 @@ final class OaiEnvelope {
   private @Nullable String error;
   private String set = "";
   private String asked = "";
+  private String from = "";
   private long cursor = -1;
   private long listSize = -1;
   private long count;
@@ -42,6 +43,7 @@ final class OaiEnvelope {
       case "request" -> {
         set = value(attributes, "set");
         asked = value(attributes, "resumptionToken");
+        from = value(attributes, "from");
       }
       case "ListRecords" -> inPage = true;
       case "resumptionToken" -> {
@@ -66,7 +68,14 @@ final class OaiEnvelope {
   }
 
   void end(String name, int line) {
-    if (name.equals("resumptionToken")) {
+    if (name.equals("request") && !from.isEmpty()) {
+      // A whole harvest may name a fixed early date.
+      records
+          .faults()
+          .habit(
+              "line " + line,
+              "the harvest has only the changes from " + Text.first(from, LONGEST_TEXT));
+    } else if (name.equals("resumptionToken")) {
       endPage(text.toString().strip());
     } else if (name.equals("ListRecords") && inPage) {
       endPage("");
@@ -96,7 +105,7 @@ final class OaiEnvelope {
     count = 0;
   }
 
-  private static long number(String text) {
+  static long number(String text) {
     return text.matches("[0-9]{1,18}") ? Long.parseLong(text) : -1;
   }
 

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.evenmatch.base.ByteReader;
 import org.evenmatch.base.ByteWriter;
 import org.evenmatch.format.BadRecord;
 import org.evenmatch.format.InputLimits;
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 final class PlainTable {
   private static final int NOT_PLAIN = -1;
   private static final int CUT_OFF = -2;
+  private static final long BYTE_ORDER_MARK = 0xBFBBEF;
   private static final long QUOTES = LineWindow.repeated('"');
 
   private final LineWindow window;
@@ -113,6 +115,9 @@ final class PlainTable {
     innerLines = 0;
     quotedDelimiter = false;
     doubledQuote = false;
+    if (header != null && (ByteReader.longAt(bytes, start) & 0xFFFFFF) == BYTE_ORDER_MARK) {
+      return NOT_PLAIN;
+    }
     for (int cell = 0, at = start; cell < starts.length; cell++, at++) {
       at = quoting && bytes[at] == '"' ? scanQuoted(cell, at + 1) : scanBare(cell, at);
       if (at < 0) {

@@ -92,6 +92,18 @@ final class TableRows extends AbstractBaseCsvCallbackHandler<TableRows> {
 
   @Override
   protected void handleField(int cell, char[] chars, int start, int length, boolean quoted) {
+    // Files that were joined leave their byte order marks, after which quotes would be text.
+    if (cell == 0 && !quoted && header != null && length > 0 && chars[start] == '\uFEFF') {
+      String value = new String(chars, start + 1, length - 1);
+      boolean inQuotes = value.length() > 1 && value.startsWith("\"") && value.endsWith("\"");
+      value = inQuotes ? value.substring(1, value.length() - 1).replace("\"\"", "\"") : value;
+      take(cell, value.toCharArray(), 0, value.length(), false);
+    } else {
+      take(cell, chars, start, length, quoted);
+    }
+  }
+
+  private void take(int cell, char[] chars, int start, int length, boolean quoted) {
     if (cell == MAX_CELLS) {
       throw new CsvParseException("over the maximum limit of " + MAX_CELLS);
     }

@@ -106,6 +106,13 @@ class WholeOriginalsTest {
   }
 
   @Test
+  void aSubscriptInMnemonicsIsConverted() throws IOException {
+    byte[] text = MarcSamples.mrk(book("1", "520   $aCO{esc}b2{esc}s at {dollar}5"));
+    assertThat(lastFields(Loaded.withRejects("a.mrk", text, "source", "s")).getLast())
+        .endsWith("CO₂ at $5");
+  }
+
+  @Test
   void escapesInAnyFieldShowMarc8() throws IOException {
     assertThat(binary('a', "245 10$aWater", "520   $aH\u001Bb2\u001BsO").getLast()).endsWith("H₂O");
   }

@@ -19,6 +19,7 @@ import org.evenmatch.dataset.NameRules;
 import org.evenmatch.dataset.write.BatchEffect;
 import org.evenmatch.dataset.write.FirstIds;
 import org.evenmatch.files.FileRef;
+import org.evenmatch.metadata.BatchFingerprint;
 import org.evenmatch.metadata.BatchInfo;
 import org.evenmatch.metadata.BatchReceipt;
 import org.evenmatch.metadata.DatasetTable.Upload;
@@ -85,8 +86,11 @@ final class BatchConfirmer {
 
   /** Makes a refusal final, or returns the receipt of an attempt that has saved the batch. */
   private Optional<BatchReceipt> refuse(StagedBatch staged, Failure failure) {
-    RefuseBatch refusal =
-        new RefuseBatch(staged.upload(), staged.fingerprint(), Refusals.reason(failure));
+    return refuse(staged.upload(), staged.fingerprint(), failure);
+  }
+
+  Optional<BatchReceipt> refuse(Upload upload, BatchFingerprint fingerprint, Failure failure) {
+    RefuseBatch refusal = new RefuseBatch(upload, fingerprint, Refusals.reason(failure));
     return Optional.ofNullable(metadata.submit(refusal).receipt());
   }
 

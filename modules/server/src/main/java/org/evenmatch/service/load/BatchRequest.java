@@ -2,9 +2,13 @@ package org.evenmatch.service.load;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.file.Path;
+import java.util.BitSet;
+import java.util.HexFormat;
 import java.util.Iterator;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.evenmatch.base.Failure;
@@ -35,6 +39,22 @@ record BatchRequest(
     @Nullable FirstIds deleted,
     @Nullable Consumer<Reject> rejects,
     Input input) {
+  /** A refusal that the stored records may have caused, so that a repeat might not meet it. */
+  static final class Refused extends RuntimeException {
+    final Failure failure;
+    final transient Fingerprint fingerprint;
+
+    Refused(Failure failure, Fingerprint fingerprint) {
+      super(failure);
+      this.failure = failure;
+      this.fingerprint = fingerprint;
+    }
+
+    static boolean covers(Failure failure, LoadSink sink) {
+      return failure.kind() == Failure.Kind.BAD_INPUT && sink.storedTitles() != null;
+    }
+  }
+
   interface Input {
     void read(LoadSink sink, Fingerprint fingerprint) throws IOException;
   }
@@ -51,21 +71,38 @@ record BatchRequest(
     }
     Input input =
         (sink, fingerprint) -> {
+          if (maxShrink != null && !files.hasNext()) {
+            throw Failure.badInput(
+                "the request has no file, so --replace would remove all records");
+          }
           while (files.hasNext()) {
             Datasets.File file = files.next();
             sink.open(file.name());
             InputStream bytes = fingerprint.adding(file);
-            RecordFiles.read(file.name(), bytes, file.footer(), options, scratch, sink);
+            try {
+              RecordFiles.read(file.name(), bytes, file.footer(), options, scratch, sink);
+            } catch (Failure failure) {
+              if (Refused.covers(failure, sink)) {
+                bytes.transferTo(OutputStream.nullOutputStream());
+                while (files.hasNext()) {
+                  fingerprint.adding(files.next()).transferTo(OutputStream.nullOutputStream());
+                }
+              }
+              throw failure;
+            }
           }
         };
     return new BatchRequest(options, maxShrink, null, rejects, input);
   }
 
   /** Reads the input and keeps nothing, for its rejects and its fingerprint. */
-  Fingerprint readAgain(Predicate<String> hasStoredTitle, MemoryBudget budget) throws IOException {
+  Fingerprint readAgain(@Nullable String storedTitles, MemoryBudget budget) throws IOException {
     Fingerprint fingerprint = new Fingerprint(options, maxShrink);
-    // A batch that was saved without rejects had none, whatever is stored by now.
-    Predicate<String> titles = rejects == null ? _ -> false : hasStoredTitle;
+    // The stored records answer as they did the first time, whatever is stored by now.
+    BitSet answers =
+        storedTitles == null ? new BitSet() : BitSet.valueOf(HexFormat.of().parseHex(storedTitles));
+    AtomicInteger asked = new AtomicInteger();
+    Predicate<String> titles = _ -> answers.get(asked.getAndIncrement());
     input.read(new LoadSink(_ -> {}, null, rejects, null, titles, budget), fingerprint);
     return fingerprint;
   }
@@ -85,15 +122,19 @@ record BatchRequest(
         new LoadSink(
                 writer, readers, rejects, maxShrink == null ? null : gaps, hasStoredTitle, budget)
             .knowing(writer.known(maxShrink != null));
-    input.read(sink, fingerprint);
-    gaps.finish();
-    Batch batch =
-        writer.finish(options.source(), maxShrink != null).withMarcReader(sink.marcReader());
-    sink.checkOrder(writer);
-    if (batch.replaces() && batch.rows() == 0 && sink.rejected() > 0) {
-      throw Failure.badInput(
-          "all %d records were rejected, so --replace would leave %s with none"
-              .formatted(sink.rejected(), options.source()));
+    Batch batch;
+    try {
+      input.read(sink, fingerprint);
+      gaps.finish();
+      batch = writer.finish(options.source(), maxShrink != null).withMarcReader(sink.marcReader());
+      sink.checkOrder(writer);
+      if (batch.replaces() && batch.rows() == 0 && sink.rejected() > 0) {
+        throw Failure.badInput(
+            "all %d records were rejected, so --replace would leave %s with none"
+                .formatted(sink.rejected(), options.source()));
+      }
+    } catch (Failure failure) {
+      throw Refused.covers(failure, sink) ? new Refused(failure, fingerprint) : failure;
     }
     return new StagedBatch(
         upload,
@@ -111,6 +152,7 @@ record BatchRequest(
         null,
         sink.lossyOriginals(),
         // A deletion names records that exist, by whichever spelling.
-        options.prefixedIds() || deleted != null);
+        options.prefixedIds() || deleted != null,
+        sink.storedTitles());
   }
 }

@@ -166,6 +166,8 @@ final class BatchStager {
         for (String field : written.batch().fields()) {
           nameCharacters += fields.add(field) ? field.length() : 0;
         }
+      } catch (BatchRequest.Refused _) {
+        // Loaded alone, it gets its final answer.
       } catch (Failure failure) {
         if (failure.kind() != Failure.Kind.BAD_INPUT) {
           throw failure;
@@ -184,7 +186,7 @@ final class BatchStager {
     return new HeldSources(cluster.metadata(), storage, scratch, slots, upload.id());
   }
 
-  Predicate<String> titles(Upload upload, BatchRequest request) {
+  private Predicate<String> titles(Upload upload, BatchRequest request) {
     return id -> counter.hasTitle(upload.dataset(), request.options().source(), id);
   }
 }

@@ -283,10 +283,20 @@ public final class Datasets {
           BatchReceipt earlier = begun.earlier();
           if (earlier != null) {
             // The client may have lost the rejects along with the first answer.
-            Fingerprint again = request.readAgain(stager.titles(upload, request), budget);
+            Fingerprint again = request.readAgain(earlier.storedTitles(), budget);
             return Fingerprint.check(earlier, again.value(), again.digest());
           }
-          StagedBatch staged = stager.write(request, upload, begun.before().sourceExists());
+          StagedBatch staged;
+          try {
+            staged = stager.write(request, upload, begun.before().sourceExists());
+          } catch (BatchRequest.Refused refused) {
+            Fingerprint sent = refused.fingerprint;
+            BatchReceipt saved =
+                confirmer
+                    .refuse(upload, sent.value(), refused.failure)
+                    .orElseThrow(() -> refused.failure);
+            return Fingerprint.check(saved, sent.value(), sent.digest());
+          }
           BatchReceipt receipt =
               confirmer.confirm(staged, caller, request.deleted(), begun.before());
           return Fingerprint.check(receipt, staged.fingerprint(), staged.digest());

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.evenmatch.format.ReadOptions;
 import org.evenmatch.format.Reject;
 import org.evenmatch.metadata.BatchReceipt;
@@ -60,6 +61,30 @@ class ContinuationsTest extends DatasetsFixture {
             .toArray(String[]::new);
     assertThat(datasets.load("d", caller("x"), SOURCE, null, files("a.mrk", texts), null).live())
         .isEqualTo(1500);
+  }
+
+  @Test
+  void itsRefusalStaysUnderItsKey() throws IOException {
+    marc(START, null);
+    String[] texts = {REST + record(2, "245  10$aDune").repeat(5000), START};
+    ThrowingCallable load =
+        () -> datasets.load("d", caller("x"), SOURCE, null, files("a.mrk", texts), null);
+    assertThatThrownBy(load).hasMessageContaining("no 245");
+    datasets.undo("d", "s", caller("undo"));
+    assertThatThrownBy(load).hasMessageContaining("refused under the same");
+  }
+
+  @Test
+  void aRepeatListsTheFirstRejectsWhateverIsStoredByThen() throws IOException {
+    marc(START, null);
+    String[] texts = {record(2, "500  10$aA note"), "\n" + REST};
+    List<Reject> first = new ArrayList<>();
+    datasets.load("d", caller("x"), SOURCE, null, files("a.mrk", texts), first::add);
+    marc(record(2, "245  10$aDune"), null);
+    datasets.delete("d", caller("gone"), SOURCE, files("ids", "1"));
+    List<Reject> again = new ArrayList<>();
+    datasets.load("d", caller("x"), SOURCE, null, files("a.mrk", texts), again::add);
+    assertThat(again).hasSize(1).isEqualTo(first);
   }
 
   private static String record(int id, String field) {

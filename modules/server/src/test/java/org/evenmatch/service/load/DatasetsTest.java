@@ -138,6 +138,7 @@ class DatasetsTest extends DatasetsFixture {
                 null,
                 receipt.fingerprint(),
                 receipt.digest(),
+                null,
                 null));
     load(null, false, "1,later\n");
     cluster.setLeader("c");

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.evenmatch.service.load.BatchCountsTest.rows;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -19,6 +20,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 class HarvestsTest extends DatasetsFixture {
   private static final ReadOptions OPTIONS =
       ReadOptions.DEFAULT.withSource("s").withOaiPrefix("oai:x.org:1");
+  private static final String SRU =
+      """
+      <searchRetrieveResponse xmlns='http://www.loc.gov/zing/srw/'><numberOfRecords>3</numberOfRecords>
+      <records><record><recordData><record xmlns='http://www.loc.gov/MARC21/slim'>
+      <leader>00000nam a2200000 a 4500</leader><controlfield tag='001'>%d</controlfield></record>
+      </recordData><recordPosition>%d</recordPosition></record></records>
+      <nextRecordPosition>%d</nextRecordPosition></searchRetrieveResponse>""";
 
   @ParameterizedTest
   @ValueSource(strings = {"tokens", "cursor", "size"})
@@ -94,6 +102,46 @@ class HarvestsTest extends DatasetsFixture {
                 .replaceFirst("(?s)<record>.*</record>", "$0$0"));
     assertThatThrownBy(() -> harvest(10.0, pages[0], pages[2])).hasMessageContaining("is missing");
     assertThat(harvest(10.0, pages).removed()).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"none", "recordPosition", "nextRecordPosition"})
+  void anSruSearchThatLacksAPageRemovesNothing(String leftOut) throws IOException {
+    load("s", false, rows(0, 4));
+    String[] pages = new String[3];
+    Arrays.setAll(
+        pages, n -> SRU.formatted(n, n + 1, n + 2).replaceAll("<" + leftOut + ">.*?>", ""));
+    for (int lacking = 0; lacking < pages.length; lacking++) {
+      List<String> others = new ArrayList<>(List.of(pages));
+      others.remove(lacking);
+      assertThatThrownBy(() -> search(others.toArray(String[]::new)))
+          .hasMessageContaining("harvest");
+    }
+    String fault = "<diagnostics><diagnostic><message>Busy</message></diagnostic></diagnostics>";
+    assertThatThrownBy(
+            () -> search(pages[0], pages[1], pages[2].replace("</records>", "</records>" + fault)))
+        .hasMessageContaining("Busy");
+    assertThat(search(pages).removed()).isOne();
+  }
+
+  @Test
+  void neitherChangesNorNothingIsAWholeHolding() throws IOException {
+    load("s", false, rows(0, 3));
+    String changes = page("none", 2).replace("<request ", "<request from='2027-01-08'");
+    assertThatThrownBy(() -> harvest(10.0, changes)).hasMessageContaining("only the changes");
+    assertThatThrownBy(() -> harvest(10.0, "<OAI-PMH><error code='noRecordsMatch'/></OAI-PMH>"))
+        .hasMessageContaining("without any record");
+    assertThatThrownBy(() -> harvest(10.0)).hasMessageContaining("has no file");
+  }
+
+  private BatchReceipt search(String... pages) throws IOException {
+    return datasets.load(
+        "d",
+        caller("k" + keys++),
+        ReadOptions.DEFAULT.withSource("s"),
+        10.0,
+        files("a.xml", pages),
+        null);
   }
 
   @Test
