@@ -20,13 +20,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 class HarvestsTest extends DatasetsFixture {
   private static final ReadOptions OPTIONS =
       ReadOptions.DEFAULT.withSource("s").withOaiPrefix("oai:x.org:1");
-  private static final String SRU =
-      """
-      <searchRetrieveResponse xmlns='http://www.loc.gov/zing/srw/'><numberOfRecords>3</numberOfRecords>
-      <records><record><recordData><record xmlns='http://www.loc.gov/MARC21/slim'>
-      <leader>00000nam a2200000 a 4500</leader><controlfield tag='001'>%d</controlfield></record>
-      </recordData><recordPosition>%d</recordPosition></record></records>
-      <nextRecordPosition>%d</nextRecordPosition></searchRetrieveResponse>""";
 
   @ParameterizedTest
   @ValueSource(strings = {"tokens", "cursor", "size"})
@@ -109,8 +102,7 @@ class HarvestsTest extends DatasetsFixture {
   void anSruSearchThatLacksAPageRemovesNothing(String leftOut) throws IOException {
     load("s", false, rows(0, 4));
     String[] pages = new String[3];
-    Arrays.setAll(
-        pages, n -> SRU.formatted(n, n + 1, n + 2).replaceAll("<" + leftOut + ">.*?>", ""));
+    Arrays.setAll(pages, n -> sruPage(n).replaceAll("<" + leftOut + ">.*?>", ""));
     for (int lacking = 0; lacking < pages.length; lacking++) {
       List<String> others = new ArrayList<>(List.of(pages));
       others.remove(lacking);
@@ -132,6 +124,16 @@ class HarvestsTest extends DatasetsFixture {
     assertThatThrownBy(() -> harvest(10.0, "<OAI-PMH><error code='noRecordsMatch'/></OAI-PMH>"))
         .hasMessageContaining("without any record");
     assertThatThrownBy(() -> harvest(10.0)).hasMessageContaining("has no file");
+  }
+
+  private static String sruPage(int number) {
+    return """
+      <searchRetrieveResponse xmlns='http://www.loc.gov/zing/srw/'><numberOfRecords>3</numberOfRecords>
+      <records><record><recordData><record xmlns='http://www.loc.gov/MARC21/slim'>
+      <leader>00000nam a2200000 a 4500</leader><controlfield tag='001'>%d</controlfield></record>
+      </recordData><recordPosition>%d</recordPosition></record></records>
+      <nextRecordPosition>%d</nextRecordPosition></searchRetrieveResponse>"""
+        .formatted(number, number + 1, number + 2);
   }
 
   private BatchReceipt search(String... pages) throws IOException {
