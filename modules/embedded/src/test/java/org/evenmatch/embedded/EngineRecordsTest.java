@@ -3,14 +3,17 @@ package org.evenmatch.embedded;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.evenmatch.base.KnownIssue;
 import org.evenmatch.format.ReadOptions;
 import org.evenmatch.format.output.OutputFormat;
 import org.jspecify.annotations.Nullable;
@@ -125,6 +128,48 @@ class EngineRecordsTest {
 
     assertThatThrownBy(() -> merged("marc")).hasMessageContainingAll("entity s:1", "marcxml");
     assertThat(merged("marcxml")).contains(note);
+  }
+
+  @Test
+  void anEntityNeedNotFitInMemory() throws IOException {
+    String holdings = ("=866  \\0$a" + "v.1-99 ".repeat(1280) + "\n").repeat(10);
+    load(
+        "a.mrk",
+        IntStream.range(1000, 1800)
+            .mapToObj(
+                id ->
+                    "=LDR  00000nam a2200000 a 4500\n=001  %d\n=022  \\\\$a%d\n=035  \\\\$%s(X)%d\n=245  10$aReport\n%s\n"
+                        .formatted(id, id / 100, id < 1400 ? "a" : "z", id % 400, holdings))
+            .collect(Collectors.joining()),
+        "s");
+    String marc = merged("marc");
+    assertThat(count(marc, "v.1-99 \u001F5s")).isEqualTo(8000);
+    assertThat(count(marc, "\u001Fa(s)")).isEqualTo(800);
+    assertThat(count(marc, "\u001Fz(X)")).isEqualTo(400).isEqualTo(count(marc, "(X)"));
+    String xml = merged("marcxml");
+    assertThat(count(xml, "<record>")).isOne();
+    assertThat(count(xml, "tag=\"866\"")).isEqualTo(8000);
+    assertThat(count(xml, "tag=\"022\"")).isEqualTo(8);
+  }
+
+  @Test
+  @KnownIssue(value = "a table's row holds all its members' ids in memory", failsAt = "the table")
+  void anEntitysIdsNeedNotFitInMemory() throws IOException {
+    String prefix = "x".repeat(1000);
+    load(
+        "a.jsonl",
+        IntStream.range(0, 68_000)
+            .mapToObj(
+                id -> "{\"id\":\"%s%d\",\"title\":[%d,%d]}\n".formatted(prefix, id, id, id + 1))
+            .collect(Collectors.joining()),
+        "s");
+    Throwable refusal = catchThrowable(() -> merged("csv"));
+    assertThat(String.valueOf(refusal)).as("the table").doesNotContain("merged record of entity");
+    assertThat(refusal).isNull();
+  }
+
+  private static long count(String text, String part) {
+    return Pattern.compile(part, Pattern.LITERAL).matcher(text).results().count();
   }
 
   private String merged(String format, String... prefer) throws IOException {

@@ -153,7 +153,7 @@ final class CatalogueRoutes {
   }
 
   private Download published(ApiRequest request) {
-    Predicate<ByteSlice> wanted = CatalogueTables.ofSource(request.optional("source"));
+    Predicate<ByteSlice> wanted = ofSource(request);
     Chosen chosen = choose(request);
     PublishedEntities published =
         services.publications().open(chosen.catalogue(), chosen.info().number());
@@ -172,7 +172,7 @@ final class CatalogueRoutes {
   }
 
   private Download changes(ApiRequest request) {
-    Predicate<ByteSlice> wanted = CatalogueTables.ofSource(request.optional("source"));
+    Predicate<ByteSlice> wanted = ofSource(request);
     PublishedChanges changes = changesUntil(choose(request), request);
     int parts = PublishedEntities.parts(changes.storedRows());
     return PartedTables.download(
@@ -191,6 +191,21 @@ final class CatalogueRoutes {
     return parts(chosen, changesUntil(chosen, request).storedRows());
   }
 
+  /** Of a table in parts, the first answers for an unknown source. */
+  private Predicate<ByteSlice> ofSource(ApiRequest request) {
+    String source = request.optional("source");
+    Predicate<ByteSlice> wanted = CatalogueTables.ofSource(source);
+    if (source != null && Objects.requireNonNullElse(request.optional("part"), "0").equals("0")) {
+      Catalogue catalogue = catalogue(request);
+      CatalogueTables.requireKnown(
+          source,
+          catalogue,
+          services.publications().files(),
+          () -> services.publications().snapshot(catalogue, catalogue.latest().number()));
+    }
+    return wanted;
+  }
+
   private PublishedChanges changesUntil(Chosen chosen, ApiRequest request) {
     long since = number("since", request.required("since"));
     return PublishedChanges.between(
@@ -203,8 +218,9 @@ final class CatalogueRoutes {
         PartedTables.layout(services.cluster(), PublishedEntities.parts(rows)));
   }
 
-  /** The members are read as they are sent, so a look-up holds a few pages and needs no share. */
+  /** The members are read as they are sent, so a look-up holds a few pages. */
   private Entity entity(ApiRequest request) {
+    request.takeSmallShare();
     PublishedEntities.Entity found = lookUp(services.publications(), request);
     return new Entity(found.id().toString(), found.members().map(ByteSlice::toString).iterator());
   }

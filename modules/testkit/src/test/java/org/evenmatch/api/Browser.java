@@ -95,9 +95,29 @@ final class Browser implements AutoCloseable {
         .sendKeys(Keys.ENTER);
   }
 
+  /** Clicks an element, and then the same spot once the page shows some texts. */
+  void clickTwice(String selector, String... between) {
+    new Actions(driver).click(find(selector)).perform();
+    await(between);
+    new Actions(driver).click().perform();
+  }
+
   /** Types wherever the focus is. */
   void type(CharSequence... keys) {
     new Actions(driver).sendKeys(keys).perform();
+  }
+
+  /** Unhides an element, and scrolls far down. */
+  boolean staysInViewAtTheEnd(String selector) {
+    String script =
+        """
+        const shown = document.querySelector(arguments[0]);
+        shown.hidden = false;
+        document.querySelector('main').style.minHeight = '5000px';
+        scrollTo(0, 3000);
+        return shown.getBoundingClientRect().top >= 0;
+        """;
+    return Boolean.TRUE.equals(driver.executeScript(script, selector));
   }
 
   boolean scrolled() {
