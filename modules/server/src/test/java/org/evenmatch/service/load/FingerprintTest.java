@@ -27,7 +27,8 @@ class FingerprintTest {
   @Test
   void aReceiptWithoutAFingerprintConfirmsNoUpload() throws IOException {
     BatchReceipt old =
-        new BatchReceipt("d", 1, 1, 0, 0, null, 0, null, null, null, null, null, null, null, null);
+        new BatchReceipt(
+            "d", 1, 1, 0, 0, null, 0, null, null, null, null, null, null, null, null, null);
     Fingerprint upload = of("a.csv");
 
     assertThatThrownBy(() -> Fingerprint.check(old, upload.value(), upload.digest()))
