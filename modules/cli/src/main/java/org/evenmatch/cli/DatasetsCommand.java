@@ -34,12 +34,19 @@ final class DatasetsCommand implements Runnable {
         Display.json(answer);
       } else if (dataset == null) {
         printSources(answer.path("datasets").values());
+answer.path("dropped_but_published").forEach(name -> noteStillPublished(name.asString()));
       } else {
         printSources(List.of(answer));
         Display.line("\nFields: " + Display.texts(answer.path("fields"), ", ") + "\n");
         printBatches(answer.path("batches"));
       }
     }
+  }
+
+  static void noteStillPublished(String dataset) {
+    Display.note(
+        ("The publications of the dropped data set %s still hold its records and overrides."
+                + " `evenmatch drop publications %s` removes them.").formatted(dataset, dataset));
   }
 
   private static void printSources(Collection<JsonNode> datasets) {

@@ -32,15 +32,17 @@ final class DropCommand implements Runnable {
   @Override
   public void run() {
     try (Client client = connection.client()) {
-      if (kind == Kind.JOB) {
+      boolean published = false;
+if (kind == Kind.JOB) {
         client.dropJob(name);
       } else if (kind == Kind.PUBLICATIONS) {
         new ChangeSender(client).apply(ApiCall.delete("datasets", name, "publications"));
       } else {
-        new ChangeSender(client).apply(ApiCall.delete("datasets", name));
+        published = new ChangeSender(client).apply(ApiCall.delete("datasets", name)).path("published").asBoolean(false);
       }
       Display.note(
           "Dropped " + (kind == Kind.PUBLICATIONS ? "the publications of " : "") + name + ".");
+if (published) { DatasetsCommand.noteStillPublished(name); }
     }
   }
 }

@@ -43,11 +43,10 @@ public final class JobRead implements AutoCloseable {
 
   /** The pairs or the entities. Waits until the cluster has listed the table's parts. */
   public Export export(String table, @Nullable Double minScore, TableFormat format) {
-    return new Export(
-        client,
-        get(table).with("min_score", minScore),
-        format,
-        client.json(get(table, "parts").with("min_score", minScore)));
+    JsonNode layout = client.json(get(table, "parts").with("min_score", minScore));
+    // Entities that are lost meanwhile come back in other parts. Pairs never do.
+    Integer parts = table.equals("entities") ? layout.path("parts").size() : null;
+    return new Export(client, get(table).with("min_score", minScore).with("parts", parts), format, layout);
   }
 
   @Override

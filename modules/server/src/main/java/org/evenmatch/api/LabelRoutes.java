@@ -138,9 +138,7 @@ final class LabelRoutes {
               .entities()
               .read(
                   job.id(),
-                  minScore,
-                  part,
-                  (ids, of) ->
+                  minScore, part, entityParts, (ids, of) ->
                       IntStream.range(0, ids.rows())
                           .forEach(row -> records.accept(ids.text(row), of.text(row))));
         }

@@ -1,5 +1,6 @@
 package org.evenmatch.api;
 
+import org.evenmatch.metadata.reference.DroppedButPublished;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
@@ -77,6 +78,11 @@ final class SourceCaller {
             withOwnUpload(variables),
             source);
     SourceRights.require(route, admitted, source);
+    String dataset = variables.get("dataset");
+    // A load is refused too, as it would open the publications again.
+    if (dataset != null && metadata.query(new DroppedButPublished(dataset)).length > 0) {
+      throw Failure.notFound(dataset + " has been dropped, and is closed to sources until an operator loads it again");
+    }
     return admitted;
   }
 

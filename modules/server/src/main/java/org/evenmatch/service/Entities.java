@@ -1,5 +1,6 @@
 package org.evenmatch.service;
 
+import java.util.function.Predicate;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import java.util.ArrayList;
@@ -61,7 +62,8 @@ public final class Entities {
 
   private record Key(String job, @Nullable Double minScore) {}
 
-  private record Opened(RunInfo run, EntitySet set) {}
+  /** {@code files} reads the set, and has it replaced if it turns out to be lost. */
+  private record Opened(RunInfo run, EntitySet set, FileSource files, boolean replacesLost) {}
 
   private final RunClient runs;
   private final FileSource files;
@@ -130,28 +132,44 @@ public final class Entities {
     return open(job, minScore).parts().size();
   }
 
-  /** Gives one part's record ids and entity ids, in the same order on every node. */
-  public void read(
-      String job, @Nullable Double minScore, int part, BiConsumer<Column, Column> rows) {
-    EntitySet set = open(job, minScore);
-    if (part < 0 || part >= set.parts().size()) {
-      throw Failure.badInput("the parts of these entities are 0 to " + (set.parts().size() - 1));
+  /**
+   * The same for a reader of one part. Entities that replace lost ones may be cut otherwise.
+   *
+   * @param parts how many the reader has been told of, if it says
+   */
+  public int preparePart(String job, @Nullable Double minScore, @Nullable Integer parts) {
+    Opened opened = find(job, minScore);
+    int count = opened.set.parts().size();
+    if (parts == null ? opened.replacesLost : parts != count) {
+      throw Failure.badInput(
+          ("these entities have %d parts, and any that were listed before a loss do not fit them;"
+                  + " read all again, each with parts=%d").formatted(count, count));
     }
-    set.readPart(files, part, rows);
+    return count;
+  }
+
+  /** Gives the record ids and entity ids of one of so many parts, in the same order on every node. */
+  public void read(
+      String job, @Nullable Double minScore, int part, int parts, BiConsumer<Column, Column> rows) {
+    Opened opened = find(job, minScore);
+    if (parts != opened.set.parts().size()) {
+      throw lost(job);
+    }
+    opened.set.readPart(opened.files, part, rows);
   }
 
   /** The entity of a record with up to {@code limit} members, if the job's snapshot has it. */
   public Optional<EntitySet.Entity> entityOf(
       String job, @Nullable Double minScore, String recordId, int limit) {
-    return open(job, minScore).entityOf(files, recordId, limit);
+    Opened opened = find(job, minScore);
+return opened.set.entityOf(opened.files, recordId, limit);
   }
 
   /** Explains a job's entities, which it has computed if they are not stored yet. */
   public EntityExplainer explainer(
       CommittedJob job, @Nullable Double minScore, EntityExplainer.Pairs pairs) {
-    return new EntityExplainer(
-        files,
-        open(job.id(), minScore),
+    Opened opened = find(job.id(), minScore);
+return new EntityExplainer(opened.files, opened.set,
         job.spec().entities(),
         lowest(job, minScore),
         pairs,
@@ -171,9 +189,17 @@ public final class Entities {
         .toList();
   }
 
-  /** The file from which {@link EntitySet#read} opens the entities at a job's threshold. */
-  public FileRef directory(String job) {
-    return Wire.decode(CommittedJobs.result(compute(job, null).run()), FileRef.class);
+  /**
+   * The file from which {@link EntitySet#read} opens the entities at a job's threshold.
+   *
+   * @param anyLost tells whether one of some files has no good copy
+   */
+  public FileRef directory(String job, Predicate<List<FileRef>> anyLost) {
+    Opened opened = compute(job, null);
+    if (anyLost.test(opened.set.files())) {
+      throw replace(opened.run);
+    }
+    return Wire.decode(CommittedJobs.result(opened.run), FileRef.class);
   }
 
   /** The stored entities, with their counts. */
@@ -216,8 +242,42 @@ public final class Entities {
       startFromEarlier(job, request);
     }
     RunInfo run = runs.runChild(key(job, lowest), KIND, jobId, Wire.encode(request));
+    boolean replacesLost = false;
+    while (isReplaced(run)) {
+      run = runs.runChild(inPlaceOf(run), KIND, jobId, run.input());
+      replacesLost = true;
+    }
+    FileSource own = filesOf(run);
     FileRef directory = Wire.decode(CommittedJobs.result(run), FileRef.class);
-    return new Opened(run, EntitySet.read(files, directory));
+    return new Opened(run, EntitySet.read(own, directory), own, replacesLost);
+  }
+
+  private FileSource filesOf(RunInfo run) {
+    return (file, offset, length) -> {
+      try {
+        return files.read(file, offset, length);
+      } catch (Failure failure) {
+        throw failure.kind() == Failure.Kind.DAMAGED ? replace(run) : failure;
+      }
+    };
+  }
+
+  /** Has lost entities computed again from the job's result, and tells the caller to come back. */
+  private Failure replace(RunInfo run) {
+    runs.startChild(inPlaceOf(run), KIND, run.pin(), run.input());
+    return lost(run.pin());
+  }
+
+  private static Failure lost(String job) {
+    return Failure.notNow("the stored entities of " + job + " were lost, and are computed again");
+  }
+
+  private boolean isReplaced(RunInfo run) {
+    return runs.idOf(inPlaceOf(run)) != null;
+  }
+
+  private static String inPlaceOf(RunInfo run) {
+    return "in place of " + run.id();
   }
 
   /**
@@ -258,7 +318,7 @@ public final class Entities {
 
   private boolean fits(CommittedJob job, Request request, RunInfo ancestor, RunInfo entities) {
     Request earlier = Wire.decode(entities.input(), Request.class);
-    return earlier.serves(request)
+    return earlier.serves(request) && !isReplaced(entities)
         && IncrementalEntityFlow.agree(job.spec(), JobFile.parse(Jobs.yaml(ancestor)))
         && entities
             .id()
@@ -290,8 +350,7 @@ public final class Entities {
   /** A recovery that lost part of the log may give a run's id to another. */
   private boolean isCurrent(RunInfo run) {
     try {
-      return Arrays.equals(runs.info(run.id()).result(), run.result());
-    } catch (Failure failure) {
+      return Arrays.equals(runs.info(run.id()).result(), run.result()) && !isReplaced(run); } catch (Failure failure) {
       if (failure.kind() != Failure.Kind.NOT_FOUND) {
         throw failure;
       }

@@ -1,5 +1,7 @@
 package org.evenmatch.service;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -190,6 +192,38 @@ class CatalogueChangesIT {
     ok("publish", run(1));
 
     assertThat(ok("find", dataset, "title=dune")).contains("a:3");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"entities", "publish"})
+  void lostEntitiesAreComputedAgain(String command) throws IOException {
+    load("a", BOOKS);
+    String job = run(1);
+    List<Path> earlier = stored();
+    List<String> entities = ok("entities", job).lines().toList();
+    damage(storedSince(earlier));
+
+    ok(command, job);
+
+    assertThat(ok("entities", job).lines()).containsExactlyInAnyOrderElementsOf(entities);
+    try (Client client = cluster.connect("cluster.yaml")) {
+      assertThatThrownBy(() -> client.json(ApiCall.get("jobs", job, "entities").with("part", 0))).hasMessageContaining("read all again");
+    }
+  }
+
+  @Test
+  void aDroppedDataSetIsNamedToTheOperatorAndClosedToLibraries() throws IOException {
+    load("a", BOOKS);
+    ok("publish", run(1));
+    String library = ok("credentials", "add", "--source", "b");
+    assertThat(ok("merged", dataset, "--cluster", library)).contains("dune");
+
+    TestCluster.Result drop = cluster.run("drop", "dataset", dataset);
+
+    refused("has been dropped", "merged", dataset, "--cluster", library);
+    refused("has been dropped", "load", dataset, "rows.csv", "--source", "b", "--cluster", library);
+    assertThat(drop.err()).contains("drop publications " + dataset);
+    assertThat(cluster.run("datasets").err()).contains("drop publications " + dataset);
   }
 
   private static Path store() {

@@ -20,8 +20,14 @@ export async function compareView(dataset, query) {
 function decision(dataset, ids, first, read) {
   let replaces;
   const standing = el("div", { id: "standing" });
-  const form = decisionForm(dataset, ACTIONS, () => ids, () => ({ replaces }),
+  const form = decisionForm(dataset, ACTIONS, () => ids, seen,
     () => read().then(show, (error) => standing.replaceChildren(note(error.message, "bad"))));
+  // A decision that the user gave up may have landed since the view was read. It is no rival's.
+  async function seen(sent) {
+    const isSent = (each) => Object.keys(sent).every((name) => each[name] === sent[name]);
+    const own = sent ? (await read().catch(() => [])).filter(isSent) : [];
+    return { replaces: [...replaces, ...own.map((each) => each.time)] };
+  }
   function show(decisions) {
     replaces = decisions.map((each) => each.time);
     // It keeps its place, so that no button moves.

@@ -5,7 +5,8 @@ const NAME = "cataloguer";
 
 /**
  * The form that records a decision on the records that `ids` gives. Each action is an override's
- * name and its button's label. `seen` gives the fields that tell the cluster what the user was shown.
+ * name and its button's label. `seen` gives the fields that tell the cluster what the user knows of;
+ * it gets the last decision that this tab has sent on these records, unless that was confirmed.
  * `answered` learns whether the decision was saved or refused.
  */
 export function decisionForm(dataset, actions, ids, seen, answered) {
@@ -20,7 +21,9 @@ export function decisionForm(dataset, actions, ids, seen, answered) {
     if (ids().length === 0) return note("Tick at least one record first.", "notice bad");
     const signed = { by: by.value.trim(), reason: reason.value.trim() };
     if (action !== "forget" && !(signed.by && signed.reason)) return note("Give your name and a reason.", "notice bad");
-    const body = JSON.stringify({ action, ids: ids(), ...signed, ...seen() });
+    const slot = JSON.stringify(["sent", dataset.name, ids()]);
+    const body = JSON.stringify({ action, ids: ids(), ...signed, ...(await seen(JSON.parse(sessionStorage.getItem(slot)))) });
+    sessionStorage.setItem(slot, JSON.stringify({ decision: action, ...signed }));
     if (unanswered?.body !== body) unanswered = { body, key: crypto.randomUUID() };
     try {
       await dataset.decide(body, unanswered.key);
@@ -31,6 +34,7 @@ export function decisionForm(dataset, actions, ids, seen, answered) {
       return note(`Not saved: ${error.message}`, "notice bad");
     }
     unanswered = null;
+    sessionStorage.removeItem(slot);
     localStorage.setItem(NAME, by.value.trim());
     reason.value = "";
     await answered(true);
