@@ -1,5 +1,6 @@
 package org.evenmatch.metadata;
 
+import org.evenmatch.metadata.batch.PinPosition;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -81,5 +82,15 @@ class DatasetTableTest {
                 new CredentialTable(),
                 new BackupTable()));
     new CommitBatch(upload, batch, 0, 0, null).apply(state);
+  }
+
+@Test
+  void anOlderPinTakesNoOtherDataSetsChangeForItsOwn() {
+    ClusterState older = ClusterState.empty();
+    older.datasets().advance("own", null, 0, false);
+    older.datasets().advance("other", null, 1, false);
+    older.datasets().pin("job-1", new DatasetTable.Pin("own", 2, null));
+
+    assertThat(new PinPosition("job-1").read(older).lastChange()).isOne();
   }
 }

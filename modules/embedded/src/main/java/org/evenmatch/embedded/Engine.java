@@ -206,7 +206,7 @@ public final class Engine implements AutoCloseable {
     return run(jobFile, (_, _) -> {});
   }
 
-  /** The same. Other threads tell {@code progress} the phase, and the share done of its stage. */
+  /** The same. The calling thread tells {@code progress} the phase, and the share done of its stage. */
   public JobResult run(String jobFile, ObjDoubleConsumer<String> progress) {
     return start(jobFile, false, progress);
   }
@@ -225,13 +225,14 @@ public final class Engine implements AutoCloseable {
     long start = System.currentTimeMillis();
     Snapshot snapshot = batches.snapshot();
     MatchFlow flow = new MatchFlow(jobFile, JobFile.parse(jobFile, snapshot.fields()), snapshot);
-    JobFamily family = JobFamily.of(flow.job());
+    List<Decision> decisions = overrides();
+JobFamily family = JobFamily.of(flow.job());
     JobResult parent = latest.get(family);
     Flow chosen = parent == null ? flow : new IncrementalFlow(flow, parent.asParent());
     LocalRunner.Finished finished =
         workspace.run(full ? flow.because(Origin.ASKED) : chosen, snapshot, progress);
     JobResult result =
-        new JobResult(workspace, "job-" + ++jobs, flow, overrides(), parent, finished, start);
+        new JobResult(workspace, "job-" + ++jobs, flow, decisions, parent, finished, start);
     latest.put(family, result);
     return result;
   }

@@ -1,5 +1,6 @@
 package org.evenmatch.runtime;
 
+import java.util.function.IntConsumer;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -98,12 +99,11 @@ final class LocalFlowContext implements FlowContext, AutoCloseable {
           try (LocalTaskContext context = new LocalTaskContext(this, tasks.get(index))) {
             Stage.Accepted<S> accepted = context.run(name, index, summary);
             busyNanos.add(System.nanoTime() - start);
-            done.add(tasks.get(index).cost());
-            listener.advanced(phase, Math.min(1, done.sum() / cost));
             return accepted;
           }
         };
-    List<Stage.Accepted<S>> accepted = runAll(tasks.size(), attempt);
+    List<Stage.Accepted<S>> accepted = runAll(tasks.size(), attempt, index -> {
+ done.add(tasks.get(index).cost()); listener.advanced(phase, Math.min(1, done.sum() / cost)); });
     note(RunEvent.Type.STAGE_ENDED, name);
     return new Done<>(name, tasks.size(), accepted);
   }
@@ -112,22 +112,24 @@ final class LocalFlowContext implements FlowContext, AutoCloseable {
     timeline.add(new RunEvent(System.currentTimeMillis(), type, text));
   }
 
-  /** Returns only when no task is running any more, also after a failure or an interrupt. */
-  private <R> List<R> runAll(int count, IntFunction<R> attempt) {
+  /** Returns only when no task is running any more, also after a failure or an interrupt. {@code finished} hears of each task on this thread. */
+  private <R> List<R> runAll(int count, IntFunction<R> attempt, IntConsumer finished) {
     int threads = runner.limits().threads();
     if (threads == 1) {
-      return IntStream.range(0, count).mapToObj(attempt).toList();
+      List<R> results = new ArrayList<>();
+      for (int i = 0; i < count; i++) { results.add(attempt.apply(i)); finished.accept(i); }
+      return results;
     }
     try (ExecutorService pool =
         Executors.newFixedThreadPool(threads, Thread.ofPlatform().name("task-", 0).factory())) {
       try {
         CompletionService<R> ended = new ExecutorCompletionService<>(pool);
-        List<Future<R>> results = new ArrayList<>();
-        IntStream.range(0, count).forEach(i -> results.add(ended.submit(() -> attempt.apply(i))));
+        Map<Future<R>, Integer> results = new LinkedHashMap<>();
+        IntStream.range(0, count).forEach(i -> results.put(ended.submit(() -> attempt.apply(i)), i));
         for (int i = 0; i < count; i++) {
-          Waits.result(ended.take());
+          Future<R> next = ended.take(); Waits.result(next); finished.accept(Objects.requireNonNull(results.get(next)));
         }
-        return results.stream().map(Future::resultNow).toList();
+        return results.keySet().stream().map(Future::resultNow).toList();
       } catch (InterruptedException e) {
         throw Failure.interrupted(e);
       } finally {

@@ -56,12 +56,12 @@ public record LocalRunner(
     }
   }
 
-  /** Hears of a run's progress, on the tasks' threads. It throws to stop the run. */
+  /** Hears of a run's progress. It throws to stop the run. */
   public interface Listener {
-    /** A task goes on, and has scored so many more pairs. */
+    /** A task goes on, and has scored so many more pairs. The task's thread calls this. */
     void compared(long pairs);
 
-    /** This share of a stage's planned cost is done. */
+    /** This share of a stage's planned cost is done. The thread that runs the flow calls this. */
     default void advanced(String phase, double share) {}
   }
 

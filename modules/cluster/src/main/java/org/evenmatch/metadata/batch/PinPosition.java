@@ -18,7 +18,8 @@ public record PinPosition(String id) implements Query<PinPosition.Answer> {
   @Override
   public Answer read(ClusterState state) {
     DatasetTable.Pin pin = state.datasets().requirePin(id);
-    return new Answer(pin.sequence(), Objects.requireNonNullElse(pin.lastChange(), pin.sequence()));
+    long atMost = Math.min(pin.sequence(), state.datasets().changedAt(pin.dataset(), null));
+return new Answer(pin.sequence(), Objects.requireNonNullElse(pin.lastChange(), atMost));
   }
 
   @Override

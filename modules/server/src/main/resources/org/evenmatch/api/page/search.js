@@ -60,7 +60,7 @@ export function searchView(dataset, query, latest) {
 async function results(dataset, query, latest, field, text) {
   const isbn = ["title", "isbn"].includes(field) && latest.fields.includes("isbn") && isbnIn(text);
   const find = (terms) => dataset.get("find", { ...terms, limit: PAGE_ROWS + 1, after: cursor(query), format: "json" });
-  let rows = await find(isbn ? { isbn } : { where: `${field}=${text}` });
+  let rows = await find(isbn ? { isbn } : { where: `${field === "id" ? "_id" : field}=${text}` });
   // A title in another script is usually catalogued in Latin letters, with the original beside it.
   if (rows.length === 0 && !isbn && field === "title" && latest.fields.includes("title_original")) {
     rows = await find({ where: `title_original=${text}` });

@@ -1,0 +1,23 @@
+# Lessons: the catalogue, decisions and the page
+
+A change must say what its sender saw, or it lands on a state that nobody meant. What cannot be replaced must not depend on anything that can.
+
+Entries:
+[reload-after-drop-loses-overrides-and-ids](../reload-after-drop-loses-overrides-and-ids.md),
+[repaired-source-can-never-be-published](../repaired-source-can-never-be-published.md),
+[retired-id-forwards-to-another-book](../retired-id-forwards-to-another-book.md),
+[lost-entities-are-never-computed-again](../lost-entities-are-never-computed-again.md),
+[stale-publish-undoes-overrides](../stale-publish-undoes-overrides.md),
+[dropped-job-can-be-published](../dropped-job-can-be-published.md),
+[repeated-revert-publishes-the-bad-night-again](../repeated-revert-publishes-the-bad-night-again.md),
+[refused-revert-lands-when-repeated](../refused-revert-lands-when-repeated.md),
+[used-key-ignores-run-full](../used-key-ignores-run-full.md),
+[old-receipt-confirms-any-load](../old-receipt-confirms-any-load.md),
+[upgraded-job-falsely-lacks-a-load](../upgraded-job-falsely-lacks-a-load.md),
+[library-reads-a-dropped-data-set](../library-reads-a-dropped-data-set.md),
+[page-lands-a-given-up-override](../page-lands-a-given-up-override.md),
+[split-from-a-stale-page-hits-another-entity](../split-from-a-stale-page-hits-another-entity.md),
+[page-erases-decisions](../page-erases-decisions.md),
+[false-reason-for-a-pair](../false-reason-for-a-pair.md),
+[page-misleads](../page-misleads.md),
+[library-deadlocks-if-progress-asks-the-engine](../library-deadlocks-if-progress-asks-the-engine.md).

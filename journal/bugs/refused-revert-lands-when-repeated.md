@@ -1,0 +1,13 @@
+# A catalogue's key kept neither a refusal nor the whole answer
+
+**Found by** an independent test of release 0.6.0.
+
+**How it showed.** A refused `revert`, repeated under its key a night later, took back that night. A repeated `publish` lacked its counts by source after a trim, and accepted another `max_churn`.
+
+**Cause.** Only successes were logged, and the counts were read from a file that a trim frees.
+
+**Fix.** `CatalogueLog` logs the first answer of every change of a catalogue, whole, and also if it is a refusal.
+
+**Test.** `CatalogueChangesIT`.
+
+**Cost.** Format 7. A receipt holds the compressed counts of each changed source, so fewer receipts fit. A `publish` of a job that does not exist has no data set, and its refusal is not kept.
