@@ -34,7 +34,7 @@ final class DatasetsCommand implements Runnable {
         Display.json(answer);
       } else if (dataset == null) {
         printSources(answer.path("datasets").values());
-answer.path("dropped_but_published").forEach(name -> noteStillPublished(name.asString()));
+        answer.path("dropped_but_published").forEach(name -> noteStillPublished(name.asString()));
       } else {
         printSources(List.of(answer));
         Display.line("\nFields: " + Display.texts(answer.path("fields"), ", ") + "\n");
@@ -46,7 +46,8 @@ answer.path("dropped_but_published").forEach(name -> noteStillPublished(name.asS
   static void noteStillPublished(String dataset) {
     Display.note(
         ("The publications of the dropped data set %s still hold its records and overrides."
-                + " `evenmatch drop publications %s` removes them.").formatted(dataset, dataset));
+                + " `evenmatch drop publications %s` removes them.")
+            .formatted(dataset, dataset));
   }
 
   private static void printSources(Collection<JsonNode> datasets) {

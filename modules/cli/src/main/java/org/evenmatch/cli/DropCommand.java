@@ -33,16 +33,22 @@ final class DropCommand implements Runnable {
   public void run() {
     try (Client client = connection.client()) {
       boolean published = false;
-if (kind == Kind.JOB) {
+      if (kind == Kind.JOB) {
         client.dropJob(name);
       } else if (kind == Kind.PUBLICATIONS) {
         new ChangeSender(client).apply(ApiCall.delete("datasets", name, "publications"));
       } else {
-        published = new ChangeSender(client).apply(ApiCall.delete("datasets", name)).path("published").asBoolean(false);
+        published =
+            new ChangeSender(client)
+                .apply(ApiCall.delete("datasets", name))
+                .path("published")
+                .asBoolean(false);
       }
       Display.note(
           "Dropped " + (kind == Kind.PUBLICATIONS ? "the publications of " : "") + name + ".");
-if (published) { DatasetsCommand.noteStillPublished(name); }
+      if (published) {
+        DatasetsCommand.noteStillPublished(name);
+      }
     }
   }
 }

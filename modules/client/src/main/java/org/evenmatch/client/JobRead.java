@@ -46,7 +46,8 @@ public final class JobRead implements AutoCloseable {
     JsonNode layout = client.json(get(table, "parts").with("min_score", minScore));
     // Entities that are lost meanwhile come back in other parts. Pairs never do.
     Integer parts = table.equals("entities") ? layout.path("parts").size() : null;
-    return new Export(client, get(table).with("min_score", minScore).with("parts", parts), format, layout);
+    return new Export(
+        client, get(table).with("min_score", minScore).with("parts", parts), format, layout);
   }
 
   @Override

@@ -1,6 +1,5 @@
 package org.evenmatch.metadata;
 
-import org.evenmatch.metadata.batch.PinPosition;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,6 +9,7 @@ import org.evenmatch.dataset.Batch;
 import org.evenmatch.dataset.FakeBatches;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.metadata.DatasetTable.Upload;
+import org.evenmatch.metadata.batch.PinPosition;
 import org.evenmatch.metadata.legacy.CommitBatch;
 import org.junit.jupiter.api.Test;
 
@@ -84,7 +84,7 @@ class DatasetTableTest {
     new CommitBatch(upload, batch, 0, 0, null).apply(state);
   }
 
-@Test
+  @Test
   void anOlderPinTakesNoOtherDataSetsChangeForItsOwn() {
     ClusterState older = ClusterState.empty();
     older.datasets().advance("own", null, 0, false);

@@ -206,7 +206,9 @@ public final class Engine implements AutoCloseable {
     return run(jobFile, (_, _) -> {});
   }
 
-  /** The same. The calling thread tells {@code progress} the phase, and the share done of its stage. */
+  /**
+   * The same. The calling thread tells {@code progress} the phase, and the share done of its stage.
+   */
   public JobResult run(String jobFile, ObjDoubleConsumer<String> progress) {
     return start(jobFile, false, progress);
   }
@@ -226,7 +228,7 @@ public final class Engine implements AutoCloseable {
     Snapshot snapshot = batches.snapshot();
     MatchFlow flow = new MatchFlow(jobFile, JobFile.parse(jobFile, snapshot.fields()), snapshot);
     List<Decision> decisions = overrides();
-JobFamily family = JobFamily.of(flow.job());
+    JobFamily family = JobFamily.of(flow.job());
     JobResult parent = latest.get(family);
     Flow chosen = parent == null ? flow : new IncrementalFlow(flow, parent.asParent());
     LocalRunner.Finished finished =

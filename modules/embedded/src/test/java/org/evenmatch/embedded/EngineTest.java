@@ -173,10 +173,14 @@ class EngineTest {
 
   @Test
   void progressMayAskTheEngine() throws IOException {
-    engine.add(null, IntStream.range(0, 5_000).mapToObj(i -> Map.of("id", i, "k", i / 2, "v", 1)).toList());
+    engine.add(
+        null,
+        IntStream.range(0, 5_000).mapToObj(i -> Map.of("id", i, "k", i / 2, "v", 1)).toList());
     Thread caller = Thread.currentThread();
 
-    engine.run(JOB, (_, _) -> {
+    engine.run(
+        JOB,
+        (_, _) -> {
           // Any other thread would wait for the engine for ever.
           assertThat(Thread.currentThread()).isSameAs(caller);
           assertThat(engine.overrides()).isEmpty();

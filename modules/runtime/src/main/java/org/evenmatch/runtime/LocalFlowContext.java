@@ -1,6 +1,5 @@
 package org.evenmatch.runtime;
 
-import java.util.function.IntConsumer;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -16,6 +15,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.DoubleAdder;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -102,8 +102,14 @@ final class LocalFlowContext implements FlowContext, AutoCloseable {
             return accepted;
           }
         };
-    List<Stage.Accepted<S>> accepted = runAll(tasks.size(), attempt, index -> {
- done.add(tasks.get(index).cost()); listener.advanced(phase, Math.min(1, done.sum() / cost)); });
+    List<Stage.Accepted<S>> accepted =
+        runAll(
+            tasks.size(),
+            attempt,
+            index -> {
+              done.add(tasks.get(index).cost());
+              listener.advanced(phase, Math.min(1, done.sum() / cost));
+            });
     note(RunEvent.Type.STAGE_ENDED, name);
     return new Done<>(name, tasks.size(), accepted);
   }
@@ -112,12 +118,18 @@ final class LocalFlowContext implements FlowContext, AutoCloseable {
     timeline.add(new RunEvent(System.currentTimeMillis(), type, text));
   }
 
-  /** Returns only when no task is running any more, also after a failure or an interrupt. {@code finished} hears of each task on this thread. */
+  /**
+   * Returns only when no task is running any more, also after a failure or an interrupt. {@code
+   * finished} hears of each task on this thread.
+   */
   private <R> List<R> runAll(int count, IntFunction<R> attempt, IntConsumer finished) {
     int threads = runner.limits().threads();
     if (threads == 1) {
       List<R> results = new ArrayList<>();
-      for (int i = 0; i < count; i++) { results.add(attempt.apply(i)); finished.accept(i); }
+      for (int i = 0; i < count; i++) {
+        results.add(attempt.apply(i));
+        finished.accept(i);
+      }
       return results;
     }
     try (ExecutorService pool =
@@ -125,9 +137,12 @@ final class LocalFlowContext implements FlowContext, AutoCloseable {
       try {
         CompletionService<R> ended = new ExecutorCompletionService<>(pool);
         Map<Future<R>, Integer> results = new LinkedHashMap<>();
-        IntStream.range(0, count).forEach(i -> results.put(ended.submit(() -> attempt.apply(i)), i));
+        IntStream.range(0, count)
+            .forEach(i -> results.put(ended.submit(() -> attempt.apply(i)), i));
         for (int i = 0; i < count; i++) {
-          Future<R> next = ended.take(); Waits.result(next); finished.accept(Objects.requireNonNull(results.get(next)));
+          Future<R> next = ended.take();
+          Waits.result(next);
+          finished.accept(Objects.requireNonNull(results.get(next)));
         }
         return results.keySet().stream().map(Future::resultNow).toList();
       } catch (InterruptedException e) {

@@ -138,7 +138,10 @@ final class LabelRoutes {
               .entities()
               .read(
                   job.id(),
-                  minScore, part, entityParts, (ids, of) ->
+                  minScore,
+                  part,
+                  entityParts,
+                  (ids, of) ->
                       IntStream.range(0, ids.rows())
                           .forEach(row -> records.accept(ids.text(row), of.text(row))));
         }

@@ -41,7 +41,8 @@ final class ResultRoutes {
         pairs,
         pairs.asForm(),
         read("pairs/parts", this::pairParts, "min_score"),
-        read("entities", this::entities, "min_score", "format", "part", "parts", "resume"), read("entities/parts", this::entityParts, "min_score"),
+        read("entities", this::entities, "min_score", "format", "part", "parts", "resume"),
+        read("entities/parts", this::entityParts, "min_score"),
         read("entities/largest", this::largest, "min_score", "limit"),
         read("pairs/nearest", this::nearest, "below", "limit"),
         read("entity", this::entity, "record", "min_score"),
@@ -90,10 +91,27 @@ final class ResultRoutes {
     String job = run.id();
     Double minScore = request.number("min_score");
     Entities entities = entitiesFor(request, job);
-    Integer told = request.optional("parts") == null ? null : request.integer("parts", 1, 1, Integer.MAX_VALUE);
+    Integer told =
+        request.optional("parts") == null
+            ? null
+            : request.integer("parts", 1, 1, Integer.MAX_VALUE);
     int parts =
-        request.waiting(() -> request.optional("part") == null ? entities.prepare(job, minScore) : entities.preparePart(job, minScore, told));
-    return PartedTables.download(request, ResultTables::openEntities, parts, (part, rows) -> entities.read(job, minScore, part, parts, (ids, of) -> ResultTables.writeEntities(ids, of, rows)));
+        request.waiting(
+            () ->
+                request.optional("part") == null
+                    ? entities.prepare(job, minScore)
+                    : entities.preparePart(job, minScore, told));
+    return PartedTables.download(
+        request,
+        ResultTables::openEntities,
+        parts,
+        (part, rows) ->
+            entities.read(
+                job,
+                minScore,
+                part,
+                parts,
+                (ids, of) -> ResultTables.writeEntities(ids, of, rows)));
   }
 
   private PartedTables.Layout entityParts(ApiRequest request, RunInfo run) {

@@ -1,6 +1,5 @@
 package org.evenmatch.api;
 
-import org.evenmatch.metadata.reference.DroppedButPublished;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
@@ -17,6 +16,7 @@ import org.evenmatch.metadata.CredentialTable;
 import org.evenmatch.metadata.Metadata;
 import org.evenmatch.metadata.StagedBatch;
 import org.evenmatch.metadata.batch.FindStagedBatch;
+import org.evenmatch.metadata.reference.DroppedButPublished;
 import org.evenmatch.rpc.TlsRpc;
 import org.evenmatch.security.Credentials;
 import org.evenmatch.security.Role;
@@ -81,7 +81,8 @@ final class SourceCaller {
     String dataset = variables.get("dataset");
     // A load is refused too, as it would open the publications again.
     if (dataset != null && metadata.query(new DroppedButPublished(dataset)).length > 0) {
-      throw Failure.notFound(dataset + " has been dropped, and is closed to sources until an operator loads it again");
+      throw Failure.notFound(
+          dataset + " has been dropped, and is closed to sources until an operator loads it again");
     }
     return admitted;
   }

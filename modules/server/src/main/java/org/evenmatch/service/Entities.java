@@ -1,6 +1,5 @@
 package org.evenmatch.service;
 
-import java.util.function.Predicate;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import java.util.ArrayList;
@@ -9,6 +8,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.Wire;
@@ -143,12 +143,15 @@ public final class Entities {
     if (parts == null ? opened.replacesLost : parts != count) {
       throw Failure.badInput(
           ("these entities have %d parts, and any that were listed before a loss do not fit them;"
-                  + " read all again, each with parts=%d").formatted(count, count));
+                  + " read all again, each with parts=%d")
+              .formatted(count, count));
     }
     return count;
   }
 
-  /** Gives the record ids and entity ids of one of so many parts, in the same order on every node. */
+  /**
+   * Gives the record ids and entity ids of one of so many parts, in the same order on every node.
+   */
   public void read(
       String job, @Nullable Double minScore, int part, int parts, BiConsumer<Column, Column> rows) {
     Opened opened = find(job, minScore);
@@ -162,14 +165,16 @@ public final class Entities {
   public Optional<EntitySet.Entity> entityOf(
       String job, @Nullable Double minScore, String recordId, int limit) {
     Opened opened = find(job, minScore);
-return opened.set.entityOf(opened.files, recordId, limit);
+    return opened.set.entityOf(opened.files, recordId, limit);
   }
 
   /** Explains a job's entities, which it has computed if they are not stored yet. */
   public EntityExplainer explainer(
       CommittedJob job, @Nullable Double minScore, EntityExplainer.Pairs pairs) {
     Opened opened = find(job.id(), minScore);
-return new EntityExplainer(opened.files, opened.set,
+    return new EntityExplainer(
+        opened.files,
+        opened.set,
         job.spec().entities(),
         lowest(job, minScore),
         pairs,
@@ -318,7 +323,8 @@ return new EntityExplainer(opened.files, opened.set,
 
   private boolean fits(CommittedJob job, Request request, RunInfo ancestor, RunInfo entities) {
     Request earlier = Wire.decode(entities.input(), Request.class);
-    return earlier.serves(request) && !isReplaced(entities)
+    return earlier.serves(request)
+        && !isReplaced(entities)
         && IncrementalEntityFlow.agree(job.spec(), JobFile.parse(Jobs.yaml(ancestor)))
         && entities
             .id()
@@ -350,7 +356,8 @@ return new EntityExplainer(opened.files, opened.set,
   /** A recovery that lost part of the log may give a run's id to another. */
   private boolean isCurrent(RunInfo run) {
     try {
-      return Arrays.equals(runs.info(run.id()).result(), run.result()) && !isReplaced(run); } catch (Failure failure) {
+      return Arrays.equals(runs.info(run.id()).result(), run.result()) && !isReplaced(run);
+    } catch (Failure failure) {
       if (failure.kind() != Failure.Kind.NOT_FOUND) {
         throw failure;
       }

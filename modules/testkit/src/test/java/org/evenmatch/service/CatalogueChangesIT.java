@@ -1,7 +1,5 @@
 package org.evenmatch.service;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -28,6 +26,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -207,7 +207,8 @@ class CatalogueChangesIT {
 
     assertThat(ok("entities", job).lines()).containsExactlyInAnyOrderElementsOf(entities);
     try (Client client = cluster.connect("cluster.yaml")) {
-      assertThatThrownBy(() -> client.json(ApiCall.get("jobs", job, "entities").with("part", 0))).hasMessageContaining("read all again");
+      assertThatThrownBy(() -> client.json(ApiCall.get("jobs", job, "entities").with("part", 0)))
+          .hasMessageContaining("read all again");
     }
   }
 

@@ -19,7 +19,7 @@ public record PinPosition(String id) implements Query<PinPosition.Answer> {
   public Answer read(ClusterState state) {
     DatasetTable.Pin pin = state.datasets().requirePin(id);
     long atMost = Math.min(pin.sequence(), state.datasets().changedAt(pin.dataset(), null));
-return new Answer(pin.sequence(), Objects.requireNonNullElse(pin.lastChange(), atMost));
+    return new Answer(pin.sequence(), Objects.requireNonNullElse(pin.lastChange(), atMost));
   }
 
   @Override
