@@ -38,11 +38,8 @@ final class DropCommand implements Runnable {
       } else if (kind == Kind.PUBLICATIONS) {
         new ChangeSender(client).apply(ApiCall.delete("datasets", name, "publications"));
       } else {
-        published =
-            new ChangeSender(client)
-                .apply(ApiCall.delete("datasets", name))
-                .path("published")
-                .asBoolean(false);
+        published = PublicationsCommand.latest(client, name) > 0;
+        new ChangeSender(client).apply(ApiCall.delete("datasets", name));
       }
       Display.note(
           "Dropped " + (kind == Kind.PUBLICATIONS ? "the publications of " : "") + name + ".");

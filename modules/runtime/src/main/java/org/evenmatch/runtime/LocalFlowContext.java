@@ -135,16 +135,14 @@ final class LocalFlowContext implements FlowContext, AutoCloseable {
     try (ExecutorService pool =
         Executors.newFixedThreadPool(threads, Thread.ofPlatform().name("task-", 0).factory())) {
       try {
-        CompletionService<R> ended = new ExecutorCompletionService<>(pool);
-        Map<Future<R>, Integer> results = new LinkedHashMap<>();
+        CompletionService<Map.Entry<Integer, R>> ended = new ExecutorCompletionService<>(pool);
+        List<Future<Map.Entry<Integer, R>>> results = new ArrayList<>();
         IntStream.range(0, count)
-            .forEach(i -> results.put(ended.submit(() -> attempt.apply(i)), i));
+            .forEach(i -> results.add(ended.submit(() -> Map.entry(i, attempt.apply(i)))));
         for (int i = 0; i < count; i++) {
-          Future<R> next = ended.take();
-          Waits.result(next);
-          finished.accept(Objects.requireNonNull(results.get(next)));
+          finished.accept(Waits.result(ended.take()).getKey());
         }
-        return results.keySet().stream().map(Future::resultNow).toList();
+        return results.stream().map(result -> result.resultNow().getValue()).toList();
       } catch (InterruptedException e) {
         throw Failure.interrupted(e);
       } finally {

@@ -69,7 +69,8 @@ final class DatasetRoutes {
 
   private Object list(ApiRequest request) {
     request.takeShare(MemoryUse.LOOK_UP);
-    return Map.of("datasets", datasets.list());
+    return Map.of(
+        "datasets", datasets.list(), "dropped_but_published", datasets.droppedButPublished());
   }
 
   private Object describe(ApiRequest request) {

@@ -38,6 +38,7 @@ import org.evenmatch.metadata.batch.HadPosition;
 import org.evenmatch.metadata.batch.ListDatasets;
 import org.evenmatch.metadata.batch.UndoBatch;
 import org.evenmatch.metadata.reference.CatalogueNames;
+import org.evenmatch.metadata.reference.DroppedButPublished;
 import org.evenmatch.record.RecordChunk;
 import org.evenmatch.rpc.Rpc;
 import org.evenmatch.store.FileStore;
@@ -303,5 +304,10 @@ public final class Datasets {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** The dropped data sets whose publications still hold their records. */
+  public List<String> droppedButPublished() {
+    return List.of(cluster.metadata().query(new DroppedButPublished(null)));
   }
 }
