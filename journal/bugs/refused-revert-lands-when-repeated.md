@@ -10,4 +10,4 @@
 
 **Test.** `CatalogueChangesIT`.
 
-**Cost.** Format 7. A receipt holds the compressed counts of each changed source, so fewer receipts fit. A `publish` of a job that does not exist has no data set, and its refusal is not kept.
+**Cost.** Format 7. A receipt holds the compressed counts of each changed source, so fewer receipts fit.

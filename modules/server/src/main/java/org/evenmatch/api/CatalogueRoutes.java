@@ -101,8 +101,7 @@ final class CatalogueRoutes {
         throw failure;
       }
       // A key outlasts its job.
-      return summary(
-          services.publisher().publishedBefore(job, maxChurn, caller).orElseThrow(() -> failure));
+      return summary(services.publisher().publishedBefore(job, maxChurn, caller, failure));
     }
     return summary(
         services.publisher().publish(JobHolds.requireEnded(run), maxChurn, seen, caller));

@@ -489,6 +489,8 @@ paths:
                 ids: {type: array, items: {type: string}, description: "Two records, or for split some members of one published entity."}
                 by: {type: [string, "null"], maxLength: 200}
                 reason: {type: [string, "null"], maxLength: 2000}
+                publication: {type: integer, format: int64, description: "For split, the publication in which you saw the entity. It must be the latest."}
+                replaces: {type: array, items: {type: string, format: date-time}, description: "If given, the times of the only decisions that this request may replace or forget."}
       responses:
         "200":
           description: OK
@@ -722,6 +724,7 @@ paths:
       summary: Every record's entity, as id and entity_id
       description: The first request for a score limit waits until the cluster has computed them.
       parameters:
+        - {name: parts, in: query, description: "With part, the number of parts that were listed. It is needed once lost entities have been computed again.", schema: {type: integer, minimum: 1}}
         - $ref: "#/components/parameters/job"
         - $ref: "#/components/parameters/reader"
         - $ref: "#/components/parameters/min_score"
@@ -1465,6 +1468,7 @@ components:
       type: object
       properties:
         datasets: {type: array, items: {$ref: "#/components/schemas/Dataset"}}
+        dropped_but_published: {type: array, items: {type: string}, description: The dropped data sets whose publications still hold their records.}
     Dataset:
       type: object
       properties:

@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 import org.apache.commons.io.function.Uncheck;
+import org.evenmatch.base.KnownIssue;
 import org.evenmatch.base.Wire;
 import org.evenmatch.catalogue.Catalogue;
 import org.evenmatch.catalogue.PublishedEntities;
@@ -106,6 +107,31 @@ class CatalogueChangesIT {
     ok("publish", run(9));
 
     refused("the only one", "revert", dataset, "--idempotency-key", "k");
+  }
+
+  @Test
+  void aKeyKeepsTheRefusalOfAJobThatDidNotExistYet() throws IOException {
+    load("a", BOOKS);
+    String next = "job-" + (Long.parseLong(run(1).substring("job-".length())) + 1);
+    ApiCall publish = ApiCall.post("jobs", next, "publish");
+    assertThatThrownBy(() -> change(publish)).hasMessageContaining("there is no job");
+    assertThat(run(1)).isEqualTo(next);
+
+    assertThatThrownBy(() -> change(publish)).hasMessageContaining("there is no job");
+  }
+
+  @Test
+  @KnownIssue(
+      value = "a library reads data sets that it has no part in",
+      failsAt = "a stranger's read")
+  void aLibraryReadsOnlyItsOwnDataSets() throws IOException {
+    load("a", BOOKS);
+    ok("publish", run(1));
+    String library = ok("credentials", "add", "--source", "stranger");
+
+    assertThat(cluster.run("merged", dataset, "--cluster", library).out())
+        .as("a stranger's read")
+        .doesNotContain("dune");
   }
 
   @Test

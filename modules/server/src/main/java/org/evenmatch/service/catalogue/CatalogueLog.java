@@ -132,7 +132,7 @@ final class CatalogueLog {
   }
 
   /** The log decides between attempts under one key, of which some may not be refused. */
-  private SwapOnce.@Nullable Receipt refuse(Change change, Failure failure) {
+  SwapOnce.@Nullable Receipt refuse(Change change, Failure failure) {
     if (!Refusals.isRefusal(failure)) {
       throw failure;
     }

@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.stream.Stream;
+import org.evenmatch.base.Failure;
 import org.evenmatch.base.Wire;
 import org.evenmatch.catalogue.Catalogue;
 import org.evenmatch.catalogue.ChangeCounts;
@@ -102,6 +103,8 @@ public final class Publisher {
   public Published publish(RunInfo run, double maxChurn, @Nullable Long seen, Caller caller) {
     Catalogue.checkMaxChurn(maxChurn);
     String id = run.id();
+    // This throws if the key was refused before the job existed.
+    var _ = log.earlier(publishing(withoutDataset(id), id, maxChurn, caller));
     Set<String> runKeys = new LinkedHashSet<>();
     Optional<Published> published =
         log.apply(
@@ -128,11 +131,23 @@ public final class Publisher {
     return published.orElseThrow();
   }
 
-  /** The first answer under a caller's key, for a job that no longer tells its data set. */
-  public Optional<Published> publishedBefore(String job, double maxChurn, Caller caller) {
+  /**
+   * For a job that is {@code unknown}: the first answer under a caller's key, or else that refusal.
+   */
+  public Published publishedBefore(String job, double maxChurn, Caller caller, Failure unknown) {
     return StoredCatalogue.datasets(cluster.metadata()).stream()
         .flatMap(dataset -> log.earlier(publishing(dataset, job, maxChurn, caller)).stream())
-        .findFirst();
+        .findFirst()
+        .orElseThrow(
+            () -> {
+              var _ = log.refuse(publishing(withoutDataset(job), job, maxChurn, caller), unknown);
+              return unknown;
+            });
+  }
+
+  /** Stands for the data set of a job that does not exist. It is no valid name. */
+  private static String withoutDataset(String job) {
+    return "of " + job;
   }
 
   /**
@@ -198,9 +213,7 @@ public final class Publisher {
     Catalogue.Kept previous = catalogue.hasPublications() ? catalogue.editions().getFirst() : null;
     // The run would keep most of the index unread, and so not notice a loss.
     boolean lostIndex =
-        previous != null
-            && store.check(PublishedEntities.open(store, previous).index()).files().stream()
-                .anyMatch(file -> file.holders().isEmpty());
+        previous != null && anyLost(PublishedEntities.open(store, previous).index());
     // Retries and rivals share a run, and so does a second try with a higher limit.
     // A restored run is not shared, as a lost publication may have issued its ids.
     String key =
@@ -212,8 +225,12 @@ public final class Publisher {
                 previous == null ? "none " + catalogue.lastNumber() : catalogue.latest().number(),
                 lostIndex ? " without its index" : "");
     runKeys.add(key);
-    Request request = new Request(entities.directory(job), previous, lostIndex);
+    Request request = new Request(entities.directory(job, this::anyLost), previous, lostIndex);
     RunInfo run = runs.runChild(key, KIND, job, Wire.encode(request));
     return Wire.decode(CommittedJobs.result(run), PreparedEdition.class);
+  }
+
+  private boolean anyLost(List<FileRef> files) {
+    return store.check(files).files().stream().anyMatch(file -> file.holders().isEmpty());
   }
 }
