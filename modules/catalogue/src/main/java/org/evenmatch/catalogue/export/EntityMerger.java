@@ -1,5 +1,6 @@
 package org.evenmatch.catalogue.export;
 
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -18,23 +19,23 @@ import org.jspecify.annotations.Nullable;
 /**
  * Merges one task's entities into the frames of {@link MergedPages}.
  *
- * <p>A member travels as a row under its entity's id. The row's value starts with the member's rank
+ * <p>A member travels as rows under its entity's id. A row's value starts with the member's rank
  * and id, so sorting brings the base first and the others in an order that depends only on the
  * members.
  */
 abstract sealed class EntityMerger permits MarcMerger, TableMerger {
-  /** The most that the fields, or the members' ids, of one merged record may take. */
-  private static final int MOST_MEBIBYTES = 64;
-
   private static final int RANK_BYTES = 2 * Long.BYTES;
   private static final int MEMBERS_PER_CHECK = 1024;
+  private static final int PIECE_BYTES = 32 << 10;
+
+  /** About how often a member is in memory while it is merged. */
+  private static final int COPIES = 6;
 
   final MergePlan plan;
   final Set<String> lists = new TreeSet<>();
   final Set<String> lackingOriginals = new TreeSet<>();
-  private final TaskContext context;
+  final TaskContext context;
   private final Consumer<ByteSlice> frames;
-  private final long heap = Runtime.getRuntime().maxMemory();
   private long announced;
   private long members;
   private @Nullable String refusal;
@@ -49,14 +50,21 @@ abstract sealed class EntityMerger permits MarcMerger, TableMerger {
   /** Gives what merging needs of each row, or null for a row that lacks its original. */
   abstract IntFunction<@Nullable ByteSlice> contents(RecordChunk chunk);
 
+  /** Ranks members before their fullness does. The lowest makes the base. */
+  int preference(ByteSlice id, ByteSlice content) {
+    return plan.preference(id);
+  }
+
   /** Not negative. The highest makes the base. */
   abstract long fullness(ByteSlice id, ByteSlice content);
 
   /** Adds a member to the open record. The first is its base. */
   abstract void add(ByteSlice id, ByteSlice content);
 
-  /** The size of the open record. */
-  abstract long bytes();
+  /** Why the open record cannot be written, or null if it can. */
+  @Nullable String tooLarge(ByteSlice entity) {
+    return null;
+  }
 
   /** About the heap that the open record takes, up to the end of its writing. */
   abstract long heapBytes();
@@ -68,31 +76,61 @@ abstract sealed class EntityMerger permits MarcMerger, TableMerger {
 
   abstract void endPage();
 
-  final KeyedRow row(ByteSlice entity, ByteSlice id, ByteSlice content) {
-    ByteWriter value = new ByteWriter(2 * RANK_BYTES + id.length() + content.length());
-    value.writeLong(Long.reverseBytes(plan.preference(id)));
-    value.writeLong(Long.reverseBytes(~fullness(id, content)));
-    id.writeSortable(value);
-    content.write(value);
-    return new KeyedRow(entity, ByteSlice.of(value));
+  /** Gives a member's rows. A sorter holds a row of each spilled run, so none may be large. */
+  final void rows(ByteSlice entity, ByteSlice id, ByteSlice content, Consumer<KeyedRow> rows) {
+    announce((long) COPIES * content.length());
+    long preference = preference(id, content);
+    long fullness = fullness(id, content);
+    ByteReader in = content.reader();
+    int from = 0;
+    do {
+      int length = Math.min(PIECE_BYTES, content.length() - from);
+      ByteWriter value = new ByteWriter(2 * RANK_BYTES + id.length() + length);
+      value.writeLong(Long.reverseBytes(preference));
+      value.writeLong(Long.reverseBytes(~fullness));
+      id.writeSortable(value);
+      value.writeInt(Integer.reverseBytes(~(content.length() - from)));
+      value.write(in.array(), in.position() + from, length);
+      rows.accept(new KeyedRow(entity, ByteSlice.of(value)));
+      from += length;
+    } while (from < content.length());
+  }
+
+  /** Takes all rows of the next member. Each tells how many bytes are left. */
+  private void addNext(RowCursor rows) {
+    ByteSlice id;
+    byte[] content = null;
+    int left;
+    do {
+      ByteReader in = Objects.requireNonNull(rows.take()).value().reader();
+      in.skip(RANK_BYTES);
+      id = ByteSlice.readSortable(in);
+      left = ~Integer.reverseBytes(in.readInt());
+      if (content == null) {
+        announce((long) COPIES * left);
+        content = new byte[left];
+      }
+      System.arraycopy(
+          in.array(), in.position(), content, content.length - left, Math.min(PIECE_BYTES, left));
+    } while (left > PIECE_BYTES);
+    add(id, ByteSlice.of(content));
   }
 
   /** Writes an entity that has only this member. */
   final void writeAlone(ByteSlice entity, ByteSlice id, ByteSlice content) {
     if (refusal == null) {
       members++;
+      announce((long) COPIES * content.length());
       add(id, content);
       writeOrRefuse(entity);
     }
   }
 
-  /** Writes the entities of some sorted {@link #row rows}. */
+  /** Writes the entities of some sorted {@link #rows}. */
   final void writeAll(RowCursor rows) {
     for (KeyedRow first; refusal == null && (first = rows.peek()) != null; ) {
-      for (KeyedRow row; (row = rows.takeAt(first)) != null; ) {
-        ByteReader in = row.value().reader();
-        in.skip(RANK_BYTES);
-        add(ByteSlice.readSortable(in), ByteSlice.read(in));
+      while (rows.isAt(first)) {
+        addNext(rows);
         refusal = tooLarge(first.key());
         if (refusal != null) {
           return;
@@ -117,24 +155,16 @@ abstract sealed class EntityMerger permits MarcMerger, TableMerger {
     }
   }
 
-  private @Nullable String tooLarge(ByteSlice entity) {
-    if (bytes() > MOST_MEBIBYTES << 20) {
-      return "the merged record of entity %s would take over %d MiB; split the entity with overrides or stricter rules"
-          .formatted(entity, MOST_MEBIBYTES);
-    }
-    if (heapBytes() > heap / 2) {
-      return "the merged record of entity %s does not fit in half of a heap of %d MiB; give more memory, or split the entity"
-          .formatted(entity, heap >> 20);
-    }
-    return null;
-  }
-
   private void reserve() {
     if (++members % MEMBERS_PER_CHECK == 0) {
       context.progress(0);
     }
-    if (heapBytes() > announced) {
-      announced = heapBytes() * 5 / 4;
+    announce(heapBytes());
+  }
+
+  private void announce(long bytes) {
+    if (bytes > announced) {
+      announced = bytes * 5 / 4;
       context.needs(announced + context.memory() / 2);
     }
   }
