@@ -1,5 +1,9 @@
 package org.evenmatch.membership;
 
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.assertj.core.api.Assertions.assertThat;
+import java.nio.file.Files;
+import org.evenmatch.base.KnownIssue;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -46,6 +50,14 @@ final class FolderPlaceTest {
     RestoredFolders.restore(List.of(dir.resolve("copy")), "0123456789abcdef", () -> {});
 
     assertThatCode(() -> start("copy", "x", "x y", false)).doesNotThrowAnyException();
+  }
+
+  @Test
+  @KnownIssue(value = "a copy from before format 7 is like an original with other seeds", failsAt = "the refusal")
+  void aCopyWithoutANoteOfItsPlaceIsRefused() throws IOException {
+    Files.delete(dir.resolve("copy/place"));
+
+    assertThat(catchThrowable(() -> start("copy", "a", "a x y", false))).as("the refusal").isNotNull();
   }
 
   private void start(String name, String address, String seeds, boolean moved) {

@@ -1,5 +1,6 @@
 package org.evenmatch.membership;
 
+import org.evenmatch.base.KnownIssue;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
@@ -53,6 +54,17 @@ final class JoiningTest {
   @Test
   @Timeout(60)
   void anEmptyNodeJoinsNoClusterWhileItsSeedsNameTwo(@TempDir Path dir) {
+    assertStaysOutOfTheCopy(dir, "copy:1", "original:1", "dead:1");
+  }
+
+  @Test
+  @Timeout(60)
+  @KnownIssue(value = "an empty node joins a copy if no other seed answers", failsAt = "its cluster")
+  void anEmptyNodeJoinsNoCopyWhileItsOtherSeedsAreDown(@TempDir Path dir) {
+    assertStaysOutOfTheCopy(dir, "copy:1", "dead:1");
+  }
+
+  private static void assertStaysOutOfTheCopy(Path dir, String... seeds) {
     LoopbackRpc.Network network = new LoopbackRpc.Network();
     try (DataFolder original = DataFolder.open(dir.resolve("original"));
         DataFolder copy = DataFolder.open(dir.resolve("copy"));
@@ -64,14 +76,14 @@ final class JoiningTest {
       drill.setAddresses("copy:1", List.of());
       drill.learn(new LeaderRef(1, 1, "copy:1"));
       LeaderClient node = new LeaderClient(network.node("empty:1"), empty);
-      node.setAddresses("empty:1", List.of("copy:1", "original:1", "dead:1"));
+      node.setAddresses("empty:1", List.of(seeds));
 
       node.ask("copy:1", _ -> {});
       while (node.awaitsNews()) {
         Threads.sleep(Duration.ofMillis(10));
       }
 
-      assertThat(empty.hello().cluster()).isEmpty();
+      assertThat(empty.hello().cluster()).as("its cluster").isEmpty();
       assertThat(node.refusal()).contains("original:1", CLUSTER);
     }
   }
