@@ -1,5 +1,7 @@
 package org.evenmatch.cli;
 
+import org.evenmatch.client.AddressCache;
+import java.util.stream.Stream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -116,7 +118,9 @@ final class CredentialsCommand {
         new ChangeSender(client)
             .apply(ApiCall.post("credentials").with("source", source).with("sha256", sha256));
       }
-      theirs.write(file);
+      // The listed nodes may all have left the cluster.
+      List<String> learned = new AddressCache(ConnectionFile.learnedBeside(connection.file()), own.addresses()).read().nodes();
+      theirs.of(own.cluster(), Stream.concat(own.addresses().stream(), learned.stream()).distinct().toList()).write(file);
       Display.note(
           "Added the credential %s. Give its holder the folder %s.".formatted(sha256, folder));
       System.out.println(file);

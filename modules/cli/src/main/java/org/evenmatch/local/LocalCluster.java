@@ -1,5 +1,6 @@
 package org.evenmatch.local;
 
+import java.util.stream.Stream;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.FileLock;
@@ -74,9 +75,12 @@ public final class LocalCluster {
 
   public List<LocalNode> nodes() {
     return settings.numbers().stream()
-        .map(n -> new LocalNode(dir, n, settings.address(n), settings.role(n)))
-        .toList();
-  }
+        .map(this::node).toList();
+}
+
+private LocalNode node(int number) {
+return new LocalNode(dir, number, settings.address(number), settings.role(number));
+}
 
   public AdminClient admin() {
     return new AdminClient(credentials(), addresses());
@@ -125,7 +129,7 @@ public final class LocalCluster {
         () -> {
           settings = basePort == null ? settings : settings.movedTo(basePort);
           RestoredFolders.restore(
-              nodes().stream().map(LocalNode::dir).filter(DataFolder::exists).toList(),
+              Stream.concat(settings.numbers().stream(), settings.resting().stream()).map(n -> node(n).dir()).filter(DataFolder::exists).toList(),
               cluster,
               () -> {
                 ConnectionFiles.write(dir, credentials(), cluster, addresses());

@@ -1,5 +1,6 @@
 package org.evenmatch.backup;
 
+import org.apache.commons.io.function.IOSupplier;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
@@ -50,25 +51,52 @@ record BackupPruner(BackupPlace place, BackupWriter.Settings settings) {
         oldest = listed.number();
       }
     }
+    if (allRead) {
+      BackupPlace.Listed latest = manifests.getFirst();
+      deleteAllBut(needed, present, () -> hasUnlisted(manifests, latest.cluster(), latest.number(), oldest));
+    }
+  }
+
+  /**
+   * Deletes what failed backups have left, before a backup that is the only one under way.
+   *
+   * @param strays files that were there before its moment, and that the moment lacks
+   */
+  void makeRoom(String cluster, long moment, Map<String, ObjectStore.Entry> strays) throws IOException {
+    if (strays.isEmpty()) {
+      return;
+    }
+    List<BackupPlace.Listed> manifests = place.manifests();
+    Set<String> needed = new HashSet<>();
+    for (BackupPlace.Listed listed : manifests) {
+      Optional<BackupManifest> manifest = place.read(listed);
+      if (manifest.isEmpty()) {
+        return;
+      }
+      manifest.get().files().forEach(file -> needed.add(file.name()));
+    }
+    deleteAllBut(needed, strays, () -> hasUnlisted(manifests, cluster, moment, 1));
+  }
+
+  private void deleteAllBut(Set<String> needed, Map<String, ObjectStore.Entry> present, IOSupplier<Boolean> inDoubt) throws IOException {
     List<Runnable> deletions =
         present.entrySet().stream()
             .filter(file -> !needed.contains(file.getKey()))
             .<Runnable>map(
                 file -> () -> Uncheck.run(() -> place.store().delete(file.getValue().key())))
             .toList();
-    if (!deletions.isEmpty() && allRead && !hasUnlisted(manifests, oldest)) {
+    if (!deletions.isEmpty() && !inDoubt.get()) {
       Parallel.run(deletions, settings.parallel());
     }
   }
 
   /** Asks by its key for each manifest that the listing lacks, down to a number. */
-  private boolean hasUnlisted(List<BackupPlace.Listed> manifests, long oldest) throws IOException {
+  private boolean hasUnlisted(List<BackupPlace.Listed> manifests, String cluster, long latest, long oldest) throws IOException {
     Set<Long> listed =
         manifests.stream().map(BackupPlace.Listed::number).collect(Collectors.toSet());
-    BackupPlace.Listed latest = manifests.getFirst();
-    for (long number = latest.number(); number >= oldest; number--) {
+    for (long number = latest; number >= oldest; number--) {
       if (!listed.contains(number)
-          && place.store().find(BackupPlace.manifestKey(latest.cluster(), number)).isPresent()) {
+          && place.store().find(BackupPlace.manifestKey(cluster, number)).isPresent()) {
         return true;
       }
     }

@@ -58,7 +58,7 @@ public final class BackupWriter {
   private record Offered(String name, int size, List<String> nodes) {}
 
   private record Moment(
-      String backup, long number, String time, int format, byte[] state, List<Offered> files) {}
+      String backup, long number, boolean alone, String time, int format, byte[] state, List<Offered> files) {}
 
   private final Client client;
   private final ObjectStore store;
@@ -105,9 +105,18 @@ public final class BackupWriter {
     try (var _ = new ReadHold(client, "backups", moment.backup())) {
       requireLater(moment, earlier);
       try {
+        if (moment.alone()) {
+          Map<String, ObjectStore.Entry> strays = new HashMap<>(present);
+          moment.files().forEach(file -> strays.remove(file.name()));
+          strays.keySet().removeAll(checked.keySet());
+          new BackupPruner(place, settings).makeRoom(cluster, moment.number(), strays);
+          leftovers.forEach(Uncheck::run);
+          leftovers.clear();
+        }
         manifest = copyAll(moment, present, earlier);
         place.requireFiles(manifest);
         store.write(key, manifest::writeTo);
+withdrawUnlessHeld(moment, key);
       } catch (IOException | UncheckedIOException | Failure e) {
         Optional<BackupManifest> later = laterThan(moment, place.manifests());
         if (later.isEmpty()) {
@@ -139,6 +148,16 @@ public final class BackupWriter {
     return all.stream().anyMatch(listed -> listed.number() >= moment.number())
         ? all
         : place.manifestsWith(List.of(key));
+  }
+
+  /** Once the hold has lapsed, another writer may take this one's files for those of a failure. */
+  private void withdrawUnlessHeld(Moment moment, String key) throws IOException {
+    try {
+      client.json(ApiCall.post("backups", moment.backup()));
+    } catch (Failure failure) {
+      store.delete(key);
+      throw new Failure(Failure.Kind.NOT_NOW, failure.getMessage() + "; run the backup again", failure);
+    }
   }
 
   private boolean isKnownToAllLater(Moment moment, List<BackupPlace.Listed> all)

@@ -1,5 +1,7 @@
 package org.evenmatch.consensus;
 
+import org.apache.commons.io.IOUtils;
+import org.evenmatch.base.FrameParts;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -15,10 +17,9 @@ import tools.jackson.databind.ValueDeserializer;
 final class CompressedState extends ValueDeserializer<byte[]> {
   @Override
   public byte[] deserialize(JsonParser parser, DeserializationContext context) {
-    byte[] frame = Compression.compress(parser::readBinaryValue);
-    try (InputStream start = Compression.open(frame);
-        InputStream stored = Compression.open(frame)) {
-      return Compression.isFrame(start.readNBytes(Integer.BYTES)) ? stored.readAllBytes() : frame;
+    FrameParts frame = FrameParts.compress(parser::readBinaryValue);
+    try (InputStream first = frame.open(); InputStream second = frame.open()) {
+      return Compression.isFrame(first.readNBytes(Integer.BYTES)) ? IOUtils.toByteArray(second, Integer.BYTES + IOUtils.consume(first)) : frame.join();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -1,5 +1,6 @@
 package org.evenmatch.consensus;
 
+import org.evenmatch.base.FrameParts;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -28,6 +29,9 @@ public final class StateLimit {
 
   /** A listing or a snapshot may hold all names, and is copied on its way from the leader. */
   private static final int NAME_COPIES = 5;
+
+  /** A restart holds the compressed state about so often. Usual states shrink far more. */
+  private static final int COMPRESSED_COPIES = 4;
 
   /** The state is measured again after commands of this share of the limit. */
   private static final int STEPS = 16;
@@ -91,6 +95,12 @@ public final class StateLimit {
   }
 
   private static long size(ClusterState state) {
+    // A restore's parts are compressed already, and have passed this limit in their own cluster.
+    long copies = state.backups().restoring != null ? 0 : COMPRESSED_COPIES * FrameParts.of(state).bytes();
+    return Math.max(plainSize(state), copies);
+  }
+
+  private static long plainSize(ClusterState state) {
     CountingOutputStream encoded = new CountingOutputStream(OutputStream.nullOutputStream());
     Wire.write(state, encoded);
     return encoded.getByteCount()

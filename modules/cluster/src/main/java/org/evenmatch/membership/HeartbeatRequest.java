@@ -12,6 +12,7 @@ import org.evenmatch.rpc.Operation;
  *
  * @param serving whether the node's services have started
  * @param holdsLog whether it has a Raft log on its disk
+ * @param draining whether it was when it last heard, as the cluster forgets silent compute nodes
  * @param diskFault what is wrong with its disk, or nothing
  * @param unreached by a peer's boot, the milliseconds for which it has answered no echo
  * @param doubted the id of a member that the leader should probe, or nothing
@@ -25,6 +26,7 @@ public record HeartbeatRequest(
     String boot,
     boolean serving,
     boolean holdsLog,
+boolean draining,
     long freeBytes,
     String diskFault,
     Map<String, Integer> unreached,

@@ -126,7 +126,7 @@ public final class MembershipTracker implements AutoCloseable {
       return hold(heartbeat);
     }
     return CompletableFuture.supplyAsync(
-            () -> admit(member, heartbeat.boot()), Thread::startVirtualThread)
+            () -> admit(member, heartbeat.boot(), heartbeat.draining()), Thread::startVirtualThread)
         .thenCompose(
             standing ->
                 standing == MemberTable.Standing.MEMBER
@@ -151,7 +151,7 @@ public final class MembershipTracker implements AutoCloseable {
         : CompletableFuture.completedFuture(answer(heartbeat.view()));
   }
 
-  private MemberTable.Standing admit(Member member, String boot) {
+  private MemberTable.Standing admit(Member member, String boot, boolean draining) {
     if (leadership.read(state -> state.members().find(member.id())).equals(Optional.of(member))) {
       return MemberTable.Standing.MEMBER;
     }
@@ -179,7 +179,8 @@ public final class MembershipTracker implements AutoCloseable {
       throw refuseCopy(original.get(), boot);
     }
     claims.remove(member.id());
-    return Threads.get(leadership.propose(new AdmitMember(member)));
+    boolean forgotten = leadership.read(state -> state.members().known(member.id()).isEmpty());
+    return Threads.get(leadership.propose(new AdmitMember(member, forgotten && draining)));
   }
 
   /** A node that has just moved also counts as running at its old address, but is silent there. */

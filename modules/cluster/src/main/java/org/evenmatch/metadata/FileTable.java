@@ -201,24 +201,27 @@ public final class FileTable {
   }
 
   /**
-   * Has the keeper {@code prefix + id} refer to all files of closed owners too, and returns those.
-   * It leaves out what only keepers with this prefix keep, or overlapping holds would never free
+   * The names of all files of closed owners, in order. It leaves out what only keepers with this prefix keep, or overlapping holds would never free
    * it.
    */
-  public List<FileRef> holdAll(String prefix, String id) {
+  public List<String> holdable(String prefix) {
     Set<String> unneeded = references.keptOnlyBy(references.keepers(prefix));
-    List<String> names =
-        live.keySet().stream()
+    return live.keySet().stream()
             .filter(this::isClosed)
             .flatMap(owner -> namesOf(owner).stream())
             .filter(name -> !unneeded.contains(name))
             .sorted()
             .toList();
+    }
+
+  /** Has the keeper {@code prefix + id} refer to all {@link #holdable} files too. */
+  public void holdAll(String prefix, String id) {
+    List<String> names = holdable(prefix);
     String keeper = prefix + id;
     var _ =
         references.replace(
             Map.of(keeper, Stream.concat(references.of(keeper).stream(), names.stream()).toList()));
-    return names.stream().map(name -> find(name).orElseThrow()).toList();
+    
   }
 
   /** Ends some of the {@linkplain #holdAll holds}. */

@@ -1,5 +1,6 @@
 package org.evenmatch.metadata;
 
+import org.evenmatch.base.FrameParts;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.io.ByteArrayOutputStream;
 import java.util.List;
@@ -65,9 +66,7 @@ public final class PendingRestore {
     if (parts.size() != partCount) {
       throw Failure.badInput("the backup's state has not arrived whole; begin the restore again");
     }
-    ByteArrayOutputStream whole = new ByteArrayOutputStream();
-    parts.values().forEach(whole::writeBytes);
-    return Wire.decode(whole.toByteArray(), ClusterState.class);
+    return new FrameParts(List.copyOf(parts.values())).decode(ClusterState.class);
   }
 
   public static boolean hasFinished(ClusterState state, String id) {

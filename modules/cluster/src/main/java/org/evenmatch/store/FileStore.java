@@ -47,6 +47,7 @@ public final class FileStore implements RunFiles, AutoCloseable {
   private final ReplicaInspector inspector;
   private final ReplicationEnforcer enforcer;
   private final ReplicaManager replicas;
+private final Moments moments;
   private final AtomicReference<@Nullable Leadership> leadership = new AtomicReference<>();
 
   /** Serves the copies in a folder, and starts to look after them. */
@@ -70,7 +71,8 @@ public final class FileStore implements RunFiles, AutoCloseable {
     inspector = new ReplicaInspector(nodes, rpc);
     enforcer = new ReplicationEnforcer(nodes, rpc, lookup, inspector);
     replicas = new ReplicaManager(cluster, disk, lookup, reader, inspector);
-    rpc.serveUpload(StoreOperations.PUT, this::put);
+    moments = new Moments(cluster, rpc, leadership::get);
+rpc.serveUpload(StoreOperations.PUT, this::put);
     rpc.serveDownload(StoreOperations.READ, this::send);
     cluster.whileLeading("audits", this::lead);
     rpc.serve(StoreOperations.SAME_COPIES, this::sameCopies);
@@ -102,7 +104,11 @@ public final class FileStore implements RunFiles, AutoCloseable {
     return (content, length) -> writer.save(owner, content, length, true);
   }
 
-  /** Saves a file of a backup under the name that it had. */
+  public Moments moments() {
+return moments;
+}
+
+/** Saves a file of a backup under the name that it had. */
   public FileRef saveAs(String name, byte[] content) {
     return writer.saveAs(name, content);
   }

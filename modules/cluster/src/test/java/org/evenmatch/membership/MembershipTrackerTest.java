@@ -159,6 +159,16 @@ final class MembershipTrackerTest {
   }
 
   @Test
+  void aForgottenComputeNodeGoesOnDraining() {
+    Member spot = new Member("spot", "spot", "spot:1", "", 1, 1, Member.Role.COMPUTE);
+
+    answer(new HeartbeatRequest(HELLO, spot, "boot", true, false, true, 1, "", Map.of(), "", true, true, 0));
+
+    boolean draining = cluster.read(state -> state.members().draining("spot"));
+    assertThat(draining).isTrue();
+  }
+
+  @Test
   void otherReleasesAndClustersAreRefused() {
     Member member = peers.get(1).member();
     Hello newer = new Hello("abc", Hello.FORMAT, Hello.SCORING + 1);
@@ -175,6 +185,6 @@ final class MembershipTrackerTest {
 
   private static HeartbeatRequest heartbeat(Member member, Hello hello, long view) {
     return new HeartbeatRequest(
-        hello, member, "boot", true, false, 1, "", Map.of(), "", true, false, view);
+        hello, member, "boot", true, false, false, 1, "", Map.of(), "", true, false, view);
   }
 }

@@ -166,7 +166,7 @@ final class SimulatedMembers {
         members.get(index),
         "" + index,
         true,
-        false,
+        false, false,
         0,
         node(index).diskFault,
         ages,

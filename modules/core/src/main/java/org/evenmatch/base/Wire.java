@@ -30,7 +30,7 @@ public final class Wire {
 
   /** CBOR in a Zstandard frame, for a value that is too large to hold as plain CBOR too. */
   public static byte[] compress(Object value) {
-    return Compression.compress(out -> write(value, out));
+    return FrameParts.of(value).join();
   }
 
   /** Streams CBOR, and closes the stream. */
@@ -47,14 +47,15 @@ public final class Wire {
       return BY_NAME.readValue(bytes, type);
     }
     try (InputStream in = Compression.open(bytes)) {
-      // Looking for trailing tokens reads to the frame's end, and so checks its checksum.
-      return BY_NAME
-          .readerFor(type)
-          .with(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
-          .readValue(in);
+return read(in, type);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** Reads plain CBOR to the stream's end, where a frame has its checksum. */
+  static <T> T read(InputStream in, Class<T> type) {
+    return BY_NAME.readerFor(type).with(DeserializationFeature.FAIL_ON_TRAILING_TOKENS).readValue(in);
   }
 
   static byte[] encodeByName(Object value) {

@@ -136,6 +136,7 @@ paths:
                   backup: {type: string, description: The id of the hold.}
                   cluster: {type: string}
                   number: {type: integer, description: Rises from moment to moment.}
+                  alone: {type: boolean, description: Whether no other backup has a hold.}
                   time: {type: string}
                   format: {type: integer, description: The version of the state.}
                   state: {type: string, description: In Base64.}

@@ -57,6 +57,10 @@ final class ComputeNodesIT {
       cluster.cluster("start", "--compute=0").ok();
       assertThat(cluster.nodes("up")).containsExactly("node1");
       assertThat(cluster.run("pairs", job).ok()).isEqualTo(pairs);
+
+      cluster.cluster("stop").ok();
+      String restored = cluster.cluster("restore").ok().strip();
+      assertThat(compute.dir().resolve("identity")).content().contains("cluster=" + restored);
     }
   }
 }

@@ -1,5 +1,6 @@
 package org.evenmatch.metadata.member;
 
+import org.jspecify.annotations.Nullable;
 import org.evenmatch.base.Failure;
 import org.evenmatch.metadata.ClusterState;
 import org.evenmatch.metadata.Command;
@@ -10,8 +11,14 @@ import org.evenmatch.metadata.MemberTable;
  * Adds or updates a member. Only a new data folder replaces the member of the same name. That a
  * known one takes the name, as when addresses are handed out anew, says nothing of the other's
  * disk.
+ *
+ * @param draining whether it was forgotten during a drain, which goes on; null up to format 6
  */
-public record AdmitMember(Member member) implements Command<MemberTable.Standing> {
+public record AdmitMember(Member member, @Nullable Boolean draining) implements Command<MemberTable.Standing> {
+  public AdmitMember(Member member) {
+    this(member, false);
+  }
+
   @Override
   public MemberTable.Standing apply(ClusterState state) {
     if (!member.stores()) {
@@ -23,7 +30,11 @@ public record AdmitMember(Member member) implements Command<MemberTable.Standing
           .ifPresent(AdmitMember::requireComputeNode);
     }
     state.members().makeWayFor(member);
-    return join(member, state);
+    MemberTable.Standing standing = join(member, state);
+    if (standing == MemberTable.Standing.MEMBER && Boolean.TRUE.equals(draining)) {
+      new DrainMember(member.id(), true).apply(state);
+    }
+    return standing;
   }
 
   /** A compute node in a storage node's place would drop that node's copies, and maybe its vote. */

@@ -22,32 +22,30 @@ public final class BackupHolds {
 
   private BackupHolds() {}
 
-  /**
-   * One moment of a cluster.
+/**
+   * A hold that has begun.
    *
-   * @param number rises from moment to moment
-   * @param state the whole {@link ClusterState}, compressed
-   * @param files all live files but those of unfinished work
+   * @param number rises from hold to hold
+   * @param alone whether no other backup has one
    */
-  public record Moment(long number, byte[] state, List<FileRef> files) {}
+  public record Hold(long number, boolean alone) {}
 
-  /** Takes a moment. A repeat only adds files, as it may come after the answer was used. */
-  public record Begin(String id) implements Command<Moment> {
+  /** Holds all live files but those of unfinished work. A repeat only adds files. */
+  public record Begin(String id) implements Command<Hold> {
     @Override
-    public Moment apply(ClusterState state) {
+    public Hold apply(ClusterState state) {
       if (state.backups().restoring != null && !PendingRestore.isOvertaken(state)) {
         throw Failure.badInput("this cluster's restore has not finished, so it has no data yet");
       }
       PendingRestore.dropIfOvertaken(state);
-      byte[] encoded = Wire.compress(state);
-      List<FileRef> files = state.files().holdAll(BackupTable.HOLD_PREFIX, id);
+       state.files().holdAll(BackupTable.HOLD_PREFIX, id);
       state.runs().readers().hold(BackupTable.HOLD_PREFIX + id, READER);
-      return new Moment(++state.backups().moments, encoded, files);
+      return new Hold(++state.backups().moments, state.runs().readers().countHeld(BackupTable.HOLD_PREFIX) == 1);
     }
 
     @Override
-    public Class<Moment> answerType() {
-      return Moment.class;
+    public Class<Hold> answerType() {
+return Hold.class;
     }
   }
 

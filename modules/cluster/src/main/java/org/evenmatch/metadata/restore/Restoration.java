@@ -1,5 +1,7 @@
 package org.evenmatch.metadata.restore;
 
+import java.io.ByteArrayOutputStream;
+import org.evenmatch.base.FrameParts;
 import com.dynatrace.hash4j.hashing.HashValue128;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -36,7 +38,7 @@ import org.jspecify.annotations.Nullable;
  * restore is on its way.
  */
 public final class Restoration {
-  private static final int PART_BYTES = 4 << 20;
+  
 
   private Restoration() {}
 
@@ -54,22 +56,23 @@ public final class Restoration {
     public static Plan of(ClusterState backup, long epochSecond) {
       settle(backup);
       FileTable files = backup.files();
-      byte[] state = Wire.compress(backup);
-      HashValue128 hash = StrongHash.of(state, 0, state.length);
+      List<byte[]> parts = FrameParts.of(backup).parts();
+      ByteArrayOutputStream hashes = new ByteArrayOutputStream();
+      parts.forEach(part -> hashes.writeBytes(StrongHash.of(part, 0, part.length).toByteArray()));
+      HashValue128 hash = StrongHash.of(hashes.toByteArray(), 0, hashes.size());
       String id =
           "%016x%016x".formatted(hash.getMostSignificantBits(), hash.getLeastSignificantBits());
-      int count = Math.ceilDiv(state.length, PART_BYTES);
+      int count = parts.size();
       List<Command<Boolean>> commands = new ArrayList<>();
       commands.add(
           new Begin(
               id, count, files.snapshotOwners(), Math.max(epochSecond, backup.unusedSecond())));
       for (int part = 0; part < count; part++) {
-        int from = part * PART_BYTES;
-        commands.add(
+commands.add(
             new AddPart(
                 id,
                 part,
-                Arrays.copyOfRange(state, from, Math.min(state.length, from + PART_BYTES))));
+                parts.get(part)));
       }
       return new Plan(
           id,

@@ -1,5 +1,7 @@
 package org.evenmatch.metadata.restore;
 
+import org.evenmatch.base.KnownIssue;
+import org.evenmatch.metadata.FileTable;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -48,7 +50,7 @@ final class RestorationTest {
   @Test
   void aBackupKeepsDroppedFilesWhileItIsRenewedAndNoLonger() {
     String job = commitJob(origin);
-    List<String> files = names(apply(origin, new BackupHolds.Begin("b")));
+    List<String> files = names(take("b"));
     apply(origin, new DropRun(job));
     apply(origin, new DropDatasetOnce(CompactionFixture.DATASET, "key"));
     origin.tidy();
@@ -75,7 +77,7 @@ final class RestorationTest {
     assertThat(new BackupHolds.FindFile("first", job + ".result").read(origin.state).holders())
         .isEqualTo(HOLDERS);
 
-    assertThat(names(apply(origin, new BackupHolds.Begin("second"))))
+    assertThat(names(take("second")))
         .doesNotContain(job + ".result");
     apply(origin, new BackupHolds.End("first"));
     assertThat(origin.state.files().isGarbage(job + ".result")).isTrue();
@@ -87,7 +89,7 @@ final class RestorationTest {
     String running = origin.startJob();
     origin.state.files().adopt(running, List.of(new FileRef(running + ".work", 1, HOLDERS)));
     apply(origin, new BackupHolds.Begin("another"));
-    BackupHolds.Moment moment = apply(origin, new BackupHolds.Begin("b"));
+    Moment moment = take("b");
 
     Restoration.Plan plan = begin(moment);
     assertThat(plan.files()).isEqualTo(names(moment)).doesNotContain(running + ".work");
@@ -117,7 +119,7 @@ final class RestorationTest {
   @Test
   void aLoadEndsARestoreAndItsFilesBecomeGarbage() {
     String job = commitJob(origin);
-    BackupHolds.Moment moment = apply(origin, new BackupHolds.Begin("b"));
+    Moment moment = take("b");
     // Both fixtures number their uploads alike.
     target.load("s", true, List.of(new Row("b", "dropped")));
     apply(target, new DropDatasetOnce(CompactionFixture.DATASET, "key"));
@@ -137,7 +139,7 @@ final class RestorationTest {
   @ValueSource(booleans = {true, false})
   void credentialsComeBackOnlyIfAskedFor(boolean asked) {
     origin.state.credentials().add("s", "0".repeat(64));
-    BackupHolds.Moment moment = apply(origin, new BackupHolds.Begin("b"));
+    Moment moment = take("b");
     Restoration.Plan plan = begin(moment);
     send(plan, moment.files());
     finish(plan, asked);
@@ -148,7 +150,7 @@ final class RestorationTest {
   void credentialsOfTheBackupJoinTheClustersOwn() {
     origin.state.credentials().add("old", "0".repeat(64));
     target.state.credentials().add("own", "1".repeat(64));
-    BackupHolds.Moment moment = apply(origin, new BackupHolds.Begin("b"));
+    Moment moment = take("b");
     Restoration.Plan plan = begin(moment);
     send(plan, moment.files());
     finish(plan, true);
@@ -157,7 +159,27 @@ final class RestorationTest {
         .containsExactly("old", "own");
   }
 
-  private Restoration.Plan begin(BackupHolds.Moment moment) {
+  @Test
+  @KnownIssue(value = "a restore keeps the files of one that it replaces", failsAt = "the earlier files")
+  void aRestoreOfAnotherBackupFreesTheEarlierOnesFiles() {
+    Moment large = take("b");
+    send(begin(large), large.files());
+
+    begin(new Moment(Wire.compress(ClusterState.empty()), List.of()));
+
+    assertThat(new FindFiles(names(large)).read(target.state).unneeded()).as("the earlier files").isEqualTo(names(large));
+  }
+
+  private record Moment(byte[] state, List<FileRef> files) {}
+
+  private Moment take(String id) {
+    byte[] state = Wire.compress(origin.state);
+    apply(origin, new BackupHolds.Begin(id));
+    FileTable files = origin.state.files();
+    return new Moment(state, files.referredToBy(BackupTable.HOLD_PREFIX + id).stream().map(name -> files.find(name).orElseThrow()).toList());
+  }
+
+  private Restoration.Plan begin(Moment moment) {
     Restoration.Plan plan =
         Restoration.Plan.of(Wire.decode(moment.state(), ClusterState.class), NOW);
     plan.commands().forEach(command -> apply(target, command));
@@ -186,7 +208,7 @@ final class RestorationTest {
     return id;
   }
 
-  private static List<String> names(BackupHolds.Moment moment) {
+  private static List<String> names(Moment moment) {
     return moment.files().stream().map(FileRef::name).toList();
   }
 

@@ -1,5 +1,10 @@
 package org.evenmatch.service.backup;
 
+import tools.jackson.databind.jsontype.TypeSerializer;
+import tools.jackson.databind.SerializationContext;
+import tools.jackson.databind.JacksonSerializable;
+import tools.jackson.core.JsonGenerator;
+import org.evenmatch.store.Moments;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Instant;
@@ -29,21 +34,36 @@ public final class Backups {
   /** A file, with the addresses of the nodes that serve it best. */
   public record File(String name, int size, List<String> nodes) {}
 
-  /**
-   * A moment whose files the cluster holds.
-   *
-   * @param backup the id of the hold
-   * @param number rises from backup to backup
-   * @param format the version of {@code state}
-   */
-  public record Opened(
-      String backup,
-      String cluster,
-      long number,
-      Instant time,
-      int format,
-      byte[] state,
-      Iterator<File> files) {}
+/** A moment whose files the cluster holds. It passes from the leader straight into the JSON. */
+  private final class Opened extends JacksonSerializable.Base {
+    private final String id = Ids.next();
+    private final Moments.Arriving moment = store.moments().take(id);
+
+    @Override
+    public void serialize(JsonGenerator json, SerializationContext context) {
+      try (moment) {
+        json.writeStartObject()
+            .writeStringProperty("backup", id)
+            .writeStringProperty("cluster", cluster.id())
+            .writeNumberProperty("number", moment.head().hold().number())
+            .writeBooleanProperty("alone", moment.head().hold().alone())
+            .writeStringProperty("time", Instant.now().truncatedTo(ChronoUnit.SECONDS).toString())
+            .writeNumberProperty("format", Hello.FORMAT)
+            .writeName("state")
+            .writeBinary(moment.in(), moment.head().stateBytes());
+        json.writeArrayPropertyStart("files");
+        moment.files().forEach(file -> json.writePOJO(describe(file)));
+        json.writeEndArray().writeEndObject();
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+
+    @Override
+    public void serializeWithType(JsonGenerator json, SerializationContext context, TypeSerializer type) {
+      serialize(json, context);
+    }
+  }
 
   private final Cluster cluster;
   private final FileStore store;
@@ -56,18 +76,9 @@ public final class Backups {
     this.store = store;
   }
 
-  public Opened open() {
-    String id = Ids.next();
-    BackupHolds.Moment moment = cluster.metadata().submit(new BackupHolds.Begin(id));
-    return new Opened(
-        id,
-        cluster.id(),
-        moment.number(),
-        Instant.now().truncatedTo(ChronoUnit.SECONDS),
-        Hello.FORMAT,
-        moment.state(),
-        moment.files().stream().map(this::describe).iterator());
-  }
+public JacksonSerializable open() {
+return new Opened();
+}
 
   public void renew(String id) {
     cluster.metadata().submit(new BackupHolds.Renew(id));

@@ -1,5 +1,6 @@
 package org.evenmatch.service.backup;
 
+import org.evenmatch.base.FrameParts;
 import java.io.IOException;
 import java.io.InputStream;
 import java.time.Instant;
@@ -86,11 +87,12 @@ public final class Restores {
 
   private ClusterState decode(InputStream state) throws IOException {
     long limit = StateLimit.bytesFor(cluster.peers().stream().map(Cluster.Peer::member).toList());
-    byte[] frame = state.readNBytes(Math.clamp(limit, 0, Integer.MAX_VALUE));
-    boolean whole = state.read() < 0;
-    try (InputStream plain = Compression.open(frame)) {
-      if (whole && IOUtils.skip(plain, limit + 1) <= limit) {
-        return Wire.decode(frame, ClusterState.class);
+    // A cluster refuses additions only once it is over its limit.
+    long most = limit + limit / 2;
+    FrameParts frame = FrameParts.read(state, limit);
+    try (InputStream plain = frame.open()) {
+      if (frame.bytes() <= limit && IOUtils.skip(plain, most + 1) <= most) {
+        return frame.decode( ClusterState.class);
       }
     } catch (IOException | RuntimeException e) {
       throw new Failure(Failure.Kind.BAD_INPUT, "this is not the state of a backup", e);

@@ -1,0 +1,164 @@
+package org.evenmatch.store;
+
+import org.apache.commons.io.IOUtils;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.evenmatch.base.Failure;
+import org.evenmatch.base.FrameParts;
+import org.evenmatch.base.Wire;
+import org.evenmatch.files.FileRef;
+import org.evenmatch.membership.Cluster;
+import org.evenmatch.membership.Leadership;
+import org.evenmatch.membership.Threads;
+import org.evenmatch.metadata.BackupTable;
+import org.evenmatch.metadata.ClusterState;
+import org.evenmatch.metadata.restore.BackupHolds;
+import org.evenmatch.rpc.Operation;
+import org.evenmatch.rpc.Rpc;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Streams one moment of the cluster from the leader: its state, and the files that a backup holds.
+ * The state may fill a quarter of the heap. So the leader has one compressed copy at a time, and no
+ * other node has any.
+ */
+public final class Moments {
+  /** Comes first. The compressed state follows, and then the lists of files. */
+  public record Head(BackupHolds.Hold hold, int stateBytes, int lists) {}
+
+  /** A moment that is arriving. The caller reads the state from {@code in}, and then the files. */
+  public record Arriving(Head head, DataInputStream in) implements AutoCloseable {
+    public Stream<FileRef> files() {
+      return IntStream.range(0, head.lists).mapToObj(_ -> readSized(in, FileRef[].class)).flatMap(Stream::of);
+    }
+
+    @Override
+    public void close() throws IOException {
+      in.close();
+    }
+  }
+
+  private record Copy(FrameParts state, List<byte[]> lists) {
+    static Copy of(ClusterState state) {
+      return new Copy(
+          FrameParts.of(state),
+          state.files().holdable(BackupTable.HOLD_PREFIX).stream()
+              .map(name -> state.files().find(name).orElseThrow())
+              .gather(Gatherers.windowFixed(FileLookup.NAMES_PER_MESSAGE))
+              .map(Wire::compress)
+              .toList());
+    }
+
+    boolean isHeldBy(String id, ClusterState now) {
+      return lists.stream()
+          .flatMap(list -> Stream.of(Wire.decode(list, FileRef[].class)))
+          .allMatch(file -> now.files().keeps(BackupTable.HOLD_PREFIX + id, file.name()));
+    }
+  }
+
+  private static final Operation<String, Rpc.Nothing> TAKE = new Operation<>("store.moment", String.class, Rpc.Nothing.class);
+  private static final Duration WAIT_FOR_TURN = Duration.ofSeconds(20);
+  private static final Duration IDLE = Duration.ofMinutes(1);
+  private static final int ATTEMPTS = 5;
+
+  private final Cluster cluster;
+  private final Rpc rpc;
+  private final Supplier<@Nullable Leadership> leadership;
+  private final Semaphore turn = new Semaphore(1, true);
+
+  Moments(Cluster cluster, Rpc rpc, Supplier<@Nullable Leadership> leadership) {
+    this.cluster = cluster;
+    this.rpc = rpc;
+    this.leadership = leadership;
+    rpc.serveDownload(TAKE, this::sendInTurn);
+  }
+
+  /** Takes a moment, whose files the backup of this id then holds. */
+  public Arriving take(String id) {
+    String leader = cluster.leader().orElseThrow(Moments::noLeader).member().address();
+    DataInputStream in = new DataInputStream(rpc.download(leader, TAKE, id, IDLE));
+    try {
+      return new Arriving(readSized(in, Head.class), in);
+    } catch (RuntimeException e) {
+      IOUtils.closeQuietly(in);
+      throw e;
+    }
+  }
+
+  /** Taking turns also gives the later of two moments the higher number. */
+  private void sendInTurn(String id, OutputStream out) throws IOException {
+    try {
+      if (!turn.tryAcquire(WAIT_FOR_TURN.toSeconds(), TimeUnit.SECONDS)) {
+        throw Failure.notNow("the leader is sending its metadata to another backup");
+      }
+    } catch (InterruptedException e) {
+      throw Failure.interrupted(e);
+    }
+    try {
+      send(id, new DataOutputStream(out));
+    } finally {
+      turn.release();
+    }
+  }
+
+  private void send(String id, DataOutputStream out) throws IOException {
+    Leadership term = leadership.get();
+    if (term == null) {
+      throw noLeader();
+    }
+    for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
+      if (trySend(term, id, out)) {
+        return;
+      }
+    }
+    throw Failure.notNow("files kept going while the backup began; run it again");
+  }
+
+  /**
+   * The hold comes after the copy, so it also proves that this node still led. It gives false if a
+   * file went in between. For the next attempt, all but the newest files are held already.
+   */
+  private static boolean trySend(Leadership term, String id, DataOutputStream out) throws IOException {
+    Copy copy = term.read(Copy::of);
+    BackupHolds.Hold hold = Threads.get(term.propose(new BackupHolds.Begin(id)));
+    if (!term.read(now -> copy.isHeldBy(id, now))) {
+      return false;
+    }
+    writeSized(out, Wire.encode(new Head(hold, Math.toIntExact(copy.state.bytes()), copy.lists.size())));
+    for (byte[] part : copy.state.parts()) {
+      out.write(part);
+    }
+    for (byte[] list : copy.lists) {
+      writeSized(out, list);
+    }
+    return true;
+  }
+
+  private static void writeSized(DataOutputStream out, byte[] bytes) throws IOException {
+    out.writeInt(bytes.length);
+    out.write(bytes);
+  }
+
+  private static <T> T readSized(DataInputStream in, Class<T> type) {
+    try {
+      return Wire.decode(in.readNBytes(in.readInt()), type);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static Failure noLeader() {
+    return Failure.notNow("the cluster has no leader at the moment");
+  }
+}

@@ -1,0 +1,83 @@
+package org.evenmatch.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.evenmatch.base.Wire;
+import org.evenmatch.files.FileRef;
+import org.evenmatch.membership.Leadership;
+import org.evenmatch.metadata.ClusterState;
+import org.evenmatch.metadata.Command;
+import org.evenmatch.metadata.restore.BackupHolds;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+final class MomentsTest {
+  private StoreFixture fixture;
+  private List<FileRef> files;
+
+  /** Enough for several parts and lists. */
+  @BeforeEach
+  void fill(@TempDir Path dir) {
+    fixture = new StoreFixture(dir, 3, false);
+    files = new Random(1).longs(50_000).mapToObj(it -> new FileRef("job." + Long.toHexString(it), 1, List.of("n0", "n1", "n2"))).toList();
+    fixture.change(table -> table.adopt("job", files));
+    fixture.change(table -> table.close("job", StoreOperations.names(files)));
+  }
+
+  @AfterEach
+  void close() {
+    fixture.close();
+  }
+
+  @Test
+  void theLogEntryCopiesNoState() {
+    assertThat(Wire.encode(fixture.cluster.submit(new BackupHolds.Begin("b")))).hasSizeLessThan(100);
+  }
+
+  @Test
+  void aLargeMomentArrivesWhole() throws IOException {
+    assertArrives(fixture.store("n1").moments(), files.size());
+  }
+
+  @Test
+  void filesThatGoBeforeTheHoldAreNotInTheState() throws IOException {
+    Leadership dropping =
+        new Leadership() {
+          @Override
+          public <R> CompletableFuture<R> propose(Command<R> command) {
+            fixture.change(table -> table.release("job"));
+            return CompletableFuture.completedFuture(fixture.cluster.submit(command));
+          }
+
+          @Override
+          public <R> R read(Function<ClusterState, R> reader) {
+            return fixture.cluster.read(reader);
+          }
+
+          @Override
+          public void onChange(Runnable listener) {}
+
+          @Override
+          public long now() {
+            return 0;
+          }
+        };
+
+    assertArrives(new Moments(fixture.view("n0"), fixture.network.node("n0"), () -> dropping), 0);
+  }
+
+  private static void assertArrives(Moments moments, int count) throws IOException {
+    try (Moments.Arriving moment = moments.take("b")) {
+      byte[] state = moment.in().readNBytes(moment.head().stateBytes());
+      assertThat(moment.files().toList()).hasSize(count).isEqualTo(Wire.decode(state, ClusterState.class).files().filesOf("job"));
+    }
+  }
+}

@@ -1,0 +1,79 @@
+package org.evenmatch.base;
+
+import java.nio.ByteBuffer;
+import java.util.function.Consumer;
+import com.github.luben.zstd.ZstdInputStream;
+import com.github.luben.zstd.ZstdOutputStream;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.SequenceInputStream;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+
+/** What {@link Wire#compress} gives, in parts, for a value of which the heap holds one copy only. */
+public record FrameParts(List<byte[]> parts) {
+  /** A part may be longer by one block of Zstandard. */
+  private static final int PART_BYTES = 256 << 10;
+
+  public static FrameParts of(Object value) {
+return compress(out -> Wire.write(value, out));
+}
+
+public static FrameParts compress(Consumer<OutputStream> content) {
+    List<byte[]> parts = new ArrayList<>();
+    ByteArrayOutputStream last =
+        new ByteArrayOutputStream() {
+          @Override
+          public synchronized void write(byte[] bytes, int offset, int length) {
+            if (size() >= PART_BYTES) {
+              parts.add(toByteArray());
+              reset();
+            }
+            super.write(bytes, offset, length);
+          }
+        };
+    try (ZstdOutputStream out = new ZstdOutputStream(last, 1)) {
+      content.accept(out.setChecksum(true));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    parts.add(last.toByteArray());
+    return new FrameParts(parts);
+  }
+
+  /** Reads to the stream's end, or until it has more than so many bytes. */
+  public static FrameParts read(InputStream in, long most) throws IOException {
+    List<byte[]> parts = new ArrayList<>();
+    do {
+      parts.add(in.readNBytes(PART_BYTES));
+    } while (parts.getLast().length == PART_BYTES && (long) parts.size() * PART_BYTES <= most);
+    return new FrameParts(parts);
+  }
+
+  public long bytes() {
+    return parts.stream().mapToLong(part -> part.length).sum();
+  }
+
+  public byte[] join() {
+    ByteBuffer whole = ByteBuffer.allocate(Math.toIntExact(bytes()));
+    parts.forEach(whole::put);
+    return whole.array();
+  }
+
+  /** The plain content. */
+  public InputStream open() throws IOException {
+    return new ZstdInputStream(new SequenceInputStream(Collections.enumeration(parts.stream().map(ByteArrayInputStream::new).toList())));
+  }
+
+  public <T> T decode(Class<T> type) {
+    try (InputStream in = open()) {
+      return Wire.read(in, type);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}
