@@ -169,6 +169,11 @@ public final class MarcXmlReader extends DefaultHandler {
       identifier.append(chars, start, length);
     } else if (frames.isEmpty()) {
       response.characters(chars, start, length);
+    } else {
+      Frame frame = frames.getLast();
+      if (frame.depth == depth && frame.marc != null) {
+        frame.marc.characters(chars, start, length);
+      }
     }
   }
 
@@ -242,6 +247,7 @@ public final class MarcXmlReader extends DefaultHandler {
   }
 
   private void add(MarcXmlRecord read, Frame envelope) {
+    read.endGap();
     MarcRecord record = read.record();
     String named = envelope.identifier;
     String id =
