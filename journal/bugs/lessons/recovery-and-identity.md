@@ -33,3 +33,17 @@ Entries:
 [restore-upgrades-a-cold-backup](../restore-upgrades-a-cold-backup.md),
 [uneven-zones-count-as-healed](../uneven-zones-count-as-healed.md),
 [dead-nodes-shown-as-up](../dead-nodes-shown-as-up.md).
+
+## Large metadata, and the operator's tools
+
+A log entry runs on every voter and in every replay, so it must not build a large answer. A limit holds only if it was tried with data that does not compress.
+
+Entries:
+[backup-of-large-metadata-ends-the-voters](../backup-of-large-metadata-ends-the-voters.md),
+[restart-with-large-metadata-ends-nodes](../restart-with-large-metadata-ends-nodes.md),
+[backup-of-full-metadata-cannot-be-restored](../backup-of-full-metadata-cannot-be-restored.md),
+[failed-backup-fills-its-place](../failed-backup-fills-its-place.md),
+[restore-skips-resting-compute-nodes](../restore-skips-resting-compute-nodes.md),
+[library-folder-lists-only-removed-nodes](../library-folder-lists-only-removed-nodes.md),
+[pause-cancels-a-compute-nodes-drain](../pause-cancels-a-compute-nodes-drain.md),
+[restore-that-did-not-fit-keeps-the-disks-full](../restore-that-did-not-fit-keeps-the-disks-full.md).

@@ -1,16 +1,16 @@
 package org.evenmatch.cli;
 
-import org.evenmatch.client.AddressCache;
-import java.util.stream.Stream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
 import org.evenmatch.base.Failure;
 import org.evenmatch.cli.output.Display;
+import org.evenmatch.client.AddressCache;
 import org.evenmatch.client.ApiCall;
 import org.evenmatch.client.ChangeSender;
 import org.evenmatch.client.Client;
@@ -119,8 +119,15 @@ final class CredentialsCommand {
             .apply(ApiCall.post("credentials").with("source", source).with("sha256", sha256));
       }
       // The listed nodes may all have left the cluster.
-      List<String> learned = new AddressCache(ConnectionFile.learnedBeside(connection.file()), own.addresses()).read().nodes();
-      theirs.of(own.cluster(), Stream.concat(own.addresses().stream(), learned.stream()).distinct().toList()).write(file);
+      List<String> learned =
+          new AddressCache(ConnectionFile.learnedBeside(connection.file()), own.addresses())
+              .read()
+              .nodes();
+      theirs
+          .of(
+              own.cluster(),
+              Stream.concat(own.addresses().stream(), learned.stream()).distinct().toList())
+          .write(file);
       Display.note(
           "Added the credential %s. Give its holder the folder %s.".formatted(sha256, folder));
       System.out.println(file);

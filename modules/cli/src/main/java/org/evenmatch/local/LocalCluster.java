@@ -1,6 +1,5 @@
 package org.evenmatch.local;
 
-import java.util.stream.Stream;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.FileLock;
@@ -14,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.client.ConnectionFile;
 import org.evenmatch.consensus.RestoredFolders;
@@ -74,13 +74,12 @@ public final class LocalCluster {
   }
 
   public List<LocalNode> nodes() {
-    return settings.numbers().stream()
-        .map(this::node).toList();
-}
+    return settings.numbers().stream().map(this::node).toList();
+  }
 
-private LocalNode node(int number) {
-return new LocalNode(dir, number, settings.address(number), settings.role(number));
-}
+  private LocalNode node(int number) {
+    return new LocalNode(dir, number, settings.address(number), settings.role(number));
+  }
 
   public AdminClient admin() {
     return new AdminClient(credentials(), addresses());
@@ -129,7 +128,10 @@ return new LocalNode(dir, number, settings.address(number), settings.role(number
         () -> {
           settings = basePort == null ? settings : settings.movedTo(basePort);
           RestoredFolders.restore(
-              Stream.concat(settings.numbers().stream(), settings.resting().stream()).map(n -> node(n).dir()).filter(DataFolder::exists).toList(),
+              Stream.concat(settings.numbers().stream(), settings.resting().stream())
+                  .map(n -> node(n).dir())
+                  .filter(DataFolder::exists)
+                  .toList(),
               cluster,
               () -> {
                 ConnectionFiles.write(dir, credentials(), cluster, addresses());

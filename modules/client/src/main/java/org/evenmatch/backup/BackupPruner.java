@@ -1,6 +1,5 @@
 package org.evenmatch.backup;
 
-import org.apache.commons.io.function.IOSupplier;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
@@ -8,6 +7,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.apache.commons.io.function.IOSupplier;
 import org.apache.commons.io.function.Uncheck;
 import org.evenmatch.base.Parallel;
 import org.evenmatch.storage.ObjectStore;
@@ -53,7 +53,9 @@ record BackupPruner(BackupPlace place, BackupWriter.Settings settings) {
     }
     if (allRead) {
       BackupPlace.Listed latest = manifests.getFirst();
-      deleteAllBut(needed, present, () -> hasUnlisted(manifests, latest.cluster(), latest.number(), oldest));
+      long lowest = oldest;
+      deleteAllBut(
+          needed, present, () -> hasUnlisted(manifests, latest.cluster(), latest.number(), lowest));
     }
   }
 
@@ -62,7 +64,8 @@ record BackupPruner(BackupPlace place, BackupWriter.Settings settings) {
    *
    * @param strays files that were there before its moment, and that the moment lacks
    */
-  void makeRoom(String cluster, long moment, Map<String, ObjectStore.Entry> strays) throws IOException {
+  void makeRoom(String cluster, long moment, Map<String, ObjectStore.Entry> strays)
+      throws IOException {
     if (strays.isEmpty()) {
       return;
     }
@@ -78,7 +81,9 @@ record BackupPruner(BackupPlace place, BackupWriter.Settings settings) {
     deleteAllBut(needed, strays, () -> hasUnlisted(manifests, cluster, moment, 1));
   }
 
-  private void deleteAllBut(Set<String> needed, Map<String, ObjectStore.Entry> present, IOSupplier<Boolean> inDoubt) throws IOException {
+  private void deleteAllBut(
+      Set<String> needed, Map<String, ObjectStore.Entry> present, IOSupplier<Boolean> inDoubt)
+      throws IOException {
     List<Runnable> deletions =
         present.entrySet().stream()
             .filter(file -> !needed.contains(file.getKey()))
@@ -91,7 +96,9 @@ record BackupPruner(BackupPlace place, BackupWriter.Settings settings) {
   }
 
   /** Asks by its key for each manifest that the listing lacks, down to a number. */
-  private boolean hasUnlisted(List<BackupPlace.Listed> manifests, String cluster, long latest, long oldest) throws IOException {
+  private boolean hasUnlisted(
+      List<BackupPlace.Listed> manifests, String cluster, long latest, long oldest)
+      throws IOException {
     Set<Long> listed =
         manifests.stream().map(BackupPlace.Listed::number).collect(Collectors.toSet());
     for (long number = latest; number >= oldest; number--) {

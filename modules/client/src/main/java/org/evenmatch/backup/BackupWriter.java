@@ -58,7 +58,13 @@ public final class BackupWriter {
   private record Offered(String name, int size, List<String> nodes) {}
 
   private record Moment(
-      String backup, long number, boolean alone, String time, int format, byte[] state, List<Offered> files) {}
+      String backup,
+      long number,
+      boolean alone,
+      String time,
+      int format,
+      byte[] state,
+      List<Offered> files) {}
 
   private final Client client;
   private final ObjectStore store;
@@ -116,7 +122,7 @@ public final class BackupWriter {
         manifest = copyAll(moment, present, earlier);
         place.requireFiles(manifest);
         store.write(key, manifest::writeTo);
-withdrawUnlessHeld(moment, key);
+        withdrawUnlessHeld(moment, key);
       } catch (IOException | UncheckedIOException | Failure e) {
         Optional<BackupManifest> later = laterThan(moment, place.manifests());
         if (later.isEmpty()) {
@@ -156,7 +162,8 @@ withdrawUnlessHeld(moment, key);
       client.json(ApiCall.post("backups", moment.backup()));
     } catch (Failure failure) {
       store.delete(key);
-      throw new Failure(Failure.Kind.NOT_NOW, failure.getMessage() + "; run the backup again", failure);
+      throw new Failure(
+          Failure.Kind.NOT_NOW, failure.getMessage() + "; run the backup again", failure);
     }
   }
 

@@ -2,6 +2,7 @@ package org.evenmatch.consensus;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -23,6 +24,7 @@ import org.evenmatch.membership.Hello;
 import org.evenmatch.membership.Leadership;
 import org.evenmatch.membership.Threads;
 import org.evenmatch.metadata.ClusterState;
+import org.evenmatch.metadata.FileRetention;
 import org.evenmatch.metadata.Member;
 import org.evenmatch.metadata.file.MarkCheckpoint;
 import org.evenmatch.rpc.Operation;
@@ -51,8 +53,8 @@ final class Checkpoints {
     static final Comparator<Checkpoint> PROGRESS =
         Comparator.comparingLong(Checkpoint::generation).thenComparingLong(Checkpoint::progress);
 
-    Checkpoint withoutState() {
-      return new Checkpoint(generation, progress, new byte[0]);
+    byte[] encodeWith(ClusterState whole) {
+      return Wire.encode(new Checkpoint(generation, progress, Wire.compress(whole)));
     }
   }
 
@@ -94,7 +96,7 @@ final class Checkpoints {
     this.folder = folder;
     file = folder.path().resolve("checkpoint");
     room = new ReservedFile(file);
-    rpc.serveUpload(SAVE, (save, body) -> keep(save, body.readAllBytes()));
+    rpc.serveUpload(SAVE, this::keep);
     rpc.serve(READ, this::read);
   }
 
@@ -110,17 +112,19 @@ final class Checkpoints {
     if (!term.read(state -> schedule.isDue(state, clock.getAsLong()))) {
       return;
     }
-    record Taken(long compactions, long releases, Checkpoint checkpoint) {}
+    record Taken(long compactions, long releases, Checkpoint position, byte[] file) {}
     Taken taken =
         term.read(
-            state ->
-                new Taken(
-                    state.files().retention().compactions(),
-                    state.files().held().releases(),
-                    new Checkpoint(
-                        generation,
-                        state.files().retention().checkpointProgress(),
-                        Wire.compress(state))));
+            state -> {
+              FileRetention retention = state.files().retention();
+              Checkpoint position =
+                  new Checkpoint(generation, retention.checkpointProgress(), new byte[0]);
+              return new Taken(
+                  retention.compactions(),
+                  retention.held().releases(),
+                  position,
+                  new RaftSnapshot(Voters.NONE, position.encodeWith(state)).toFile());
+            });
     int copies = term.read(state -> state.files().locations().requiredCopies());
     // The last holders come first, because an old log may not know of newer members.
     List<String> last = term.read(state -> state.files().retention().checkpointHolders());
@@ -129,7 +133,7 @@ final class Checkpoints {
         Comparator.comparing((Peer peer) -> !last.contains(peer.member().id()))
             .thenComparing(Peer::voter));
     DurabilityPolicy policy = new DurabilityPolicy(copies - 1, peers);
-    List<String> holders = send(taken.checkpoint(), order, policy);
+    List<String> holders = send(taken.position(), taken.file(), order, policy);
     if (!policy.isDurable(holders)) {
       throw Failure.notNow("too few nodes took a checkpoint, so garbage is kept for now");
     }
@@ -137,8 +141,8 @@ final class Checkpoints {
   }
 
   /** Goes through the nodes until enough that do not vote have it, and no zone has all copies. */
-  private List<String> send(Checkpoint checkpoint, List<Peer> order, DurabilityPolicy policy) {
-    byte[] bytes = new RaftSnapshot(Voters.NONE, Wire.encode(checkpoint)).toFile();
+  private List<String> send(
+      Checkpoint position, byte[] bytes, List<Peer> order, DurabilityPolicy policy) {
     List<String> holders = new ArrayList<>();
     int withoutVote = 0;
     for (Peer peer : order) {
@@ -148,7 +152,7 @@ final class Checkpoints {
               || (!policy.isDurable(holders) && policy.helps(id, holders));
       if (peer.up() && !peer.draining() && wanted) {
         try {
-          if (send(peer, checkpoint.withoutState(), bytes)) {
+          if (send(peer, position, bytes)) {
             holders.add(id);
             withoutVote += peer.voter() ? 0 : 1;
           }
@@ -201,14 +205,14 @@ final class Checkpoints {
   }
 
   /** A deposed leader's late copy must not replace a newer one. */
-  private synchronized boolean keep(Save save, byte[] bytes) throws IOException {
+  private synchronized boolean keep(Save save, InputStream body) throws IOException {
     Checkpoint known = read(save.hello());
     if (!save.node().equals(folder.nodeId())) {
       return false;
     }
     if (Checkpoint.PROGRESS.compare(save.position(), known) > 0) {
       try {
-        room.replace(bytes);
+        room.replace(body.readAllBytes());
       } catch (IOException e) {
         if (DiskSpace.ranOut(e)) {
           throw new Failure(Failure.Kind.DISK_FULL, "no room for a checkpoint", e);

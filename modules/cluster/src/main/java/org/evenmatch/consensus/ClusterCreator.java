@@ -31,7 +31,7 @@ record ClusterCreator(Rpc rpc, DataFolder folder) {
         Voters.of(sealed.stream().map(node -> Voter.fresh(node.name(), node.address())).toList());
     ClusterState state = ClusterState.tolerating(request.tolerate());
     state.begin(Ancestry.NONE.reaching(new Ancestry.Position(starter.generation(), 0)));
-    starter.start(hello, voters, sealed, Wire.encode(state));
+    starter.start(hello, voters, sealed, () -> Wire.encode(state));
   }
 
   private List<RaftNodeReport> firstVoters(List<String> addresses, int tolerate) {

@@ -5,6 +5,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Supplier;
 import org.evenmatch.base.Failure;
 import org.evenmatch.consensus.Voters.Voter;
 import org.evenmatch.membership.Hello;
@@ -30,8 +31,9 @@ record GenerationStarter(Rpc rpc, long generation) {
   }
 
   /** Starts the sealed ones among the voters on a first snapshot. It fails without a majority. */
-  void start(Hello hello, Voters voters, Collection<RaftNodeReport> sealed, byte[] state) {
-    ByteBuffer snapshot = ByteBuffer.wrap(new RaftSnapshot(voters, state).toFile());
+  void start(
+      Hello hello, Voters voters, Collection<RaftNodeReport> sealed, Supplier<byte[]> state) {
+    ByteBuffer snapshot = ByteBuffer.wrap(new RaftSnapshot(voters, state.get()).toFile());
     List<Voter> present =
         voters.all().filter(voter -> sealed.stream().anyMatch(node -> node.is(voter))).toList();
     Map<Voter, RaftNodeReport> started =

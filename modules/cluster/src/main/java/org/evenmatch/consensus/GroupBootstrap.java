@@ -195,7 +195,7 @@ final class GroupBootstrap {
         folder.hello(),
         quorum.successors(),
         quorum.reports(),
-        begin(latest, ancestry, quorum.restored()));
+        () -> begin(latest, ancestry, quorum.restored()));
     witnesses.clear();
     roll = Optional.empty();
     return Arrays.equals(latest, logged) ? Outcome.FROM_LOG : Outcome.FROM_CHECKPOINT;

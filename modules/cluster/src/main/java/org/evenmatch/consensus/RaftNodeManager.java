@@ -4,12 +4,14 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -17,6 +19,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import org.evenmatch.base.DiskSpace;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.SyncedFiles;
@@ -139,8 +142,9 @@ final class RaftNodeManager implements AutoCloseable {
     rpc.serveUpload(
         BOOTSTRAP,
         (request, body) -> {
-          byte[] snapshot = body.readAllBytes();
-          return change(request.hello(), () -> bootstrap(request, snapshot));
+          // The bytes must be garbage before the server loads them again.
+          Queue<byte[]> snapshot = new ArrayDeque<>(List.of(body.readAllBytes()));
+          return change(request.hello(), () -> bootstrap(request, snapshot::remove));
         });
   }
 
@@ -303,13 +307,13 @@ final class RaftNodeManager implements AutoCloseable {
     stop();
   }
 
-  private void bootstrap(Bootstrap request, byte[] snapshot) throws IOException {
+  private void bootstrap(Bootstrap request, Supplier<byte[]> snapshot) throws IOException {
     if (request.log().generation() != promised || replica != null || logs.contains(request.log())) {
       throw Failure.notNow(setup.name() + " has promised itself to another start");
     }
     folder.adopt(request.hello(), CALLER);
     ballast.makeRoom();
-    StoredLog.create(root, request.log(), folder.hello().cluster(), snapshot);
+    StoredLog.create(root, request.log(), folder.hello().cluster(), snapshot.get());
     start(request.log(), request.voters());
   }
 

@@ -1,9 +1,9 @@
 package org.evenmatch.consensus;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import org.evenmatch.base.Compression;
 import org.evenmatch.base.Wire;
 import org.evenmatch.membership.Hello;
 import tools.jackson.core.JacksonException;
@@ -22,12 +22,8 @@ record RaftSnapshot(
   }
 
   static RaftSnapshot read(Path file) throws IOException {
-    byte[] frame = Files.readAllBytes(file);
-    if (!Compression.isFrame(frame)) {
-      throw new IOException(file + " is no snapshot");
-    }
-    try {
-      RaftSnapshot snapshot = Wire.decode(frame, RaftSnapshot.class);
+    try (InputStream frame = Files.newInputStream(file)) {
+      RaftSnapshot snapshot = Wire.decompress(frame, RaftSnapshot.class);
       if (!Hello.reads(snapshot.format)) {
         throw new IOException(file + " has the unknown format version " + snapshot.format);
       }

@@ -1,12 +1,12 @@
 package org.evenmatch.consensus;
 
-import org.evenmatch.base.FrameParts;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Locale;
 import org.apache.commons.io.output.CountingOutputStream;
+import org.evenmatch.base.FrameParts;
 import org.evenmatch.base.Wire;
 import org.evenmatch.membership.Threads;
 import org.evenmatch.metadata.ClusterState;
@@ -30,8 +30,8 @@ public final class StateLimit {
   /** A listing or a snapshot may hold all names, and is copied on its way from the leader. */
   private static final int NAME_COPIES = 5;
 
-  /** A restart holds the compressed state about so often. Usual states shrink far more. */
-  private static final int COMPRESSED_COPIES = 4;
+  /** Snapshots and restarts hold several compressed copies. Usual states shrink far more. */
+  private static final int COMPRESSED_WEIGHT = 2;
 
   /** The state is measured again after commands of this share of the limit. */
   private static final int STEPS = 16;
@@ -96,7 +96,8 @@ public final class StateLimit {
 
   private static long size(ClusterState state) {
     // A restore's parts are compressed already, and have passed this limit in their own cluster.
-    long copies = state.backups().restoring != null ? 0 : COMPRESSED_COPIES * FrameParts.of(state).bytes();
+    long copies =
+        state.backups().restoring != null ? 0 : COMPRESSED_WEIGHT * FrameParts.of(state).bytes();
     return Math.max(plainSize(state), copies);
   }
 

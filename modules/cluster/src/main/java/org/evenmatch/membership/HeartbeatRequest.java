@@ -26,7 +26,7 @@ public record HeartbeatRequest(
     String boot,
     boolean serving,
     boolean holdsLog,
-boolean draining,
+    boolean draining,
     long freeBytes,
     String diskFault,
     Map<String, Integer> unreached,

@@ -201,18 +201,18 @@ public final class FileTable {
   }
 
   /**
-   * The names of all files of closed owners, in order. It leaves out what only keepers with this prefix keep, or overlapping holds would never free
-   * it.
+   * The names of all files of closed owners, in order. It leaves out what only keepers with this
+   * prefix keep, or overlapping holds would never free it.
    */
   public List<String> holdable(String prefix) {
     Set<String> unneeded = references.keptOnlyBy(references.keepers(prefix));
     return live.keySet().stream()
-            .filter(this::isClosed)
-            .flatMap(owner -> namesOf(owner).stream())
-            .filter(name -> !unneeded.contains(name))
-            .sorted()
-            .toList();
-    }
+        .filter(this::isClosed)
+        .flatMap(owner -> namesOf(owner).stream())
+        .filter(name -> !unneeded.contains(name))
+        .sorted()
+        .toList();
+  }
 
   /** Has the keeper {@code prefix + id} refer to all {@link #holdable} files too. */
   public void holdAll(String prefix, String id) {
@@ -221,7 +221,6 @@ public final class FileTable {
     var _ =
         references.replace(
             Map.of(keeper, Stream.concat(references.of(keeper).stream(), names.stream()).toList()));
-    
   }
 
   /** Ends some of the {@linkplain #holdAll holds}. */

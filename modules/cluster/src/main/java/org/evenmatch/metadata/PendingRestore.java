@@ -1,15 +1,13 @@
 package org.evenmatch.metadata;
 
-import org.evenmatch.base.FrameParts;
 import com.fasterxml.jackson.annotation.JsonProperty;
-import java.io.ByteArrayOutputStream;
 import java.util.List;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
-import org.evenmatch.base.Wire;
+import org.evenmatch.base.FrameParts;
 import org.jspecify.annotations.Nullable;
 
 /** What has arrived of a restore that has begun and not finished. */

@@ -53,10 +53,10 @@ public final class ReaderTable {
   }
 
   public long countHeld(String prefix) {
-return holds.keySet().stream().filter(run -> run.startsWith(prefix)).count();
-}
+    return holds.keySet().stream().filter(run -> run.startsWith(prefix)).count();
+  }
 
-/** Whether a reader of this name may have begun before now. */
+  /** Whether a reader of this name may have begun before now. */
   public boolean knows(String run, String reader) {
     TreeMap<String, Long> readers = holds.get(run);
     return readers != null

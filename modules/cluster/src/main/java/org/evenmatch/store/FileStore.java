@@ -47,7 +47,7 @@ public final class FileStore implements RunFiles, AutoCloseable {
   private final ReplicaInspector inspector;
   private final ReplicationEnforcer enforcer;
   private final ReplicaManager replicas;
-private final Moments moments;
+  private final Moments moments;
   private final AtomicReference<@Nullable Leadership> leadership = new AtomicReference<>();
 
   /** Serves the copies in a folder, and starts to look after them. */
@@ -72,7 +72,7 @@ private final Moments moments;
     enforcer = new ReplicationEnforcer(nodes, rpc, lookup, inspector);
     replicas = new ReplicaManager(cluster, disk, lookup, reader, inspector);
     moments = new Moments(cluster, rpc, leadership::get);
-rpc.serveUpload(StoreOperations.PUT, this::put);
+    rpc.serveUpload(StoreOperations.PUT, this::put);
     rpc.serveDownload(StoreOperations.READ, this::send);
     cluster.whileLeading("audits", this::lead);
     rpc.serve(StoreOperations.SAME_COPIES, this::sameCopies);
@@ -105,10 +105,10 @@ rpc.serveUpload(StoreOperations.PUT, this::put);
   }
 
   public Moments moments() {
-return moments;
-}
+    return moments;
+  }
 
-/** Saves a file of a backup under the name that it had. */
+  /** Saves a file of a backup under the name that it had. */
   public FileRef saveAs(String name, byte[] content) {
     return writer.saveAs(name, content);
   }

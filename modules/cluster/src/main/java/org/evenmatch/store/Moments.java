@@ -1,6 +1,5 @@
 package org.evenmatch.store;
 
-import org.apache.commons.io.IOUtils;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -14,6 +13,7 @@ import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.commons.io.IOUtils;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.FrameParts;
 import org.evenmatch.base.Wire;
@@ -40,7 +40,9 @@ public final class Moments {
   /** A moment that is arriving. The caller reads the state from {@code in}, and then the files. */
   public record Arriving(Head head, DataInputStream in) implements AutoCloseable {
     public Stream<FileRef> files() {
-      return IntStream.range(0, head.lists).mapToObj(_ -> readSized(in, FileRef[].class)).flatMap(Stream::of);
+      return IntStream.range(0, head.lists)
+          .mapToObj(_ -> readSized(in, FileRef[].class))
+          .flatMap(Stream::of);
     }
 
     @Override
@@ -67,7 +69,8 @@ public final class Moments {
     }
   }
 
-  private static final Operation<String, Rpc.Nothing> TAKE = new Operation<>("store.moment", String.class, Rpc.Nothing.class);
+  private static final Operation<String, Rpc.Nothing> TAKE =
+      new Operation<>("store.moment", String.class, Rpc.Nothing.class);
   private static final Duration WAIT_FOR_TURN = Duration.ofSeconds(20);
   private static final Duration IDLE = Duration.ofMinutes(1);
   private static final int ATTEMPTS = 5;
@@ -129,13 +132,15 @@ public final class Moments {
    * The hold comes after the copy, so it also proves that this node still led. It gives false if a
    * file went in between. For the next attempt, all but the newest files are held already.
    */
-  private static boolean trySend(Leadership term, String id, DataOutputStream out) throws IOException {
+  private static boolean trySend(Leadership term, String id, DataOutputStream out)
+      throws IOException {
     Copy copy = term.read(Copy::of);
     BackupHolds.Hold hold = Threads.get(term.propose(new BackupHolds.Begin(id)));
     if (!term.read(now -> copy.isHeldBy(id, now))) {
       return false;
     }
-    writeSized(out, Wire.encode(new Head(hold, Math.toIntExact(copy.state.bytes()), copy.lists.size())));
+    writeSized(
+        out, Wire.encode(new Head(hold, Math.toIntExact(copy.state.bytes()), copy.lists.size())));
     for (byte[] part : copy.state.parts()) {
       out.write(part);
     }

@@ -1,16 +1,16 @@
 package org.evenmatch.membership;
 
-import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.assertj.core.api.Assertions.assertThat;
-import java.nio.file.Files;
-import org.evenmatch.base.KnownIssue;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.apache.commons.io.file.PathUtils;
+import org.evenmatch.base.KnownIssue;
 import org.evenmatch.consensus.RestoredFolders;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -53,11 +53,15 @@ final class FolderPlaceTest {
   }
 
   @Test
-  @KnownIssue(value = "a copy from before format 7 is like an original with other seeds", failsAt = "the refusal")
+  @KnownIssue(
+      value = "a copy from before format 7 is like an original with other seeds",
+      failsAt = "the refusal")
   void aCopyWithoutANoteOfItsPlaceIsRefused() throws IOException {
     Files.delete(dir.resolve("copy/place"));
 
-    assertThat(catchThrowable(() -> start("copy", "a", "a x y", false))).as("the refusal").isNotNull();
+    assertThat(catchThrowable(() -> start("copy", "a", "a x y", false)))
+        .as("the refusal")
+        .isNotNull();
   }
 
   private void start(String name, String address, String seeds, boolean moved) {

@@ -1,12 +1,12 @@
 package org.evenmatch.membership;
 
-import org.evenmatch.base.KnownIssue;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.evenmatch.base.KnownIssue;
 import org.evenmatch.rpc.LoopbackRpc;
 import org.evenmatch.rpc.TlsRpc;
 import org.evenmatch.security.Credentials;
@@ -59,7 +59,9 @@ final class JoiningTest {
 
   @Test
   @Timeout(60)
-  @KnownIssue(value = "an empty node joins a copy if no other seed answers", failsAt = "its cluster")
+  @KnownIssue(
+      value = "an empty node joins a copy if no other seed answers",
+      failsAt = "its cluster")
   void anEmptyNodeJoinsNoCopyWhileItsOtherSeedsAreDown(@TempDir Path dir) {
     assertStaysOutOfTheCopy(dir, "copy:1", "dead:1");
   }

@@ -162,7 +162,9 @@ final class MembershipTrackerTest {
   void aForgottenComputeNodeGoesOnDraining() {
     Member spot = new Member("spot", "spot", "spot:1", "", 1, 1, Member.Role.COMPUTE);
 
-    answer(new HeartbeatRequest(HELLO, spot, "boot", true, false, true, 1, "", Map.of(), "", true, true, 0));
+    answer(
+        new HeartbeatRequest(
+            HELLO, spot, "boot", true, false, true, 1, "", Map.of(), "", true, true, 0));
 
     boolean draining = cluster.read(state -> state.members().draining("spot"));
     assertThat(draining).isTrue();

@@ -27,7 +27,12 @@ final class MomentsTest {
   @BeforeEach
   void fill(@TempDir Path dir) {
     fixture = new StoreFixture(dir, 3, false);
-    files = new Random(1).longs(50_000).mapToObj(it -> new FileRef("job." + Long.toHexString(it), 1, List.of("n0", "n1", "n2"))).toList();
+    files =
+        new Random(1)
+            .longs(50_000)
+            .mapToObj(
+                it -> new FileRef("job." + Long.toHexString(it), 1, List.of("n0", "n1", "n2")))
+            .toList();
     fixture.change(table -> table.adopt("job", files));
     fixture.change(table -> table.close("job", StoreOperations.names(files)));
   }
@@ -39,7 +44,8 @@ final class MomentsTest {
 
   @Test
   void theLogEntryCopiesNoState() {
-    assertThat(Wire.encode(fixture.cluster.submit(new BackupHolds.Begin("b")))).hasSizeLessThan(100);
+    assertThat(Wire.encode(fixture.cluster.submit(new BackupHolds.Begin("b"))))
+        .hasSizeLessThan(100);
   }
 
   @Test
@@ -77,7 +83,9 @@ final class MomentsTest {
   private static void assertArrives(Moments moments, int count) throws IOException {
     try (Moments.Arriving moment = moments.take("b")) {
       byte[] state = moment.in().readNBytes(moment.head().stateBytes());
-      assertThat(moment.files().toList()).hasSize(count).isEqualTo(Wire.decode(state, ClusterState.class).files().filesOf("job"));
+      assertThat(moment.files().toList())
+          .hasSize(count)
+          .isEqualTo(Wire.decode(state, ClusterState.class).files().filesOf("job"));
     }
   }
 }

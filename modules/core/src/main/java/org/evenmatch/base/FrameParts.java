@@ -1,29 +1,32 @@
 package org.evenmatch.base;
 
-import java.nio.ByteBuffer;
-import java.util.function.Consumer;
 import com.github.luben.zstd.ZstdInputStream;
 import com.github.luben.zstd.ZstdOutputStream;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.io.SequenceInputStream;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Consumer;
 
-/** What {@link Wire#compress} gives, in parts, for a value of which the heap holds one copy only. */
+/**
+ * What {@link Wire#compress} gives, in parts, for a value of which the heap holds one copy only.
+ */
 public record FrameParts(List<byte[]> parts) {
   /** A part may be longer by one block of Zstandard. */
   private static final int PART_BYTES = 256 << 10;
 
   public static FrameParts of(Object value) {
-return compress(out -> Wire.write(value, out));
-}
+    return compress(out -> Wire.write(value, out));
+  }
 
-public static FrameParts compress(Consumer<OutputStream> content) {
+  public static FrameParts compress(Consumer<OutputStream> content) {
     List<byte[]> parts = new ArrayList<>();
     ByteArrayOutputStream last =
         new ByteArrayOutputStream() {
@@ -66,14 +69,19 @@ public static FrameParts compress(Consumer<OutputStream> content) {
 
   /** The plain content. */
   public InputStream open() throws IOException {
-    return new ZstdInputStream(new SequenceInputStream(Collections.enumeration(parts.stream().map(ByteArrayInputStream::new).toList())));
+    return new ZstdInputStream(frame());
   }
 
   public <T> T decode(Class<T> type) {
-    try (InputStream in = open()) {
-      return Wire.read(in, type);
+    try {
+      return Wire.decompress(frame(), type);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  private InputStream frame() {
+    return new SequenceInputStream(
+        Collections.enumeration(parts.stream().map(ByteArrayInputStream::new).toList()));
   }
 }

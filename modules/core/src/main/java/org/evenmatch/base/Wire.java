@@ -1,5 +1,7 @@
 package org.evenmatch.base;
 
+import com.github.luben.zstd.ZstdInputStream;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -46,16 +48,22 @@ public final class Wire {
     if (!Compression.isFrame(bytes)) {
       return BY_NAME.readValue(bytes, type);
     }
-    try (InputStream in = Compression.open(bytes)) {
-return read(in, type);
+    try {
+      return decompress(new ByteArrayInputStream(bytes), type);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
-  /** Reads plain CBOR to the stream's end, where a frame has its checksum. */
-  static <T> T read(InputStream in, Class<T> type) {
-    return BY_NAME.readerFor(type).with(DeserializationFeature.FAIL_ON_TRAILING_TOKENS).readValue(in);
+  /** Streams what {@link #compress} gave. */
+  public static <T> T decompress(InputStream frame, Class<T> type) throws IOException {
+    try (InputStream in = new ZstdInputStream(frame)) {
+      // Looking for trailing tokens reads to the frame's end, and so checks its checksum.
+      return BY_NAME
+          .readerFor(type)
+          .with(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+          .readValue(in);
+    }
   }
 
   static byte[] encodeByName(Object value) {

@@ -24,7 +24,7 @@ import org.evenmatch.metadata.Metadata;
 public final class AdminRecovery {
   public static final String RISKS =
       "The risks: loads and results confirmed by the missing voters alone are lost for good."
- + " So are older batches that were replaced after that log ends."
+          + " So are older batches that were replaced after that log ends."
           + " The cluster gets a new id, so users need the new connection file. If the"
           + " missing voters still run somewhere, they stay a cluster of their own.";
 

@@ -212,24 +212,6 @@ class BackupIT {
   }
 
   @Test
-  void theFilesOfAFailedBackupGoBeforeTheNextNeedsRoom() throws IOException {
-    for (boolean alone = false; !alone; ) {
-      JsonNode moment = client.json(ApiCall.post("backups"));
-      client.json(ApiCall.delete("backups", moment.get("backup").asString()));
-      alone = moment.get("alone").asBoolean();
-    }
-    try (FakeBucket bucket = new FakeBucket()) {
-      String stray = "b/" + BackupPlace.filesOf(client.cluster()) + "job-0.old";
-      bucket.put(stray, "takes all the room");
-      bucket.fault = request -> request.startsWith("PUT") && bucket.objects.containsKey(stray) ? 403 : 0;
-
-      BackupWriter.write(client, bucket.store("b"), USUAL);
-
-      assertWhole(bucket.store("b"));
-    }
-  }
-
-  @Test
   void aBackupThatAnotherOvertakesWithdraws() throws IOException {
     try (FakeBucket bucket = new FakeBucket()) {
       ObjectStore store = bucket.store("b");

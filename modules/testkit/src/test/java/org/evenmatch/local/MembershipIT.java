@@ -141,8 +141,13 @@ final class MembershipIT {
       TestCluster.Result status =
           cluster.run("cluster", "status", "--json", "--cluster", only.toString());
       assertThat(TestCluster.names(status.json(), "leader")).hasSize(1);
-      String library = cluster.run("credentials", "add", "--source=lib", "--cluster", only.toString()).ok().strip();
-      assertThat(ConnectionFile.read(scratch.resolve(library)).addresses()).containsAll(all.addresses());
+      String library =
+          cluster
+              .run("credentials", "add", "--source=lib", "--cluster", only.toString())
+              .ok()
+              .strip();
+      assertThat(ConnectionFile.read(scratch.resolve(library)).addresses())
+          .containsAll(all.addresses());
     }
   }
 

@@ -77,8 +77,8 @@
  *       {@code +backup/ID}, and has a format of its own.
  * </ul>
  *
- * <p>Format 7 adds to the members the histories that forced starts cut off, and each replaced node's
- * successor. The credentials note which of them are suspended.
+ * <p>Format 7 adds to the members the histories that forced starts cut off, and each replaced
+ * node's successor. The credentials note which of them are suspended.
  *
  * <p>A named reference's files and snapshot are listed under {@code @NAME}.
  */

@@ -1,11 +1,11 @@
 package org.evenmatch.metadata.member;
 
-import org.jspecify.annotations.Nullable;
 import org.evenmatch.base.Failure;
 import org.evenmatch.metadata.ClusterState;
 import org.evenmatch.metadata.Command;
 import org.evenmatch.metadata.Member;
 import org.evenmatch.metadata.MemberTable;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Adds or updates a member. Only a new data folder replaces the member of the same name. That a
@@ -14,7 +14,8 @@ import org.evenmatch.metadata.MemberTable;
  *
  * @param draining whether it was forgotten during a drain, which goes on; null up to format 6
  */
-public record AdmitMember(Member member, @Nullable Boolean draining) implements Command<MemberTable.Standing> {
+public record AdmitMember(Member member, @Nullable Boolean draining)
+    implements Command<MemberTable.Standing> {
   public AdmitMember(Member member) {
     this(member, false);
   }

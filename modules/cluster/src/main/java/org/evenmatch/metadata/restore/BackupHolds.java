@@ -1,8 +1,6 @@
 package org.evenmatch.metadata.restore;
 
-import java.util.List;
 import org.evenmatch.base.Failure;
-import org.evenmatch.base.Wire;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.metadata.BackupTable;
 import org.evenmatch.metadata.ClusterState;
@@ -22,7 +20,7 @@ public final class BackupHolds {
 
   private BackupHolds() {}
 
-/**
+  /**
    * A hold that has begun.
    *
    * @param number rises from hold to hold
@@ -38,14 +36,16 @@ public final class BackupHolds {
         throw Failure.badInput("this cluster's restore has not finished, so it has no data yet");
       }
       PendingRestore.dropIfOvertaken(state);
-       state.files().holdAll(BackupTable.HOLD_PREFIX, id);
+      state.files().holdAll(BackupTable.HOLD_PREFIX, id);
       state.runs().readers().hold(BackupTable.HOLD_PREFIX + id, READER);
-      return new Hold(++state.backups().moments, state.runs().readers().countHeld(BackupTable.HOLD_PREFIX) == 1);
+      return new Hold(
+          ++state.backups().moments,
+          state.runs().readers().countHeld(BackupTable.HOLD_PREFIX) == 1);
     }
 
     @Override
     public Class<Hold> answerType() {
-return Hold.class;
+      return Hold.class;
     }
   }
 

@@ -1,13 +1,11 @@
 package org.evenmatch.metadata.restore;
 
-import java.io.ByteArrayOutputStream;
-import org.evenmatch.base.FrameParts;
 import com.dynatrace.hash4j.hashing.HashValue128;
+import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import org.evenmatch.base.Failure;
-import org.evenmatch.base.Wire;
+import org.evenmatch.base.FrameParts;
 import org.evenmatch.dataset.index.StrongHash;
 import org.evenmatch.files.FileNames;
 import org.evenmatch.files.FileRef;
@@ -38,7 +36,6 @@ import org.jspecify.annotations.Nullable;
  * restore is on its way.
  */
 public final class Restoration {
-  
 
   private Restoration() {}
 
@@ -68,11 +65,7 @@ public final class Restoration {
           new Begin(
               id, count, files.snapshotOwners(), Math.max(epochSecond, backup.unusedSecond())));
       for (int part = 0; part < count; part++) {
-commands.add(
-            new AddPart(
-                id,
-                part,
-                parts.get(part)));
+        commands.add(new AddPart(id, part, parts.get(part)));
       }
       return new Plan(
           id,

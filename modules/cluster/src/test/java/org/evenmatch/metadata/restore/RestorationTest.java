@@ -1,13 +1,12 @@
 package org.evenmatch.metadata.restore;
 
-import org.evenmatch.base.KnownIssue;
-import org.evenmatch.metadata.FileTable;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import org.evenmatch.base.KnownIssue;
 import org.evenmatch.base.Wire;
 import org.evenmatch.dataset.TestSnapshots.Row;
 import org.evenmatch.files.FileRef;
@@ -16,6 +15,7 @@ import org.evenmatch.metadata.ClusterState;
 import org.evenmatch.metadata.Command;
 import org.evenmatch.metadata.CompactionFixture;
 import org.evenmatch.metadata.CredentialTable;
+import org.evenmatch.metadata.FileTable;
 import org.evenmatch.metadata.ReaderTable;
 import org.evenmatch.metadata.RunFigures;
 import org.evenmatch.metadata.RunInfo;
@@ -77,8 +77,7 @@ final class RestorationTest {
     assertThat(new BackupHolds.FindFile("first", job + ".result").read(origin.state).holders())
         .isEqualTo(HOLDERS);
 
-    assertThat(names(take("second")))
-        .doesNotContain(job + ".result");
+    assertThat(names(take("second"))).doesNotContain(job + ".result");
     apply(origin, new BackupHolds.End("first"));
     assertThat(origin.state.files().isGarbage(job + ".result")).isTrue();
   }
@@ -160,14 +159,18 @@ final class RestorationTest {
   }
 
   @Test
-  @KnownIssue(value = "a restore keeps the files of one that it replaces", failsAt = "the earlier files")
+  @KnownIssue(
+      value = "a restore keeps the files of one that it replaces",
+      failsAt = "the earlier files")
   void aRestoreOfAnotherBackupFreesTheEarlierOnesFiles() {
     Moment large = take("b");
     send(begin(large), large.files());
 
     begin(new Moment(Wire.compress(ClusterState.empty()), List.of()));
 
-    assertThat(new FindFiles(names(large)).read(target.state).unneeded()).as("the earlier files").isEqualTo(names(large));
+    assertThat(new FindFiles(names(large)).read(target.state).unneeded())
+        .as("the earlier files")
+        .isEqualTo(names(large));
   }
 
   private record Moment(byte[] state, List<FileRef> files) {}
@@ -176,7 +179,11 @@ final class RestorationTest {
     byte[] state = Wire.compress(origin.state);
     apply(origin, new BackupHolds.Begin(id));
     FileTable files = origin.state.files();
-    return new Moment(state, files.referredToBy(BackupTable.HOLD_PREFIX + id).stream().map(name -> files.find(name).orElseThrow()).toList());
+    return new Moment(
+        state,
+        files.referredToBy(BackupTable.HOLD_PREFIX + id).stream()
+            .map(name -> files.find(name).orElseThrow())
+            .toList());
   }
 
   private Restoration.Plan begin(Moment moment) {

@@ -1,17 +1,12 @@
 package org.evenmatch.service.backup;
 
-import tools.jackson.databind.jsontype.TypeSerializer;
-import tools.jackson.databind.SerializationContext;
-import tools.jackson.databind.JacksonSerializable;
-import tools.jackson.core.JsonGenerator;
-import org.evenmatch.store.Moments;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Iterator;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
@@ -26,6 +21,11 @@ import org.evenmatch.membership.Ids;
 import org.evenmatch.membership.Threads;
 import org.evenmatch.metadata.restore.BackupHolds;
 import org.evenmatch.store.FileStore;
+import org.evenmatch.store.Moments;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.databind.JacksonSerializable;
+import tools.jackson.databind.SerializationContext;
+import tools.jackson.databind.jsontype.TypeSerializer;
 
 /** Gives out one moment of the cluster, and then the files of that moment. */
 public final class Backups {
@@ -34,7 +34,7 @@ public final class Backups {
   /** A file, with the addresses of the nodes that serve it best. */
   public record File(String name, int size, List<String> nodes) {}
 
-/** A moment whose files the cluster holds. It passes from the leader straight into the JSON. */
+  /** A moment whose files the cluster holds. It passes from the leader straight into the JSON. */
   private final class Opened extends JacksonSerializable.Base {
     private final String id = Ids.next();
     private final Moments.Arriving moment = store.moments().take(id);
@@ -60,7 +60,8 @@ public final class Backups {
     }
 
     @Override
-    public void serializeWithType(JsonGenerator json, SerializationContext context, TypeSerializer type) {
+    public void serializeWithType(
+        JsonGenerator json, SerializationContext context, TypeSerializer type) {
       serialize(json, context);
     }
   }
@@ -76,9 +77,9 @@ public final class Backups {
     this.store = store;
   }
 
-public JacksonSerializable open() {
-return new Opened();
-}
+  public JacksonSerializable open() {
+    return new Opened();
+  }
 
   public void renew(String id) {
     cluster.metadata().submit(new BackupHolds.Renew(id));

@@ -1,6 +1,5 @@
 package org.evenmatch.service.backup;
 
-import org.evenmatch.base.FrameParts;
 import java.io.IOException;
 import java.io.InputStream;
 import java.time.Instant;
@@ -9,9 +8,8 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.zip.CRC32C;
 import org.apache.commons.io.IOUtils;
-import org.evenmatch.base.Compression;
 import org.evenmatch.base.Failure;
-import org.evenmatch.base.Wire;
+import org.evenmatch.base.FrameParts;
 import org.evenmatch.consensus.StateLimit;
 import org.evenmatch.files.FileNames;
 import org.evenmatch.files.FileRef;
@@ -92,7 +90,7 @@ public final class Restores {
     FrameParts frame = FrameParts.read(state, limit);
     try (InputStream plain = frame.open()) {
       if (frame.bytes() <= limit && IOUtils.skip(plain, most + 1) <= most) {
-        return frame.decode( ClusterState.class);
+        return frame.decode(ClusterState.class);
       }
     } catch (IOException | RuntimeException e) {
       throw new Failure(Failure.Kind.BAD_INPUT, "this is not the state of a backup", e);
