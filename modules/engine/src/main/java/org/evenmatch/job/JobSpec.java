@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  * @param optionalFields the loaded fields that records may lack
  * @param optionalRules the indexes of the rules that may well give no record a key
  * @param acrossSources whether a key counts only between different {@link LinkedSources}
+ * @param truncates whether a record beyond a limit on joined values or keys gets only the first
+ *     ones, instead of failing the job
  * @param commonValues those of a snapshot, without which no {@link Preparer} takes a job that has a
  *     {@link Rarity}
  */
@@ -30,6 +32,7 @@ public record JobSpec(
     Set<String> optionalFields,
     Set<Integer> optionalRules,
     boolean acrossSources,
+    boolean truncates,
     ScoreModel model,
     double threshold,
     EntityRules entities,
@@ -62,6 +65,7 @@ public record JobSpec(
         optionalFields,
         optionalRules,
         acrossSources,
+        truncates,
         scores,
         threshold,
         entities,
@@ -109,5 +113,15 @@ public record JobSpec(
       }
     }
     return loaded;
+  }
+
+  /** The formats of the {@code date} steps through which a field's values pass. */
+  public List<String> dateFormats(String field) {
+    return DerivedField.closure(List.of(field), fields()).stream()
+        .flatMap(name -> Stream.ofNullable(fields().get(name)))
+        .flatMap(derived -> derived.steps().stream())
+        .filter(step -> step.name().equals("date"))
+        .flatMap(step -> step.texts().stream())
+        .toList();
   }
 }

@@ -2,6 +2,7 @@ package org.evenmatch.catalogue.merge;
 
 import java.util.List;
 import org.evenmatch.format.whole.WholeField;
+import org.evenmatch.format.whole.WholeField.Subfield;
 import org.evenmatch.format.whole.WholeRecord;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,13 @@ public record MarcMember(
       }
     }
     return (essentials << 60) | (fields << 32) | bytes;
+  }
+
+  /** What stands for the original of a record from a table. Its leader calls it abbreviated. */
+  public static WholeRecord brief(String title) {
+    Subfield text = new Subfield('a', title.isBlank() ? "[No title]" : WholeField.quote(title));
+    return new WholeRecord(
+        "00000nam a22000003u 4500", List.of(WholeField.of("245", "00", List.of(text))));
   }
 
   /** The id that the library gave the record. */
