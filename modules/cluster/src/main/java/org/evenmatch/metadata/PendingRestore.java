@@ -1,14 +1,13 @@
 package org.evenmatch.metadata;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
-import java.io.ByteArrayOutputStream;
 import java.util.List;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
-import org.evenmatch.base.Wire;
+import org.evenmatch.base.FrameParts;
 import org.jspecify.annotations.Nullable;
 
 /** What has arrived of a restore that has begun and not finished. */
@@ -65,9 +64,7 @@ public final class PendingRestore {
     if (parts.size() != partCount) {
       throw Failure.badInput("the backup's state has not arrived whole; begin the restore again");
     }
-    ByteArrayOutputStream whole = new ByteArrayOutputStream();
-    parts.values().forEach(whole::writeBytes);
-    return Wire.decode(whole.toByteArray(), ClusterState.class);
+    return new FrameParts(List.copyOf(parts.values())).decode(ClusterState.class);
   }
 
   public static boolean hasFinished(ClusterState state, String id) {

@@ -1,12 +1,16 @@
 package org.evenmatch.membership;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.apache.commons.io.file.PathUtils;
+import org.evenmatch.base.KnownIssue;
 import org.evenmatch.consensus.RestoredFolders;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -46,6 +50,18 @@ final class FolderPlaceTest {
     RestoredFolders.restore(List.of(dir.resolve("copy")), "0123456789abcdef", () -> {});
 
     assertThatCode(() -> start("copy", "x", "x y", false)).doesNotThrowAnyException();
+  }
+
+  @Test
+  @KnownIssue(
+      value = "a copy from before format 7 is like an original with other seeds",
+      failsAt = "the refusal")
+  void aCopyWithoutANoteOfItsPlaceIsRefused() throws IOException {
+    Files.delete(dir.resolve("copy/place"));
+
+    assertThat(catchThrowable(() -> start("copy", "a", "a x y", false)))
+        .as("the refusal")
+        .isNotNull();
   }
 
   private void start(String name, String address, String seeds, boolean moved) {

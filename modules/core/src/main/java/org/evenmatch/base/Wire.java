@@ -1,5 +1,7 @@
 package org.evenmatch.base;
 
+import com.github.luben.zstd.ZstdInputStream;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -30,7 +32,7 @@ public final class Wire {
 
   /** CBOR in a Zstandard frame, for a value that is too large to hold as plain CBOR too. */
   public static byte[] compress(Object value) {
-    return Compression.compress(out -> write(value, out));
+    return FrameParts.of(value).join();
   }
 
   /** Streams CBOR, and closes the stream. */
@@ -46,14 +48,21 @@ public final class Wire {
     if (!Compression.isFrame(bytes)) {
       return BY_NAME.readValue(bytes, type);
     }
-    try (InputStream in = Compression.open(bytes)) {
+    try {
+      return decompress(new ByteArrayInputStream(bytes), type);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Streams what {@link #compress} gave. */
+  public static <T> T decompress(InputStream frame, Class<T> type) throws IOException {
+    try (InputStream in = new ZstdInputStream(frame)) {
       // Looking for trailing tokens reads to the frame's end, and so checks its checksum.
       return BY_NAME
           .readerFor(type)
           .with(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
           .readValue(in);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
     }
   }
 

@@ -8,9 +8,8 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.zip.CRC32C;
 import org.apache.commons.io.IOUtils;
-import org.evenmatch.base.Compression;
 import org.evenmatch.base.Failure;
-import org.evenmatch.base.Wire;
+import org.evenmatch.base.FrameParts;
 import org.evenmatch.consensus.StateLimit;
 import org.evenmatch.files.FileNames;
 import org.evenmatch.files.FileRef;
@@ -86,11 +85,12 @@ public final class Restores {
 
   private ClusterState decode(InputStream state) throws IOException {
     long limit = StateLimit.bytesFor(cluster.peers().stream().map(Cluster.Peer::member).toList());
-    byte[] frame = state.readNBytes(Math.clamp(limit, 0, Integer.MAX_VALUE));
-    boolean whole = state.read() < 0;
-    try (InputStream plain = Compression.open(frame)) {
-      if (whole && IOUtils.skip(plain, limit + 1) <= limit) {
-        return Wire.decode(frame, ClusterState.class);
+    // A cluster refuses additions only once it is over its limit.
+    long most = limit + limit / 2;
+    FrameParts frame = FrameParts.read(state, limit);
+    try (InputStream plain = frame.open()) {
+      if (frame.bytes() <= limit && IOUtils.skip(plain, most + 1) <= most) {
+        return frame.decode(ClusterState.class);
       }
     } catch (IOException | RuntimeException e) {
       throw new Failure(Failure.Kind.BAD_INPUT, "this is not the state of a backup", e);
