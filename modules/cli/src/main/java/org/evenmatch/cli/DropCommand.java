@@ -32,15 +32,20 @@ final class DropCommand implements Runnable {
   @Override
   public void run() {
     try (Client client = connection.client()) {
+      boolean published = false;
       if (kind == Kind.JOB) {
         client.dropJob(name);
       } else if (kind == Kind.PUBLICATIONS) {
         new ChangeSender(client).apply(ApiCall.delete("datasets", name, "publications"));
       } else {
+        published = PublicationsCommand.latest(client, name) > 0;
         new ChangeSender(client).apply(ApiCall.delete("datasets", name));
       }
       Display.note(
           "Dropped " + (kind == Kind.PUBLICATIONS ? "the publications of " : "") + name + ".");
+      if (published) {
+        DatasetsCommand.noteStillPublished(name);
+      }
     }
   }
 }

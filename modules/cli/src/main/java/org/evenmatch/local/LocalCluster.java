@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.client.ConnectionFile;
 import org.evenmatch.consensus.RestoredFolders;
@@ -73,9 +74,11 @@ public final class LocalCluster {
   }
 
   public List<LocalNode> nodes() {
-    return settings.numbers().stream()
-        .map(n -> new LocalNode(dir, n, settings.address(n), settings.role(n)))
-        .toList();
+    return settings.numbers().stream().map(this::node).toList();
+  }
+
+  private LocalNode node(int number) {
+    return new LocalNode(dir, number, settings.address(number), settings.role(number));
   }
 
   public AdminClient admin() {
@@ -125,7 +128,10 @@ public final class LocalCluster {
         () -> {
           settings = basePort == null ? settings : settings.movedTo(basePort);
           RestoredFolders.restore(
-              nodes().stream().map(LocalNode::dir).filter(DataFolder::exists).toList(),
+              Stream.concat(settings.numbers().stream(), settings.resting().stream())
+                  .map(n -> node(n).dir())
+                  .filter(DataFolder::exists)
+                  .toList(),
               cluster,
               () -> {
                 ConnectionFiles.write(dir, credentials(), cluster, addresses());

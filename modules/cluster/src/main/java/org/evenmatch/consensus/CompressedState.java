@@ -3,7 +3,9 @@ package org.evenmatch.consensus;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import org.apache.commons.io.IOUtils;
 import org.evenmatch.base.Compression;
+import org.evenmatch.base.FrameParts;
 import tools.jackson.core.JsonParser;
 import tools.jackson.databind.DeserializationContext;
 import tools.jackson.databind.ValueDeserializer;
@@ -15,10 +17,12 @@ import tools.jackson.databind.ValueDeserializer;
 final class CompressedState extends ValueDeserializer<byte[]> {
   @Override
   public byte[] deserialize(JsonParser parser, DeserializationContext context) {
-    byte[] frame = Compression.compress(parser::readBinaryValue);
-    try (InputStream start = Compression.open(frame);
-        InputStream stored = Compression.open(frame)) {
-      return Compression.isFrame(start.readNBytes(Integer.BYTES)) ? stored.readAllBytes() : frame;
+    FrameParts frame = FrameParts.compress(parser::readBinaryValue);
+    try (InputStream first = frame.open();
+        InputStream second = frame.open()) {
+      return Compression.isFrame(first.readNBytes(Integer.BYTES))
+          ? IOUtils.toByteArray(second, Integer.BYTES + IOUtils.consume(first))
+          : frame.join();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -167,6 +167,7 @@ final class SimulatedMembers {
         "" + index,
         true,
         false,
+        false,
         0,
         node(index).diskFault,
         ages,

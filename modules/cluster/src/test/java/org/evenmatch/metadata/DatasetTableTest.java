@@ -9,6 +9,7 @@ import org.evenmatch.dataset.Batch;
 import org.evenmatch.dataset.FakeBatches;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.metadata.DatasetTable.Upload;
+import org.evenmatch.metadata.batch.PinPosition;
 import org.evenmatch.metadata.legacy.CommitBatch;
 import org.junit.jupiter.api.Test;
 
@@ -81,5 +82,15 @@ class DatasetTableTest {
                 new CredentialTable(),
                 new BackupTable()));
     new CommitBatch(upload, batch, 0, 0, null).apply(state);
+  }
+
+  @Test
+  void anOlderPinTakesNoOtherDataSetsChangeForItsOwn() {
+    ClusterState older = ClusterState.empty();
+    older.datasets().advance("own", null, 0, false);
+    older.datasets().advance("other", null, 1, false);
+    older.datasets().pin("job-1", new DatasetTable.Pin("own", 2, null));
+
+    assertThat(new PinPosition("job-1").read(older).lastChange()).isOne();
   }
 }

@@ -140,6 +140,7 @@ final class LabelRoutes {
                   job.id(),
                   minScore,
                   part,
+                  entityParts,
                   (ids, of) ->
                       IntStream.range(0, ids.rows())
                           .forEach(row -> records.accept(ids.text(row), of.text(row))));

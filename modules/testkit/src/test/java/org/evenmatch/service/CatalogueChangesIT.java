@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 import org.apache.commons.io.function.Uncheck;
+import org.evenmatch.base.KnownIssue;
 import org.evenmatch.base.Wire;
 import org.evenmatch.catalogue.Catalogue;
 import org.evenmatch.catalogue.PublishedEntities;
@@ -26,6 +27,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -104,6 +107,31 @@ class CatalogueChangesIT {
     ok("publish", run(9));
 
     refused("the only one", "revert", dataset, "--idempotency-key", "k");
+  }
+
+  @Test
+  void aKeyKeepsTheRefusalOfAJobThatDidNotExistYet() throws IOException {
+    load("a", BOOKS);
+    String next = "job-" + (Long.parseLong(run(1).substring("job-".length())) + 1);
+    ApiCall publish = ApiCall.post("jobs", next, "publish");
+    assertThatThrownBy(() -> change(publish)).hasMessageContaining("there is no job");
+    assertThat(run(1)).isEqualTo(next);
+
+    assertThatThrownBy(() -> change(publish)).hasMessageContaining("there is no job");
+  }
+
+  @Test
+  @KnownIssue(
+      value = "a library reads data sets that it has no part in",
+      failsAt = "a stranger's read")
+  void aLibraryReadsOnlyItsOwnDataSets() throws IOException {
+    load("a", BOOKS);
+    ok("publish", run(1));
+    String library = ok("credentials", "add", "--source", "stranger");
+
+    assertThat(cluster.run("merged", dataset, "--cluster", library).out())
+        .as("a stranger's read")
+        .doesNotContain("dune");
   }
 
   @Test
@@ -190,6 +218,39 @@ class CatalogueChangesIT {
     ok("publish", run(1));
 
     assertThat(ok("find", dataset, "title=dune")).contains("a:3");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"entities", "publish"})
+  void lostEntitiesAreComputedAgain(String command) throws IOException {
+    load("a", BOOKS);
+    String job = run(1);
+    List<Path> earlier = stored();
+    List<String> entities = ok("entities", job).lines().toList();
+    damage(storedSince(earlier));
+
+    ok(command, job);
+
+    assertThat(ok("entities", job).lines()).containsExactlyInAnyOrderElementsOf(entities);
+    try (Client client = cluster.connect("cluster.yaml")) {
+      assertThatThrownBy(() -> client.json(ApiCall.get("jobs", job, "entities").with("part", 0)))
+          .hasMessageContaining("read all again");
+    }
+  }
+
+  @Test
+  void aDroppedDataSetIsNamedToTheOperatorAndClosedToLibraries() throws IOException {
+    load("a", BOOKS);
+    ok("publish", run(1));
+    String library = ok("credentials", "add", "--source", "b");
+    assertThat(ok("merged", dataset, "--cluster", library)).contains("dune");
+
+    TestCluster.Result drop = cluster.run("drop", "dataset", dataset);
+
+    refused("has been dropped", "merged", dataset, "--cluster", library);
+    refused("has been dropped", "load", dataset, "rows.csv", "--source", "b", "--cluster", library);
+    assertThat(drop.err()).contains("drop publications " + dataset);
+    assertThat(cluster.run("datasets").err()).contains("drop publications " + dataset);
   }
 
   private static Path store() {

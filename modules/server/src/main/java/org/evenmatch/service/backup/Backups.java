@@ -2,11 +2,11 @@ package org.evenmatch.service.backup;
 
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Iterator;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
@@ -21,6 +21,11 @@ import org.evenmatch.membership.Ids;
 import org.evenmatch.membership.Threads;
 import org.evenmatch.metadata.restore.BackupHolds;
 import org.evenmatch.store.FileStore;
+import org.evenmatch.store.Moments;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.databind.JacksonSerializable;
+import tools.jackson.databind.SerializationContext;
+import tools.jackson.databind.jsontype.TypeSerializer;
 
 /** Gives out one moment of the cluster, and then the files of that moment. */
 public final class Backups {
@@ -29,21 +34,37 @@ public final class Backups {
   /** A file, with the addresses of the nodes that serve it best. */
   public record File(String name, int size, List<String> nodes) {}
 
-  /**
-   * A moment whose files the cluster holds.
-   *
-   * @param backup the id of the hold
-   * @param number rises from backup to backup
-   * @param format the version of {@code state}
-   */
-  public record Opened(
-      String backup,
-      String cluster,
-      long number,
-      Instant time,
-      int format,
-      byte[] state,
-      Iterator<File> files) {}
+  /** A moment whose files the cluster holds. It passes from the leader straight into the JSON. */
+  private final class Opened extends JacksonSerializable.Base {
+    private final String id = Ids.next();
+    private final Moments.Arriving moment = store.moments().take(id);
+
+    @Override
+    public void serialize(JsonGenerator json, SerializationContext context) {
+      try (moment) {
+        json.writeStartObject()
+            .writeStringProperty("backup", id)
+            .writeStringProperty("cluster", cluster.id())
+            .writeNumberProperty("number", moment.head().hold().number())
+            .writeBooleanProperty("alone", moment.head().hold().alone())
+            .writeStringProperty("time", Instant.now().truncatedTo(ChronoUnit.SECONDS).toString())
+            .writeNumberProperty("format", Hello.FORMAT)
+            .writeName("state")
+            .writeBinary(moment.in(), moment.head().stateBytes());
+        json.writeArrayPropertyStart("files");
+        moment.files().forEach(file -> json.writePOJO(describe(file)));
+        json.writeEndArray().writeEndObject();
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+
+    @Override
+    public void serializeWithType(
+        JsonGenerator json, SerializationContext context, TypeSerializer type) {
+      serialize(json, context);
+    }
+  }
 
   private final Cluster cluster;
   private final FileStore store;
@@ -56,17 +77,8 @@ public final class Backups {
     this.store = store;
   }
 
-  public Opened open() {
-    String id = Ids.next();
-    BackupHolds.Moment moment = cluster.metadata().submit(new BackupHolds.Begin(id));
-    return new Opened(
-        id,
-        cluster.id(),
-        moment.number(),
-        Instant.now().truncatedTo(ChronoUnit.SECONDS),
-        Hello.FORMAT,
-        moment.state(),
-        moment.files().stream().map(this::describe).iterator());
+  public JacksonSerializable open() {
+    return new Opened();
   }
 
   public void renew(String id) {
