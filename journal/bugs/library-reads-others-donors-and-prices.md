@@ -10,4 +10,4 @@
 
 **Test.** `PublicFieldsTest`, `SourceCredentialsIT`.
 
-**Cost.** A library no longer sees the others' 59X and 9XX, as nothing marks what is private there. Notes whose privacy is not stated count as private.
+**Cost.** A library no longer sees the others' local fields, as nothing marks what is private there. The first version forgot 69X to 89X, which an independent test found. Notes whose privacy is not stated count as private.

@@ -196,7 +196,7 @@ final class PartScan {
 
   private void write(Column ids, PreparedChunk prepared, BitSet needlessKeys) {
     Column[] compared = prepared.compared();
-    statistics.add(ids.rows(), compared, prepared.keys());
+    statistics.add(ids.rows(), compared, prepared.keys(), prepared.truncatedRows());
     writer.write(ids, compared, prepared, needlessKeys);
   }
 

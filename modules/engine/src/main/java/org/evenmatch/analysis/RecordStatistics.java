@@ -15,8 +15,10 @@ import org.evenmatch.score.measure.Decimals;
  * @param keyed for each blocking rule, the records that it gives a key
  * @param missing for each compared field, the records without a value
  * @param notNumbers for each compared field with a {@code within} level, the values it cannot read
+ * @param truncated the records that lose values or keys to a limit
  */
-public record RecordStatistics(long records, long[] keyed, long[] missing, long[] notNumbers) {
+public record RecordStatistics(
+    long records, long[] keyed, long[] missing, long[] notNumbers, long truncated) {
   public static RecordStatistics none(JobSpec job) {
     return new Counter(job).result();
   }
@@ -30,7 +32,8 @@ public record RecordStatistics(long records, long[] keyed, long[] missing, long[
         records + sign * other.records,
         sum(keyed, other.keyed, sign),
         sum(missing, other.missing, sign),
-        sum(notNumbers, other.notNumbers, sign));
+        sum(notNumbers, other.notNumbers, sign),
+        truncated + sign * other.truncated);
   }
 
   public RecordStatistics minus(RecordStatistics other) {
@@ -48,6 +51,7 @@ public record RecordStatistics(long records, long[] keyed, long[] missing, long[
     private final long[] missing;
     private final long[] notNumbers;
     private long records;
+    private long truncated;
 
     Counter(JobSpec job) {
       List<String> fields = job.model().fields();
@@ -63,7 +67,8 @@ public record RecordStatistics(long records, long[] keyed, long[] missing, long[
       }
     }
 
-    void add(int rows, Column[] fields, Keys all) {
+    void add(int rows, Column[] fields, Keys all, int truncatedRows) {
+      truncated += truncatedRows;
       records += rows;
       for (int field = 0; field < fields.length; field++) {
         missing[field] += countMissing(fields[field]);
@@ -75,7 +80,7 @@ public record RecordStatistics(long records, long[] keyed, long[] missing, long[
     }
 
     RecordStatistics result() {
-      return new RecordStatistics(records, keyed, missing, notNumbers);
+      return new RecordStatistics(records, keyed, missing, notNumbers, truncated);
     }
 
     private static int countMissing(Column field) {

@@ -1,6 +1,7 @@
 package org.evenmatch.job;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import org.evenmatch.record.Column;
@@ -13,6 +14,7 @@ final class ChunkFields {
   private final FieldEvaluator evaluator;
   private final RecordChunk chunk;
   private final Runnable check;
+  private final BitSet truncated = new BitSet();
 
   /** By node, a list for each row, made on first use. */
   private final @Nullable Column[] columns;
@@ -26,6 +28,11 @@ final class ChunkFields {
     this.chunk = chunk;
     this.check = check;
     columns = new Column[graph.size()];
+  }
+
+  /** The rows that have lost values in the nodes so far. */
+  BitSet truncated() {
+    return truncated;
   }
 
   Column[] columns(int[] wanted) {
@@ -56,7 +63,7 @@ final class ChunkFields {
       for (int i = 0; i < inputs.length; i++) {
         columnsIn[i] = Objects.requireNonNull(nodes.get(inputs[i]));
       }
-      nodes.add(evaluator.evaluate(node, chunk, columnsIn));
+      nodes.add(evaluator.evaluate(node, chunk, columnsIn, truncated));
       for (int input : inputs) {
         if (graph.lastUse(input) == node) {
           nodes.set(input, null);

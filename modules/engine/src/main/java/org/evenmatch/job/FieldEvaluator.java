@@ -1,6 +1,7 @@
 package org.evenmatch.job;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import org.evenmatch.record.Column;
@@ -23,6 +24,9 @@ final class FieldEvaluator {
   /** After a search that did not pay, a node goes without one for this many chunks. */
   private static final int PAUSE = 31;
 
+  /** What a job that truncates reads of a record's field. No ISO 2709 record has more in all. */
+  private static final int MOST_LOADED_BYTES = 100_000;
+
   private final FieldGraph graph;
   private final int[] dependents;
   private final int[] pauses;
@@ -42,12 +46,14 @@ final class FieldEvaluator {
     normalizers.putAll(Rarity.normalizers(job));
   }
 
-  DictionaryColumn evaluate(int node, RecordChunk chunk, DictionaryColumn[] inputs) {
+  /** Adds the rows that lose values to {@code truncated}. */
+  DictionaryColumn evaluate(
+      int node, RecordChunk chunk, DictionaryColumn[] inputs, BitSet truncated) {
     DictionaryColumn result =
         switch (graph.operation(node)) {
-          case FieldGraph.Load load -> load(load.field(), chunk);
+          case FieldGraph.Load load -> load(load.field(), chunk, truncated);
           case FieldGraph.Pool _ -> pool(chunk.rows(), inputs);
-          case FieldGraph.Join _ -> join(node, chunk.ids(), inputs);
+          case FieldGraph.Join _ -> join(node, chunk.ids(), inputs, truncated);
           case FieldGraph.Normalize normalize -> normalize(node, normalize.step(), inputs[0]);
         };
     return mergeIfItPays(node, result);
@@ -70,8 +76,10 @@ final class FieldEvaluator {
     return groups.count() <= items - items / 4;
   }
 
-  private static DictionaryColumn load(String name, RecordChunk chunk) {
-    return DictionaryColumn.of(name.equals(JobSpec.ID) ? idField(chunk) : chunk.field(name));
+  private DictionaryColumn load(String name, RecordChunk chunk, BitSet truncated) {
+    Column field = name.equals(JobSpec.ID) ? idField(chunk) : chunk.field(name);
+    return DictionaryColumn.of(
+        truncates ? FieldJoiner.truncate(field, MOST_LOADED_BYTES, truncated) : field);
   }
 
   /** A record's own field named {@code id} if it has one, and otherwise its id. */
@@ -119,7 +127,7 @@ final class FieldEvaluator {
     return aligned[0].with(Normalizer.poolClean(lists(aligned)));
   }
 
-  private DictionaryColumn join(int node, Column ids, DictionaryColumn[] inputs) {
+  private DictionaryColumn join(int node, Column ids, DictionaryColumn[] inputs, BitSet truncated) {
     for (DictionaryColumn input : inputs) {
       if (input.lists().values() == 0) {
         return input;
@@ -127,9 +135,19 @@ final class FieldEvaluator {
     }
     DictionaryColumn[] aligned = align(ids.rows(), inputs, true);
     DictionaryColumn first = aligned[0];
-    return first.with(
+    BitSet cut = new BitSet();
+    Column joined =
         FieldJoiner.join(
-            graph.name(node), list -> ids.text(first.firstRow(list)), lists(aligned), truncates));
+            graph.name(node),
+            list -> ids.text(first.firstRow(list)),
+            lists(aligned),
+            truncates ? cut : null);
+    for (int row = 0; !cut.isEmpty() && row < ids.rows(); row++) {
+      if (cut.get(first.code(row))) {
+        truncated.set(row);
+      }
+    }
+    return first.with(joined);
   }
 
   private static Column[] lists(DictionaryColumn[] columns) {

@@ -1,9 +1,12 @@
 package org.evenmatch.job;
 
+import java.util.BitSet;
 import java.util.function.IntFunction;
 import org.evenmatch.base.ByteWriter;
 import org.evenmatch.base.Failure;
 import org.evenmatch.record.Column;
+import org.evenmatch.record.ColumnBuilder;
+import org.jspecify.annotations.Nullable;
 
 /** Puts fields' values together with spaces between them. Lists give every combination. */
 final class FieldJoiner {
@@ -17,9 +20,11 @@ final class FieldJoiner {
   /**
    * Asks for a row's id only to refuse it.
    *
-   * @param truncates whether a row keeps what fits the limits instead
+   * @param truncated if not null, a row keeps what fits the limits instead, and is noted here
    */
-  static Column join(String name, IntFunction<String> ids, Column[] inputs, boolean truncates) {
+  static Column join(
+      String name, IntFunction<String> ids, Column[] inputs, @Nullable BitSet truncated) {
+    boolean truncates = truncated != null;
     int values = 0;
     long byteSize = 0;
     for (Column input : inputs) {
@@ -36,6 +41,7 @@ final class FieldJoiner {
         combinations = Math.min(MAX_COMBINATIONS + 1, combinations * input.count(row));
         longest = Math.max(longest, input.count(row));
       }
+      boolean tooMany = combinations > MAX_COMBINATIONS;
       combinations = truncates ? Math.min(combinations, MAX_COMBINATIONS) : combinations;
       long bytes = 0;
       for (int combination = 0; combination < combinations && bytes <= MAX_BYTES; combination++) {
@@ -65,8 +71,38 @@ final class FieldJoiner {
         }
       }
       field.endRow();
+      if (truncated != null && (tooMany || bytes > MAX_BYTES)) {
+        truncated.set(row);
+      }
     }
     return field.build();
+  }
+
+  /** Keeps the first bytes of each row's values, and notes the rows that have more. */
+  static Column truncate(Column input, int mostBytes, BitSet truncated) {
+    int[] firsts = input.rowStarts();
+    boolean any = false;
+    for (int row = 0; input.byteSize() > mostBytes && row < input.rows(); row++) {
+      if (input.start(firsts[row + 1]) - input.start(firsts[row]) > mostBytes) {
+        truncated.set(row);
+        any = true;
+      }
+    }
+    if (!any) {
+      return input;
+    }
+    ColumnBuilder kept = new ColumnBuilder();
+    for (int row = 0; row < input.rows(); row++) {
+      for (int value = firsts[row]; value < firsts[row + 1]; value++) {
+        int room = mostBytes - (input.start(value) - input.start(firsts[row]));
+        int length = fitting(input, value, room);
+        if (length > 0) {
+          kept.add(input.bytes(), input.start(value), length);
+        }
+      }
+      kept.endRow();
+    }
+    return kept.build();
   }
 
   /** The bytes of a value's whole characters that fit. */

@@ -3,6 +3,7 @@ package org.evenmatch.job;
 import com.dynatrace.hash4j.hashing.HashValue128;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import org.evenmatch.base.ByteReader;
@@ -25,6 +26,7 @@ public final class KeyMaker {
 
   private final KeyHash hasher;
   private final int mostPerRule;
+  private final BitSet truncated;
   private final Column ids;
   private final Column[][] rules;
   private long @Nullable [] rowStarts;
@@ -32,7 +34,8 @@ public final class KeyMaker {
   /** By rule and row, the number of keys, or one past the limit. */
   private int[][] counts = {};
 
-  KeyMaker(JobSpec job, Column ids, Column[][] rules) {
+  KeyMaker(JobSpec job, Column ids, Column[][] rules, BitSet truncated) {
+    this.truncated = truncated;
     hasher = job.keyHash();
     mostPerRule = job.truncates() ? MAX_KEYS / Math.max(1, rules.length) : MAX_KEYS + 1;
     this.ids = ids;
@@ -241,7 +244,14 @@ public final class KeyMaker {
       int[] starts = field.rowStarts();
       for (int row = 0; row < products.length; row++) {
         products[row] =
-            (int) Math.min((long) products[row] * (starts[row + 1] - starts[row]), mostPerRule);
+            (int)
+                Math.min((long) products[row] * (starts[row + 1] - starts[row]), mostPerRule + 1L);
+      }
+    }
+    for (int row = 0; row < products.length; row++) {
+      if (products[row] > mostPerRule) {
+        products[row] = mostPerRule;
+        truncated.set(row);
       }
     }
     return products;

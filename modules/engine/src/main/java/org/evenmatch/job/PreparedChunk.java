@@ -51,6 +51,13 @@ public final class PreparedChunk {
     return keys;
   }
 
+  /** How many rows lose values or keys because the job {@link JobSpec#truncates truncates}. */
+  public int truncatedRows() {
+    var _ = compared();
+    var _ = keyCount();
+    return fields.truncated().cardinality();
+  }
+
   /** Visits a row's keys without holding them, and not in the order of {@link #keys}. */
   public void forEachKey(int row, KeyMaker.Visitor visitor) {
     keyMaker().forEach(row, visitor);
@@ -79,7 +86,8 @@ public final class PreparedChunk {
           new KeyMaker(
               preparer.job(),
               ids,
-              Arrays.stream(preparer.ruleNodes()).map(fields::columns).toArray(Column[][]::new));
+              Arrays.stream(preparer.ruleNodes()).map(fields::columns).toArray(Column[][]::new),
+              fields.truncated());
     }
     return keyMaker;
   }

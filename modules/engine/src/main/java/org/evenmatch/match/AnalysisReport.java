@@ -1,5 +1,6 @@
 package org.evenmatch.match;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.Objects;
 import org.evenmatch.analysis.RecordStatistics;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param bytesToStore one copy of the result, which a preview estimates
  * @param plannedBalance the busiest worker's planned comparisons over the mean
  * @param olderMarc the optional fields that some sources lack, if any
+ * @param truncated the records that lose values or keys to a limit, if any
  */
 public record AnalysisReport(
     long records,
@@ -34,10 +36,28 @@ public record AnalysisReport(
     List<Rule> rules,
     Keyless keyless,
     @Nullable OlderMarc olderMarc,
-    List<Largest> largestBlocks) {
+    List<Largest> largestBlocks,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long truncated) {
   public static final AnalysisReport NONE =
       new AnalysisReport(
-          0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, List.of(), List.of(), Keyless.NONE, null, List.of());
+          0,
+          0,
+          0,
+          0,
+          0,
+          0,
+          0,
+          0,
+          0,
+          0,
+          0,
+          0,
+          List.of(),
+          List.of(),
+          Keyless.NONE,
+          null,
+          List.of(),
+          null);
 
   /** Results of formats 1 to 3 know nothing of rules or sources. */
   public AnalysisReport {
@@ -72,7 +92,8 @@ public record AnalysisReport(
         rules,
         keyless,
         lacking,
-        largestBlocks);
+        largestBlocks,
+        truncated);
   }
 
   /** What it says of the records. */
@@ -81,7 +102,8 @@ public record AnalysisReport(
         records,
         rules.stream().mapToLong(Rule::records).toArray(),
         fields.stream().mapToLong(Field::missing).toArray(),
-        fields.stream().mapToLong(Field::notNumbers).toArray());
+        fields.stream().mapToLong(Field::notNumbers).toArray(),
+        Objects.requireNonNullElse(truncated, 0L));
   }
 
   private AnalysisReport with(long pairs, long bytes) {
@@ -102,7 +124,8 @@ public record AnalysisReport(
         rules,
         keyless,
         olderMarc,
-        largestBlocks);
+        largestBlocks,
+        truncated);
   }
 
   /** A blocking rule, counted from 1, and the records that it gives a key. */

@@ -87,7 +87,8 @@ final class AnalysisReportBuilder {
             .toList(),
         sourcesWithoutKeys(),
         OlderMarc.lacking(plan.job(), snapshot.marcSources()),
-        largest);
+        largest,
+        records.truncated() == 0 ? null : records.truncated());
   }
 
   private List<AnalysisReport.Largest> largest() {

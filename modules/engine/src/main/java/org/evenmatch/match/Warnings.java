@@ -35,6 +35,14 @@ public final class Warnings {
       warnings.add(
           "No key is shared between sources, so 'link: across_sources' leaves no pairs. Load each side as a source of its own.");
     }
+    if (found.truncated() != null) {
+      warnings.add(
+          String.format(
+              Locale.ROOT,
+              "'oversized: truncate' leaves out values or keys of %,d record%s, which may cost matches.",
+              found.truncated(),
+              found.truncated() == 1 ? "" : "s"));
+    }
     if (found.olderMarc() != null) {
       warnings.add(found.olderMarc().warning());
     }

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * @param matrix the block distribution matrix, if it was asked for
  */
 public record Preview(
-    @JsonUnwrapped @JsonIgnoreProperties({"largest_blocks", "keyless", "older_marc"})
+    @JsonUnwrapped @JsonIgnoreProperties({"largest_blocks", "keyless", "older_marc", "truncated"})
         AnalysisReport found,
     List<String> warnings,
     List<LargeBlock> largestBlocks,

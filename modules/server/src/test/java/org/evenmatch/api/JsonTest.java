@@ -30,7 +30,8 @@ class JsonTest {
             List.of(),
             new AnalysisReport.Keyless(0, List.of()),
             null,
-            List.of());
+            List.of(),
+            null);
 
     assertThat(
             new String(

@@ -39,7 +39,7 @@ public final class MergedMarc {
   private final List<WholeField> holdings = new ArrayList<>();
   private final SystemNumbers numbers = new SystemNumbers();
   private final LinkNumbers links = new LinkNumbers();
-  private final StandardNumbers identifiers = new StandardNumbers();
+  private final WorkNumbers identifiers = new WorkNumbers();
   private @Nullable Overflow overflow;
   private String lastChange = "";
   private long copiedBytes;

@@ -3,6 +3,8 @@ package org.evenmatch.catalogue.merge;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
 import org.evenmatch.format.whole.WholeField;
 import org.evenmatch.format.whole.WholeField.Subfield;
 import org.evenmatch.format.whole.WholeRecord;
@@ -12,14 +14,15 @@ public final class PublicFields {
   /** Their first indicator is 1 if they are not private. */
   private static final Set<String> WITH_PRIVACY = Set.of("361", "541", "542", "561", "583");
 
+  private static final Pattern TAG = Pattern.compile("[0-9]{3}");
+
   private PublicFields() {}
 
   /** The record without its private notes, nonpublic notes, costs and local fields. */
   public static WholeRecord of(WholeRecord record) {
     List<WholeField> fields = new ArrayList<>(record.fields().size());
     for (WholeField field : record.fields()) {
-      ScriptLink link = ScriptLink.repeated(field);
-      String tag = link == null ? field.tag() : link.tag();
+      String tag = tagOf(field);
       if (isPrivate(tag, field)) {
         continue;
       }
@@ -34,11 +37,23 @@ public final class PublicFields {
     return new WholeRecord(record.leader(), fields);
   }
 
+  /** An 880 counts as the field that it repeats, even if its link is malformed. */
+  private static String tagOf(WholeField field) {
+    return field.number() != 880
+        ? field.tag()
+        : field.subfields().stream()
+            .filter(subfield -> subfield.code() == '6')
+            .flatMap(subfield -> TAG.matcher(subfield.text()).results())
+            .findFirst()
+            .map(MatchResult::group)
+            .orElse(field.tag());
+  }
+
   /** Nothing marks what is private in a local field, but 09X has only call numbers. */
   private static boolean isPrivate(String tag, WholeField field) {
     return WITH_PRIVACY.contains(tag)
         ? !field.indicators().startsWith("1")
-        : FieldRole.isLocal(tag) && !tag.startsWith("09");
+        : (FieldRole.isLocal(tag) || tag.startsWith("9", 1)) && !tag.startsWith("09");
   }
 
   /** $x is the nonpublic note, and $9 is local. An item's $c and $e are its cost and source. */

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SystemNumbers {
   private static final String OCLC = "(OCoLC)";
+  private static final String LC = "(DLC)";
   private static final Pattern PREFIXED_OCLC = Pattern.compile("(ocm|ocn|on)[0-9]{8,}");
 
   private final Set<String> current = new LinkedHashSet<>();
@@ -128,7 +129,7 @@ final class SystemNumbers {
       if (other.number() == 10 && !has010) {
         fields.addFirst(other);
       } else if (other.number() == 10
-          && fields.getFirst().length() + other.length() < StandardNumbers.MOST_JOINED_BYTES) {
+          && fields.getFirst().length() + other.length() < WorkNumbers.MOST_JOINED_BYTES) {
         fields.set(0, fields.getFirst().plus(other.subfields().getFirst()));
       } else {
         fields.add(repeatable(other));
@@ -157,10 +158,7 @@ final class SystemNumbers {
       return "";
     }
     return switch (tag) {
-      case "010" -> {
-        String lccn = Identifiers.lccn(text);
-        yield "(DLC)" + (lccn.isEmpty() ? text : lccn);
-      }
+      case "010" -> spelling(LC + text);
       // Outside OCLC's records, an 019 may hold anything.
       case "019" -> Identifiers.oclc(text).isEmpty() ? "" : spelling(OCLC + text);
       default -> spelling(text);
@@ -176,10 +174,14 @@ final class SystemNumbers {
     return plain;
   }
 
-  /** Gives the many spellings of an OCLC number one form, and leaves other numbers as they are. */
+  /** Gives each OCLC number and LCCN one form, and leaves other numbers as they are. */
   private static String spelling(String number) {
     if (isPlainOclc(number)) {
       return number;
+    }
+    if (number.startsWith(LC)) {
+      String lccn = Identifiers.lccn(number.substring(LC.length()));
+      return lccn.isEmpty() ? number : LC + lccn;
     }
     boolean oclc =
         number.regionMatches(true, 0, OCLC, 0, OCLC.length())

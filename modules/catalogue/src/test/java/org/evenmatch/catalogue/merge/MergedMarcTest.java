@@ -231,6 +231,24 @@ class MergedMarcTest {
   }
 
   @Test
+  void aNumberKeepsItsOwnQualifiersAndScheme() {
+    assertThat(
+            merge(
+                member("a", "010   $a85-1", "020   $z12$qebook", "022   $a11$l11", "028 00$a1"),
+                member("b", "020   $z12$a13$qpaper", "022   $a22$l11", "028 00$a1$bDecca"),
+                member("c", "028 00$a1$bPhilips", "035   $a(DLC)   85000001")))
+        .filteredOn(line -> !line.matches("00.*|.*\\(.\\)1"))
+        .containsExactly(
+            "010   $a85-1",
+            "020   $z12$qebook",
+            "020   $a13$qpaper",
+            "022   $a11$l11",
+            "022   $a22$l11",
+            "028 00$a1$bDecca",
+            "028 00$a1$bPhilips");
+  }
+
+  @Test
   void aLongLinkNumberStaysOnlyWhileNoOtherMemberHasIt() {
     String[] fields = {"853 20$81001$av.", "863 40$81001.1$a5", "852   $822123456789012345"};
     assertThat(merge(member("a", fields), member("b", fields)))

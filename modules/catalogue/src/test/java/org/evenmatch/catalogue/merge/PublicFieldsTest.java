@@ -22,6 +22,8 @@ class PublicFieldsTest {
             "876   $p123$c12.00$eDonor",
             "880 0 $6541-00$aДаритель",
             "880   $6852-00$xСейф$bЗал",
+            "880 0 $6541$aДаритель",
+            "891 41$9863$xLost",
             "952   $g12.00",
             "Z30   $p12.00");
     assertThat(WholeRecords.lines(PublicFields.of(record)))

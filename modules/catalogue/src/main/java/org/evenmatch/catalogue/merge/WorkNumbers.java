@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.regex.Pattern;
 import org.evenmatch.format.whole.WholeField;
 import org.evenmatch.format.whole.WholeField.Subfield;
@@ -14,9 +15,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The ISBNs, ISSNs and other numbers of a work. Each is written once, in the first field that has
- * it. What a later field adds to a known number, such as a cancelled ISBN, joins that first field.
+ * it. What a later field adds to a known $a, such as a cancelled ISBN, joins that first field.
  */
-final class StandardNumbers {
+final class WorkNumbers {
   /** A longer field takes no further numbers. */
   static final int MOST_JOINED_BYTES = 1000;
 
@@ -52,26 +53,56 @@ final class StandardNumbers {
     if (numbers.isEmpty()) {
       return note(field.toString(), fields.size()) && fields.add(field.detached());
     }
-    Integer known = placeOf(field, numbers.getFirst());
-    boolean joins =
-        known != null && fields.get(known).length() + field.length() < MOST_JOINED_BYTES;
-    int place = joins ? Objects.requireNonNull(known) : fields.size();
+    List<Subfield> valid = numbers.stream().filter(number -> number.code() == 'a').toList();
+    Integer known = valid.size() == 1 ? placeOf(field, valid.getFirst()) : null;
     String scheme = scheme(field);
+    if (known != null && !scheme.isEmpty() && schemeOf(fields.get(known)).isEmpty()) {
+      nameScheme(known, field);
+    }
+    boolean joins =
+        known != null
+            && fields.get(known).length() + field.length() < MOST_JOINED_BYTES
+            && numbers.stream().noneMatch(number -> contradicts(fields.get(known), number));
+    int place = joins ? Objects.requireNonNull(known) : fields.size();
     List<Subfield> kept = new ArrayList<>();
     boolean hasNew = false;
     for (Subfield subfield : field.subfields()) {
-      if (!isNumber(field, subfield)) {
-        kept.add(subfield);
-      } else if (placeOf(key(field, subfield), scheme) == null) {
+      boolean isNumber = isNumber(field, subfield);
+      boolean isNew = isNumber && placeOf(key(field, subfield), scheme) == null;
+      if (isNew) {
         var _ = note(key(field, subfield) + ANY_SCHEME, place);
         hasNew = note(key(field, subfield) + scheme, place);
+      }
+      // Several ISSNs share one linking ISSN, and each keeps it.
+      boolean linking = isNumber && subfield.code() == 'l';
+      if (joins && (linking ? !fields.get(place).has('l') : isNew)) {
+        fields.set(place, fields.get(place).plus(subfield));
+      } else if (!isNumber || isNew || linking) {
         kept.add(subfield);
-        if (joins) {
-          fields.set(place, fields.get(place).plus(subfield));
-        }
       }
     }
     return hasNew && !joins && fields.add(WholeField.of(field.tag(), field.indicators(), kept));
+  }
+
+  /** A field has only one linking ISSN. */
+  private static boolean contradicts(WholeField first, Subfield number) {
+    return number.code() == 'l'
+        && first.has('l')
+        && numbers(first).stream().noneMatch(own -> key(first, own).equals(key(first, number)));
+  }
+
+  /** Gives a field without a scheme that of a later one, so that a third scheme differs. */
+  private void nameScheme(int place, WholeField later) {
+    WholeField first = fields.get(place);
+    String name = scheme(later);
+    for (Subfield number : numbers(first)) {
+      places.remove(key(first, number));
+      var _ = note(key(first, number) + name, place);
+    }
+    Subfield scheme = schemeOf(later).orElseThrow();
+    // The first indicator announces a $2.
+    String indicators = (scheme.code() == '2' ? later : first).indicators();
+    fields.set(place, WholeField.of(first.tag(), indicators, first.subfields()).plus(scheme));
   }
 
   /** Passes on each number that it does not have, as a field with the qualifiers. */
@@ -134,16 +165,18 @@ final class StandardNumbers {
     return field.tag() + number.code() + text + '\u001F';
   }
 
-  /** Who gave the number out. The $2 of an ISSN only names a centre. */
   private static String scheme(WholeField field) {
+    return schemeOf(field).map(subfield -> squeeze(subfield.text())).orElse("");
+  }
+
+  /** Who gave the number out. The $2 of an ISSN only names a centre. */
+  private static Optional<Subfield> schemeOf(WholeField field) {
     char code = field.number() == 17 || field.number() == 28 ? 'b' : '2';
     return field.number() == 20 || field.number() == 22
-        ? ""
+        ? Optional.empty()
         : field.subfields().stream()
-            .filter(subfield -> subfield.code() == code)
-            .findFirst()
-            .map(subfield -> squeeze(subfield.text()))
-            .orElse("");
+            .filter(subfield -> subfield.code() == code && !subfield.text().isBlank())
+            .findFirst();
   }
 
   private static String squeeze(String text) {

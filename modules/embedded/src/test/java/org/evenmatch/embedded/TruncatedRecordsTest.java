@@ -1,0 +1,49 @@
+package org.evenmatch.embedded;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.evenmatch.format.ReadOptions;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class TruncatedRecordsTest {
+  private static final String JOB =
+      "{dataset: d, oversized: truncate, fields: {j: {join: [a, a]}}, blocking: [[j]]}";
+
+  @TempDir private Path folder;
+
+  @Test
+  void eachJobCountsThem() throws IOException {
+    try (Engine engine =
+        Engine.open(new Engine.Settings(2, EngineResources.LEAST_MEMORY, folder))) {
+      load(
+          engine,
+          IntStream.range(0, 500).mapToObj(id -> row(id, id)).collect(Collectors.joining()));
+      load(engine, row(1, IntStream.range(0, 40).boxed().toList()));
+      assertThat(engine.run(JOB).report().warnings())
+          .singleElement()
+          .asString()
+          .contains("of 1 record,");
+      load(engine, row(2, '"' + "é".repeat(60_000) + '"'));
+      assertThat(engine.run(JOB).report().warnings())
+          .singleElement()
+          .asString()
+          .contains("of 2 records,");
+      load(engine, row(1, 1) + row(2, 2));
+      assertThat(engine.run(JOB).report().warnings()).isEmpty();
+    }
+  }
+
+  private static String row(int id, Object value) {
+    return "{\"id\":" + id + ",\"a\":" + value + "}\n";
+  }
+
+  private void load(Engine engine, String rows) throws IOException {
+    engine.load(Files.writeString(folder.resolve("a.jsonl"), rows), ReadOptions.DEFAULT);
+  }
+}
