@@ -10,6 +10,12 @@ import java.util.stream.Stream;
  * @param holders ids of the nodes that held a synced copy when this was written down; only a hint
  */
 public record FileRef(String name, int size, List<String> holders) {
+  /** Thousands of batches may name one file, and a decoded state must not repeat the name. */
+  public FileRef {
+    name = name.intern();
+    holders = holders.isEmpty() ? List.of() : holders;
+  }
+
   public FileRef heldBy(List<String> nodes) {
     return new FileRef(name, size, nodes);
   }

@@ -54,6 +54,8 @@ public record Batch(
   public static final int NO_MARC = 0;
 
   public Batch {
+    segments = List.copyOf(segments);
+    index = List.copyOf(index);
     fieldBytes = FieldSizes.copyOf(fieldBytes);
   }
 

@@ -86,7 +86,7 @@ public final class Restores {
   private ClusterState decode(InputStream state) throws IOException {
     long limit = StateLimit.bytesFor(cluster.peers().stream().map(Cluster.Peer::member).toList());
     // A cluster refuses additions only once it is over its limit.
-    long most = limit + limit / 2;
+    long most = limit + limit / 8;
     FrameParts frame = FrameParts.read(state, limit);
     try (InputStream plain = frame.open()) {
       if (frame.bytes() <= limit && IOUtils.skip(plain, most + 1) <= most) {
