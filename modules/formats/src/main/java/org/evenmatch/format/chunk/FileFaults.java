@@ -5,19 +5,29 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.nio.ByteBuffer;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.apache.commons.codec.digest.DigestUtils;
 import org.evenmatch.format.BadRecord;
 import org.evenmatch.format.Flaw;
 import org.evenmatch.format.RecordSink;
 import org.evenmatch.format.Reject;
 import org.evenmatch.format.RejectedRecord;
+import org.evenmatch.record.Column;
 import org.jspecify.annotations.Nullable;
 
 /** Tells a sink of one file's rejects and flaws, and of the signs that the file was cut short. */
 public final class FileFaults {
+  /** An export may repeat a record a few times. */
+  private static final int LONG_RUN = 8;
+
+  /** The integers whose bytes are all 0x00 or all 0xFF. */
+  private static final Pattern FILLED_NUMBER = Pattern.compile("([^:]*:)?(0|-1)");
+
   private final String fileName;
   private final RecordSink sink;
   private @Nullable RejectedRecord justRejected;
+  private @Nullable RejectedRecord held;
+  private boolean holdsNext;
   private boolean open;
   private final Set<String> habits = new HashSet<>();
 
@@ -30,8 +40,38 @@ public final class FileFaults {
   void reject(String position, BadRecord cause, @Nullable String id) {
     String content = cause.content() == null && id != null ? id + cause.reason() : cause.content();
     Long hash = content == null ? null : hash(content);
+    release();
     justRejected = new RejectedRecord(new Reject(fileName, position, cause.reason()), id, hash);
-    sink.reject(justRejected);
+    held = justRejected;
+    if (!holdsNext) {
+      release();
+    }
+    holdsNext = false;
+  }
+
+  /** Keeps the next reject back until another record ends, which may complete it. */
+  public void holdNext() {
+    release();
+    holdsNext = true;
+  }
+
+  public boolean isHolding() {
+    return held != null;
+  }
+
+  /** Forgets the reject that is held. */
+  public void withdraw() {
+    held = null;
+    justRejected = null;
+  }
+
+  /** Reports the reject that is held. */
+  public void release() {
+    RejectedRecord reject = held;
+    held = null;
+    if (reject != null) {
+      sink.reject(reject);
+    }
   }
 
   /** Reports a {@link Flaw}, which is the same wherever the content is. */
@@ -66,11 +106,35 @@ public final class FileFaults {
         .forEach(c -> habit(position, "a value has the control character " + c));
   }
 
+  /**
+   * Reports the ids that a hole leaves in a Parquet page without a checksum, where any bytes
+   * decode.
+   *
+   * @param before the rows of the file before these
+   */
+  void checkDecoded(Column ids, long before) {
+    byte[] bytes = ids.bytes();
+    for (int row = 0, run = 0; row < ids.rows(); row++) {
+      run = row > 0 && ids.compare(row, ids, row - 1) == 0 ? run + 1 : 1;
+      if (run == LONG_RUN || (run == 2 && FILLED_NUMBER.matcher(ids.text(row)).matches())) {
+        habit("row " + (before + row + 1), "the id " + ids.text(row) + " fills a run of rows");
+      }
+      boolean noText = false;
+      for (int at = ids.start(row), end = at + ids.length(row); at < end; at++) {
+        noText |= isNoText(bytes[at]);
+      }
+      if (noText) {
+        noText("row " + (before + row + 1), ids.text(row));
+      }
+    }
+  }
+
   private static long hash(String content) {
     return ByteBuffer.wrap(DigestUtils.sha256(content)).getLong();
   }
 
   void recordKept() {
+    release();
     justRejected = null;
   }
 
@@ -81,6 +145,7 @@ public final class FileFaults {
 
   /** Notes that the file lacks the line end or terminator of its last record. */
   public void endsUnterminated() {
+    release();
     if (justRejected != null) {
       sink.endedInside(justRejected.reject());
     }
