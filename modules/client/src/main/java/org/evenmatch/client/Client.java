@@ -276,7 +276,9 @@ public final class Client implements AutoCloseable {
     public ApiCall next() {
       ApiCall next =
           received == 0 ? call : call.with("resume", received + "-" + checksum.getValue());
-      return next.target().length() > LONGEST_URL ? next.asForm() : next;
+      // No other route takes a form.
+      boolean asForm = next.path().endsWith("/pairs") && next.target().length() > LONGEST_URL;
+      return asForm ? next.asForm() : next;
     }
 
     @Override

@@ -49,7 +49,7 @@ public final class ReaderTable {
   }
 
   public boolean isHeld(String run) {
-    return holds.containsKey(run);
+    return holds.containsKey(run) && !holds.get(run).isEmpty();
   }
 
   /** Whether a reader of this name may have begun before now. */

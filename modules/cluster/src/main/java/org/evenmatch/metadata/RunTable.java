@@ -16,6 +16,9 @@ public final class RunTable extends OldKeyHistories.OfRuns {
   /** More than a cluster starts in the long run. */
   static final long RUNS_PER_SECOND = 100;
 
+  /** What the request key of a run begins with, if the run lasts only while a reader holds it. */
+  public static final String LEASED = "leased ";
+
   @JsonProperty private long started;
 
   /** No new compaction gets a number up to this, since a lost one may have had it. */
@@ -108,6 +111,17 @@ public final class RunTable extends OldKeyHistories.OfRuns {
 
   public Optional<Run> requested(String requestKey) {
     return Optional.ofNullable(byRequest.get(requestKey)).map(this::get);
+  }
+
+  public boolean isLeased(String id) {
+    return get(id).requestKey.startsWith(LEASED);
+  }
+
+  /** Drops the leased runs that no reader holds any more. */
+  public void dropUnheld() {
+    List.copyOf(byRequest.subMap(LEASED, LEASED + Character.MAX_VALUE).values()).stream()
+        .filter(id -> !readers.isHeld(id))
+        .forEach(this::unlist);
   }
 
   public String nextId(String kind) {

@@ -12,6 +12,13 @@ public final class WorkingMemory implements AutoCloseable {
     void add(long bytes, String purpose);
   }
 
+  /** What an account throws, which says nothing about the soundness of the data. */
+  public static final class NoRoom extends Failure {
+    public NoRoom(Kind kind, String message) {
+      super(kind, message);
+    }
+  }
+
   private static final ScopedValue<Account> ACCOUNT = ScopedValue.newInstance();
 
   private final Account account = ACCOUNT.orElse((_, _) -> {});

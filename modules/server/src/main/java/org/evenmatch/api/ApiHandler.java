@@ -179,8 +179,12 @@ final class ApiHandler extends JsonHandler {
     HttpFields.Mutable headers = response.getHeaders();
     headers.put("X-Content-Type-Options", "nosniff").put(HttpHeader.CACHE_CONTROL, "no-store");
     try (running) {
-      SourceCaller source = SourceCaller.of(request, metadata);
       String own = cluster.get();
+      if (TlsRpc.role(request) == Role.SOURCE) {
+        // Only the cluster that a source means can tell whether its credential is registered.
+        requireMeant(request, own);
+      }
+      SourceCaller source = SourceCaller.of(request, metadata);
       headers.put(CLUSTER, own);
       List<String> others = otherNodes.get();
       if (!others.isEmpty()) {

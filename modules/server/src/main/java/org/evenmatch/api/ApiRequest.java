@@ -126,8 +126,12 @@ final class ApiRequest {
     return running.budget();
   }
 
+  Role role() {
+    return TlsRpc.role(request);
+  }
+
   boolean readOnly() {
-    return TlsRpc.role(request) == Role.READ_ONLY;
+    return role() == Role.READ_ONLY;
   }
 
   /** The source whose credential sent the request. Null for the other roles. */

@@ -41,7 +41,8 @@ final class OversizeAccount implements WorkingMemory.Account, AutoCloseable {
 
   private void reserve(long bytes, String purpose) {
     if (bytes > memory.mostForOne()) {
-      throw Failure.badInput(
+      throw new WorkingMemory.NoRoom(
+          Failure.Kind.BAD_INPUT,
           "%s takes at least %d MiB, over this node's limit of %d MiB for one request; give the nodes more with --memory"
               .formatted(purpose, Math.ceilDiv(bytes, 1 << 20), memory.mostForOne() >> 20));
     }
@@ -51,7 +52,8 @@ final class OversizeAccount implements WorkingMemory.Account, AutoCloseable {
       reservation = budget.tryReserve(MemoryUse.OVERSIZE, wanted, patience.get());
     }
     if (reservation == null || !reservation.tryEnlarge(wanted)) {
-      throw Failure.notNow("other work leaves this node too little memory for " + purpose);
+      throw new WorkingMemory.NoRoom(
+          Failure.Kind.NOT_NOW, "other work leaves this node too little memory for " + purpose);
     }
     reserved = wanted;
   }

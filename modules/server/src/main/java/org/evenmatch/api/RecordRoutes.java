@@ -5,7 +5,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
-import java.util.function.Supplier;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import org.evenmatch.base.Failure;
 import org.evenmatch.format.output.OutputFormat;
 import org.evenmatch.io.PartedExport;
@@ -20,7 +21,7 @@ final class RecordRoutes {
 
   /** Waits for a new export, which the reader then holds. */
   private interface Start {
-    RunInfo begin(ApiRequest request, @Nullable String reader);
+    RunInfo begin(ApiRequest request, RecordExports.Reader reader);
   }
 
   private final Api.Services services;
@@ -30,10 +31,10 @@ final class RecordRoutes {
 
   RecordRoutes(Api.Services services) {
     this.services = services;
-    exports = new RecordExports(services.runs(), services.leases(), services.store());
-    merged =
-        new MergedExports(
-            services.cluster().metadata(), exports, services.publications(), services.store());
+    exports =
+        new RecordExports(
+            services.cluster().metadata(), services.runs(), services.leases(), services.store());
+    merged = new MergedExports(exports, services.publications(), services.store());
     holds = new JobHolds(services.leases(), RecordRoutes::export, true);
   }
 
@@ -57,45 +58,41 @@ final class RecordRoutes {
   /** No other request knows this export, so it is freed as soon as the answer ends. */
   private Download whole(ApiRequest request, Start start) {
     String reader = UUID.randomUUID().toString();
-    RunInfo run = request.waiting(() -> start.begin(request, reader));
-    Download download =
-        holds.during(run.id(), reader, orRelease(run, reader, () -> download(request, run)));
-    return new Download(
-        download.contentType(),
-        out -> {
-          try {
-            download.writer().writeTo(out);
-          } finally {
-            services.leases().releaseSoon(run.id(), reader);
-          }
-        });
+    RunInfo run = begin(request, start, reader, () -> false);
+    return holds.during(run.id(), reader, download(request, run));
   }
 
   private Begun parts(ApiRequest request, Start start) {
-    String reader = request.optional("reader");
-    RunInfo run = request.waiting(() -> start.begin(request, reader));
-    int parts = orRelease(run, reader, () -> open(run).parts());
-    return new Begun(run.id(), PartedTables.layout(services.cluster(), parts));
+    AtomicBoolean told = new AtomicBoolean();
+    RunInfo run = begin(request, start, request.optional("reader"), told::get);
+    Begun begun = new Begun(run.id(), PartedTables.layout(services.cluster(), open(run).parts()));
+    told.set(!request.isHead());
+    return begun;
   }
 
-  /** The caller never learns the id of an export that is refused, and so cannot release it. */
-  private <T> T orRelease(RunInfo run, @Nullable String reader, Supplier<T> opening) {
-    try {
-      return opening.get();
-    } catch (RuntimeException e) {
-      if (reader != null) {
-        services.leases().releaseSoon(run.id(), reader);
-      }
-      throw e;
-    }
+  /** Releases the export when the request ends, unless its caller was told the export's id. */
+  private RunInfo begin(
+      ApiRequest request, Start start, @Nullable String name, BooleanSupplier told) {
+    var reader = new RecordExports.Reader(name, request.role(), request.callerSource());
+    return request.waiting(
+        () -> {
+          RunInfo run = start.begin(request, reader);
+          request.atEnd(
+              () -> {
+                if (!told.getAsBoolean()) {
+                  services.leases().releaseSoon(run.id(), name);
+                }
+              });
+          return run;
+        });
   }
 
-  private RunInfo begin(ApiRequest request, @Nullable String reader) {
+  private RunInfo begin(ApiRequest request, RecordExports.Reader reader) {
     return exports.begin(
         request.variable("dataset"), request.optional("source"), format(request), reader);
   }
 
-  private RunInfo merge(ApiRequest request, @Nullable String reader) {
+  private RunInfo merge(ApiRequest request, RecordExports.Reader reader) {
     String publication = request.optional("publication");
     String since = request.optional("since");
     return merged.begin(

@@ -59,14 +59,14 @@ public final class ReadLeases {
     return closed::countDown;
   }
 
-  public void release(String job, String reader) {
+  public void release(String job, @Nullable String reader) {
     metadata.submit(new ReleaseRun(job, checked(reader)));
   }
 
   /**
    * Releases on another thread, as the caller's may be interrupted. A failure lets the hold lapse.
    */
-  public void releaseSoon(String job, String reader) {
+  public void releaseSoon(String job, @Nullable String reader) {
     Thread.startVirtualThread(
         () -> {
           try {
@@ -105,7 +105,7 @@ public final class ReadLeases {
     }
   }
 
-  private static String checked(@Nullable String reader) {
+  static String checked(@Nullable String reader) {
     return reader == null ? ReaderTable.ANYONE : NameRules.token("a reader's name", reader);
   }
 }

@@ -1,6 +1,8 @@
 package org.evenmatch.service;
 
 import java.time.Duration;
+import java.time.InstantSource;
+import java.util.List;
 import java.util.UUID;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.Wire;
@@ -11,15 +13,20 @@ import org.evenmatch.execution.coordinator.RunClient;
 import org.evenmatch.files.FileSource;
 import org.evenmatch.format.output.OutputFormat;
 import org.evenmatch.io.RecordExport;
+import org.evenmatch.metadata.Metadata;
 import org.evenmatch.metadata.RunInfo;
+import org.evenmatch.metadata.RunTable;
+import org.evenmatch.metadata.run.StartLeased;
+import org.evenmatch.metadata.run.StartRun;
+import org.evenmatch.security.Role;
 import org.evenmatch.task.Flow;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Fixes a data set's snapshot for a reader of its records.
  *
- * <p>An <em>export</em> is a run that lists the live records. It is dropped as soon as its reader
- * holds it, so the snapshot stays exactly as long as that hold.
+ * <p>An <em>export</em> is a run that lists the live records. Its reader holds it from the start,
+ * and both the run and its snapshot stay exactly as long as that hold.
  */
 public final class RecordExports {
   /** The kind of the runs that {@link #flow} drives. */
@@ -32,11 +39,46 @@ public final class RecordExports {
 
   record Request(@Nullable String source, String format) {}
 
+  /**
+   * Who begins an export.
+   *
+   * @param name under which it holds the export, or null
+   * @param source that of its credential, if its role has one
+   */
+  public record Reader(@Nullable String name, Role role, @Nullable String source) {}
+
+  /**
+   * Exports of like size. Each role may store so many at once, and one source a quarter of those.
+   */
+  public enum Group {
+    RECORDS(KIND, 64),
+    ALL_MERGED(MERGED, 8),
+    SOME_MERGED(MERGED, 64);
+
+    private final String kind;
+    private final int most;
+
+    Group(String kind, int most) {
+      this.kind = kind;
+      this.most = most;
+    }
+
+    List<StartLeased.Limit> limits(Reader reader) {
+      String ofRole = "%s%s %s ".formatted(RunTable.LEASED, name(), reader.role().name());
+      StartLeased.Limit all = new StartLeased.Limit(ofRole, most);
+      return reader.source() == null
+          ? List.of(all)
+          : List.of(all, new StartLeased.Limit(ofRole + reader.source() + ":", most / 4));
+    }
+  }
+
+  private final Metadata metadata;
   private final RunClient runs;
   private final ReadLeases leases;
   private final FileSource files;
 
-  public RecordExports(RunClient runs, ReadLeases leases, FileSource files) {
+  public RecordExports(Metadata metadata, RunClient runs, ReadLeases leases, FileSource files) {
+    this.metadata = metadata;
     this.runs = runs;
     this.leases = leases;
     this.files = files;
@@ -49,32 +91,39 @@ public final class RecordExports {
 
   /** Waits for a new export, which the reader then holds. */
   public RunInfo begin(
-      String dataset, @Nullable String source, OutputFormat format, @Nullable String reader) {
+      String dataset, @Nullable String source, OutputFormat format, Reader reader) {
     NameRules.checkBatch(dataset, source);
-    return hold(
-        runs.start(
-            KIND + " " + UUID.randomUUID(),
-            KIND,
-            dataset,
-            Wire.encode(new Request(source, format.label()))),
-        reader);
+    byte[] input = Wire.encode(new Request(source, format.label()));
+    return begin(Group.RECORDS, dataset, input, List.of(), reader);
   }
 
-  /** Waits for an export that has started, and leaves it to the reader's hold. */
-  public RunInfo hold(RunInfo started, @Nullable String reader) {
-    RunInfo run = started;
-    try {
+  /** The same for any group. If the wait is interrupted, the run goes at once. */
+  public RunInfo begin(
+      Group group, String dataset, byte[] input, List<String> references, Reader reader) {
+    String name = ReadLeases.checked(reader.name());
+    List<StartLeased.Limit> limits = group.limits(reader);
+    StartRun start =
+        new StartRun(
+            limits.getLast().keyPrefix() + UUID.randomUUID(),
+            group.kind,
+            dataset,
+            false,
+            input,
+            InstantSource.system().millis());
+    RunInfo run = metadata.submit(new StartLeased(start, references, name, limits));
+    String id = run.id();
+    try (ReadLeases.Renewal _ = leases.renew(id, reader.name())) {
       while (!run.state().ended()) {
-        run = runs.await(run.id(), WAIT);
+        run = runs.await(id, WAIT);
       }
-      leases.hold(run.id(), reader, false);
+      runs.drop(id);
+      return run;
     } catch (Failure failure) {
+      leases.releaseSoon(id, reader.name());
       throw failure.kind() == Failure.Kind.NOT_FOUND
-          ? Failure.notNow(run.id() + " lapsed before it was read")
+          ? Failure.notNow(id + " lapsed before it was read")
           : failure;
     }
-    runs.drop(run.id());
-    return run;
   }
 
   public RecordExport open(RunInfo run) {

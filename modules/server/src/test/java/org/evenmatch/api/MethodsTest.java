@@ -2,13 +2,30 @@ package org.evenmatch.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.evenmatch.client.ApiCall;
+import org.evenmatch.client.Client;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class MethodsTest extends RouteFixture {
+  @Test
+  void aLongSearchStaysAGet() {
+    Route find = Route.get("/v1/find", request -> request.required("where").length());
+    ByteArrayOutputStream answer = new ByteArrayOutputStream();
+
+    client(serve(find.taking("where")))
+        .download(
+            ApiCall.get("find").with("where", "я".repeat(800)), List.of(), Client.Sink.of(answer));
+
+    assertThat(answer.toString(StandardCharsets.UTF_8)).isEqualTo("800\n");
+  }
+
   private final AtomicInteger calls = new AtomicInteger();
   private String address;
 

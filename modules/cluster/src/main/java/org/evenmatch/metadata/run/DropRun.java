@@ -33,6 +33,7 @@ public record DropRun(String id) implements Command<Boolean> {
   }
 
   public static void removeUnread(ClusterState state) {
+    state.runs().dropUnheld();
     List<String> unread = state.runs().readers().takeUnread(state.runs().inputsInUse());
     for (String dropped : unread) {
       for (RunInfo other : state.runs().all()) {

@@ -7,7 +7,7 @@ import org.evenmatch.metadata.RunInfo;
 import org.evenmatch.metadata.RunTable;
 
 /**
- * Begins or renews a read, and answers with the run. Only a committed run is held.
+ * Begins or renews a read, and answers with the run. Only a committed or leased run is held.
  *
  * @param continues whether the read began with an earlier request, so that a drop does not stop it
  */
@@ -16,7 +16,7 @@ public record HoldRun(String id, String reader, boolean continues) implements Co
   public RunInfo apply(ClusterState state) {
     RunTable runs = state.runs();
     Run run = continues || runs.readers().knows(id, reader) ? runs.get(id) : runs.listed(id);
-    if (run.info.state() == RunInfo.State.COMMITTED) {
+    if (run.info.state() == RunInfo.State.COMMITTED || runs.isLeased(id)) {
       runs.readers().hold(id, reader);
     }
     return run.info;

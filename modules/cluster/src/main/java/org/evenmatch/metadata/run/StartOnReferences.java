@@ -7,8 +7,8 @@ import org.evenmatch.metadata.ClusterState;
 import org.evenmatch.metadata.Command;
 import org.evenmatch.metadata.FileTable;
 import org.evenmatch.metadata.Reference;
-import org.evenmatch.metadata.Run;
 import org.evenmatch.metadata.RunInfo;
+import org.evenmatch.metadata.RunTable;
 
 /**
  * Starts a run that reads what {@link Reference references} keep. The run keeps their files until
@@ -22,21 +22,19 @@ public record StartOnReferences(StartRun start, List<String> names, String group
     implements Command<RunInfo> {
   @Override
   public RunInfo apply(ClusterState state) {
+    if (state.runs().requested(start.requestKey()).isEmpty()) {
+      requireFewer(most, group, start.kind(), state.runs());
+    }
+    return start(start, names, state);
+  }
+
+  static RunInfo start(StartRun start, List<String> names, ClusterState state) {
     if (state.runs().requested(start.requestKey()).isPresent()) {
       return start.apply(state);
     }
     FileTable files = state.files();
     if (!names.stream().allMatch(files.named()::contains)) {
       throw Failure.notNow("what was to be read has just been replaced; read again");
-    }
-    if (state.runs().all().stream()
-            .map(run -> state.runs().get(run.id()))
-            .filter(this::takesSpace)
-            .count()
-        >= most) {
-      throw Failure.notNow(
-          "%d such reads of %s records are under way; try again when one has ended"
-              .formatted(most, start.kind()));
     }
     String id = state.runs().nextId(start.kind());
     state.datasets().pin(id, state.datasets().requirePin(Reference.pin(names.getFirst())));
@@ -49,9 +47,16 @@ public record StartOnReferences(StartRun start, List<String> names, String group
     return start.apply(state);
   }
 
-  private boolean takesSpace(Run run) {
-    return run.requestKey.startsWith(group)
-        && (run.info.result() != null || !run.info.state().ended());
+  static void requireFewer(int most, String group, String kind, RunTable runs) {
+    if (runs.all().stream()
+            .filter(run -> runs.get(run.id()).requestKey.startsWith(group))
+            .filter(run -> run.result() != null || !run.state().ended())
+            .count()
+        >= most) {
+      throw Failure.notNow(
+          "%d such reads are under way, as runs of the kind '%s'; try again when one has ended"
+              .formatted(most, kind));
+    }
   }
 
   @Override

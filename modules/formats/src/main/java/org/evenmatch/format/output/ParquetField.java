@@ -7,7 +7,10 @@ import dev.hardwood.writer.ColumnBatch;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.evenmatch.record.Column;
 
 /** The values of a {@link FieldColumn} in the rows that wait to be written. */
@@ -27,6 +30,40 @@ final class ParquetField {
     } else {
       schema.primitive(column.name(), text, RepetitionType.OPTIONAL);
     }
+  }
+
+  /**
+   * The library takes no empty name, and finds a list only by its dotted path, which may also be
+   * that of another list's inner parts. Such a column gets underscores before its name.
+   */
+  static List<FieldColumn> addressable(List<FieldColumn> columns) {
+    Set<String> names = new HashSet<>();
+    Set<String> inner = new HashSet<>();
+    for (FieldColumn column : columns) {
+      names.add(column.name());
+      if (column.hasLists()) {
+        inner.addAll(innerPaths(column.name()));
+      }
+    }
+    List<FieldColumn> named = new ArrayList<>();
+    for (FieldColumn column : columns) {
+      String name = column.name();
+      if (name.isEmpty() || (column.hasLists() && inner.contains(name))) {
+        while (names.contains(name)
+            || inner.contains(name)
+            || !Collections.disjoint(names, innerPaths(name))) {
+          name = "_" + name;
+        }
+        names.add(name);
+        inner.addAll(innerPaths(name));
+      }
+      named.add(new FieldColumn(name, column.hasLists()));
+    }
+    return named;
+  }
+
+  private static List<String> innerPaths(String list) {
+    return List.of(list + ".list", list + ".list.element");
   }
 
   /** Returns the bytes that the row adds. */

@@ -74,7 +74,10 @@ final class ParquetRowWriter implements RowWriter {
     for (String name : textColumns) {
       schema.primitive(name, new LogicalType.StringType(), RepetitionType.REQUIRED);
     }
-    fields = fieldColumns.stream().map(field -> new ParquetField(field, schema)).toList();
+    fields =
+        ParquetField.addressable(fieldColumns).stream()
+            .map(field -> new ParquetField(field, schema))
+            .toList();
     if (numberColumn != null) {
       schema.primitive(numberColumn, PhysicalType.DOUBLE, RepetitionType.REQUIRED);
     }

@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import org.evenmatch.base.WorkingMemory;
 import org.evenmatch.format.InputLimits;
 
 /** The schema and the row groups of a Parquet file. */
@@ -31,6 +32,9 @@ final class ParquetFile implements Closeable {
       ValueLayout.JAVA_INT_UNALIGNED.withOrder(ByteOrder.BIG_ENDIAN);
   private static final int MAGIC = ByteBuffer.wrap(ParquetFooter.MAGIC).getInt();
   private static final byte FIRST_THRIFT_FIELD = 0x15;
+
+  /** A column's chunk takes 40 to 80 bytes there, and is decoded into a dozen objects. */
+  private static final int HEAP_PER_FOOTER_BYTE = 12;
 
   /** What the footer says, and its bytes if they are known. */
   private record Layout(
@@ -46,6 +50,8 @@ final class ParquetFile implements Closeable {
    */
   private static volatile WeakReference<Layout> latest = new WeakReference<>(null);
 
+  private final WorkingMemory memory =
+      new WorkingMemory("reading the footer of a Parquet file with so many row groups and columns");
   private final ParquetBytes content;
   private final long size;
   private final long lacking;
@@ -71,7 +77,7 @@ final class ParquetFile implements Closeable {
 
   private Layout readLayout(byte[] footer) throws IOException {
     try (Arena arena = Arena.ofShared();
-        ParquetFileReader reader = ParquetFileReader.open(new Footer(arena), pages.context())) {
+        ParquetFileReader reader = ParquetFileReader.open(reserved(arena), pages.context())) {
       FileSchema schema = reader.getFileSchema();
       List<RowGroup> filled =
           reader.getFileMetaData().rowGroups().stream()
@@ -103,6 +109,16 @@ final class ParquetFile implements Closeable {
   private static Map<Integer, ColumnHint> hints(Map<String, String> metadata, int columns) {
     Map<Integer, ColumnHint> arrow = ArrowHints.of(metadata, columns);
     return arrow.isEmpty() ? SparkIntervals.of(metadata, columns) : arrow;
+  }
+
+  /** The footer, once there is room to decode it. A damaged one is left to the library. */
+  private Footer reserved(Arena arena) throws IOException {
+    if (size >= ParquetFooter.TRAILER
+        && content.view(size - Integer.BYTES, Integer.BYTES, arena).get(WORD, 0) == MAGIC
+        && startOfFooter(arena) >= 0) {
+      memory.need(HEAP_PER_FOOTER_BYTE * (size - startOfFooter(arena)));
+    }
+    return new Footer(arena);
   }
 
   GroupNode schema() {
@@ -256,6 +272,7 @@ final class ParquetFile implements Closeable {
 
   @Override
   public void close() throws IOException {
+    memory.close();
     pages.close();
     content.close();
   }

@@ -16,6 +16,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.MemoryBudget;
+import org.evenmatch.base.WorkingMemory;
 import org.evenmatch.format.BadRecord;
 import org.evenmatch.format.InputLimits;
 import org.evenmatch.format.ReaderState;
@@ -180,6 +181,8 @@ final class ParquetReader {
       return step.call();
     } catch (InterruptedException e) {
       throw Failure.interrupted(e);
+    } catch (WorkingMemory.NoRoom e) {
+      throw e;
     } catch (Exception e) {
       if (Thread.currentThread().isInterrupted()) {
         throw Failure.notNow("interrupted");

@@ -1,9 +1,7 @@
 package org.evenmatch.service.catalogue;
 
-import java.time.InstantSource;
 import java.util.List;
 import java.util.Objects;
-import java.util.UUID;
 import org.evenmatch.base.Wire;
 import org.evenmatch.catalogue.Catalogue;
 import org.evenmatch.catalogue.export.MergeFlow;
@@ -13,26 +11,17 @@ import org.evenmatch.dataset.Snapshot;
 import org.evenmatch.files.FileSource;
 import org.evenmatch.format.output.OutputFormat;
 import org.evenmatch.io.PartedExport;
-import org.evenmatch.metadata.Metadata;
 import org.evenmatch.metadata.RunInfo;
-import org.evenmatch.metadata.run.StartOnReferences;
-import org.evenmatch.metadata.run.StartRun;
 import org.evenmatch.service.CommittedJobs;
 import org.evenmatch.service.RecordExports;
 import org.evenmatch.task.Flow;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Merges published entities for a reader. Like one of {@link RecordExports}, the run is dropped as
- * soon as its reader holds it, so the merged records are stored only as long as that hold.
+ * Merges published entities for a reader. Like one of {@link RecordExports}, the run and its merged
+ * records last only as long as the reader's hold.
  */
 public final class MergedExports {
-  /** The exports of everything that may be stored at once. Each is as large as its data set. */
-  private static final int MOST_WHOLE = 8;
-
-  /** The same for the exports of one source, or of changes. */
-  private static final int MOST_PARTIAL = 64;
-
   /** What a reader asks for. See {@link MergeFlow#ofPublished}. */
   public record Wanted(
       @Nullable Long publication,
@@ -43,14 +32,11 @@ public final class MergedExports {
 
   record Request(Catalogue catalogue, Wanted wanted) {}
 
-  private final Metadata metadata;
   private final RecordExports exports;
   private final Publications publications;
   private final FileSource files;
 
-  public MergedExports(
-      Metadata metadata, RecordExports exports, Publications publications, FileSource files) {
-    this.metadata = metadata;
+  public MergedExports(RecordExports exports, Publications publications, FileSource files) {
     this.exports = exports;
     this.publications = publications;
     this.files = files;
@@ -70,7 +56,7 @@ public final class MergedExports {
   }
 
   /** Waits for a new export, which the reader then holds. */
-  public RunInfo begin(String dataset, Wanted wanted, @Nullable String reader) {
+  public RunInfo begin(String dataset, Wanted wanted, RecordExports.Reader reader) {
     NameRules.checkSource(wanted.source());
     wanted.prefer().forEach(NameRules::checkSource);
     Catalogue all = publications.catalogue(dataset);
@@ -80,23 +66,11 @@ public final class MergedExports {
     Catalogue needed =
         catalogue.trimBefore(since == null || since == 0 ? catalogue.latest().number() : since);
     boolean whole = wanted.source() == null && (since == null || since == 0);
-    String group = RecordExports.MERGED + (whole ? " whole " : " partial ");
-    StartRun start =
-        new StartRun(
-            group + UUID.randomUUID(),
-            RecordExports.MERGED,
-            dataset,
-            false,
-            Wire.encode(new Request(needed, wanted)),
-            InstantSource.system().millis());
-
-    return exports.hold(
-        metadata.submit(
-            new StartOnReferences(
-                start,
-                StoredCatalogue.references(needed),
-                group,
-                whole ? MOST_WHOLE : MOST_PARTIAL)),
+    return exports.begin(
+        whole ? RecordExports.Group.ALL_MERGED : RecordExports.Group.SOME_MERGED,
+        dataset,
+        Wire.encode(new Request(needed, wanted)),
+        StoredCatalogue.references(needed),
         reader);
   }
 

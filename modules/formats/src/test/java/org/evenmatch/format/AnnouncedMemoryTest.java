@@ -1,0 +1,82 @@
+package org.evenmatch.format;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import org.apache.commons.io.function.IORunnable;
+import org.evenmatch.base.WorkingMemory;
+import org.evenmatch.format.output.FieldColumn;
+import org.evenmatch.format.output.RowWriter;
+import org.evenmatch.format.output.TableFormat;
+import org.evenmatch.format.read.RecordFiles;
+import org.evenmatch.record.Column;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.tukaani.xz.LZMA2Options;
+import org.tukaani.xz.XZOutputStream;
+
+/** Decoders and writers say what the data makes them hold. */
+class AnnouncedMemoryTest {
+  @TempDir Path folder;
+
+  @Test
+  void xzAnnouncesItsDictionaryOnceForAllBlocks() throws IOException {
+    LZMA2Options options = new LZMA2Options(0);
+    options.setDictSize(4 << 20);
+    ByteArrayOutputStream packed = new ByteArrayOutputStream();
+    try (XZOutputStream out = new XZOutputStream(packed, options)) {
+      for (String block : List.of("id,title\n", "1,a\n", "2,b\n")) {
+        out.write(block.getBytes(StandardCharsets.UTF_8));
+        out.endBlock();
+      }
+    }
+
+    assertThat(peak(() -> read("a.csv.xz", packed.toByteArray()))).isBetween(4L << 20, 5L << 20);
+  }
+
+  @Test
+  void parquetAnnouncesItsColumnsAndItsFooter() throws IOException {
+    List<FieldColumn> columns =
+        IntStream.range(0, 900).mapToObj(i -> new FieldColumn("f" + i, false)).toList();
+    ByteArrayOutputStream file = new ByteArrayOutputStream();
+
+    long writing =
+        peak(
+            () -> {
+              RowWriter rows = TableFormat.PARQUET.openWithFields(List.of("id"), columns, file);
+              rows.text("a");
+              columns.forEach(_ -> rows.field(Column.missing(1), 0));
+              rows.endRow();
+              rows.finish();
+            });
+
+    assertThat(writing).isGreaterThan(900 * 12_000L);
+    assertThat(peak(() -> read("a.parquet", file.toByteArray()))).isGreaterThan(900 * 500L);
+  }
+
+  private void read(String name, byte[] file) throws IOException {
+    ReadOptions options = ReadOptions.fromParameters(Map.of("source", "s")::get);
+    RecordFiles.read(name, new ByteArrayInputStream(file), options, folder, _ -> {});
+  }
+
+  /** The most that the work held. It must give all back. */
+  private static long peak(IORunnable work) throws IOException {
+    AtomicLong held = new AtomicLong();
+    AtomicLong most = new AtomicLong();
+    return WorkingMemory.charging(
+        (bytes, _) -> most.accumulateAndGet(held.addAndGet(bytes), Math::max),
+        () -> {
+          work.run();
+          assertThat(held).hasValue(0);
+          return most.get();
+        });
+  }
+}

@@ -1,0 +1,72 @@
+package org.evenmatch.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import org.evenmatch.base.Failure;
+import org.evenmatch.base.MemoryUse;
+import org.evenmatch.base.WorkingMemory;
+import org.evenmatch.client.ApiCall;
+import org.evenmatch.client.Client;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Requests that announce their memory, in a heap of 128 MiB. */
+@Timeout(60)
+class OversizeAccountTest extends RouteFixture {
+  private final Semaphore holding = new Semaphore(0);
+  private final CompletableFuture<Boolean> end = new CompletableFuture<>();
+  private final Route needy =
+      Route.post(
+          "/v1/{mib}",
+          request -> {
+            try (WorkingMemory work = new WorkingMemory("the work")) {
+              work.need(Long.parseLong(request.variable("mib")) << 20);
+              holding.release();
+              return end.join();
+            }
+          });
+
+  @Test
+  void largeRequestsTakeTurnsAndSmallOnesPass() throws InterruptedException {
+    Client client = client(serve(needy));
+    List<CompletableFuture<Boolean>> answers =
+        List.of(ask(client, "50"), ask(client, "50"), ask(client, "1"));
+    holding.acquire(2);
+    while (!memory.budget().isAwaited(MemoryUse.OVERSIZE) && holding.availablePermits() == 0) {
+      Thread.sleep(1);
+    }
+
+    int third = holding.availablePermits();
+    end.complete(true);
+
+    assertThat(third).isZero();
+    assertThat(answers).allMatch(CompletableFuture::join);
+    assertThat(memory.budget().held(MemoryUse.OVERSIZE)).isZero();
+  }
+
+  @Test
+  void whatCanNeverFitIsRefusedWithTheLimit() {
+    end.complete(true);
+    Client client = client(serve(needy));
+
+    assertFails(
+        () -> client.json(ApiCall.post("65")),
+        Failure.Kind.BAD_INPUT,
+        "the work takes at least 65 MiB, over this node's limit of 64 MiB");
+  }
+
+  @Test
+  void aReadHasAShareWithoutAskingForOne() {
+    Client client = client(serve(Route.get("/v1/x", _ -> memory.budget().held(MemoryUse.LOOK_UP))));
+
+    assertThat(client.json(ApiCall.get("x")).asLong()).isPositive();
+  }
+
+  private static CompletableFuture<Boolean> ask(Client client, String mib) {
+    return CompletableFuture.supplyAsync(
+        () -> client.json(ApiCall.post(mib)).asBoolean(), Thread.ofPlatform()::start);
+  }
+}
