@@ -1,6 +1,7 @@
 package org.evenmatch.format;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -60,6 +61,33 @@ class AnnouncedMemoryTest {
 
     assertThat(writing).isGreaterThan(900 * 12_000L);
     assertThat(peak(() -> read("a.parquet", file.toByteArray()))).isGreaterThan(900 * 500L);
+  }
+
+  @Test
+  void marcXmlAnnouncesItsLargestRecord() throws IOException {
+    String xml =
+        """
+        <record><leader>00000nam a2200000 a 4500</leader><controlfield tag="001">1</controlfield>
+        <datafield tag="245"><subfield code="a">Poems</subfield></datafield>
+        <datafield tag="952"><subfield code="a">%s</subfield></datafield></record>
+        """
+            .formatted("x".repeat(1 << 20));
+
+    assertThat(peak(() -> read("a.xml", xml.getBytes(StandardCharsets.UTF_8))))
+        .isBetween(3L << 20, 4L << 20);
+  }
+
+  @Test
+  void marcInJsonStopsInsideAFieldThatPassesTheLimit() {
+    String json =
+        "[\n{\"fields\": [{\"952\": {\"subfields\": [%s{}]}}]}]"
+            .formatted("{\"a\": \"x\"},\n".repeat(1_000_000));
+    ByteArrayInputStream in = new ByteArrayInputStream(json.getBytes(StandardCharsets.UTF_8));
+    ReadOptions options = ReadOptions.fromParameters(Map.of("source", "s")::get);
+
+    assertThatThrownBy(() -> RecordFiles.read("a.marc.json", in, options, folder, _ -> {}))
+        .hasMessageContaining("over the limit of 4 MiB");
+    assertThat(in.available()).isGreaterThan(json.length() / 2);
   }
 
   private void read(String name, byte[] file) throws IOException {

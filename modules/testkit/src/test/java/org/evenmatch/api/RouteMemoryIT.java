@@ -58,11 +58,12 @@ class RouteMemoryIT {
       try (Client client = cluster.connect("cluster.yaml")) {
         description.operations().stream()
             .filter(operation -> !operation.path().matches(UNREACHED))
-            .sorted(Comparator.comparing(RouteMemoryIT::stage))
+            .sorted(Comparator.comparingInt(RouteMemoryIT::stage))
             .forEach(operation -> callOften(client, operation, job));
       }
 
-      assertThat(Files.readString(cluster.dir().resolve(cluster.nodes("up").getFirst(), "node.log")))
+      assertThat(
+              Files.readString(cluster.dir().resolve(cluster.nodes("up").getFirst(), "node.log")))
           .doesNotContain("OutOfMemoryError", "heap is full");
     }
   }

@@ -64,10 +64,14 @@ public final class MarcJsonReader {
     return record;
   }
 
-  private void field(JsonParser json, String tag, MarcRecord record) {
+  private void checkSize(JsonParser json) {
     if (json.currentLocation().getCharOffset() - recordStart > InputLimits.RECORD_BYTES) {
       throw BadRecord.tooLarge();
     }
+  }
+
+  private void field(JsonParser json, String tag, MarcRecord record) {
+    checkSize(json);
     int key = marc.tags().key(tag);
     lenient = key == MarcRecord.UNUSED;
     record.startField(tag);
@@ -108,6 +112,7 @@ public final class MarcJsonReader {
   }
 
   private WholeField.Subfield subfield(JsonParser json, String code) {
+    checkSize(json);
     require(
         code.codePointCount(0, code.length()) <= 1,
         "a subfield's key is its code, as in {\"a\": \"text\"}");

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.apache.commons.io.input.ProxyInputStream;
+import org.evenmatch.base.WorkingMemory;
 import org.evenmatch.format.BadRecord;
 import org.evenmatch.format.InputLimits;
 import org.evenmatch.format.ReadOptions;
@@ -56,6 +57,7 @@ public final class MarcXmlReader extends DefaultHandler {
   private final ReadOptions options;
   private final OaiHeaders headers;
   private final OaiEnvelope response;
+  private final WorkingMemory memory = new WorkingMemory("reading the largest MARCXML record");
   private final List<Frame> frames = new ArrayList<>();
   private @Nullable XmlDocument document;
 
@@ -83,7 +85,7 @@ public final class MarcXmlReader extends DefaultHandler {
   }
 
   public void read(InputStream in, @Nullable Charset charset, int stretch) throws IOException {
-    try {
+    try (memory) {
       document =
           new XmlDocument(
               new XmlSource(new Bounded(in), charset, stretch, this::withoutKnown), this);
@@ -322,6 +324,8 @@ public final class MarcXmlReader extends DefaultHandler {
                 + (InputLimits.MARCXML_RECORD_BYTES >> 20)
                 + " MiB of XML");
       }
+      // A value is held as it grows, as a text, and as bytes.
+      memory.need(3 * bytesInRecord);
     }
 
     @Override
