@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import org.evenmatch.client.ApiCall;
 import org.evenmatch.client.Client;
-import org.evenmatch.client.RecordsRead;
 import org.evenmatch.format.output.OutputFormat;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -51,6 +50,12 @@ final class MergedCommand implements Callable<Integer> {
   @Option(names = "--publication", paramLabel = "N", description = PublishedTable.PUBLICATION)
   private @Nullable Long publication;
 
+  @Option(
+      names = "--adapt",
+      description =
+          "Adapt what MARC cannot hold instead of refusing it: repeat a field that is too long, and give a record from a table only its id and title.")
+  private boolean adapt;
+
   @Mixin private TableOutput output;
   @Mixin private ConnectionOptions connection;
 
@@ -62,10 +67,10 @@ final class MergedCommand implements Callable<Integer> {
             .with("publication", publication)
             .with("since", since)
             .with("source", source)
-            .with("prefer", prefer);
-    try (Client client = connection.client();
-        RecordsRead read = new RecordsRead(client, merged, format)) {
-      output.write(read.export());
+            .with("prefer", prefer)
+            .with("adapt", adapt ? true : null);
+    try (Client client = connection.client()) {
+      output.writeRecords(client, merged, format);
     }
     return 0;
   }

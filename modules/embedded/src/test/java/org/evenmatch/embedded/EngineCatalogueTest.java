@@ -9,6 +9,7 @@ import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import org.apache.commons.io.function.IOConsumer;
@@ -152,7 +153,51 @@ class EngineCatalogueTest {
       assertThatThrownBy(
               () -> text(out -> catalogue.writeMerged(7L, null, List.of(), TableFormat.CSV, out)))
           .hasMessageContaining("no publication 7");
+      assertThatThrownBy(() -> text(out -> catalogue.writeChanges(0, "z", TableFormat.CSV, out)))
+          .hasMessageContaining("no source z");
       assertThat(catalogue.publish(job)).isOne();
+    }
+  }
+
+  @Test
+  void anotherFormOfMarcIsNoEdit() throws IOException {
+    try (Engine engine = open()) {
+      EngineCatalogue catalogue = engine.catalogue();
+      OutputFormat xml = OutputFormat.named("marcxml");
+      load(engine, "a", "top");
+      assertThat(catalogue.publish(engine.run(JOB))).isOne();
+      String first = text(out -> catalogue.writeMerged(null, null, List.of(), xml, out));
+      String binary = text(out -> engine.writeRecords("a", OutputFormat.named("marc"), out));
+      engine.load(
+          Files.writeString(folder.resolve("a.mrc"), binary), ReadOptions.DEFAULT.withSource("a"));
+      assertThat(catalogue.changeCounts(catalogue.publish(engine.run(JOB)))).isEmpty();
+      assertThat(text(out -> catalogue.writeMerged(1L, null, List.of(), xml, out)))
+          .doesNotContain("<record>");
+      assertThat(text(out -> catalogue.writeMerged(null, null, List.of(), xml, out)))
+          .isEqualTo(first);
+    }
+  }
+
+  @Test
+  void changesHaveTheColumnsOfTheFullExport() throws IOException {
+    try (Engine engine = open()) {
+      EngineCatalogue catalogue = engine.catalogue();
+      for (String row :
+          List.of(
+              "{\"id\":1,\"title\":\"Annals\",\"issn\":[1,2],\"successor\":\"New\"}",
+              "{\"id\":2,\"title\":\"Bulletin\",\"issn\":3}")) {
+        engine.load(Files.writeString(folder.resolve("a.jsonl"), row), ReadOptions.DEFAULT);
+        var _ = catalogue.publish(engine.run(JOB));
+      }
+      for (Long since : Arrays.asList(null, 1L, 2L)) {
+        assertThat(text(out -> catalogue.writeMerged(since, null, List.of(), TableFormat.CSV, out)))
+            .contains(",title,issn,_successor\n");
+        // In Parquet's schema, the name of a list is followed by the group "list".
+        assertThat(
+                text(
+                    out -> catalogue.writeMerged(since, null, List.of(), TableFormat.PARQUET, out)))
+            .containsPattern("(?s)issn.{1,16}list");
+      }
     }
   }
 

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Objects;
 import org.evenmatch.base.Wire;
 import org.evenmatch.catalogue.Catalogue;
+import org.evenmatch.catalogue.export.MarcOptions;
 import org.evenmatch.catalogue.export.MergeFlow;
 import org.evenmatch.catalogue.export.MergedExport;
 import org.evenmatch.dataset.NameRules;
@@ -28,7 +29,13 @@ public final class MergedExports {
       @Nullable Long since,
       @Nullable String source,
       List<String> prefer,
-      String format) {}
+      String format,
+      MarcOptions marc) {
+    /** Format 6 stored no options for MARC. */
+    public Wanted {
+      marc = Objects.requireNonNullElse(marc, MarcOptions.PLAIN);
+    }
+  }
 
   record Request(Catalogue catalogue, Wanted wanted) {}
 
@@ -47,12 +54,13 @@ public final class MergedExports {
     Request request = Wire.decode(run.input(), Request.class);
     Wanted wanted = request.wanted();
     return MergeFlow.ofPublished(
-        request.catalogue(),
-        snapshot,
-        wanted.since(),
-        wanted.source(),
-        wanted.prefer(),
-        OutputFormat.named(wanted.format()));
+            request.catalogue(),
+            snapshot,
+            wanted.since(),
+            wanted.source(),
+            wanted.prefer(),
+            OutputFormat.named(wanted.format()))
+        .with(wanted.marc());
   }
 
   /** Waits for a new export, which the reader then holds. */
@@ -72,6 +80,11 @@ public final class MergedExports {
         Wire.encode(new Request(needed, wanted)),
         StoredCatalogue.references(needed),
         reader);
+  }
+
+  /** The source whose credential began an export, if one did. */
+  public static @Nullable String library(RunInfo run) {
+    return Wire.decode(run.input(), Request.class).wanted().marc().library();
   }
 
   public PartedExport open(RunInfo run) {
