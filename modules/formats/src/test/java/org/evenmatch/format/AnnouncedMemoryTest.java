@@ -1,5 +1,6 @@
 package org.evenmatch.format;
 
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -75,6 +76,30 @@ class AnnouncedMemoryTest {
 
     assertThat(peak(() -> read("a.xml", xml.getBytes(StandardCharsets.UTF_8))))
         .isBetween(3L << 20, 4L << 20);
+  }
+
+  @Test
+  void aLongMarcXmlValueIsKeptWhole() throws IOException {
+    String value = "Ł😀 and more ".repeat(100_000) + ".";
+    byte[] xml =
+        """
+        <record><leader>00000nam a2200000 a 4500</leader><controlfield tag="001">1</controlfield>
+        <datafield tag="245"><subfield code="a">Poems</subfield></datafield>
+        <datafield tag="952"><subfield code="a">%s</subfield><subfield code="b">end</subfield>
+        </datafield></record>
+        """
+            .formatted(value)
+            .getBytes(StandardCharsets.UTF_8);
+    List<String> kept = new ArrayList<>();
+
+    RecordFiles.read(
+        "a.xml",
+        new ByteArrayInputStream(xml),
+        ReadOptions.fromParameters(Map.of("source", "s")::get),
+        folder,
+        chunk -> kept.add(new String(chunk.originals().get(0), StandardCharsets.UTF_8)));
+
+    assertThat(kept.getFirst().contains("\u001Fa" + value + "\u001Fbend")).isTrue();
   }
 
   @Test

@@ -58,6 +58,7 @@ public final class MarcXmlReader extends DefaultHandler {
   private final OaiHeaders headers;
   private final OaiEnvelope response;
   private final WorkingMemory memory = new WorkingMemory("reading the largest MARCXML record");
+  private final SruEnvelope search;
   private final List<Frame> frames = new ArrayList<>();
   private @Nullable XmlDocument document;
 
@@ -82,6 +83,7 @@ public final class MarcXmlReader extends DefaultHandler {
     this.marcRecords = marcRecords;
     headers = new OaiHeaders(records, marcRecords, options.oaiPrefix());
     response = new OaiEnvelope(records);
+    search = new SruEnvelope(records);
   }
 
   public void read(InputStream in, @Nullable Charset charset, int stretch) throws IOException {
@@ -110,6 +112,7 @@ public final class MarcXmlReader extends DefaultHandler {
   public void startElement(String uri, String name, String qualified, Attributes attributes) {
     depth++;
     afterStartTag = true;
+    search.start(name);
     Frame frame = frames.isEmpty() ? null : frames.getLast();
     if (name.equals("record")) {
       noteNesting();
@@ -165,6 +168,9 @@ public final class MarcXmlReader extends DefaultHandler {
 
   @Override
   public void characters(char[] chars, int start, int length) {
+    if (inField == null) {
+      search.characters(chars, start, length);
+    }
     if (inField != null) {
       inField.characters(chars, start, length);
     } else if (identifier != null) {
@@ -182,6 +188,9 @@ public final class MarcXmlReader extends DefaultHandler {
   @Override
   public void endElement(String uri, String name, String qualified) {
     depth--;
+    if (inField == null) {
+      search.end(name, line());
+    }
     endedElements += name.equals("record") && !afterStartTag ? 1 : 0;
     afterStartTag = false;
     afterBareRecord =
@@ -324,7 +333,7 @@ public final class MarcXmlReader extends DefaultHandler {
                 + (InputLimits.MARCXML_RECORD_BYTES >> 20)
                 + " MiB of XML");
       }
-      // A value is held as it grows, as a text, and as bytes.
+      // Its bytes grow by doubling, and are then copied into a chunk.
       memory.need(3 * bytesInRecord);
     }
 

@@ -16,6 +16,9 @@ final class MarcXmlRecord {
   private static final Pattern ESCAPED_SPACE =
       Pattern.compile("\\\\[nrt]|&(?:nbsp|#0*(?:9|10|13|32|160)|#[xX]0*(?:[9aAdD]|20|[aA]0));");
 
+  /** A longer value is passed on in pieces, as its copies would take many times its size. */
+  private static final int PIECE = 1 << 16;
+
   private final UsedTags usedTags;
   private final MarcRecord record = new MarcRecord(MarcRecord.Syntax.MARKUP);
   private final StringBuilder text = new StringBuilder();
@@ -28,6 +31,9 @@ final class MarcXmlRecord {
   private int key = MarcRecord.UNUSED;
   private boolean hasSubfields;
   private char code;
+
+  /** Whether the record has the start of the value in hand already. */
+  private boolean continued;
 
   /** The open elements, from that of the field on. */
   private int depth;
@@ -97,6 +103,13 @@ final class MarcXmlRecord {
 
   void characters(char[] chars, int start, int length) {
     text.append(chars, start, length);
+    if (text.length() > PIECE && valueDepth > 0 && element.endsWith("field")) {
+      // The last character stays, as markup looks at it, and a surrogate pair stays whole.
+      int end = text.offsetByCodePoints(text.length(), -1);
+      keep(XmlSource.marked(text.substring(0, end)));
+      text.delete(0, end);
+      continued = true;
+    }
   }
 
   void end() {
@@ -105,6 +118,7 @@ final class MarcXmlRecord {
       if (!element.isEmpty()) {
         keep(XmlSource.marked(text.toString()));
       }
+      continued = false;
       text.setLength(0);
     }
     if (--depth == 0) {
@@ -152,7 +166,9 @@ final class MarcXmlRecord {
   }
 
   private void keep(String value) {
-    if (element.equals("datafield")) {
+    if (continued) {
+      record.addText(value);
+    } else if (element.equals("datafield")) {
       record.addSubfield(code, value);
       hasSubfields = true;
     } else if (element.equals("leader")) {
