@@ -159,6 +159,7 @@ public final class HeartbeatSender implements AutoCloseable {
         boot,
         serving,
         holdsLog.getAsBoolean(),
+        self().draining(),
         freeBytes,
         Objects.toString(folder.disk().fault(), ""),
         links.unreached(),
