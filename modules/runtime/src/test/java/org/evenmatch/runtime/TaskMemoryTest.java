@@ -18,6 +18,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
+import org.evenmatch.base.KnownIssue;
 import org.evenmatch.base.MemoryBudget;
 import org.evenmatch.base.MemoryUse;
 import org.junit.jupiter.api.Test;
@@ -126,6 +127,25 @@ class TaskMemoryTest {
         assertThat(most.get()).isBetween(10, 200);
       }
     }
+  }
+
+  @Test
+  @KnownIssue(
+      value = "what a task has filled is not reserved while it waits for more",
+      failsAt = "reserved")
+  void aWaitingTaskStillCounts() {
+    TaskMemory memory = new TaskMemory(budget);
+    TaskMemory.Lease running = memory.lease();
+    TaskMemory.Lease waiting = memory.lease();
+    running.begin(Runnable::run);
+    waiting.begin(Runnable::run);
+
+    waiting.takeAll(
+        wait -> {
+          assertThat(budget.held(MemoryUse.TASK)).as("reserved").isEqualTo(2 * memory.share());
+          running.end();
+          wait.run();
+        });
   }
 
   @Test

@@ -2,14 +2,20 @@ package org.evenmatch.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.lang.ref.Reference;
+import java.lang.reflect.Field;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.MemoryUse;
+import org.evenmatch.base.Waits;
 import org.evenmatch.base.WorkingMemory;
 import org.evenmatch.client.ApiCall;
 import org.evenmatch.client.Client;
+import org.evenmatch.runtime.HeapReserve;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -63,6 +69,30 @@ class OversizeAccountTest extends RouteFixture {
     Client client = client(serve(Route.get("/v1/x", _ -> memory.budget().held(MemoryUse.LOOK_UP))));
 
     assertThat(client.json(ApiCall.get("x")).asLong()).isPositive();
+  }
+
+  @Test
+  void aFullHeapEndsAnExport() throws Exception {
+    Route export =
+        Route.get(
+            "/v1/x",
+            request -> {
+              request.takeShare(MemoryUse.EXPORT);
+              holding.release();
+              Waits.acquire(new Semaphore(0), 1);
+              return true;
+            });
+    Socket caller = own(send(serve(export), "GET /v1/x HTTP/1.0\r\n\r\n"));
+    caller.setSoTimeout(30_000);
+    holding.acquire();
+
+    // This is what the collector does in a full heap.
+    Field bytes = HeapReserve.class.getDeclaredField("bytes");
+    bytes.setAccessible(true);
+    ((Reference<?>) bytes.get(HeapReserve.current())).enqueue();
+
+    assertThat(new String(caller.getInputStream().readAllBytes(), StandardCharsets.UTF_8))
+        .contains("503", "heap is full");
   }
 
   private static CompletableFuture<Boolean> ask(Client client, String mib) {
