@@ -10,8 +10,11 @@ import java.util.Random;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
+import org.evenmatch.base.KnownIssue;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.membership.Cluster;
+import org.evenmatch.metadata.Member;
+import org.evenmatch.metadata.member.AdmitMember;
 import org.evenmatch.metadata.member.RemoveDrained;
 import org.junit.jupiter.api.Test;
 
@@ -51,6 +54,16 @@ class AssessSurvivalTest {
     fleet.kill("c1");
     RemoveDrained.remove("c1", fleet.state);
     assertThat(assess(CROWDED).healed()).isTrue();
+  }
+
+  @Test
+  @KnownIssue(value = "a compute node under an expired name hides a lost zone", failsAt = "healed")
+  void aLostZoneIsMissedAlthoughAComputeNodeHasTakenItsNodesName() {
+    fleet.kill("c1");
+    new AdmitMember(new Member("spot", "c1", "c1", "c", 1, 1, Member.Role.COMPUTE))
+        .apply(fleet.state);
+
+    assertThat(assess(CROWDED).healed()).as("healed").isFalse();
   }
 
   @Test

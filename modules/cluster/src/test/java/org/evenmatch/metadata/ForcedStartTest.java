@@ -2,11 +2,14 @@ package org.evenmatch.metadata;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.evenmatch.base.KnownIssue;
 import org.evenmatch.base.Wire;
 import org.evenmatch.dataset.Batch;
+import org.evenmatch.dataset.TestSnapshots.Row;
 import org.evenmatch.metadata.Ancestry.Position;
 import org.evenmatch.metadata.DatasetTable.Upload;
 import org.evenmatch.metadata.batch.BeginUpload;
@@ -20,6 +23,7 @@ import org.evenmatch.metadata.run.DropRun;
 import org.evenmatch.metadata.run.StartCompaction;
 import org.evenmatch.metadata.run.StartRun;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Histories that go on from one state must not share a name for any run. */
 final class ForcedStartTest {
@@ -216,6 +220,20 @@ final class ForcedStartTest {
     new CredentialTable.Resume().apply(state);
     state.resume(state.members().ancestry(), SECOND + 1);
     assertThat(caller.read(state)).hasSize(1);
+  }
+
+  @Test
+  @KnownIssue(
+      value = "what a lost history has dropped returns without its files",
+      failsAt = "deleted")
+  void aDropDeletesNoFileThatAnOlderLogLists(@TempDir Path dir) {
+    CompactionFixture cluster = new CompactionFixture(dir);
+    cluster.load("s", true, List.of(new Row("a", "first")));
+    FindFiles listed = new FindFiles(cluster.state.files().locations().namesWhere(_ -> true));
+
+    new DropDatasetOnce(CompactionFixture.DATASET, "drop").apply(cluster.state);
+
+    assertThat(listed.read(cluster.state).unneeded()).as("deleted").isEmpty();
   }
 
   private static BatchReceipt load(ClusterState state, String key) {
