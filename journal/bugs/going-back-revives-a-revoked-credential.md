@@ -11,3 +11,5 @@
 **Test.** `ForcedStartTest.credentialsWaitForTheOperatorAfterAForcedStart`.
 
 **Cost.** One more command before libraries can work again. They need new connection files then anyway.
+
+Nodes of 0.6.0 suspend nothing, and the command's first message claimed otherwise for a backup that goes back to that release.

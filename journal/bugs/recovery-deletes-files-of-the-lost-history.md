@@ -15,3 +15,5 @@ Voters that turn up during a recovery's last seconds are now checked too.
 
 Two options were rejected. Demanding `--discard` unless most old voters were seen would have it typed after every real loss. Keeping every older file would make `drop` free nothing.
 So the lost history's older batches can still be compacted away once users go on. While the recovered cluster has no leader, late nodes' files are not compared, but they stay.
+
+A test of the fix found that the first load after a recovery was never freed, because nodes name uploads by a cached position. A forced start now closes those ids (`noLaterUploadOpensUnderAnIdOfTheLostHistory`).

@@ -6,10 +6,12 @@
 
 **Cause.** A replaced folder drew a new node id, and so passed for a new folder.
 
-**Fix.** The leader allows a new id only at the successor's address or under a free name, and never if a successor was removed (`MemberTable.departure`). Otherwise the node exits 2.
+**Fix.** The leader allows a new id only at the successor's address or under another, free name (`MemberTable.departure`). Otherwise the node exits 2.
 
-**Test.** `MembershipTrackerTest.replacedMachineDoesNotTakeItsNameBack`, `earlierFolderOfARemovedNodeIsRemovedToo`.
+**Test.** `MembershipTrackerTest.replacedMachineDoesNotTakeItsNameBack`, `earlierFolderOfARemovedNodeNeedsAnotherName`.
 
 **Cost.** One entry in the state for each replaced node.
 
 Refusing such a folder for good was rejected, because it may hold a file's last copy.
+
+The first version did so all the same once a successor was removed. A test of the fix removed an empty stand-in, and the repaired machine was told to empty the last copies.

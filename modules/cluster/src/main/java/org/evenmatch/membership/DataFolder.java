@@ -321,7 +321,7 @@ public final class DataFolder implements AutoCloseable {
     save(newCluster, node, new Restored(from, generation));
   }
 
-  /** Takes a new node id, because the cluster has given up the old one. */
+  /** Takes a new node id, because the old one was given up or left behind. */
   synchronized void renew() {
     save(cluster, Ids.next(), restored);
   }

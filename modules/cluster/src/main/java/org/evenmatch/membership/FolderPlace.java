@@ -38,6 +38,10 @@ public record FolderPlace(String lock, String address, List<String> seeds) {
       if (!moved && !folder.hello().cluster().isEmpty()) {
         last.ifPresent(it -> now.requireNoStrayCopy(it, folder));
       }
+      if (last.filter(it -> !it.lock.equals(key) && !it.address.equals(address)).isPresent()) {
+        // It replaces the folder that it was copied from, which may still start.
+        folder.renew();
+      }
       if (!last.equals(Optional.of(now))) {
         SyncedFiles.write(file(folder), Wire.encode(now));
       }

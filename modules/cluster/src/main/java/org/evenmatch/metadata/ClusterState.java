@@ -94,6 +94,7 @@ public final class ClusterState {
       members()
           .lostHistories()
           .add(files().snapshotOwners(), datasets().sequence(), runs().skipped());
+      files().closeUploadsBefore(datasets().sequence());
     }
     runs().recoveredAt = null;
     members().lostHistories().undoable = undoable;

@@ -73,9 +73,9 @@ public final class FileOwners {
     return !id.matches() || Long.parseLong(id.group(2)) <= run;
   }
 
-  /** Closes the uploads of earlier positions that have yet to open. The position must not fall. */
+  /** Closes the uploads of earlier positions that have yet to open. */
   void closeUploadsBefore(long position) {
-    horizon = UploadIds.before(position);
+    horizon = Collections.max(List.of(horizon, UploadIds.before(position)));
     closed.subSet(UploadIds.LEAST, horizon).clear();
   }
 

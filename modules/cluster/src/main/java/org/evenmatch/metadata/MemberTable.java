@@ -24,7 +24,7 @@ public final class MemberTable {
     REPLACED,
     /** The operator has removed it. */
     REMOVED,
-    /** It was replaced, and a node at another address has its name. This is never stored. */
+    /** It was replaced, and its name has moved or was removed. This is never stored. */
     NAME_LOST
   }
 
@@ -35,10 +35,10 @@ public final class MemberTable {
   @JsonProperty private final TreeSet<String> draining = new TreeSet<>();
   @JsonProperty private final TreeMap<String, Standing> departed = new TreeMap<>();
 
-  /** By the id of each replaced storage node, that of the node that took its name. */
+  /** By the id of each replaced storage node, the name that it lost. */
   @JsonProperty
   @JsonInclude(JsonInclude.Include.NON_EMPTY)
-  private final TreeMap<String, String> successors = new TreeMap<>();
+  private final TreeMap<String, String> lostNames = new TreeMap<>();
 
   /** Compute nodes that the operator has just removed, until they have had time to hear of it. */
   @JsonProperty
@@ -135,9 +135,7 @@ public final class MemberTable {
     }
     Standing standing = departed.getOrDefault(member.id(), Standing.MEMBER);
     if (standing == Standing.MEMBER) {
-      named(member.name())
-          .filter(old -> !old.id().equals(member.id()))
-          .ifPresent(old -> replace(old, member));
+      named(member.name()).filter(old -> !old.id().equals(member.id())).ifPresent(this::replace);
       expired.removeIf(it -> it.id().equals(member.id()));
       members.put(member.id(), member);
       version++;
@@ -145,10 +143,10 @@ public final class MemberTable {
     return standing;
   }
 
-  private void replace(Member old, Member successor) {
+  private void replace(Member old) {
     depart(old, Standing.REPLACED);
     if (old.stores()) {
-      successors.put(old.id(), successor.id());
+      lostNames.put(old.id(), old.name());
     }
   }
 
@@ -160,13 +158,14 @@ public final class MemberTable {
     if (!departed.containsKey(node.id())) {
       return Optional.empty();
     }
-    if (Stream.iterate(node.id(), Objects::nonNull, successors::get)
-        .anyMatch(id -> departed.get(id) == Standing.REMOVED)) {
+    if (departed.get(node.id()) == Standing.REMOVED) {
       return Optional.of(Standing.REMOVED);
     }
-    boolean elsewhere =
-        named(node.name()).filter(it -> !it.address().equals(node.address())).isPresent();
-    return Optional.of(elsewhere ? Standing.NAME_LOST : Standing.REPLACED);
+    boolean lost =
+        named(node.name())
+            .map(holder -> !holder.address().equals(node.address()))
+            .orElse(node.name().equals(lostNames.get(node.id())));
+    return Optional.of(lost ? Standing.NAME_LOST : Standing.REPLACED);
   }
 
   /** Renames the holder of a name that another member has moved to, until it joins again. */

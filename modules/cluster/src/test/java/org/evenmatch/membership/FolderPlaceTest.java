@@ -46,6 +46,16 @@ final class FolderPlaceTest {
   }
 
   @Test
+  void aMovedFolderIsAnotherNodeThanTheOneLeftBehind() {
+    start("copy", "x", "a b c", true);
+
+    try (DataFolder moved = DataFolder.open(dir.resolve("copy"));
+        DataFolder left = DataFolder.open(dir.resolve("original"))) {
+      assertThat(moved.nodeId()).isNotEqualTo(left.nodeId());
+    }
+  }
+
+  @Test
   void aRestoredCopyStartsAnywhere() throws IOException {
     RestoredFolders.restore(List.of(dir.resolve("copy")), "0123456789abcdef", () -> {});
 

@@ -135,13 +135,16 @@ final class MembershipTrackerTest {
   }
 
   @Test
-  void earlierFolderOfARemovedNodeIsRemovedToo() {
+  void earlierFolderOfARemovedNodeNeedsAnotherName() {
     Member old = new Member("old", "x", "x:1", "", 1, 1);
     log.submit(new AdmitMember(old));
     log.submit(new AdmitMember(old.renamed("new", "x")));
     log.submit(new RemoveMember("new"));
 
-    assertThat(answer(heartbeat(old, HELLO, 0)).standing()).isEqualTo(MemberTable.Standing.REMOVED);
+    assertThat(answer(heartbeat(old, HELLO, 0)).standing())
+        .isEqualTo(MemberTable.Standing.NAME_LOST);
+    assertThat(answer(heartbeat(old.renamed("old", "y"), HELLO, 0)).standing())
+        .isEqualTo(MemberTable.Standing.REPLACED);
   }
 
   @Test

@@ -200,6 +200,17 @@ final class ForcedStartTest {
   }
 
   @Test
+  void noLaterUploadOpensUnderAnIdOfTheLostHistory() {
+    ClusterState state = forced(SECOND);
+    for (long seen : List.of(0L, state.datasets().sequence() - 1)) {
+      Upload stale = new Upload(UploadIds.of(seen, "stale"), "d", "stale", "a");
+
+      assertThat(new BeginUpload(stale, null, false).apply(state).closed()).isTrue();
+      load(state, "key" + seen);
+    }
+  }
+
+  @Test
   void aLoadEndsTheWayBack() {
     ClusterState state = forced(SECOND);
 

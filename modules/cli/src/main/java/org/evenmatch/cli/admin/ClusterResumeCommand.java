@@ -17,7 +17,8 @@ import picocli.CommandLine.Mixin;
 final class ClusterResumeCommand implements Callable<Integer> {
   static final String ADVICE =
       "Any credentials of sources are suspended, as their revocation may be lost. Check"
-          + " `evenmatch credentials list`, and then run `evenmatch cluster resume-credentials`.";
+          + " `evenmatch credentials list`, and then run `evenmatch cluster resume-credentials`."
+          + " Nodes of 0.6.0 suspend none, so on those revoke them again at once.";
 
   @Mixin private ClusterOptions target;
 
