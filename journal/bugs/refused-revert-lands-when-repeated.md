@@ -6,7 +6,7 @@
 
 **Cause.** Only successes were logged, and the counts were read from a file that a trim frees.
 
-**Fix.** `CatalogueLog` logs the first answer of every change of a catalogue, whole, and also if it is a refusal.
+**Fix.** `CatalogueLog` logs the first answer of every change of a catalogue, whole, and also if it is a refusal. Receipts of 0.6.0 name no `max_churn`; the first version refused their true repeats, as a second test found.
 
 **Test.** `CatalogueChangesIT`.
 

@@ -6,7 +6,7 @@
 
 **Cause.** The guard compared only loads, deletions and undos.
 
-**Fix.** A job that started before the published one is refused, unless it had the same records, job file, revisions and overrides. Such a twin gives the same entities.
+**Fix.** A job that started before the published one is refused, unless it had the same records, job file, revisions and overrides. Such a twin gives the same entities, and keeps the newer job's place in the order. At first it did not, and a second test published a job from between the two.
 
 **Test.** `CatalogueChangesIT`.
 

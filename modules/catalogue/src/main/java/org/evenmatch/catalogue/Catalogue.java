@@ -124,9 +124,9 @@ public record Catalogue(
         && !(job.revisions().equals(published.revisions())
             && sameRules.test(editions.getFirst()))) {
       throw Failure.badInput(
-          ("%s started before %s, the job of publication %d, and had other overrides or rules; run"
+          ("%s started before %s, which has been published, and had other overrides or rules; run"
                   + " a new job, or use revert to go back")
-              .formatted(job.id(), published.id(), latest().number()));
+              .formatted(job.id(), published.latestId()));
     }
     return job.id().equals(published.id());
   }
@@ -187,7 +187,11 @@ public record Catalogue(
             next.counts(),
             next.changes(),
             false);
-    Kept edition = new Kept(job, next.edition(), List.of());
+    Kept edition =
+        new Kept(
+            hasPublications() ? job.after(editions.getFirst().job()) : job,
+            next.edition(),
+            List.of());
     if (!hasPublications()) {
       return with(publication, List.of(edition));
     }

@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
  * What the table of entities holds under a lasting id: a row for each member, whose value is the
  * member's id. A retired id has a row for each of its last members instead, and then perhaps one
  * that names its first successor. Before format 7 it had only that last row.
+ *
+ * <p>The table also has a row for each record that was removed, with the entity that it left.
  */
 public final class EntityEntries {
   /** No UTF-8 text has this byte or the next, so members sort first. */
@@ -37,6 +39,31 @@ public final class EntityEntries {
     value.writeByte((int) record.hash());
     record.write(value);
     return new KeyedRow(id.key(), ByteSlice.of(value));
+  }
+
+  /** The entity that a record left when it was removed, and the issue of that publication. */
+  public record Departure(ByteSlice record, LastingId entity, long issue) {
+    /** No lasting id's key starts with a zero. */
+    static ByteSlice key(ByteSlice record) {
+      ByteWriter key = new ByteWriter(32);
+      key.writeByte(0);
+      record.write(key);
+      return ByteSlice.of(key);
+    }
+
+    static Departure of(ByteSlice record, ByteSlice value) {
+      ByteReader in = value.reader();
+      in.skip(1);
+      return new Departure(record, Objects.requireNonNull(LastingId.read(in)), in.readVar());
+    }
+
+    public KeyedRow row() {
+      ByteWriter value = new ByteWriter(32);
+      value.writeByte(RETIRED);
+      LastingId.write(entity, value);
+      value.writeVar(issue);
+      return new KeyedRow(key(record), ByteSlice.of(value));
+    }
   }
 
   public static boolean isMember(ByteSlice value) {

@@ -1,5 +1,6 @@
 package org.evenmatch.catalogue;
 
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
@@ -11,6 +12,7 @@ import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
+import org.evenmatch.catalogue.EntityEntries.Departure;
 import org.evenmatch.catalogue.table.ByteSlice;
 import org.evenmatch.catalogue.table.HashSpan;
 import org.evenmatch.catalogue.table.KeyedRow;
@@ -113,31 +115,43 @@ public final class PublishedEntities {
       if (EntityEntries.isMember(first)) {
         return Optional.of(new Entity(current, values));
       }
-      current = successor(values.iterator());
+      current = successor(current, values.iterator());
     }
     return Optional.empty();
   }
 
   /**
-   * The entity that now has most of a retired id's last members, or else the one that took them.
+   * The entity that now has most of a retired id's last members. If all are gone, it is the other
+   * entity that one of them left last, or else the one that first took them.
    */
-  private @Nullable LastingId successor(Iterator<ByteSlice> values) {
-    Map<RecordEntry, Integer> shares = new TreeMap<>(Comparator.comparing(RecordEntry::first));
-    for (int read = 0; values.hasNext() && (read < MEMBERS_ASKED || shares.isEmpty()); read++) {
+  private @Nullable LastingId successor(LastingId retired, Iterator<ByteSlice> values) {
+    List<ByteSlice> members = new ArrayList<>();
+    LastingId first = null;
+    while (values.hasNext()) {
       ByteSlice value = values.next();
       if (!EntityEntries.isFormer(value)) {
-        if (shares.isEmpty()) {
-          return EntityEntries.successor(value);
-        }
-      } else if (read < MEMBERS_ASKED) {
-        entryOf(EntityEntries.formerMember(value))
-            .ifPresent(entry -> shares.merge(entry, 1, Integer::sum));
+        first = EntityEntries.successor(value);
+      } else if (members.size() < MEMBERS_ASKED) {
+        members.add(EntityEntries.formerMember(value));
       }
     }
+    return withMostOf(members).or(() -> leftLast(members, retired)).orElse(first);
+  }
+
+  private Optional<LastingId> withMostOf(List<ByteSlice> records) {
+    Map<RecordEntry, Integer> shares = new TreeMap<>(Comparator.comparing(RecordEntry::first));
+    records.forEach(id -> entryOf(id).ifPresent(entry -> shares.merge(entry, 1, Integer::sum)));
     return shares.entrySet().stream()
         .reduce((best, next) -> next.getValue() > best.getValue() ? next : best)
-        .map(best -> best.getKey().entity())
-        .orElse(null);
+        .map(best -> best.getKey().entity());
+  }
+
+  private Optional<LastingId> leftLast(List<ByteSlice> records, LastingId except) {
+    return records.stream()
+        .flatMap(id -> entities.find(files, Departure.key(id)).map(row -> Departure.of(id, row)))
+        .filter(left -> !left.entity().equals(except))
+        .min(Comparator.comparingLong(Departure::issue).reversed().thenComparing(Departure::record))
+        .map(Departure::entity);
   }
 
   private Optional<RecordEntry> entryOf(ByteSlice id) {

@@ -10,9 +10,18 @@ import org.jspecify.annotations.Nullable;
  * @param position where the job's snapshot stands in the order of the data set's changes
  * @param lastChange the position of the last load, delete or undo that the job saw
  * @param keys null if the job stored no key hashes, as before release 0.6.0
+ * @param inPlaceOf the later job with the same records and rules that it has replaced, if any
  */
 public record PublishedJob(
-    String id, long position, long lastChange, @Nullable PublishedKeys keys) {
+    String id,
+    long position,
+    long lastChange,
+    @Nullable PublishedKeys keys,
+    @Nullable String inPlaceOf) {
+  public PublishedJob(String id, long position, long lastChange, @Nullable PublishedKeys keys) {
+    this(id, position, lastChange, keys, null);
+  }
+
   /** A job without key hashes. */
   public PublishedJob(String id, long position, long lastChange) {
     this(id, position, lastChange, null);
@@ -20,14 +29,25 @@ public record PublishedJob(
 
   /** An id ends in a number, and a later job has a higher one. */
   boolean startedBefore(PublishedJob other) {
-    return number() < other.number();
+    return number(id) < number(other.latestId());
+  }
+
+  /** The job as the successor of another, whose place in the order it keeps if that is later. */
+  PublishedJob after(PublishedJob other) {
+    return startedBefore(other)
+        ? new PublishedJob(id, position, lastChange, keys, other.latestId())
+        : this;
+  }
+
+  String latestId() {
+    return inPlaceOf == null ? id : inPlaceOf;
   }
 
   Optional<Revisions> revisions() {
     return Optional.ofNullable(keys).map(PublishedKeys::revisions);
   }
 
-  private long number() {
+  private static long number(String id) {
     return Long.parseLong(id.substring(id.lastIndexOf('-') + 1));
   }
 }

@@ -17,7 +17,11 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.evenmatch.base.KnownIssue;
 import org.evenmatch.catalogue.table.HashSpan;
+import org.evenmatch.catalogue.table.KeyedRow;
+import org.evenmatch.catalogue.table.SortedTable;
+import org.evenmatch.catalogue.table.SortedTableWriter;
 import org.evenmatch.dataset.TestSnapshots;
 import org.evenmatch.files.FileRef;
 import org.junit.jupiter.api.Test;
@@ -154,11 +158,59 @@ class LastingIdsTest {
     real.load("a", List.of(new TestSnapshots.Row("a:3", null), new TestSnapshots.Row("a:4", null)));
     real.publish(100);
     assertThat(real.latest().entity(absent)).isEmpty();
+    assertThat(real.latest().entity(retired)).as("not the book of the false merge").isEmpty();
     real.load("a", List.of(TestCatalogue.row("a:4", 1, 0)));
     real.publish(100);
     assertThat(real.latest().entity(absent).orElseThrow().members())
         .map(Object::toString)
         .containsExactly("a:4");
+  }
+
+  @Test
+  @KnownIssue(
+      value = "an id that 0.6.0 retired keeps its first successor",
+      failsAt = "the successor")
+  void anIdThatFormat6RetiredFollowsItsRecordToo() {
+    TestCatalogue real = new TestCatalogue(scratch, 1 << 20);
+    List<LastingId> ids = new ArrayList<>();
+    for (int group : List.of(1, 0, 1)) {
+      real.load("a", List.of(TestCatalogue.row("a:0", 0, 0), TestCatalogue.row("a:1", group, 0)));
+      real.publish(100);
+      ids.add(real.latest().entityOf("a:1").orElseThrow());
+      if (group == 0) {
+        overlay(real, EntityEntries.retired(ids.getFirst(), ids.getLast()));
+      }
+    }
+
+    assertThat(real.latest().entity(ids.getFirst()).orElseThrow().id())
+        .as("the successor")
+        .isEqualTo(ids.getLast());
+  }
+
+  /** Makes a row the only one of its key in the latest table of entities. */
+  private static void overlay(TestCatalogue real, KeyedRow row) {
+    List<FileRef> saved = new ArrayList<>();
+    SortedTableWriter writer =
+        new SortedTableWriter(
+            (bytes, length) -> {
+              saved.add(real.files.save(bytes, length));
+              return saved.getLast();
+            },
+            1 << 20);
+    writer.add(row);
+    SortedTable.Outline outline = writer.finish().getFirst();
+    FileRef layer =
+        new CatalogueFile.Withdrawals(
+                new SortedTable(List.of(new SortedTable.Piece(saved.getFirst(), outline))))
+            .save(real.files);
+    Catalogue now = real.catalogue;
+    Catalogue.Kept latest = now.editions().getFirst();
+    real.catalogue =
+        new Catalogue(
+            now.dataset(),
+            now.lastNumber(),
+            now.publications(),
+            List.of(new Catalogue.Kept(latest.job(), latest.file(), List.of(layer))));
   }
 
   @Test

@@ -18,7 +18,8 @@ final class PlainCatalogue {
       Map<String, Integer> entityOf,
       Map<String, String> contents,
       Map<Integer, Integer> successors,
-      Map<Integer, List<String>> lastMembers) {
+      Map<Integer, List<String>> lastMembers,
+      Map<String, Left> departures) {
     List<String> members(int id) {
       return entityOf.keySet().stream()
           .filter(record -> entityOf.get(record) == id)
@@ -36,15 +37,25 @@ final class PlainCatalogue {
           .min(
               Comparator.comparingInt((Integer each) -> -Collections.frequency(now, each))
                   .thenComparing(each -> members(each).getFirst()))
-          .orElseGet(() -> resolve(successors.get(id)));
+          .orElseGet(
+              () ->
+                  resolve(
+                      lastMembers.get(id).stream()
+                          .map(departures::get)
+                          .filter(left -> left != null && left.entity != id)
+                          .reduce((one, next) -> next.publication > one.publication ? next : one)
+                          .map(Left::entity)
+                          .orElse(successors.get(id))));
     }
   }
+
+  record Left(int entity, int publication) {}
 
   private record Share(int old, List<String> members, long records) {}
 
   /** By number, from the empty state before the first. */
   final List<State> states =
-      new ArrayList<>(List.of(new State(Map.of(), Map.of(), Map.of(), Map.of())));
+      new ArrayList<>(List.of(new State(Map.of(), Map.of(), Map.of(), Map.of(), Map.of())));
 
   private int issued;
 
@@ -62,19 +73,34 @@ final class PlainCatalogue {
       int id = ids.computeIfAbsent(members, _ -> ++issued);
       members.forEach(record -> entityOf.put(record, id));
     }
-    add(entityOf, Map.copyOf(contents));
+    Map<String, Left> departures = new HashMap<>(states.getLast().departures);
+    states
+        .getLast()
+        .entityOf
+        .forEach(
+            (record, id) -> {
+              if (!entityOf.containsKey(record)) {
+                departures.put(record, new Left(id, states.size()));
+              }
+            });
+    add(entityOf, Map.copyOf(contents), departures);
   }
 
   void revert() {
     State before = states.get(states.size() - 2);
-    add(before.entityOf, before.contents);
+    add(before.entityOf, before.contents, before.departures);
   }
 
-  private void add(Map<String, Integer> entityOf, Map<String, String> contents) {
+  private void add(
+      Map<String, Integer> entityOf, Map<String, String> contents, Map<String, Left> departures) {
     State last = states.getLast();
     State next =
         new State(
-            entityOf, contents, new HashMap<>(last.successors), new HashMap<>(last.lastMembers));
+            entityOf,
+            contents,
+            new HashMap<>(last.successors),
+            new HashMap<>(last.lastMembers),
+            departures);
     entityOf.values().forEach(id -> next.lastMembers.put(id, next.members(id)));
     for (Share share : shares(entityOf.values().stream().distinct().map(next::members).toList())) {
       next.successors.putIfAbsent(share.old, entityOf.get(share.members.getFirst()));

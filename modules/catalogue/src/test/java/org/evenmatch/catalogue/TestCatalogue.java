@@ -123,7 +123,7 @@ final class TestCatalogue {
 
   Set<FileRef> kept() {
     return catalogue.files().stream()
-        .map(listed::get)
+        .map(file -> listed.getOrDefault(file, List.of()))
         .flatMap(List::stream)
         .collect(Collectors.toSet());
   }

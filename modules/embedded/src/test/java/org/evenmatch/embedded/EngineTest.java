@@ -173,6 +173,9 @@ class EngineTest {
 
   @Test
   void progressMayAskTheEngine() throws IOException {
+    // The least memory allows only one thread.
+    engine.close();
+    engine = Engine.open(new Engine.Settings(4, 200 << 20, folder));
     engine.add(
         null,
         IntStream.range(0, 5_000).mapToObj(i -> Map.of("id", i, "k", i / 2, "v", 1)).toList());

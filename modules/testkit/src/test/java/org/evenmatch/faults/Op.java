@@ -132,6 +132,11 @@ final class Op {
     return kind == Kind.PUBLISHED || kind == Kind.CHANGES || kind == Kind.ENTITY;
   }
 
+  /** {@link PublicationChecker} judges whether another change did come first. */
+  boolean revertsTooLate() {
+    return kind == Kind.REVERT && exit == 2 && message.contains("only the latest publication");
+  }
+
   boolean missesEntity() {
     return kind == Kind.ENTITY && exit == 2;
   }

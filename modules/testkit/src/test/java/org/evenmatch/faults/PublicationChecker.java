@@ -59,6 +59,7 @@ final class PublicationChecker {
       report(Rule.WRONG_PUBLICATION, numbers + " were confirmed, but " + listed + " are listed");
       return;
     }
+    ops.stream().filter(Op::revertsTooLate).forEach(this::checkCameLate);
     long latestStart = 0;
     for (int at = 0; at < publications.size(); at++) {
       Op op = publications.get(at);
@@ -83,6 +84,13 @@ final class PublicationChecker {
         confirmed(Op.Kind.OVERRIDES),
         confirmed(Op.Kind.OVERRIDE),
         (read, at) -> hasRows(read, 3, nights.night(at).decisions()));
+  }
+
+  private void checkCameLate(Op revert) {
+    int next = numbers.indexOf(revert.about) + 1;
+    if (next == 0 || next == numbers.size() || publications.get(next).start > revert.end) {
+      report(Rule.WRONG_PUBLICATION, revert + " was refused, though it named the latest");
+    }
   }
 
   /** The last table that was read, with the changes since a publication taken back. */

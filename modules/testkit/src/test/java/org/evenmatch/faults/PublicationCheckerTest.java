@@ -37,6 +37,20 @@ class PublicationCheckerTest {
   }
 
   @Test
+  void acceptsARefusedRevertOnlyIfItNamedAnOlderPublication() {
+    refuseRevert("1");
+    assertThat(broken("", 1, 2)).isEmpty();
+    refuseRevert("2");
+    assertThat(broken("", 1, 2)).containsOnly(Rule.WRONG_PUBLICATION);
+  }
+
+  private void refuseRevert(String named) {
+    Op op = add(Op.Kind.REVERT, named, "");
+    op.exit = 2;
+    op.message = "only the latest publication";
+  }
+
+  @Test
   void findsAnIdThatChangedWithoutCause() {
     String renamed =
         table.entrySet().stream()

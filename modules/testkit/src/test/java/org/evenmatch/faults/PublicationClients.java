@@ -113,8 +113,10 @@ final class PublicationClients {
             History.JSON.readTree(list.answer).findValuesAsString("publication").getLast();
         op = outcome(sending(Op.Kind.REVERT, 0, root + "revert?publication=" + latest, "", random));
         op.about = latest;
-        // Another change came first. If this one lands all the same, the last list shows it.
-      } while (op.exit == 2 && op.message.contains("only the latest publication"));
+        if (op.revertsTooLate()) {
+          history.add(op);
+        }
+      } while (op.revertsTooLate());
       numbers.add(record(op).answered("publication"));
     }
   }

@@ -69,6 +69,17 @@ class CatalogueChangesIT {
   }
 
   @Test
+  void anOlderTwinLetsInNoJobFromBetweenTheTwo() throws IOException {
+    load("a", BOOKS);
+    String twin = run(1);
+    String between = run(9);
+    ok("publish", run(1));
+    ok("publish", twin);
+
+    refused("started before", "publish", between);
+  }
+
+  @Test
   void aDroppedJobIsRefusedWhileItIsStillRead() throws IOException {
     load("a", BOOKS);
     String job = run(1);

@@ -164,6 +164,11 @@ record AssignIds(long issue, int shard, ShardRange members, int pairings, Target
       if (published != null && !published.entity().equals(id)) {
         out.send(targets.entities(), EntityEntries.former(published.entity(), member.id()));
       }
+      if (published != null && id == null) {
+        out.send(
+            targets.entities(),
+            new EntityEntries.Departure(member.id(), published.entity(), task.issue).row());
+      }
       if (id != null && id.issue() == task.issue && task.pairings > 0) {
         out.send(targets.withdrawals(), EntityEntries.former(id, member.id()));
       }

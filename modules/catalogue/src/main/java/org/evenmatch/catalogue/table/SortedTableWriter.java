@@ -26,8 +26,12 @@ public final class SortedTableWriter {
   private long rows;
 
   public SortedTableWriter(TaskContext context) {
-    sink = context.spreadingSink();
-    fileBytes = Math.min(FILE_BYTES, context.memory() / 8);
+    this(context.spreadingSink(), context.memory());
+  }
+
+  public SortedTableWriter(FileSink sink, long memory) {
+    this.sink = sink;
+    fileBytes = Math.min(FILE_BYTES, memory / 8);
   }
 
   public void add(KeyedRow row) {

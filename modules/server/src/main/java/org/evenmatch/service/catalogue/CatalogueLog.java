@@ -5,6 +5,7 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
+import org.evenmatch.base.Compression;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.Wire;
 import org.evenmatch.catalogue.Catalogue;
@@ -33,7 +34,15 @@ final class CatalogueLog {
    * @param announces whether its answer is the latest publication
    */
   record Change(
-      String dataset, Caller caller, String words, @Nullable String job, boolean announces) {}
+      String dataset, Caller caller, String words, @Nullable String job, boolean announces) {
+    /** Before format 7 a receipt was not compressed, and named only the job of a publish. */
+    boolean isAnsweredBy(SwapOnce.Receipt receipt) {
+      return words.equals(receipt.request())
+          || (job != null
+              && !Compression.isFrame(receipt.value())
+              && words.startsWith(receipt.request() + " "));
+    }
+  }
 
   /** What a receipt holds. Before format 7 that was only {@code latest}. */
   private record Outcome(
@@ -78,12 +87,12 @@ final class CatalogueLog {
   /** The answer that this very change has had under its key, if any. */
   Optional<Publisher.Published> earlier(Change change) {
     return Optional.ofNullable(receipt(change))
-        .filter(receipt -> receipt.request().equals(change.words))
+        .filter(change::isAnsweredBy)
         .flatMap(receipt -> answer(change, receipt));
   }
 
   private Optional<Publisher.Published> answer(Change change, SwapOnce.Receipt receipt) {
-    if (!receipt.request().equals(change.words)) {
+    if (!change.isAnsweredBy(receipt)) {
       throw Failure.badInput("this Idempotency-Key was used to " + receipt.request());
     }
     Outcome outcome = Wire.decode(receipt.value(), Outcome.class);
