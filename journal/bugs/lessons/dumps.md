@@ -37,4 +37,5 @@ Entries:
 [partial-harvests-remove-records](../partial-harvests-remove-records.md),
 [stored-titles-change-a-repeated-load](../stored-titles-change-a-repeated-load.md),
 [subscript-leaves-a-note-in-mnemonics](../subscript-leaves-a-note-in-mnemonics.md),
-[byte-order-mark-enters-an-id](../byte-order-mark-enters-an-id.md).
+[byte-order-mark-enters-an-id](../byte-order-mark-enters-an-id.md),
+[first-fixes-for-dumps-had-gaps](../first-fixes-for-dumps-had-gaps.md).

@@ -177,9 +177,11 @@ final class LoadCommand implements Callable<Integer> {
     try {
       return client
           .json(ApiCall.get("datasets", dataset))
-          .path("sources")
+          .path("batches")
           .valueStream()
-          .map(each -> each.path("name").asString(""))
+          // An undone first batch leaves an empty one without a time.
+          .filter(each -> each.has("time") || each.path("counts").path("bytes").asLong() > 0)
+          .map(each -> each.path("source").asString(""))
           .filter(name -> !name.isEmpty())
           .collect(Collectors.toSet());
     } catch (Failure failure) {

@@ -40,11 +40,13 @@ public final class StateLimit {
   private static final Duration RECHECK = Duration.ofSeconds(1);
 
   /** Counts that are cheap to take. While they stay, so does the state's size, nearly. */
-  private record Census(long changes, long batches, int runs, int unfinished, long members) {
+  private record Census(
+      long changes, long batches, int uploads, int runs, int unfinished, long members) {
     static Census of(ClusterState state) {
       return new Census(
           state.datasets().sequence(),
           state.datasets().keptBatches(),
+          state.datasets().uploads().size(),
           state.runs().all().size(),
           state.runs().unfinished().size(),
           state.members().version());

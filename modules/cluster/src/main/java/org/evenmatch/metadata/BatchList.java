@@ -90,11 +90,11 @@ public final class BatchList {
 
     /** A dump's flaws are excused only for its own records, which a merge would mix with others. */
     boolean excusesFlaws() {
-      return current() && info != null && info.flaws() != null;
+      return current() && info != null && !info.knownFlaws().isEmpty();
     }
 
     /** Whether a compaction wrote it, and not an upload. */
-    boolean merged() {
+    public boolean merged() {
       return upload.startsWith(Compaction.KIND);
     }
 

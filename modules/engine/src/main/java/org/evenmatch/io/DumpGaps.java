@@ -13,6 +13,7 @@ import org.evenmatch.format.Flaw;
 import org.evenmatch.format.OaiPage;
 import org.evenmatch.format.Reject;
 import org.evenmatch.format.RejectedRecord;
+import org.evenmatch.format.chunk.FileFaults;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,13 +46,16 @@ public final class DumpGaps {
     if (record.hash() == null) {
       damage(message(record.reject()));
     } else {
-      flaws.add(record.hash(), message(record.reject()));
+      flaws.add(record.hash(), message(record.reject()), record.slight());
     }
   }
 
   void add(Flaw flaw) {
-    if (!flaw.habit() || habits.add(flaw.hash())) {
-      flaws.add(flaw.hash(), message(flaw.place()));
+    if (!flaw.habit()
+        || (habits.size() < FileFaults.MOST_HABITS
+            ? habits.add(flaw.hash())
+            : !habits.contains(flaw.hash()))) {
+      flaws.add(flaw.hash(), message(flaw.place()), flaw.slight());
     }
   }
 

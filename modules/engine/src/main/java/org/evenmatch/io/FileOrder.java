@@ -22,7 +22,7 @@ final class FileOrder {
     String before = latest.put(NaturalOrder.series(file), file);
     return before != null
             && NaturalOrder.descend(before, file)
-            && (inArchive || before.compareTo(file) < 0)
+            && (inArchive || file.length() < before.length())
         ? file + " comes after " + before
         : null;
   }

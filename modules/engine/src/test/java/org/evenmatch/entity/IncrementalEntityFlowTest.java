@@ -125,7 +125,7 @@ class IncrementalEntityFlowTest {
   }
 
   @Test
-  void aRecordThatOnlyLosesItsSourceMayJoinItsFormerSource() {
+  void aRecordThatComesAgainWithoutItsSourceStillBelongsToIt() {
     EntityRules rules = new EntityRules(Double.NEGATIVE_INFINITY, true);
     Book kept = Book.of("s", "a", book("", 1, 1).values());
     Night first =
@@ -134,7 +134,7 @@ class IncrementalEntityFlowTest {
     assertThat(
             set(run(new Books(List.of(kept, book("s:b", 1, 1)), rules, 1), first, first))
                 .entities())
-        .isOne();
+        .isEqualTo(2);
   }
 
   @ParameterizedTest

@@ -6,10 +6,12 @@ package org.evenmatch.format;
  *
  * @param hash the same whenever a file has this flaw, at whatever place
  * @param habit whether some writers leave it in every record, so that its number tells nothing
+ * @param slight whether it is too small for an overwritten sector, as a letter in another encoding
+ *     is
  */
-public record Flaw(Reject place, long hash, boolean habit) {
+public record Flaw(Reject place, long hash, boolean habit, boolean slight) {
   /** The same, if so many more lines, rows or records came before it. */
   Flaw shifted(long count) {
-    return new Flaw(place.shifted(count), hash, habit);
+    return new Flaw(place.shifted(count), hash, habit, slight);
   }
 }

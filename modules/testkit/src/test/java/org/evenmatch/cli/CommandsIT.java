@@ -100,6 +100,8 @@ class CommandsIT {
       assertThat(cluster.run("load", "renamed", renamed, naming, "--replace").exit()).isEqualTo(2);
     }
     cluster.run("load", "renamed", renamed, "--source-per-file", "--new-sources").ok();
+    cluster.run("undo", "renamed", "--source=North").ok();
+    assertThat(cluster.run("load", "renamed", renamed, "--source-per-file").exit()).isEqualTo(2);
     String prefixed = file("prefixed.csv", "id\nnorth:2\n");
     assertThat(cluster.run("load", "renamed", prefixed).exit()).isEqualTo(2);
     cluster.run("load", "renamed", prefixed, "--prefixed-ids").ok();

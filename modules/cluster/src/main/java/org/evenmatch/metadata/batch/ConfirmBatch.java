@@ -57,6 +57,7 @@ public record ConfirmBatch(
       if (position != null
           && table.overtaken(upload.dataset(), source, position)
           && !mayBeHarmless(table, position, counts)) {
+        LibraryShare.check(state, staged, true);
         table.stage(staged);
         return new Answer(null, table.sequence());
       }
@@ -66,12 +67,12 @@ public record ConfirmBatch(
       if (staged.deletion()) {
         table.requireKnown(upload.dataset());
       }
-      // Entries of earlier formats replay without the limit.
-      if (staged.prefixedIds() != null) {
-        LibraryShare.check(state, upload.dataset(), staged.batch());
-      }
+      LibraryShare.check(state, staged, false);
     }
-    BatchInfo kept = counts == null ? new BatchInfo(info.time(), info.files(), null, null) : counts;
+    BatchInfo kept =
+        counts == null
+            ? new BatchInfo(info.time(), info.files(), null, null, info.flaws(), null)
+            : counts;
     BatchEffect effect = info.effect();
     long unknown = effect == null || !staged.deletion() ? 0 : effect.unknown();
     if (staged.deletion() && counts == null && staged.fingerprint().coversRest()) {

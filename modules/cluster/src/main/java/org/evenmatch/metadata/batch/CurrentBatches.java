@@ -38,11 +38,12 @@ public record CurrentBatches(
       @Nullable LastDump lastDump) {}
 
   /**
-   * The source's dump, if it had flaws.
+   * The source's dump, unless it was merged.
    *
    * @param place its place among the batches, if no range of ids narrows those
+   * @param older whether its release noted no flaws but rejects without an id
    */
-  public record LastDump(int place, List<Long> flaws) {}
+  public record LastDump(int place, List<Long> flaws, boolean older) {}
 
   @Override
   public Answer read(ClusterState state) {
@@ -65,9 +66,10 @@ public record CurrentBatches(
 
   private static @Nullable LastDump lastDump(List<BatchList.Entry> entries) {
     for (int place = 0; place < entries.size(); place++) {
-      BatchInfo info = entries.get(place).info();
-      if (info != null && info.flaws() != null) {
-        return new LastDump(place, info.flaws());
+      BatchList.Entry entry = entries.get(place);
+      BatchInfo info = entry.info();
+      if (info != null && entry.batch().replaces() && !entry.merged()) {
+        return new LastDump(place, info.knownFlaws(), info.flaws() == null);
       }
     }
     return null;

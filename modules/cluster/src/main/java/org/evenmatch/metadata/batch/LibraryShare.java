@@ -10,6 +10,7 @@ import org.evenmatch.metadata.BatchList;
 import org.evenmatch.metadata.ClusterState;
 import org.evenmatch.metadata.CredentialTable;
 import org.evenmatch.metadata.DatasetTable;
+import org.evenmatch.metadata.StagedBatch;
 
 /** Bounds the metadata of a source that has a credential, so that no library fills it for all. */
 final class LibraryShare {
@@ -18,25 +19,48 @@ final class LibraryShare {
 
   private static final int DATASET_BYTES = 16 << 10;
   private static final int BATCH_BYTES = 512;
+  private static final int WAITING_BYTES = 2 << 10;
   private static final int NAME_BYTES = 48;
   private static final int NAME_COPIES = 6;
 
   private LibraryShare() {}
 
-  /** Throws BAD_INPUT if a library's batches in all data sets would take too much with this one. */
-  static void check(ClusterState state, String dataset, Batch batch) {
+  /**
+   * Throws BAD_INPUT if a library's batches in all data sets would take too much with this one.
+   *
+   * @param waits whether it is only to be staged
+   */
+  static void check(ClusterState state, StagedBatch staged, boolean waits) {
+    String dataset = staged.upload().dataset();
+    Batch batch = staged.batch();
     String source = batch.source();
-    if (source == null || new CredentialTable.Find(source, null).read(state).length == 0) {
+    // Entries of earlier formats replay without the limit.
+    if (staged.prefixedIds() == null
+        || source == null
+        || new CredentialTable.Find(source, null).read(state).length == 0) {
       return;
     }
     DatasetTable table = state.datasets();
     // Removing records is the way to make room.
-    if (batch.rows() == 0 && batch.fields().isEmpty() && table.contains(dataset)) {
+    if (!waits && batch.rows() == 0 && batch.fields().isEmpty() && table.contains(dataset)) {
       return;
     }
     Set<String> datasets = new HashSet<>(Set.of(dataset));
     Set<String> names = new HashSet<>(batch.fields());
     long bytes = bytes(batch);
+    for (DatasetTable.Upload upload : table.uploads()) {
+      StagedBatch other = table.staged(upload.id());
+      if (other != null
+          && source.equals(other.batch().source())
+          && !upload.equals(staged.upload())) {
+        names.addAll(other.batch().fields());
+        bytes += WAITING_BYTES + bytes(other.batch());
+        bytes +=
+            other.firstIds() == null
+                ? 0
+                : other.firstIds().stream().mapToLong(String::length).sum();
+      }
+    }
     for (String each : table.stored()) {
       for (BatchList.Entry entry : table.batches(each).all()) {
         if (source.equals(entry.batch().source())) {

@@ -4,8 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
 import java.util.HashSet;
+import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.apache.commons.codec.digest.DigestUtils;
 import org.evenmatch.format.BadRecord;
 import org.evenmatch.format.Flaw;
@@ -23,6 +25,14 @@ public final class FileFaults {
   /** The integers whose bytes are all 0x00 or all 0xFF. */
   private static final Pattern FILLED_NUMBER = Pattern.compile("([^:]*:)?(0|-1)");
 
+  private static final Pattern FILLED_TEXT = Pattern.compile("\\xFF{3}|\\x{FFFF}");
+  private static final Pattern VALUE_END = Pattern.compile("[\\n\"\\x1E\\x1F\\[\\]]");
+  private static final Pattern UNUSUAL = Pattern.compile("[^\\s!-~]");
+  private static final Pattern UNDECODED_RUN = Pattern.compile("[\\p{Cs}\\xFD\\xFF]{4}");
+
+  /** Further habits are reported each time. */
+  public static final int MOST_HABITS = 10_000;
+
   private final String fileName;
   private final RecordSink sink;
   private @Nullable RejectedRecord justRejected;
@@ -38,10 +48,18 @@ public final class FileFaults {
 
   /** Reports a reject, with its id as it would be stored if it has a valid one. */
   void reject(String position, BadRecord cause, @Nullable String id) {
-    String content = cause.content() == null && id != null ? id + cause.reason() : cause.content();
+    String content =
+        id == null
+            ? cause.content()
+            : id + cause.reason() + unusualValues(Objects.toString(cause.content(), ""));
     Long hash = content == null ? null : hash(content);
     release();
-    justRejected = new RejectedRecord(new Reject(fileName, position, cause.reason()), id, hash);
+    justRejected =
+        new RejectedRecord(
+            new Reject(fileName, position, cause.reason()),
+            id,
+            hash,
+            id != null && content != null && isSlight(content));
     held = justRejected;
     if (!holdsNext) {
       release();
@@ -76,23 +94,56 @@ public final class FileFaults {
 
   /** Reports a {@link Flaw}, which is the same wherever the content is. */
   public void flaw(String position, String cause, String content) {
-    sink.flawed(new Flaw(new Reject(fileName, position, cause), hash(content), false));
+    sink.flawed(new Flaw(new Reject(fileName, position, cause), hash(content), false, false));
+  }
+
+  /**
+   * Reports undecodable bytes in a text, whose other values may change, as an export's date does.
+   */
+  public void undecodable(String position, String text) {
+    String values = unusualValues(text);
+    Reject place = new Reject(fileName, position, "some bytes do not fit the encoding");
+    sink.flawed(new Flaw(place, hash(values), false, isSlight(values)));
+  }
+
+  /** A record's values that are not printable ASCII. */
+  public static String unusualValues(String record) {
+    return VALUE_END
+        .splitAsStream(record)
+        .filter(UNUSUAL.asPredicate())
+        .collect(Collectors.joining("\n"));
+  }
+
+  private static boolean isSlight(String values) {
+    return values.chars().noneMatch(FileFaults::isNoText) && !UNDECODED_RUN.matcher(values).find();
   }
 
   /** Reports a flaw that may be its writer's habit, which is the same wherever the cause is. */
   public void habit(String position, String cause) {
-    if (habits.add(cause)) {
-      sink.flawed(new Flaw(new Reject(fileName, position, cause), hash(cause), true));
+    habit(position, cause, false);
+  }
+
+  public void habit(String position, String cause, boolean slight) {
+    if (habits.size() < MOST_HABITS ? habits.add(cause) : !habits.contains(cause)) {
+      sink.flawed(new Flaw(new Reject(fileName, position, cause), hash(cause), true, slight));
     }
   }
 
   /** Whether it is a control character other than white space, an escape or a separator. */
   public static boolean isNoText(int character) {
-    return character >= 0 && character < 0x1A && (character < '\t' || character > '\r');
+    return character >= 0 && character <= 0x1A && (character < '\t' || character > '\r');
   }
 
-  /** Reports a value with characters that are {@linkplain #isNoText no text}. */
+  /** Whether {@link #noText} should see a value with this character. */
+  public static boolean isSuspect(char character) {
+    return isNoText(character) || character == 0xFF || character == 0xFFFF;
+  }
+
+  /** Reports a value with {@linkplain #isNoText no text}, or with what bytes of 0xFF decode to. */
   public void noText(String position, String value) {
+    if (isFilled(value)) {
+      flaw(position, "a value has a run of the byte 0xFF, as an erased sector has", value);
+    }
     int zero = value.indexOf(0);
     if (zero >= 0 && value.chars().skip(zero).allMatch(c -> c == 0)) {
       habit(position, "zero bytes fill a value up to " + value.getBytes(UTF_8).length + " bytes");
@@ -127,6 +178,10 @@ public final class FileFaults {
         noText("row " + (before + row + 1), ids.text(row));
       }
     }
+  }
+
+  public static boolean isFilled(CharSequence text) {
+    return FILLED_TEXT.matcher(text).find();
   }
 
   private static long hash(String content) {

@@ -11,6 +11,7 @@ import org.apache.commons.io.IOUtils;
 import org.evenmatch.format.BadRecord;
 import org.evenmatch.format.InputLimits;
 import org.evenmatch.format.chunk.ChunkBuilder;
+import org.evenmatch.format.chunk.FileFaults;
 import org.evenmatch.format.input.JsonInput;
 import org.evenmatch.format.input.LineReader;
 import org.evenmatch.record.Text;
@@ -36,6 +37,9 @@ public final class JsonLines {
     while (lines.advance()) {
       try {
         CharBuffer line = lines.chars();
+        if (FileFaults.isFilled(line)) {
+          records.faults().noText(lines.position(), line.toString());
+        }
         if (!Text.isBlank(line)) {
           record.accept(line);
         }

@@ -17,6 +17,7 @@ import org.evenmatch.format.ReadOptions;
 import org.evenmatch.format.ReaderState;
 import org.evenmatch.format.chunk.ChunkBuilder;
 import org.evenmatch.format.chunk.ChunkBuilder.Field;
+import org.evenmatch.format.chunk.FileFaults;
 import org.evenmatch.format.chunk.RecordIds;
 import org.evenmatch.format.chunk.TypedNumbers;
 import org.evenmatch.format.chunk.UnchangedRows;
@@ -46,6 +47,7 @@ public final class JsonLinesReader {
   private final LongSet lineShapes = new LongOpenHashSet();
 
   private @Nullable UnchangedRows unchanged;
+  private boolean inDocument;
 
   public JsonLinesReader(ChunkBuilder records, ReadOptions options) {
     this.options = options;
@@ -59,6 +61,7 @@ public final class JsonLinesReader {
     long lines = piece.state().count();
     if (lines == 0
         && isDocument(JsonLines.head(UnpackedInput.textOf(piece, peek.head())), piece.format())) {
+      inDocument = true;
       JsonLines.readDocument(
           UnpackedInput.textOf(piece, in),
           records,
@@ -194,7 +197,8 @@ public final class JsonLinesReader {
         if (json.currentLocation().getCharOffset() > limit) {
           throw e;
         }
-        content.append(' ').append(json.getString());
+        // Stored hashes of rejects without an id have spaces between the values.
+        content.append(ids.isEmpty() ? ' ' : '\n').append(json.getString());
         if (token.isScalarValue()
             && json.streamReadContext().getNestingDepth() <= idDepth
             && isId(name(json.streamReadContext(), depth))) {
@@ -280,6 +284,11 @@ public final class JsonLinesReader {
   }
 
   private void addText(JsonParser json, Field field) {
+    CharBuffer text =
+        CharBuffer.wrap(json.getStringCharacters(), json.getStringOffset(), json.getStringLength());
+    if (inDocument && FileFaults.isFilled(text)) {
+      records.faults().noText("line " + json.currentLocation().getLineNr(), text.toString());
+    }
     records.add(field, json.getStringCharacters(), json.getStringOffset(), json.getStringLength());
   }
 }

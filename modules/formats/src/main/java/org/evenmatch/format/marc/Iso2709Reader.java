@@ -25,7 +25,9 @@ import org.marc4j.Constants;
 public final class Iso2709Reader {
   private static final int STARTS_TRIED = 200;
 
-  /** Some writers fill up blocks of this size. */
+  /** Some writers fill up blocks, from this size up to a tape's. */
+  private static final int SECTOR = 512;
+
   private static final int TAPE_BLOCK = 2048;
 
   private final ChunkBuilder records;
@@ -194,7 +196,7 @@ public final class Iso2709Reader {
         MarcRecord record = decode(layout);
         marc.add(record);
         if (!sound || record.isLossy()) {
-          noteFlaw(start, layout, record.isLossy());
+          noteFlaw(start, layout, record);
         }
         if (firstGuess == null && tally.guesses() > guesses) {
           firstGuess = position(start);
@@ -206,15 +208,24 @@ public final class Iso2709Reader {
     }
   }
 
-  private void noteFlaw(int start, Iso2709Layout layout, boolean lossy) {
+  private void noteFlaw(int start, Iso2709Layout layout, MarcRecord record) {
     marc.markFlawed();
     String content = text(start, layout.end());
-    if (lossy) {
-      records.faults().flaw(position(start), "some bytes do not fit the encoding", content);
-    } else if (layout.isMiscounted(buffer) && content.chars().noneMatch(FileFaults::isNoText)) {
-      records.faults().habit(position(start), "the record's leader or directory is miscounted");
+    if (record.isLossy()) {
+      records.faults().undecodable(position(start), content);
+    } else if (layout.isMiscounted(buffer)
+        && content.chars().noneMatch(FileFaults::isNoText)
+        && !FileFaults.isFilled(content)) {
+      records
+          .faults()
+          .habit(position(start), "the record's leader or directory is miscounted", true);
     } else {
-      records.faults().flaw(position(start), "the directory does not fit the fields", content);
+      records
+          .faults()
+          .flaw(
+              position(start),
+              "the directory does not fit the fields",
+              content.length() + marc.idOf(record) + FileFaults.unusualValues(content));
     }
   }
 
@@ -275,7 +286,10 @@ public final class Iso2709Reader {
       String cause = length + " blank or zero bytes follow the record";
       records.faults().flaw(position(start), cause, cause);
     } else if (length >= Iso2709Layout.START_BYTES) {
-      records.faults().habit(position(start), "blank or zero bytes follow the record");
+      int block = Math.max(SECTOR, 2 * Integer.highestOneBit(length));
+      records
+          .faults()
+          .habit(position(start), "up to " + block + " blank or zero bytes follow the record");
     }
   }
 

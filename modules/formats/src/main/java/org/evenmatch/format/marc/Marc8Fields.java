@@ -114,7 +114,10 @@ final class Marc8Fields {
         if (mended.size() == fields.length) {
           MarcRecord record = new MarcRecord(MarcRecord.Syntax.MARKUP);
           add(mended.getLast(), record);
-          return record.content(0);
+          String text = record.content(0);
+          if (!lostEscapes || raw.contains(LOST_ESCAPE) || wasAllScript(raw, text)) {
+            return text;
+          }
         }
       } catch (BadRecord _) {
         // Its other subfields may still convert.
@@ -126,6 +129,14 @@ final class Marc8Fields {
       parts[i] = parts[i].substring(0, code) + converter.text(parts[i].substring(code));
     }
     return String.join("\u001F", parts);
+  }
+
+  /** marc4j drops what looks like an escape, even where it finds no script after that. */
+  private static boolean wasAllScript(String raw, String mended) {
+    long stretches = raw.split("\\$1", -1).length - 1;
+    return raw.split("\\(B", -1).length - 1 == stretches
+        && !raw.matches("(?s).*\\$1[0-9.,].*")
+        && mended.codePoints().filter(Character::isIdeographic).count() >= stretches;
   }
 
   static BadRecord notMarc8() {

@@ -12,6 +12,7 @@ import org.evenmatch.format.chunk.ChunkBuilder;
 import org.evenmatch.format.input.LineReader;
 import org.evenmatch.format.json.JsonLines;
 import org.evenmatch.format.whole.WholeField;
+import org.evenmatch.record.Text;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 
@@ -59,7 +60,12 @@ public final class MarcJsonReader {
         });
     if (passedOver) {
       record.markLossy();
-      records.faults().flaw("id " + marc.idOf(record), "a field is malformed", record.toString());
+      records
+          .faults()
+          .flaw(
+              "id " + marc.idOf(record),
+              "a field is malformed",
+              marc.idOf(record) + " " + record.size());
     }
     return record;
   }
@@ -91,7 +97,12 @@ public final class MarcJsonReader {
             case "ind1" -> indicators[0] = first(json.getValueAsString(""));
             case "ind2" -> indicators[1] = first(json.getValueAsString(""));
             case "subfields" -> listedMembers(json, code -> subfields.add(subfield(json, code)));
-            default -> hasOthers[0] = true;
+            default -> {
+              hasOthers[0] = true;
+              records
+                  .faults()
+                  .habit("field " + tag, "the member '" + Text.first(name, 40) + "' is unknown");
+            }
           }
         });
     if (hasOthers[0] && subfields.isEmpty()) {

@@ -233,6 +233,11 @@ public final class MarcXmlReader extends DefaultHandler {
     try {
       if (frame.marc != null) {
         add(frame.marc, envelope(frame));
+        for (String text : frame.marc.leftOut()) {
+          records
+              .faults()
+              .habit(position(frame.line), "the record has no place for '" + text + "'");
+        }
       } else if (frame.deleted) {
         foundMarc = true;
         headers.deleted(frame.identifier, position(frame.line));

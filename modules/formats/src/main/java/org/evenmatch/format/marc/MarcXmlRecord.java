@@ -1,5 +1,6 @@
 package org.evenmatch.format.marc;
 
+import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.regex.Pattern;
 import org.evenmatch.format.BadRecord;
@@ -16,7 +17,10 @@ final class MarcXmlRecord {
   private static final Pattern ESCAPED_SPACE =
       Pattern.compile("\\\\[nrt]|&(?:nbsp|#0*(?:9|10|13|32|160)|#[xX]0*(?:[9aAdD]|20|[aA]0));");
 
+  private static final int LONGEST_QUOTED = 40;
+
   private final UsedTags usedTags;
+  private final Set<String> leftOut = new LinkedHashSet<>();
   private final MarcRecord record = new MarcRecord(MarcRecord.Syntax.MARKUP);
   private final StringBuilder text = new StringBuilder();
   private @Nullable BadRecord fault;
@@ -142,7 +146,13 @@ final class MarcXmlRecord {
   private void leaveOut(CharSequence stray) {
     if (!Text.isBlank(stray) && !Text.isBlank(ESCAPED_SPACE.matcher(stray).replaceAll(""))) {
       record.markLossy();
+      leftOut.add(Text.first(stray.toString().strip(), LONGEST_QUOTED));
     }
+  }
+
+  /** The starts of the texts for which the record had no place. */
+  Set<String> leftOut() {
+    return leftOut;
   }
 
   /** Ends the text between two fields, for which a record has no place. */

@@ -38,7 +38,7 @@ final class WatchedText extends Reader {
         start = at + 1;
         line += c == '\r' || (c == '\n' && last != '\r') ? 1 : 0;
       }
-      noText |= FileFaults.isNoText(c);
+      noText |= FileFaults.isSuspect(c);
       undecoded |= Character.isLowSurrogate(c) && !Character.isHighSurrogate(last);
       last = c;
     }
@@ -58,7 +58,7 @@ final class WatchedText extends Reader {
     if (undecoded || noText) {
       keep(chars, start, end);
       if (undecoded) {
-        faults.flaw("line " + line, "some bytes do not fit the encoding", value.toString());
+        faults.undecodable("line " + line, value.toString());
       } else {
         faults.noText("line " + line, value.toString());
       }

@@ -41,6 +41,11 @@ public final class TableReader {
   private static final int PEEK_ROWS = 30;
   private static final char NO_QUOTE = '\uFFFF';
 
+  private static final char END_MARK = '\u001A';
+
+  /** Old programs fill up a block of this size with them. */
+  static final int MOST_END_MARKS = 128;
+
   private final Format format;
   private final ReadOptions options;
   private final ChunkBuilder records;
@@ -164,24 +169,33 @@ public final class TableReader {
     return doubted ? new StrayQuotes(delimiter) : null;
   }
 
-  /** Remembers the file's last character, and keeps it from the parser if it is DOS's end mark. */
+  /** Remembers the file's last character, and keeps DOS's marks at its end from the parser. */
   private static final class Tail extends PushbackReader {
     private char last = '\n';
 
     Tail(Reader in) {
-      super(in);
+      super(in, MOST_END_MARKS);
     }
 
     @Override
     public int read(char[] chars, int start, int length) throws IOException {
       int count = super.read(chars, start, length);
       last = count > 0 ? chars[start + count - 1] : last;
-      if (count > 0 && last == '\u001A') {
-        int next = read();
-        if (next < 0) {
-          return count == 1 ? -1 : count - 1;
+      int marks = 0;
+      while (marks < count && chars[start + count - 1 - marks] == END_MARK) {
+        marks++;
+      }
+      if (marks > 0 && marks < MOST_END_MARKS) {
+        char[] ahead = new char[MOST_END_MARKS + 1 - marks];
+        int more = 0;
+        for (int next; more < ahead.length && (next = read()) >= 0; more++) {
+          ahead[more] = (char) next;
         }
-        unread(next);
+        if (more < ahead.length
+            && new String(ahead, 0, more).chars().allMatch(c -> c == END_MARK)) {
+          return count == marks ? -1 : count - marks;
+        }
+        unread(ahead, 0, more);
       }
       return count;
     }

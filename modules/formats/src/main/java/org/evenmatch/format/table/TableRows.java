@@ -92,9 +92,17 @@ final class TableRows extends AbstractBaseCsvCallbackHandler<TableRows> {
 
   @Override
   protected void handleField(int cell, char[] chars, int start, int length, boolean quoted) {
-    // Files that were joined leave their byte order marks, after which quotes would be text.
-    if (cell == 0 && !quoted && header != null && length > 0 && chars[start] == '\uFEFF') {
-      String value = new String(chars, start + 1, length - 1);
+    // Files that were joined leave their end marks and byte order marks, after which quotes would
+    // be text.
+    int marks = 0;
+    while (cell == 0 && marks < length && "\u001A\uFEFF".indexOf(chars[start + marks]) >= 0) {
+      marks++;
+    }
+    if (marks > 0 && marks <= TableReader.MOST_END_MARKS && !quoted && header != null) {
+      if (chars[start] != '\uFEFF') {
+        records.faults().habit(positions.apply(line()), "the row follows " + marks + " end marks");
+      }
+      String value = new String(chars, start + marks, length - marks);
       boolean inQuotes = value.length() > 1 && value.startsWith("\"") && value.endsWith("\"");
       value = inQuotes ? value.substring(1, value.length() - 1).replace("\"\"", "\"") : value;
       take(cell, value.toCharArray(), 0, value.length(), false);
@@ -144,7 +152,7 @@ final class TableRows extends AbstractBaseCsvCallbackHandler<TableRows> {
   private static boolean hasNoText(char[] chars, int start, int length) {
     boolean found = false;
     for (int i = start; i < start + length; i++) {
-      found |= FileFaults.isNoText(chars[i]);
+      found |= FileFaults.isSuspect(chars[i]);
     }
     return found;
   }
@@ -311,7 +319,7 @@ final class TableRows extends AbstractBaseCsvCallbackHandler<TableRows> {
       String id = cells.size() == columns.size() ? cells.get(columns.idColumn()) : null;
       // Of a long cell only the start is at hand, so damage behind that shows in the length.
       boolean cut = cells.stream().anyMatch(cell -> cell.length() > InputLimits.ID_BYTES);
-      String content = String.join("\n", cells) + (cut ? rowChars : "");
+      String content = String.join("\n", cells) + (cut ? "\n…" + rowChars : "");
       records.reject(positions.apply(line), e.withId(id).in(content));
     }
     fault = null;

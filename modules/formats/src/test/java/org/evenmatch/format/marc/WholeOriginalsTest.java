@@ -120,8 +120,8 @@ class WholeOriginalsTest {
   @Test
   void lostEscapesAreMendedInAllFields() throws IOException {
     List<String> fields =
-        binary('a', "245 10$a~1!2H!?5(B", "590   $a~15 (Box)", "700 1 $a~1'=G!K>(B.");
-    assertThat(fields.get(2)).endsWith("15 (Box)");
+        binary('a', "245 10$a~1!2H!?5(B", "590   $a~15.00/yr (Box)", "700 1 $a~1'=G!K>(B.");
+    assertThat(fields.get(2)).endsWith("$15.00/yr (Box)");
     assertThat(fields.get(3)).endsWith("张玲.");
   }
 

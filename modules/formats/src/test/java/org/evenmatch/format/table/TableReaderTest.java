@@ -155,7 +155,7 @@ class TableReaderTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"\u001A", "\r\n\u001A"})
+  @ValueSource(strings = {"\u001A", "\r\n\u001A", "\u001A\u001A", "\r\n\u001Aid,t\r\n\u001A"})
   void theEndMarkOfDosIsNoData(String end) throws IOException {
     assertThat(records("a.csv", "t,id\r\na\u001A,1" + end)).containsExactly("1 t=[a\u001A]");
   }

@@ -225,7 +225,12 @@ final class BatchConfirmer {
 
   private static BatchInfo info(StagedBatch staged, BatchCounter.Count count) {
     return new BatchInfo(
-        System.currentTimeMillis(), staged.files(), count.effect(), count.live(), count.flaws());
+        System.currentTimeMillis(),
+        staged.files(),
+        count.effect(),
+        count.live(),
+        count.flaws(),
+        null);
   }
 
   private void check(StagedBatch staged, BatchCounter.Count count) {
@@ -234,7 +239,8 @@ final class BatchConfirmer {
     if (count.refusal() != null) {
       throw Failure.badInput(count.refusal());
     }
-    if (Boolean.FALSE.equals(staged.prefixedIds())) {
+    boolean apart = Boolean.FALSE.equals(staged.prefixedIds());
+    if (apart && !staged.deletion()) {
       counter.checkPrefixes(dataset, staged.batch(), count.before());
     }
     BatchEffect effect = count.effect();
@@ -245,7 +251,7 @@ final class BatchConfirmer {
       throw Failure.notFound("there is no data set named " + dataset);
     }
     // A batch without a source may have loaded ids that start with this one's name.
-    if (staged.deletion() && !count.before().sourceExists() && effect.removed() == 0) {
+    if (staged.deletion() && !count.before().sourceExists() && (apart || effect.removed() == 0)) {
       throw Failure.notFound(
           "%s has no source named %s; 'evenmatch datasets %s' lists its sources"
               .formatted(dataset, source, dataset));

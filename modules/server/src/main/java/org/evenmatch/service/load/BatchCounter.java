@@ -133,7 +133,7 @@ final class BatchCounter {
           batch,
           effect,
           liveAfter(query.dataset(), batch, before, effect),
-          flaws.isEmpty() ? null : flaws.stream().map(FlawList.Entry::hash).toList(),
+          !batch.replaces() ? null : flaws.stream().map(FlawList.Entry::hash).toList(),
           refusal);
     }
   }

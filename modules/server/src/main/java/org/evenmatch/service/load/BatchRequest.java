@@ -151,8 +151,8 @@ record BatchRequest(
         gaps.damage(),
         null,
         sink.lossyOriginals(),
-        // A deletion names records that exist, by whichever spelling.
-        options.prefixedIds() || deleted != null,
+        // A deletion without a source may name any record.
+        options.prefixedIds() || (deleted != null && options.source() == null),
         sink.storedTitles());
   }
 }

@@ -85,7 +85,9 @@ final class DamageCheck {
     }
     List<FlawList.Entry> left = new ArrayList<>();
     for (FlawList.Entry reject : flaws) {
-      if (excuses.addTo(reject.hash(), -1) <= 0) {
+      // Nothing tells whether an older dump had it, and a refusal would never let one tell.
+      boolean presumed = last != null && last.older() && Boolean.TRUE.equals(reject.slight());
+      if (excuses.addTo(reject.hash(), -1) <= 0 && !presumed) {
         left.add(reject);
       }
     }

@@ -47,6 +47,9 @@ class AmbiguousInputsTest extends DatasetsFixture {
     assertThatThrownBy(
             () -> loadAll(file("p-10.csv", "id,v\n1,new\n"), file("p-9.csv", "id,v\n1,old\n")))
         .hasMessageContaining("p-9.csv comes after p-10.csv");
+    assertThatThrownBy(
+            () -> loadAll(file("p-12.csv", "id,v\n1,new\n"), file("p-1.csv", "id,v\n1,old\n")))
+        .hasMessageContaining("p-1.csv comes after p-12.csv");
     ByteArrayOutputStream zip = new ByteArrayOutputStream();
     try (ZipOutputStream out = new ZipOutputStream(zip)) {
       for (String name : List.of("p-2.csv", "p-1.csv")) {

@@ -173,7 +173,11 @@ class BatchCountsTest extends DatasetsFixture {
     assertThat(datasets.describe("d").sources()).hasSize(1);
 
     load(null, false, "s:1,v\n");
-    assertThat(datasets.delete("d", caller("y"), SOURCE, files("ids", "1")).removed()).isOne();
+    assertThatThrownBy(() -> datasets.delete("d", caller("y"), SOURCE, files("ids", "1")))
+        .hasMessageContaining("no source named s");
+    assertThat(
+            datasets.delete("d", caller("z"), ReadOptions.DEFAULT, files("ids", "s:1")).removed())
+        .isOne();
   }
 
   private BatchReceipt replace(Datasets node, double percent, String rows) throws IOException {

@@ -7,15 +7,25 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.evenmatch.base.Failure;
+import org.evenmatch.dataset.Batch;
+import org.evenmatch.dataset.TestSnapshots;
+import org.evenmatch.dataset.TestSnapshots.Row;
 import org.evenmatch.format.Format;
 import org.evenmatch.format.MarcSamples;
 import org.evenmatch.format.ReadOptions;
+import org.evenmatch.metadata.BatchInfo;
 import org.evenmatch.metadata.BatchReceipt;
+import org.evenmatch.metadata.DatasetTable.Upload;
+import org.evenmatch.metadata.StagedBatch;
+import org.evenmatch.metadata.UploadIds;
+import org.evenmatch.metadata.batch.BeginUpload;
+import org.evenmatch.metadata.batch.ConfirmBatch;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -109,6 +119,72 @@ class HoledDumpsTest extends NightsFixture {
     compact();
     assertThat(datasets.describe("d").batches()).hasSizeLessThan(4);
     assertThat(dump("a.csv", "id,v\n1,a\n,no id\n").removed()).isOne();
+  }
+
+  @ParameterizedTest
+  @MethodSource("names")
+  void norIfTheExportStampsEachRecord(String name) throws IOException {
+    for (String flawed : List.of("Gift", TITLE)) {
+      load("s", true, "");
+      for (int records = RECORDS; records > 2; records--) {
+        String stamped = flawed.equals(TITLE) ? "Gift" : "Salt";
+        String text =
+            sample(name, records)
+                .replace(stamped, "Day" + records)
+                .replaceFirst(flawed, "\u00FF" + flawed.substring(1));
+        assertThat(dump(name, text).removed()).isEqualTo(records == RECORDS ? 0 : 1);
+      }
+    }
+  }
+
+  @Test
+  void aDumpOfAnOlderReleaseExcusesALetterButNoSector() throws IOException {
+    Upload upload = new Upload(UploadIds.of(datasets.position(), "old"), "d", "old", "a");
+    cluster.submit(new BeginUpload(upload, "s", false));
+    List<Row> rows = List.of(new Row("s:1", "v"), new Row("s:2", "v"), new Row("s:3", "v"));
+    Batch batch = TestSnapshots.batch(files.sink(upload.id()), scratch, "s", true, rows, 7);
+    StagedBatch staged = new StagedBatch(upload, batch, false, 100, 1, 0, List.of());
+    cluster.submit(
+        new ConfirmBatch(staged, null, new BatchInfo(0, List.of(), null, null), 0, false));
+
+    assertThatThrownBy(() -> dump("a.csv", "id,v\n1,v\n2," + "\u00FF".repeat(9) + "\n"))
+        .hasMessageContaining("lacks: 3\n");
+    assertThat(dump("a.csv", "id,v\n1,v\n2,café\n").removed()).isOne();
+    assertThatThrownBy(() -> dump("a.csv", "id,v\n4,v\n2,thé\n"))
+        .hasMessageContaining("lacks: 1\n");
+  }
+
+  @ParameterizedTest
+  @MethodSource("names")
+  void aHoleShowsEvenWhereItsBytesDecode(String name) throws IOException {
+    options = new ReadOptions(null, null, "s", "windows-1252", null, 0);
+    String sound = sample(name, RECORDS);
+    dump(name, sound);
+    for (String filling : List.of("\u00FF", "\u001A")) {
+      assertRemovesNothing(
+          name, sound, holed(sound, sound.indexOf(TITLE), sound.lastIndexOf(TITLE), filling));
+    }
+  }
+
+  @Test
+  void aWritersPaddingExcusesNoLongerRun() throws IOException {
+    String sound =
+        Arrays.stream(sample("a.mrc", RECORDS).split("(?<=\u001D)", 0))
+            .map(each -> each + "\0".repeat(512 - each.length()))
+            .collect(Collectors.joining());
+    dump("a.mrc", sound);
+    assertRemovesNothing("a.mrc", sound, holed(sound, 512, 1024, "\0"));
+  }
+
+  @Test
+  void theRestOfATagBetweenFieldsIsAFlaw() throws IOException {
+    String sound = sample("a.xml", RECORDS);
+    dump("a.xml", sound);
+    assertRemovesNothing(
+        "a.xml",
+        sound,
+        sound.substring(0, sound.indexOf("<marc:datafield tag=\"590\""))
+            + sound.substring(sound.lastIndexOf("afield>")));
   }
 
   @Test

@@ -37,6 +37,16 @@ class LibraryShareTest extends DatasetsFixture {
   }
 
   @Test
+  void soDoBatchesThatWait() throws IOException {
+    load("d", "lib1", "id\n1\n");
+    ReadOptions options = ReadOptions.DEFAULT.withSource("lib1");
+    String[] tables = IntStream.range(0, 20).mapToObj(n -> table(n, true)).toArray(String[]::new);
+    Caller late = Caller.withoutPosition("late");
+    assertThatThrownBy(() -> datasets.load("d", late, options, 10.0, files("a.csv", tables), null))
+        .hasMessageContaining("a library's limit");
+  }
+
+  @Test
   void soDoNewDataSets() {
     assertThatThrownBy(
             () -> {

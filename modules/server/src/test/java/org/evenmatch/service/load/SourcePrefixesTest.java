@@ -37,6 +37,16 @@ class SourcePrefixesTest extends DatasetsFixture {
   }
 
   @Test
+  void aDeletionStartsNoSource() throws IOException {
+    plainly(datasets, null, false, "hal:1,thesis\nhal:2,thesis\n");
+    assertThatThrownBy(
+            () ->
+                datasets.delete(
+                    "d", caller("gone"), ReadOptions.DEFAULT.withSource("hal"), files("ids", "1")))
+        .hasMessageContaining("no source named hal");
+  }
+
+  @Test
   void deletedRecordsBarNoName() throws IOException {
     plainly(datasets, null, false, "hal:1,thesis\n");
     datasets.delete("d", caller("gone"), ReadOptions.DEFAULT, files("ids", "hal:1"));

@@ -73,12 +73,13 @@ class StoredVersionsTest extends DatasetsFixture {
 
   @Test
   void anUndoTakesBackRepeatsOfSuchADump() throws IOException {
+    dump("0,old\n1,é\n2,old\n");
     load(null, false, "s:1,sourceless\n");
     load("s", false, "0,old\n2,old\n");
     Map<String, String> before = current();
-    dump("0,new\n1,é\n2,new\n");
-    dump("0,new\n1,é\n2,new\n");
-    assertThat(current()).isEqualTo(Map.of("s:0", "new", "s:1", "sourceless", "s:2", "new"));
+    dump("0,new\n1,é\n");
+    dump("0,new\n1,é\n");
+    assertThat(current()).isEqualTo(Map.of("s:0", "new", "s:1", "sourceless"));
     datasets.undo("d", "s", caller("undo"));
     assertThat(current()).isEqualTo(before);
   }
