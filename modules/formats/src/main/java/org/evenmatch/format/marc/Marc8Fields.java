@@ -133,7 +133,7 @@ final class Marc8Fields {
 
   /** marc4j drops what looks like an escape, even where it finds no script after that. */
   private static boolean wasAllScript(String raw, String mended) {
-    long stretches = raw.split("\\$1", -1).length - 1;
+    int stretches = raw.split("\\$1", -1).length - 1;
     return raw.split("\\(B", -1).length - 1 == stretches
         && !raw.matches("(?s).*\\$1[0-9.,].*")
         && mended.codePoints().filter(Character::isIdeographic).count() >= stretches;

@@ -19,6 +19,9 @@ final class MarcXmlRecord {
 
   private static final int LONGEST_QUOTED = 40;
 
+  /** A longer value is passed on in pieces, as its copies would take many times its size. */
+  private static final int PIECE = 1 << 16;
+
   private final UsedTags usedTags;
   private final Set<String> leftOut = new LinkedHashSet<>();
   private final MarcRecord record = new MarcRecord(MarcRecord.Syntax.MARKUP);
@@ -32,6 +35,9 @@ final class MarcXmlRecord {
   private int key = MarcRecord.UNUSED;
   private boolean hasSubfields;
   private char code;
+
+  /** Whether the record has the start of the value in hand already. */
+  private boolean continued;
 
   /** The open elements, from that of the field on. */
   private int depth;
@@ -101,6 +107,13 @@ final class MarcXmlRecord {
 
   void characters(char[] chars, int start, int length) {
     text.append(chars, start, length);
+    if (text.length() > PIECE && valueDepth > 0 && element.endsWith("field")) {
+      // The last character stays, as markup looks at it, and a surrogate pair stays whole.
+      int end = text.offsetByCodePoints(text.length(), -1);
+      keep(XmlSource.marked(text.substring(0, end)));
+      text.delete(0, end);
+      continued = true;
+    }
   }
 
   void end() {
@@ -109,6 +122,7 @@ final class MarcXmlRecord {
       if (!element.isEmpty()) {
         keep(XmlSource.marked(text.toString()));
       }
+      continued = false;
       text.setLength(0);
     }
     if (--depth == 0) {
@@ -162,7 +176,9 @@ final class MarcXmlRecord {
   }
 
   private void keep(String value) {
-    if (element.equals("datafield")) {
+    if (continued) {
+      record.addText(value);
+    } else if (element.equals("datafield")) {
       record.addSubfield(code, value);
       hasSubfields = true;
     } else if (element.equals("leader")) {
