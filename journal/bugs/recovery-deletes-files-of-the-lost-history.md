@@ -17,3 +17,4 @@ Two options were rejected. Demanding `--discard` unless most old voters were see
 So the lost history's older batches can still be compacted away once users go on. While the recovered cluster has no leader, late nodes' files are not compared, but they stay.
 
 A test of the fix found that the first load after a recovery was never freed, because nodes name uploads by a cached position. A forced start now closes those ids (`noLaterUploadOpensUnderAnIdOfTheLostHistory`).
+It also found no protection after a recovery by 0.6.0. The upgrade now notes that cut, if nobody has built on the recovery. Uploads that 0.6.0 has closed since are beyond help.

@@ -15,3 +15,5 @@
 Refusing such a folder for good was rejected, because it may hold a file's last copy.
 
 The first version did so all the same once a successor was removed. A test of the fix removed an empty stand-in, and the repaired machine was told to empty the last copies.
+
+**Still open.** Compute nodes leave no trace in the state, as thousands come and go. So a replaced one can take its name back (`ComputeMembersTest`).

@@ -80,17 +80,16 @@ public final class ClusterState {
    */
   public void resume(Ancestry ancestry, long epochSecond) {
     boolean forced = ancestry.forced() != members().ancestry().forced();
-    boolean undoable =
-        forced
-            || recoveryMayBeUndone()
-            || Objects.equals(runs().recoveredAt, datasets().sequence());
+    // Older formats noted no more of a forced start than this.
+    boolean cutsOff = forced || Objects.equals(runs().recoveredAt, datasets().sequence());
+    boolean undoable = cutsOff || recoveryMayBeUndone();
     if (forced) {
       noteGoingBack();
       runs().skipTo(ancestry.forced() / Ancestry.FORCED_STEP);
     }
     runs().skipNumbersTo(epochSecond);
     datasets().skipPositionsTo(epochSecond);
-    if (forced) {
+    if (cutsOff) {
       members()
           .lostHistories()
           .add(files().snapshotOwners(), datasets().sequence(), runs().skipped());

@@ -211,6 +211,19 @@ final class ForcedStartTest {
   }
 
   @Test
+  void aRecoveryOfFormat6ThatNobodyHasBuiltOnKeepsItsLostFiles() {
+    lost.runs().skipTo(SECOND);
+    lost.skipTo(SECOND);
+    lost.runs().recoveredAt = lost.datasets().sequence();
+
+    lost.resume(lost.members().ancestry(), SECOND + 1);
+    load(lost, "key");
+
+    assertThat(new FindFiles(List.of(UploadIds.of(7, "lost") + ".a")).read(lost).unneeded())
+        .isEmpty();
+  }
+
+  @Test
   void aLoadEndsTheWayBack() {
     ClusterState state = forced(SECOND);
 

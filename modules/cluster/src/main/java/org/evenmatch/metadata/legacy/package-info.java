@@ -78,7 +78,7 @@
  * </ul>
  *
  * <p>Format 7 adds to the members the histories that forced starts cut off, and each replaced
- * node's successor. The credentials note which of them are suspended.
+ * node's name. The credentials note which of them are suspended.
  *
  * <p>A named reference's files and snapshot are listed under {@code @NAME}.
  */
