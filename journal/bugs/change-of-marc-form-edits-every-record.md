@@ -10,6 +10,6 @@
 
 **Test.** `EngineCatalogueTest`.
 
-**Cost.** A record that was edited under 0.6.0 and edited back later is sent once more than needed.
+**Cost.** A record that was edited under 0.6.0 and edited back later is sent once more than needed (`OlderDigestsTest`). The stored digest cannot be converted, as its record is gone.
 
 **What else was considered.** Loads store the same digest to recognize unchanged rows, so theirs stays exact.

@@ -8,6 +8,6 @@
 
 **Fix.** A member travels in rows of 32 KiB, and a task announces a large member's memory before it joins them.
 
-**Test.** `EngineRecordsTest`.
+**Test.** `EntityMergerTest` bounds the rows, and `EngineRecordsTest` joins them again.
 
 **Cost.** One more copy of each member that travels.

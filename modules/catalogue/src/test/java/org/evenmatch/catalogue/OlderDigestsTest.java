@@ -1,0 +1,43 @@
+package org.evenmatch.catalogue;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.evenmatch.base.ByteWriter;
+import org.evenmatch.base.KnownIssue;
+import org.evenmatch.dataset.diff.DiffFields;
+import org.evenmatch.dataset.diff.SnapshotDiff;
+import org.evenmatch.format.ReadOptions;
+import org.evenmatch.format.read.RecordFiles;
+import org.evenmatch.record.RecordChunk;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class OlderDigestsTest {
+  /** {@link RecordChange} takes an edit for undone only if the digests around it are equal. */
+  @Test
+  @KnownIssue(
+      value = "a MARC record that was edited under 0.6.0 and edited back later counts as changed",
+      failsAt = "the digest")
+  void aRecordHasTheDigestThatFormat6Stored(@TempDir Path scratch) throws IOException {
+    byte[] book = "=LDR  00000nam a2200000 a 4500\n=001  1\n=245  10$aEmma\n".getBytes(UTF_8);
+    List<RecordChunk> chunks = new ArrayList<>();
+    RecordFiles.read(
+        "a.mrk",
+        new ByteArrayInputStream(book),
+        ReadOptions.DEFAULT.withSource("s"),
+        scratch,
+        chunks::add);
+    RecordChunk chunk = chunks.getFirst();
+    ByteWriter stored = new ByteWriter();
+    new DiffFields.Digests(DiffFields.of(null), chunk).write(0, stored);
+    ByteWriter now = new ByteWriter();
+    SnapshotDiff.digests(chunk).accept(now, 0);
+    assertThat(now.toArray()).as("the digest").isEqualTo(stored.toArray());
+  }
+}
