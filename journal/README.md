@@ -278,7 +278,7 @@ a scheduler's *lane* a worker's queue, the leader's *orders* are assignments, an
 ## Bugs
 
 Each entry in [bugs/](bugs) says who found the bug, how it showed, its cause, its fix and its test.
-These pages say which kinds of fault recurred and which rule ended them, and they link every entry.
+[One entry](cost-of-the-fixes.md) times the fixes of 0.7.0. These pages say which kinds of fault recurred and which rule ended them, and they link every entry.
 
 | lessons | what recurred | entries |
 | --- | --- | --- |
@@ -291,3 +291,10 @@ These pages say which kinds of fault recurred and which rule ended them, and the
 | [Memory](bugs/lessons/memory.md) | Input within the limits that still filled a heap | 26 |
 | [Jobs, results and upgrades](bugs/lessons/jobs.md) | Uneven work, large components, and results of earlier releases | 23 |
 | [Commands, the API and `evaluate`](bugs/lessons/clients.md) | Exit codes after a save, time limits, output files, and guessed columns | 36 |
+| [Damaged dumps, and what a source is](bugs/lessons/dumps.md) | Damage that passed for withdrawals, and sources that were only names | 22 |
+| [Recovery and identity](bugs/lessons/recovery-and-identity.md) | Files deleted on incomplete knowledge, and nodes that changed by themselves | 24 |
+| [Backups and buckets](bugs/lessons/confirmations.md) | Absences that were taken for facts | 7 |
+| [The catalogue, decisions and the page](bugs/lessons/catalogue.md) | Changes that did not name the state that they were meant for | 18 |
+| [The feed and merged records](bugs/lessons/feed.md) | Exports that did not name their publication, and one record that stopped all | 18 |
+| [Requests on a shared node](bugs/lessons/requests-on-a-shared-node.md) | Guessed memory, endless waits, and runs that outlived their readers | 18 |
+| [Reads, tables and training](bugs/lessons/defaults-that-answer.md) | Empty or unknown things that got a meaning | 17 |

@@ -132,4 +132,4 @@ Compaction needs free space for the batches that it merges. After a failure, the
 `jobs --all` shows a running compaction, and `datasets NAME` marks merged batches. A merged batch has the number and the time of the last batch in it.
 [Benchmarks](../docs/benchmarks.md#many-nights) shows the store's size over 100 nights.
 
-Releases before 0.5.0 stored only the hash of a deleted id, so such a deletion also covers an id that was [crafted to have that hash](../docs/known-issues.md#data-can-be-lost).
+Releases before 0.5.0 stored only the hash of a deleted id, so such a deletion also covers an id that was [crafted to have that hash](../README.md#known-issues).

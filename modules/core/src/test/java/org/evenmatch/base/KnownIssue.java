@@ -11,8 +11,8 @@ import org.junit.jupiter.api.extension.InvocationInterceptor;
 import org.junit.jupiter.api.extension.ReflectiveInvocationContext;
 
 /**
- * Marks a test that shows an open bug, which docs/known-issues.md lists. The test runs, and must
- * fail at the named assertion. Any other failure, or a pass, fails the build.
+ * Marks a test that shows an open bug, which the README lists. The test runs, and must fail at the
+ * named assertion. Any other failure, or a pass, fails the build.
  */
 @Target(ElementType.METHOD)
 @Retention(RetentionPolicy.RUNTIME)

@@ -2,6 +2,7 @@ package org.evenmatch.embedded;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -17,6 +18,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.commons.io.function.Uncheck;
+import org.evenmatch.base.KnownIssue;
 import org.evenmatch.evaluate.Labels;
 import org.evenmatch.format.output.TableFormat;
 import org.evenmatch.job.Comparison;
@@ -254,6 +256,14 @@ class EngineTrainingTest {
     Training plain = engine.train(JOB);
     Training wider = engine.train(JOB + "  - {field: fax, levels: [{exact: true, weight: 0}]}\n");
     assertThat(wider.levels()).containsAll(plain.levels());
+  }
+
+  @Test
+  @KnownIssue(value = "without duplicates, households pass for matches", failsAt = "refusal")
+  void householdsWithoutDuplicatesAreRefused() {
+    add(null, people.households(2000, 1, 0));
+    add(null, people.households(500, 4, 0));
+    assertThat(catchThrowable(() -> engine.train(JOB))).as("refusal").isNotNull();
   }
 
   private void add(@Nullable String source, List<Map<String, String>> records) {

@@ -77,8 +77,10 @@
  *       {@code +backup/ID}, and has a format of its own.
  * </ul>
  *
- * <p>Format 7 adds to the members the histories that forced starts cut off, and each replaced
- * node's successor. The credentials note which of them are suspended.
+ * <p>Format 7 adds to the members the histories that forced starts cut off, and the name that each
+ * replaced node lost. The credentials note which of them are suspended. Each dump lists its flaws,
+ * and the receipts of jobs and of the catalogue cover their whole requests. Fields that are new in
+ * a command say so in its comment.
  *
  * <p>A named reference's files and snapshot are listed under {@code @NAME}.
  */
