@@ -210,7 +210,7 @@ class MarcPresetCasesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"40, 1", "200, 1", "1, 120000"})
+  @CsvSource({"40, 1", "200, 1", "1, 200000"})
   void noRecordFailsTheJobOrMissesItsCopy(int repeats, int words) throws IOException {
     StringBuilder text = new StringBuilder("=LDR  00000nam a2200000 a 4500\n=001  1\n");
     text.append("=245  10$a").append("Annualé ".repeat(words)).append("report, volume 2\n");
