@@ -29,7 +29,8 @@ class LateRequestIT {
   static void start() throws IOException {
     cluster = TestCluster.start(folder, 1);
     Files.writeString(folder.resolve("old.csv"), "id,v\n1,old\n2,old\n,bad\n");
-    // Its reject has an id, so only the order keeps it from removing records.
+    // It has no flaw, so only the order keeps it from removing records.
+    Files.writeString(folder.resolve("sound.csv"), "id,v\n1,old\n2,old\n");
     Files.writeString(folder.resolve("dump.csv"), "id,v\n1,old\n2,old\n3,é\n", ISO_8859_1);
     Files.writeString(folder.resolve("new.csv"), "id,v\n1,new\n");
   }
@@ -86,7 +87,8 @@ class LateRequestIT {
     try {
       for (String command : changes().toList()) {
         proxies.add(proxy());
-        startBehind(proxies.getLast(), command.formatted("merged")).destroyForcibly().waitFor();
+        String late = command.formatted("merged").replace("dump.csv", "sound.csv");
+        startBehind(proxies.getLast(), late).destroyForcibly().waitFor();
       }
       loadUntilMerged("merged");
 
