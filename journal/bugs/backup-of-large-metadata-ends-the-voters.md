@@ -11,4 +11,6 @@ The copy is taken before the hold, and taken again if a file has gone in between
 
 **Test.** `MomentsTest`.
 
-**Cost.** A second backup waits while the first receives its metadata.
+**Cost.** The serving node writes the metadata to its disk once.
+
+At first that node passed the leader's stream straight on, and a test of the fix found that one slow caller then stopped all other backups. Now only a node with a full disk does so.

@@ -71,7 +71,7 @@ public final class FileStore implements RunFiles, AutoCloseable {
     inspector = new ReplicaInspector(nodes, rpc);
     enforcer = new ReplicationEnforcer(nodes, rpc, lookup, inspector);
     replicas = new ReplicaManager(cluster, disk, lookup, reader, inspector);
-    moments = new Moments(cluster, rpc, leadership::get);
+    moments = new Moments(cluster, rpc, disk, leadership::get);
     rpc.serveUpload(StoreOperations.PUT, this::put);
     rpc.serveDownload(StoreOperations.READ, this::send);
     cluster.whileLeading("audits", this::lead);

@@ -31,11 +31,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * Streams one moment of the cluster from the leader: its state, and the files that a backup holds.
  * The state may fill a quarter of the heap. So the leader has one compressed copy at a time, and no
- * other node has any.
+ * other node has any in its heap.
  */
 public final class Moments {
   /** Comes first. The compressed state follows, and then the lists of files. */
-  public record Head(BackupHolds.Hold hold, int stateBytes, int lists) {}
+  public record Head(BackupHolds.Hold hold, int stateBytes, int lists, long listBytes) {}
 
   /** A moment that is arriving. The caller reads the state from {@code in}, and then the files. */
   public record Arriving(Head head, DataInputStream in) implements AutoCloseable {
@@ -77,10 +77,12 @@ public final class Moments {
 
   private final Cluster cluster;
   private final Rpc rpc;
+  private final ReplicaDisk disk;
   private final Supplier<@Nullable Leadership> leadership;
   private final Semaphore turn = new Semaphore(1, true);
 
-  Moments(Cluster cluster, Rpc rpc, Supplier<@Nullable Leadership> leadership) {
+  Moments(Cluster cluster, Rpc rpc, ReplicaDisk disk, Supplier<@Nullable Leadership> leadership) {
+    this.disk = disk;
     this.cluster = cluster;
     this.rpc = rpc;
     this.leadership = leadership;
@@ -92,7 +94,10 @@ public final class Moments {
     String leader = cluster.leader().orElseThrow(Moments::noLeader).member().address();
     DataInputStream in = new DataInputStream(rpc.download(leader, TAKE, id, IDLE));
     try {
-      return new Arriving(readSized(in, Head.class), in);
+      Head head = readSized(in, Head.class);
+      // The leader's turn ends here, however slowly the caller reads.
+      return new Arriving(
+          head, new DataInputStream(disk.spool(in, head.stateBytes + head.listBytes)));
     } catch (RuntimeException e) {
       IOUtils.closeQuietly(in);
       throw e;
@@ -140,7 +145,13 @@ public final class Moments {
       return false;
     }
     writeSized(
-        out, Wire.encode(new Head(hold, Math.toIntExact(copy.state.bytes()), copy.lists.size())));
+        out,
+        Wire.encode(
+            new Head(
+                hold,
+                Math.toIntExact(copy.state.bytes()),
+                copy.lists.size(),
+                copy.lists.stream().mapToLong(list -> list.length).sum())));
     for (byte[] part : copy.state.parts()) {
       out.write(part);
     }

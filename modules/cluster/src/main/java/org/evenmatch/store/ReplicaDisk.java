@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
 import java.nio.channels.ClosedByInterruptException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -18,6 +19,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.apache.commons.io.IOUtils;
 import org.evenmatch.base.DiskSpace;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.SyncedFiles;
@@ -178,6 +180,29 @@ final class ReplicaDisk {
   boolean isIntact(String name) {
     int size = size(name);
     return size >= 0 && read(uncached, name, 0, size, (_, _, _) -> {}) == size;
+  }
+
+  /** Moves a stream's rest to a nameless file. A full disk gives the stream itself back. */
+  InputStream spool(InputStream source, long bytes) {
+    try {
+      DiskSpace.of(incoming).require(bytes);
+    } catch (Failure _) {
+      return source;
+    }
+    FileChannel file = null;
+    try (source) {
+      file =
+          FileChannel.open(
+              Files.createTempFile(incoming, "spool", ""),
+              StandardOpenOption.READ,
+              StandardOpenOption.WRITE,
+              StandardOpenOption.DELETE_ON_CLOSE);
+      source.transferTo(Channels.newOutputStream(file));
+      return Channels.newInputStream(file.position(0));
+    } catch (IOException | Failure e) {
+      IOUtils.closeQuietly(file);
+      throw new Failure(Failure.Kind.NOT_NOW, "cannot take in a stream: " + e.getMessage(), e);
+    }
   }
 
   /** How many copies have been begun since the start. */

@@ -4,16 +4,25 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.evenmatch.base.Wire;
 import org.evenmatch.files.FileRef;
+import org.evenmatch.membership.FakeCluster;
 import org.evenmatch.membership.Leadership;
+import org.evenmatch.membership.Retry;
 import org.evenmatch.metadata.ClusterState;
 import org.evenmatch.metadata.Command;
+import org.evenmatch.metadata.Member;
 import org.evenmatch.metadata.restore.BackupHolds;
+import org.evenmatch.metadata.run.StartCompaction;
+import org.evenmatch.rpc.TlsRpc;
+import org.evenmatch.security.Credentials;
+import org.evenmatch.security.Issuer;
+import org.evenmatch.security.Role;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -54,7 +63,27 @@ final class MomentsTest {
   }
 
   @Test
-  void filesThatGoBeforeTheHoldAreNotInTheState() throws IOException {
+  void aCallerThatReadsNothingHoldsUpNoOther(@TempDir Path keys) throws IOException {
+    Issuer.create(keys, List.of());
+    try (TlsRpc rpc = new TlsRpc(Credentials.load(keys, Role.NODE), "127.0.0.1", 0, "127.0.0.1");
+        FakeCluster one = new FakeCluster(0);
+        FileStore store =
+            new FileStore(
+                new ReplicaDisk(keys.resolve("store")),
+                one.add(new Member("a", "a", rpc.address(), "", 1, 1L << 30), rpc),
+                rpc)) {
+      byte[] moreThanSocketsHold = new byte[24 << 20];
+      new Random(1).nextBytes(moreThanSocketsHold);
+      one.submit(new StartCompaction(1, "d", moreThanSocketsHold, 0));
+
+      try (var _ = Retry.call(Duration.ofSeconds(10), () -> store.moments().take("slow"))) {
+        assertArrives(store.moments(), 0);
+      }
+    }
+  }
+
+  @Test
+  void filesThatGoBeforeTheHoldAreNotInTheState(@TempDir Path dir) throws IOException {
     Leadership dropping =
         new Leadership() {
           @Override
@@ -77,7 +106,10 @@ final class MomentsTest {
           }
         };
 
-    assertArrives(new Moments(fixture.view("n0"), fixture.network.node("n0"), () -> dropping), 0);
+    assertArrives(
+        new Moments(
+            fixture.view("n0"), fixture.network.node("n0"), new ReplicaDisk(dir), () -> dropping),
+        0);
   }
 
   private static void assertArrives(Moments moments, int count) throws IOException {
