@@ -17,3 +17,5 @@
 | A wrong name that was undone doubled the library again. | Its empty batch kept the name known. | Such a batch does not count. | `CommandsIT` |
 
 **Cost.** For a source's first dump after the upgrade, a hole of up to three undecodable bytes still passes, as in 0.6.0. Every dump stores a list of hashes, even an empty one, which tells it from an older dump.
+
+A further test found two more that these fixes caused. The rest of a padded last block changed its size class from night to night, and is now no flaw (`HoledDumpsTest.aWriterMayFillItsLastBlock`). A long row without an id had got another hash than in 0.6.0, and has the old one again unless it has undecodable bytes (`RejectedRecordTest`).

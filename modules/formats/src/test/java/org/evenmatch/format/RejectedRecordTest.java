@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.evenmatch.format.MarcSamples.book;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.List;
+import org.apache.commons.codec.digest.DigestUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -117,6 +119,13 @@ class RejectedRecordTest {
         .isNotNull()
         .isEqualTo(read(name, "\n" + text.formatted("Emma")).rejected.getFirst().hash())
         .isNotEqualTo(read(name, text.formatted("Dune")).rejected.getFirst().hash());
+  }
+
+  @Test
+  void aLongRowWithoutAnIdKeepsTheHashThatFormat6Stored() throws IOException {
+    String kept = "\n" + "x".repeat(InputLimits.ID_BYTES + 1);
+    assertThat(read("a.csv", "id,t\n," + "x".repeat(1500) + "\n").rejected.getFirst().hash())
+        .isEqualTo(ByteBuffer.wrap(DigestUtils.sha256(kept)).getLong());
   }
 
   private static void assertNoIds(Loaded loaded) {

@@ -38,6 +38,7 @@ public final class Iso2709Reader {
   private final @Nullable UnchangedRecords unchanged;
   private byte[] buffer = new byte[1 << 17];
   private long bufferOffset;
+  private long fileEnd = Long.MAX_VALUE;
   private long count;
   private @Nullable String firstGuess;
 
@@ -137,6 +138,7 @@ public final class Iso2709Reader {
       }
     }
     flush();
+    fileEnd = bufferOffset + filled;
     int last = frameAllButLast(skipping ? Iso2709Layout.nextStart(buffer, 0, filled) : 0, filled);
     boolean cut = skipPadding(last, filled) < filled;
     if (cut) {
@@ -287,9 +289,13 @@ public final class Iso2709Reader {
       records.faults().flaw(position(start), cause, cause);
     } else if (length >= Iso2709Layout.START_BYTES) {
       int block = Math.max(SECTOR, 2 * Integer.highestOneBit(length));
-      records
-          .faults()
-          .habit(position(start), "up to " + block + " blank or zero bytes follow the record");
+      boolean fillsLastBlock = bufferOffset + start + length == fileEnd && fileEnd % block == 0;
+      // A run also excuses shorter ones.
+      for (int most = SECTOR; most <= block && !fillsLastBlock; most *= 2) {
+        records
+            .faults()
+            .habit(position(start), "up to " + most + " blank or zero bytes follow the record");
+      }
     }
   }
 

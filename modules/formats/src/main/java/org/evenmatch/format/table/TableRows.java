@@ -317,8 +317,9 @@ final class TableRows extends AbstractBaseCsvCallbackHandler<TableRows> {
       List<String> cells = cells(staged, rest);
       // In a row of the wrong width, any cell may be the id, and rows may have run together.
       String id = cells.size() == columns.size() ? cells.get(columns.idColumn()) : null;
-      // Of a long cell only the start is at hand, so damage behind that shows in the length.
-      boolean cut = cells.stream().anyMatch(cell -> cell.length() > InputLimits.ID_BYTES);
+      // Of a long cell only the start is at hand, so bad bytes behind that show in the length.
+      boolean cut =
+          fault != null && cells.stream().anyMatch(cell -> cell.length() > InputLimits.ID_BYTES);
       String content = String.join("\n", cells) + (cut ? "\n…" + rowChars : "");
       records.reject(positions.apply(line), e.withId(id).in(content));
     }

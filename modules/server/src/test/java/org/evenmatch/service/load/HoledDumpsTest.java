@@ -167,6 +167,15 @@ class HoledDumpsTest extends NightsFixture {
   }
 
   @Test
+  void aWriterMayFillItsLastBlock() throws IOException {
+    for (int records = 30; records > 0; records--) {
+      String sound = sample("a.mrc", records);
+      String filled = sound + " ".repeat(Math.floorMod(-sound.length(), 2048));
+      assertThat(dump("a.mrc", filled).live()).isEqualTo(records);
+    }
+  }
+
+  @Test
   void aWritersPaddingExcusesNoLongerRun() throws IOException {
     String sound =
         Arrays.stream(sample("a.mrc", RECORDS).split("(?<=\u001D)", 0))
