@@ -6,6 +6,6 @@
 
 **Cause.** The client made a form of every download with a URL of over 4,000 bytes, but only `pairs` takes one.
 
-**Fix.** Only `pairs` is sent as a form. A `find` has the URL's limit of 8 KiB.
+**Fix.** Only a list of records is sent as a form. A `find` has the URL's limit of 8 KiB.
 
 **Test.** `MethodsTest.aLongSearchStaysAGet`.

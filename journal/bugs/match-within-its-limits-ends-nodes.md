@@ -13,3 +13,4 @@
 **Cost.** Large requests take turns, one at a time in a heap under 2 GiB. A full heap also ends innocent requests, with 503. Short reads now wait for a look-up's share.
 
 **What failed.** Two designs failed on paper. Holders that wait for more in steps deadlock. Writing an answer again with a larger share does not work for a load, whose body comes once. So a request waits once, for a generous amount.
+The first fix also missed an archive with one file for each record, whose 2.7 million tiny columns filled the heap. Only the job's fields are kept now, and each column is announced.

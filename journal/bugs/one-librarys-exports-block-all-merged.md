@@ -11,3 +11,5 @@
 **Test.** `SharedNodeIT.eachCredentialHasItsOwnLimitOfExports`.
 
 **Cost.** A library has two whole exports at once. The three roles together may store 24, where all had 8.
+
+**What failed.** At first a library could still add its hold to the operator's exports, and so use up that limit. Every route now checks whose export it is before it holds it.

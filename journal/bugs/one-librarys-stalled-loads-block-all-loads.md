@@ -10,6 +10,6 @@
 
 **Test.** `StalledCallersTest` and `SharedNodeIT.oneLibrarysStalledUploadsLeaveRoomForOthers`.
 
-**Cost.** An upload that brings under 16 KiB in five seconds is cut off while another waits for what it holds. Otherwise it may still pause for ten minutes.
+**Cost.** An upload that brings nothing for five seconds is cut off while another waits for what it holds. Otherwise it may still pause for ten minutes.
 
-**What failed.** Cutting off alone fails on paper: each of a hundred queued uploads would stall for five seconds in turn.
+**What failed.** Cutting off alone fails on paper: each of a hundred queued uploads would stall for five seconds in turn. The first fix also demanded 16 KiB in five seconds, and an independent test showed that this cut off steady uploads on a slow line.

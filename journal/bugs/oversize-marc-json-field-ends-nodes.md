@@ -6,6 +6,6 @@
 
 **Cause.** The record's size was checked only where a field starts.
 
-**Fix.** It is checked at each subfield too.
+**Fix.** It is checked at each subfield too. This reader and that of `.mrk` files also announce their largest record, since several records of a million subfields fit the limit but not the heap.
 
 **Test.** `AnnouncedMemoryTest.marcInJsonStopsInsideAFieldThatPassesTheLimit`.

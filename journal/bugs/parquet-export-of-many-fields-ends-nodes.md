@@ -10,4 +10,6 @@
 
 **Test.** `AnnouncedMemoryTest` and `RouteMemoryIT`.
 
-**Cost.** A `512m` node refuses Parquet of over 9,000 columns, and names the limit. CSV has no such limit.
+**Cost.** A `512m` node refuses Parquet of over 10,000 columns, or of fewer with many rows, and names the limit. That includes some files that an otherwise idle node could write before. CSV has no such limit.
+
+**What failed.** One figure for each chunk, 3 KiB, refused sparse tables far too early. A chunk measured 1.2 KB with values of five bytes, and 2.8 KB with values of 70. Tables of thousands of columns also get larger row groups now, and so fewer chunks.

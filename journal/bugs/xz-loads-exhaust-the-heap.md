@@ -10,4 +10,7 @@
 
 **Test.** `AnnouncedMemoryTest.xzAnnouncesItsDictionaryOnceForAllBlocks`.
 
-**Cost.** Such loads take turns on a small node. A dictionary of over half of the heap is refused.
+**Cost.** Such loads take turns on a small node. A dictionary of over half of the heap is refused. The node needs disk for the packed file.
+
+**What failed.** The first fix kept the turn while the caller sent, and exports waited for it with their shares. An independent test showed that one upload at 40 KB/s then stopped every export of the node.
+An upload now arrives whole before it takes the turn, and an export that waits for the turn gives its share to others. `OversizeAccountTest` has both cases.

@@ -276,8 +276,8 @@ public final class Client implements AutoCloseable {
     public ApiCall next() {
       ApiCall next =
           received == 0 ? call : call.with("resume", received + "-" + checksum.getValue());
-      // No other route takes a form.
-      boolean asForm = next.path().endsWith("/pairs") && next.target().length() > LONGEST_URL;
+      // Only a list of records may be sent as a form. In a value, the equals sign is encoded.
+      boolean asForm = next.target().contains("record=") && next.target().length() > LONGEST_URL;
       return asForm ? next.asForm() : next;
     }
 

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -191,11 +192,13 @@ public final class MemoryBudget {
     return line.stream().anyMatch(next -> next.use == use || owed[next.use.ordinal()] > 0);
   }
 
-  /** Whether a request waits in the line of a use of which this thread has reserved some. */
-  public synchronized boolean isHeldUpBy(Thread holder) {
-    return unclosed.stream()
-        .filter(each -> each.owner.equals(holder) && each.granted.getCount() == 0)
-        .anyMatch(each -> line.stream().anyMatch(next -> next.use == each.use));
+  /** Whether a request waits in the line of a use, of which this thread has reserved some. */
+  public synchronized boolean isHeldUpBy(Thread holder, MemoryUse use) {
+    return line.stream().anyMatch(next -> next.use == use)
+        && unclosed.stream()
+            .anyMatch(
+                each ->
+                    each.use == use && each.owner.equals(holder) && each.granted.getCount() == 0);
   }
 
   /** A reservation of no bytes, for a use that only {@linkplain Reservation#resize resizes}. */
@@ -229,15 +232,18 @@ public final class MemoryBudget {
 
   /** Waits for the use's usual share, and returns null if that takes longer than the timeout. */
   public @Nullable Reservation tryReserve(MemoryUse use, Duration timeout) {
-    return tryReserve(use, quota(use).share, timeout);
+    return tryReserve(use, quota(use).share, timeout, () -> true);
   }
 
-  /** The same for so many bytes. */
-  public @Nullable Reservation tryReserve(MemoryUse use, long bytes, Duration timeout) {
+  /** The same for so many bytes. After each timeout it keeps its place, unless it gives up. */
+  public @Nullable Reservation tryReserve(
+      MemoryUse use, long bytes, Duration timeout, BooleanSupplier givesUp) {
     Reservation request = enqueue(use, bytes);
     boolean got = false;
     try {
-      got = await(request, timeout.toNanos());
+      do {
+        got = await(request, timeout.toNanos());
+      } while (!got && !givesUp.getAsBoolean());
       return got ? request : null;
     } finally {
       if (!got) {
@@ -302,6 +308,10 @@ public final class MemoryBudget {
       // Both may be far larger than their floors, so they take turns.
       boolean awaited = use == MemoryUse.TASK && USES[earlier] == MemoryUse.PARQUET;
       bytes -= awaited ? 0 : held[earlier] + owed[earlier];
+    }
+    if (use == MemoryUse.OVERSIZE) {
+      // It may last long, so it leaves room for an export and a load to start beside it.
+      bytes -= quota(MemoryUse.EXPORT).share + quota(MemoryUse.LOAD).share;
     }
     return Math.max(bytes, quota(use).floor);
   }

@@ -60,7 +60,7 @@ class AnnouncedMemoryTest {
               rows.finish();
             });
 
-    assertThat(writing).isGreaterThan(900 * 12_000L);
+    assertThat(writing).isGreaterThan(900 * 11_000L);
     assertThat(peak(() -> read("a.parquet", file.toByteArray()))).isGreaterThan(900 * 500L);
   }
 

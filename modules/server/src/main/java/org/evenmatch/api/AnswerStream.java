@@ -11,6 +11,9 @@ import java.util.concurrent.TimeoutException;
 import java.util.zip.CRC32C;
 import org.eclipse.jetty.io.Content;
 import org.eclipse.jetty.util.Callback;
+import org.evenmatch.base.Failure;
+import org.evenmatch.base.MemoryUse;
+import org.evenmatch.base.WorkingMemory;
 
 /**
  * The body of a {@link Download}. It ignores flush and close: holding back the first bytes lets an
@@ -22,6 +25,10 @@ final class AnswerStream extends OutputStream {
   private final ByteBuffer buffer = ByteBuffer.allocate(64 << 10);
   private final CRC32C checksum = new CRC32C();
   private long sent;
+
+  /** How long this turn has waited for the caller. */
+  private long waited;
+
   private CompletableFuture<?> sending = CompletableFuture.completedFuture(null);
   private boolean mayGiveWay;
   private boolean givingWay;
@@ -33,9 +40,9 @@ final class AnswerStream extends OutputStream {
 
   /**
    * Writes a whole body that comes out the same each time. If the caller holds it up while another
-   * request waits, the writer is stopped and its share given back. Once the caller has read on, it
-   * runs again without what was sent. The connection stays, as a socket's buffers make a slow
-   * caller look like one that stands still.
+   * request waits, the writer is stopped and its share given back. So is one that finds no oversize
+   * memory. Once the caller has read on, it runs again without what was sent. The connection stays,
+   * as a socket's buffers make a slow caller look like one that stands still.
    */
   void writeInTurns(Download.Writer whole) throws IOException {
     while (true) {
@@ -47,6 +54,7 @@ final class AnswerStream extends OutputStream {
               return true;
             });
       } catch (IOException | RuntimeException e) {
+        givingWay |= lacksRoom(e) && !running.holdsBody() && running.endedBy() == null;
         if (!givingWay) {
           throw e;
         }
@@ -58,7 +66,14 @@ final class AnswerStream extends OutputStream {
       givingWay = false;
       running.giveShareBack();
       awaitCaller();
+      waited = 0;
     }
+  }
+
+  private boolean lacksRoom(Exception e) {
+    return e instanceof WorkingMemory.NoRoom refusal
+        && refusal.kind() == Failure.Kind.NOT_NOW
+        && running.shareUse() == MemoryUse.EXPORT;
   }
 
   @Override
@@ -106,6 +121,7 @@ final class AnswerStream extends OutputStream {
     while (!givingWay) {
       try {
         sending.get(RunningRequest.PERIOD.toNanos(), TimeUnit.NANOSECONDS);
+        waited += System.nanoTime() - start;
         buffer.clear();
         return;
       } catch (TimeoutException _) {
@@ -114,6 +130,8 @@ final class AnswerStream extends OutputStream {
             throw new IOException("the caller stood still while another request waited");
           }
           givingWay = true;
+        } else if (mayGiveWay && !running.holdsBody()) {
+          givingWay = running.slowsOthers(waited + System.nanoTime() - start);
         }
       } catch (ExecutionException e) {
         throw new IOException(e.getCause());

@@ -47,7 +47,8 @@ public final class Api implements AutoCloseable {
         new ApiHandler(
             services.cluster()::id,
             routes(services, metrics),
-            new RequestMemory(services.cluster().self().member().memory(), budget),
+            new RequestMemory(
+                services.cluster().self().member().memory(), budget, services.datasets().scratch()),
             metrics::served,
             () -> otherNodes(services.cluster()),
             services.cluster()::metadata);

@@ -1,7 +1,6 @@
 package org.evenmatch.api;
 
-import java.time.Duration;
-import java.util.function.Supplier;
+import java.util.function.LongFunction;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.MemoryBudget;
 import org.evenmatch.base.MemoryUse;
@@ -16,16 +15,22 @@ import org.jspecify.annotations.Nullable;
  */
 final class OversizeAccount implements WorkingMemory.Account, AutoCloseable {
   private final RequestMemory memory;
-  private final Supplier<Duration> patience;
+  private final long free;
+  private final LongFunction<MemoryBudget.@Nullable Reservation> waiting;
 
   private MemoryBudget.@Nullable Reservation reservation;
   private long reserved;
+
+  /** Outlasts a close, so that an answer that is written again asks for enough at once. */
+  private long wanted;
+
   private long announced;
 
-  OversizeAccount(RequestMemory memory, Supplier<Duration> patience) {
+  OversizeAccount(RequestMemory memory, LongFunction<MemoryBudget.@Nullable Reservation> waiting) {
     this.memory = memory;
-    this.patience = patience;
-    reserved = memory.budget().quota(MemoryUse.EXPORT).share() / 2;
+    this.waiting = waiting;
+    free = memory.budget().quota(MemoryUse.EXPORT).share() / 2;
+    wanted = memory.budget().quota(MemoryUse.OVERSIZE).share();
   }
 
   @Override
@@ -33,7 +38,7 @@ final class OversizeAccount implements WorkingMemory.Account, AutoCloseable {
     if (bytes > 0) {
       Waits.checkInterrupt();
     }
-    if (announced + bytes > reserved) {
+    if (announced + bytes > Math.max(free, reserved)) {
       reserve(announced + bytes, purpose);
     }
     announced += bytes;
@@ -46,10 +51,9 @@ final class OversizeAccount implements WorkingMemory.Account, AutoCloseable {
           "%s takes at least %d MiB, over this node's limit of %d MiB for one request; give the nodes more with --memory"
               .formatted(purpose, Math.ceilDiv(bytes, 1 << 20), memory.mostForOne() >> 20));
     }
-    MemoryBudget budget = memory.budget();
-    long wanted = Math.clamp(budget.quota(MemoryUse.OVERSIZE).share(), bytes, memory.mostForOne());
+    wanted = Math.min(Math.max(wanted, bytes + bytes / 2), memory.mostForOne());
     if (reservation == null) {
-      reservation = budget.tryReserve(MemoryUse.OVERSIZE, wanted, patience.get());
+      reservation = waiting.apply(wanted);
     }
     if (reservation == null || !reservation.tryEnlarge(wanted)) {
       throw new WorkingMemory.NoRoom(
@@ -58,10 +62,14 @@ final class OversizeAccount implements WorkingMemory.Account, AutoCloseable {
     reserved = wanted;
   }
 
+  /** Gives all back. It may be charged again afterwards. */
   @Override
   public synchronized void close() {
     if (reservation != null) {
       reservation.close();
     }
+    reservation = null;
+    reserved = 0;
+    announced = 0;
   }
 }

@@ -36,7 +36,7 @@ final class RecordRoutes {
         new RecordExports(
             services.cluster().metadata(), services.runs(), services.leases(), services.store());
     merged = new MergedExports(exports, services.publications(), services.store());
-    holds = new JobHolds(services.leases(), RecordRoutes::export, true);
+    holds = new JobHolds(services.leases(), this::export, true);
   }
 
   List<Route> routes() {
@@ -117,11 +117,6 @@ final class RecordRoutes {
   }
 
   private Download download(ApiRequest request, RunInfo run) {
-    // What another has begun may have notes that are private to others.
-    String library = request.callerSource();
-    if (library != null && !library.equals(MergedExports.library(run))) {
-      throw Failure.notFound("there is no export " + run.id());
-    }
     PartedExport export = open(run);
     String format = request.optional("format");
     if (format != null && !OutputFormat.named(format).equals(export.format())) {
@@ -135,10 +130,15 @@ final class RecordRoutes {
         (first, end, out) -> open(run).write(first, end, out));
   }
 
-  private static String export(ApiRequest request) {
+  private String export(ApiRequest request) {
     String export = request.variable("export");
     if (!export.startsWith(RecordExports.KIND + "-")
         && !export.startsWith(RecordExports.MERGED + "-")) {
+      throw Failure.notFound("there is no export " + export);
+    }
+    // What another has begun may have notes that are private to others, and counts in their limit.
+    String library = request.callerSource();
+    if (library != null && !library.equals(MergedExports.library(services.runs().info(export)))) {
       throw Failure.notFound("there is no export " + export);
     }
     return export;

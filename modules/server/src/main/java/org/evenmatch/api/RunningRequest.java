@@ -6,6 +6,7 @@ import java.io.OutputStream;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.Semaphore;
@@ -35,8 +36,8 @@ final class RunningRequest implements AutoCloseable {
   static final Duration PERIOD = Duration.ofMillis(250);
   private static final Duration LONGEST_STALL = Duration.ofSeconds(5);
 
-  /** So much of a body must come within the longest stall. */
-  private static final int LEAST_PROGRESS = 16 << 10;
+  /** How long an export waits for more memory while another request waits for its share. */
+  private static final Duration EXPORT_PATIENCE = Duration.ofSeconds(1);
 
   /** How long a load waits before it is told to try another node. */
   private static final Duration ADMISSION = Duration.ofSeconds(20);
@@ -53,6 +54,7 @@ final class RunningRequest implements AutoCloseable {
 
   private final Thread thread = Thread.currentThread();
   private final RequestMemory memory;
+  private final OversizeAccount oversize;
   private final EndPoint connection;
   private final Scheduler scheduler;
 
@@ -62,6 +64,7 @@ final class RunningRequest implements AutoCloseable {
   private final Runnable heapWatcher = this::endIfHeapIsFull;
 
   private @Nullable HeapReserve watched;
+  private @Nullable RequestBody body;
   private boolean holdsBody;
   private Scheduler.@Nullable Task nextCheck;
   private @Nullable Share share;
@@ -85,6 +88,7 @@ final class RunningRequest implements AutoCloseable {
     this.source = source;
     this.turns.addAll(turns);
     this.memory = memory;
+    this.oversize = new OversizeAccount(memory, this::awaitOversize);
     this.connection = ApiHandler.endPoint(request);
     this.scheduler = request.getComponents().getScheduler();
   }
@@ -167,18 +171,24 @@ final class RunningRequest implements AutoCloseable {
 
   /** Runs work, and reserves the {@link WorkingMemory} that it announces until it returns. */
   <T> T reserving(ScopedValue.CallableOp<T, IOException> work) throws IOException {
-    try (OversizeAccount account = new OversizeAccount(memory, this::patience)) {
+    try (OversizeAccount account = oversize) {
       return WorkingMemory.charging(account, work);
     }
   }
 
-  /** A look-up is last in the order of {@link MemoryUse}, and so may wait for nothing. */
-  private Duration patience() {
+  /** Waits for so many bytes beside the share. Null if that has held others up for too long. */
+  private MemoryBudget.@Nullable Reservation awaitOversize(long bytes) {
     MemoryUse use = shareUse();
-    if (use == null) {
-      return ADMISSION;
+    if (use == MemoryUse.LOOK_UP) {
+      // It is last in the order of the uses, and so may wait for nothing.
+      return budget().tryReserve(MemoryUse.OVERSIZE, bytes, Duration.ZERO, () -> true);
     }
-    return use == MemoryUse.LOOK_UP ? Duration.ZERO : Duration.ofNanos(Long.MAX_VALUE);
+    if (body != null && use == null) {
+      body.receiveRest(memory.scratch());
+    }
+    return budget()
+        .tryReserve(
+            MemoryUse.OVERSIZE, bytes, use == null ? ADMISSION : EXPORT_PATIENCE, this::isAwaited);
   }
 
   /** Waits for a permit, and keeps it to the request's end. */
@@ -229,48 +239,19 @@ final class RunningRequest implements AutoCloseable {
     }
   }
 
-  private synchronized void beginTransfer(long sinceNanos) {
+  synchronized void beginTransfer(long sinceNanos) {
     transferring = true;
     transferStart = sinceNanos;
   }
 
-  private synchronized void endTransfer() {
+  synchronized void endTransfer() {
     transferring = false;
   }
 
-  /** Makes the waits for each 16 KiB one transfer, so that a trickle counts as standing still. */
-  InputStream inTransfers(InputStream body) {
-    return new InputStream() {
-      private long waited;
-      private long received;
-
-      @Override
-      public int read() throws IOException {
-        byte[] one = new byte[1];
-        return readNBytes(one, 0, 1) == 0 ? -1 : one[0] & 0xFF;
-      }
-
-      @Override
-      public int read(byte[] bytes, int from, int length) throws IOException {
-        watchHeap();
-        long since = System.nanoTime() - waited;
-        beginTransfer(since);
-        try {
-          int count = body.read(bytes, from, length);
-          received += Math.max(0, count);
-          waited = received < LEAST_PROGRESS && count >= 0 ? System.nanoTime() - since : 0;
-          received %= LEAST_PROGRESS;
-          return count;
-        } finally {
-          endTransfer();
-        }
-      }
-
-      @Override
-      public int available() throws IOException {
-        return body.available();
-      }
-    };
+  /** The request's body, as all must read it. */
+  InputStream inTransfers(InputStream raw) {
+    body = new RequestBody(raw, this);
+    return body;
   }
 
   /** Makes each write a transfer of its own, so that a caller who reads on is not cut off. */
@@ -300,12 +281,20 @@ final class RunningRequest implements AutoCloseable {
 
   /** Whether it has waited long for its caller since then, and another waits for its memory. */
   synchronized boolean holdsOthersUp(long sinceNanos) {
-    if (!isLongAgo(sinceNanos)) {
-      return false;
-    }
+    return isLongAgo(sinceNanos)
+        && (isAwaited() || (share != null && budget().isAwaited(share.use())));
+  }
+
+  /**
+   * Whether it has waited long for its caller in all, and another waits for its oversize memory.
+   */
+  boolean slowsOthers(long waitedNanos) {
+    return waitedNanos > LONGEST_STALL.toNanos() && budget().isHeldUpBy(thread, MemoryUse.OVERSIZE);
+  }
+
+  private synchronized boolean isAwaited() {
     Semaphore turn = share == null ? null : turnAt(share.use());
-    return budget().isHeldUpBy(thread)
-        || (share != null && budget().isAwaited(share.use()))
+    return Arrays.stream(MemoryUse.values()).anyMatch(use -> budget().isHeldUpBy(thread, use))
         || (turn != null && turn.hasQueuedThreads());
   }
 
@@ -335,7 +324,7 @@ final class RunningRequest implements AutoCloseable {
     }
   }
 
-  private synchronized void watchHeap() {
+  synchronized void watchHeap() {
     if (watched == null && working) {
       watched = HeapReserve.current();
       HeapReserve.watch(heapWatcher);

@@ -77,11 +77,14 @@ final class SearchRoutes {
     return table.apply(
         (published, format, out) ->
             MatchSearch.write(
-                published, read(files, options, request.budget()), minScore, format, out));
+                published,
+                read(files, new NewRecords(options, published), request.budget()),
+                minScore,
+                format,
+                out));
   }
 
-  private static NewRecords read(CopiedFiles files, ReadOptions options, MemoryBudget budget) {
-    NewRecords records = new NewRecords(options);
+  private static NewRecords read(CopiedFiles files, NewRecords records, MemoryBudget budget) {
     Path tempDir = Path.of(System.getProperty("java.io.tmpdir"));
     for (CopiedFiles.Entry file : files.entries()) {
       Uncheck.run(() -> records.read(file.name(), files.open(file), tempDir, budget));

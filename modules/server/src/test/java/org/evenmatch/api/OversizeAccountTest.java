@@ -9,6 +9,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.function.Function;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.MemoryUse;
 import org.evenmatch.base.Waits;
@@ -51,6 +52,63 @@ class OversizeAccountTest extends RouteFixture {
     assertThat(third).isZero();
     assertThat(answers).allMatch(CompletableFuture::join);
     assertThat(memory.budget().held(MemoryUse.OVERSIZE)).isZero();
+  }
+
+  @Test
+  void anUploadTakesItsTurnOnlyOnceItHasArrived() throws Exception {
+    Route upload =
+        Route.post(
+            "/v1/x/y",
+            request -> {
+              int first = request.body().read();
+              holding.release();
+              new WorkingMemory("the work").need(50 << 20);
+              return (char) first
+                  + new String(request.body().readAllBytes(), StandardCharsets.UTF_8);
+            });
+    String address = serve(upload, needy);
+    end.complete(true);
+    Socket slow = own(send(address, "POST /v1/x/y HTTP/1.0\r\nContent-Length: 4\r\n\r\nab"));
+    holding.acquire();
+
+    assertThat(ask(client(address), "50").get()).isTrue();
+    slow.getOutputStream().write("cd".getBytes(StandardCharsets.UTF_8));
+
+    assertThat(new String(slow.getInputStream().readAllBytes(), StandardCharsets.UTF_8))
+        .contains("abcd");
+  }
+
+  @Test
+  void exportsThatWaitForTheirTurnLetOthersPassAndArriveWhole() throws Exception {
+    Route table =
+        Route.get(
+            "/v1/{mib}",
+            request -> {
+              Download.Writer writer =
+                  out -> {
+                    request.takeShare(MemoryUse.EXPORT);
+                    out.write(new byte[100_000]);
+                    holding.release();
+                    new WorkingMemory("the work")
+                        .need(Long.parseLong(request.variable("mib")) << 20);
+                    out.write(new byte[5]);
+                  };
+              return new Download("text/csv", ResumedStream.from(null, writer));
+            });
+    Client client = client(serve(table));
+    Function<String, CompletableFuture<Integer>> read =
+        mib ->
+            CompletableFuture.supplyAsync(
+                () -> client.call(ApiCall.get(mib), answer -> answer.body().readAllBytes().length),
+                Thread.ofPlatform()::start);
+    List<CompletableFuture<Integer>> large;
+    try (var _ = memory.budget().reserve(MemoryUse.OVERSIZE)) {
+      large = List.of(read.apply("50"), read.apply("50"));
+      holding.acquire(2);
+
+      assertThat(read.apply("1").get()).isEqualTo(100_005);
+    }
+    assertThat(large).map(CompletableFuture::join).containsOnly(100_005);
   }
 
   @Test

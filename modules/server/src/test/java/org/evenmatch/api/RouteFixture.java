@@ -39,7 +39,10 @@ abstract class RouteFixture {
   String cluster = "c1";
   final List<TlsRpc> servers = new ArrayList<>();
   final RequestMemory memory =
-      new RequestMemory(128 << 20, MemoryPlan.of(128 << 20, 4).nodeBudget(1));
+      new RequestMemory(
+          128 << 20,
+          MemoryPlan.of(128 << 20, 4).nodeBudget(1),
+          Path.of(System.getProperty("java.io.tmpdir")));
   Path credentials;
   private SSLContext tls;
 

@@ -6,6 +6,8 @@ import java.io.IOException;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
 import org.evenmatch.base.Failure;
@@ -44,6 +46,26 @@ class StalledCallersTest extends RouteFixture {
     admitted.acquire();
 
     assertThat(answer(own(send(address, HALF + "cd")))).startsWith("HTTP/1.1 200");
+  }
+
+  @Test
+  void slowButSteadyUploadsGoOnWhileAnotherWaits() throws Exception {
+    String address = serve(load);
+    List<Socket> callers = new ArrayList<>();
+    for (int i = 0; i < 3; i++) {
+      callers.add(own(send(address, HALF.replace("Length: 4", "Length: 30"))));
+    }
+
+    for (int sent = 2; sent < 30; sent++) {
+      Thread.sleep(250);
+      for (Socket caller : callers) {
+        caller.getOutputStream().write('x');
+      }
+    }
+
+    for (Socket caller : callers) {
+      assertThat(answer(caller)).startsWith("HTTP/1.1 200");
+    }
   }
 
   @Test

@@ -45,7 +45,10 @@ class LargePageIT {
           new ApiHandler(
               () -> "c1",
               routes(),
-              new RequestMemory(0, MemoryPlan.of(128 << 20, 4).nodeBudget(1)),
+              new RequestMemory(
+                  0,
+                  MemoryPlan.of(128 << 20, 4).nodeBudget(1),
+                  Path.of(System.getProperty("java.io.tmpdir"))),
               (_, _, _) -> {},
               List::of,
               () -> Assertions.fail("no source calls here")));

@@ -94,6 +94,16 @@ class SharedNodeIT {
   }
 
   @Test
+  void aLibraryCannotHoldAnothersExport() throws IOException {
+    try (Client client = cluster.connect("cluster.yaml")) {
+      String export = client.json(MERGED.with("source", "other")).get("export").asString();
+
+      assertThat(answer(library, "POST /v1/exports/" + export + "/readers/x", ""))
+          .startsWith("HTTP/1.1 404");
+    }
+  }
+
+  @Test
   void aHeadRequestKeepsNoExport() throws IOException {
     String readOnly = cluster.dir().resolve("read-only.yaml").toString();
     for (int i = 0; i < 12; i++) {

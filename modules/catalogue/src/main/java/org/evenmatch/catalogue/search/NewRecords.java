@@ -10,10 +10,12 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.apache.commons.io.input.ProxyInputStream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.MemoryBudget;
+import org.evenmatch.base.WorkingMemory;
 import org.evenmatch.dataset.segment.Chunks;
 import org.evenmatch.format.ReadOptions;
 import org.evenmatch.format.RecordSink;
@@ -30,8 +32,15 @@ public final class NewRecords {
   /** MARC readers insist on a source, to keep stored ids apart. Nothing is stored here. */
   private static final String NO_SOURCE = "new";
 
+  /** What a column takes beside its values, which counts if each record has a file of its own. */
+  private static final long COLUMN_BYTES = 200;
+
   private record Place(int chunk, int row) {}
 
+  /** Held for as long as the request lasts. */
+  private final WorkingMemory columns = new WorkingMemory("matching the records of so many files");
+
+  private final Predicate<String> kept;
   private final ReadOptions options;
   private final List<RecordChunk> chunks = new ArrayList<>();
   private final Map<String, Place> latest = new LinkedHashMap<>();
@@ -55,6 +64,16 @@ public final class NewRecords {
   }
 
   public NewRecords(ReadOptions options) {
+    this(options, _ -> true);
+  }
+
+  /** Keeps only the fields that a publication's job reads. */
+  public NewRecords(ReadOptions options, PublishedRecords published) {
+    this(options, published.rules().job().loadedFields()::contains);
+  }
+
+  private NewRecords(ReadOptions options, Predicate<String> kept) {
+    this.kept = kept;
     this.options = options;
   }
 
@@ -105,7 +124,12 @@ public final class NewRecords {
       }
     }
     if (chunk.rows() > 0) {
-      chunks.add(new RecordChunk(Column.of(ids), chunk.fields(), new BitSet()));
+      Map<String, Column> fields = new LinkedHashMap<>();
+      chunk.fields().keySet().stream()
+          .filter(kept)
+          .forEach(name -> fields.put(name, chunk.field(name)));
+      columns.add(2 * COLUMN_BYTES * (1 + fields.size()));
+      chunks.add(new RecordChunk(Column.of(ids), fields, new BitSet()));
     }
   }
 

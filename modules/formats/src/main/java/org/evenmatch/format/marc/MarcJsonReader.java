@@ -6,6 +6,7 @@ import java.io.Reader;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.evenmatch.base.WorkingMemory;
 import org.evenmatch.format.BadRecord;
 import org.evenmatch.format.InputLimits;
 import org.evenmatch.format.chunk.ChunkBuilder;
@@ -20,6 +21,7 @@ public final class MarcJsonReader {
 
   private final ChunkBuilder records;
   private final MarcRecords marc;
+  private final WorkingMemory memory = new WorkingMemory("reading the largest MARC record");
   private long recordStart;
 
   /** Whether the parser is in a field that is not used. What is malformed there is passed over. */
@@ -34,6 +36,12 @@ public final class MarcJsonReader {
   }
 
   public void read(BufferedReader in) throws IOException {
+    try (memory) {
+      readAll(in);
+    }
+  }
+
+  private void readAll(BufferedReader in) throws IOException {
     Reader text = new WatchedText(in, records.faults());
     if (JsonLines.isDocument(JsonLines.head(in))) {
       JsonLines.readDocument(text, records, json -> marc.add(record(json)));
@@ -65,9 +73,11 @@ public final class MarcJsonReader {
   }
 
   private void checkSize(JsonParser json) {
-    if (json.currentLocation().getCharOffset() - recordStart > InputLimits.RECORD_BYTES) {
+    long characters = json.currentLocation().getCharOffset() - recordStart;
+    if (characters > InputLimits.RECORD_BYTES) {
       throw BadRecord.tooLarge();
     }
+    memory.need(MarcRecords.HEAP_PER_CHARACTER * characters);
   }
 
   private void field(JsonParser json, String tag, MarcRecord record) {

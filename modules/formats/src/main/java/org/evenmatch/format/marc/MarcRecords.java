@@ -27,6 +27,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides what each record of a MARC file is, and finds its id. */
 public final class MarcRecords {
+  /** What a record of tiny subfields takes while it is read, for each character of its text. */
+  static final long HEAP_PER_CHARACTER = 12;
 
   private static final Pattern ID_PLACE =
       Pattern.compile("(00[1-9])|((?!00)[0-9]{3})_?\\$?([a-z0-9])");

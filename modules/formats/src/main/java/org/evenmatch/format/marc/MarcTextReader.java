@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.evenmatch.base.WorkingMemory;
 import org.evenmatch.format.BadRecord;
 import org.evenmatch.format.InputLimits;
 import org.evenmatch.format.chunk.ChunkBuilder;
@@ -59,6 +60,7 @@ public final class MarcTextReader {
   private final AnselToUnicode marc8 = new AnselToUnicode();
   private final ChunkBuilder records;
   private final MarcRecords marc;
+  private final WorkingMemory memory = new WorkingMemory("reading the largest MARC record");
   private @Nullable MarcRecord record;
   private @Nullable BadRecord fault;
   private String position = "";
@@ -83,6 +85,12 @@ public final class MarcTextReader {
   }
 
   public void read(Reader in) throws IOException {
+    try (memory) {
+      readLines(in);
+    }
+  }
+
+  private void readLines(Reader in) throws IOException {
     LineReader lines = new LineReader(new WatchedText(in, records.faults()));
     boolean open = false;
     while (lines.advance()) {
@@ -155,6 +163,7 @@ public final class MarcTextReader {
     if (content.length() + line.length() > InputLimits.RECORD_BYTES) {
       throw BadRecord.tooLarge();
     }
+    memory.need(MarcRecords.HEAP_PER_CHARACTER * (content.length() + line.length()));
     content.append(line).append('\n');
     if (tag.isEmpty()) {
       throw new BadRecord(lines.position() + " does not start with = and a tag, as .mrk lines do");

@@ -4,6 +4,7 @@ import dev.hardwood.metadata.LogicalType;
 import dev.hardwood.metadata.RepetitionType;
 import dev.hardwood.schema.FileSchema;
 import dev.hardwood.writer.ColumnBatch;
+import dev.hardwood.writer.WriterConfig;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -18,6 +19,7 @@ final class ParquetField {
   private final FieldColumn column;
   private final List<byte[]> values = new ArrayList<>();
   private final IntArrayList starts = IntArrayList.of(0);
+  private int longest;
 
   ParquetField(FieldColumn column, FileSchema.Builder schema) {
     this.column = column;
@@ -75,9 +77,15 @@ final class ParquetField {
     for (int value = source.rowStarts()[row]; value < source.rowStarts()[row + 1]; value++) {
       values.add(Arrays.copyOfRange(source.bytes(), source.start(value), source.start(value + 1)));
       bytes += source.length(value);
+      longest = Math.max(longest, source.length(value));
     }
     starts.add(values.size());
     return bytes;
+  }
+
+  /** The most bytes of one value that the footer quotes. */
+  int quoted() {
+    return Math.min(longest, WriterConfig.DEFAULT_STATISTICS_TRUNCATION_LENGTH);
   }
 
   /** Moves the rows into a batch, as its column with this number. */

@@ -36,7 +36,10 @@ final class ParquetRowWriter implements RowWriter {
   private static final long BYTES_PER_COLUMN = 10 << 10;
 
   /** What it keeps of each column in each row group, and takes to write that into the footer. */
-  private static final long BYTES_PER_CHUNK = 3 << 10;
+  private static final long BYTES_PER_CHUNK = 1100;
+
+  /** A chunk's statistics and indexes quote the start of its least and greatest value so often. */
+  private static final long QUOTES = 27;
 
   /** A batch is copied into the row group, which grows by doubling, and from there into pages. */
   private static final int COPIES_OF_A_BATCH = 5;
@@ -44,7 +47,9 @@ final class ParquetRowWriter implements RowWriter {
   private final WorkingMemory memory;
   private final StreamFile stream;
   private final long chunkBytes;
+  private final long groupBytes;
   private long keptBytes;
+  private long allBatchBytes;
   private final ParquetFileWriter file;
   private final byte[][][] texts;
   private final double[] numbers = new double[BATCH_ROWS];
@@ -67,6 +72,8 @@ final class ParquetRowWriter implements RowWriter {
             + 4 * fieldColumns.stream().mapToLong(field -> field.name().length()).sum();
     keptBytes = BYTES_PER_COLUMN * columns + chunkBytes;
     memory.need(keptBytes);
+    // With thousands of columns, a usual row group would cost a quarter of its size for good.
+    groupBytes = Math.max(ROW_GROUP_BYTES, BYTES_PER_COLUMN * columns);
     stream = new StreamFile(out);
     texts = new byte[textColumns.size()][BATCH_ROWS][];
     hasNumber = numberColumn != null;
@@ -84,7 +91,7 @@ final class ParquetRowWriter implements RowWriter {
     WriterConfig.Builder config =
         WriterConfig.builder()
             .compression(Compression.snappy())
-            .rowGroupBufferTargetBytes(ROW_GROUP_BYTES);
+            .rowGroupBufferTargetBytes(groupBytes);
     for (String name : textColumns) {
       config.columnEncoding(name, recurring ? ColumnEncoding.AUTO : ColumnEncoding.PLAIN);
     }
@@ -139,7 +146,12 @@ final class ParquetRowWriter implements RowWriter {
   }
 
   private void writeBatch() {
-    memory.need(keptBytes + COPIES_OF_A_BATCH * batchBytes);
+    allBatchBytes += batchBytes;
+    // An export's share covers the usual row group and batch.
+    memory.need(
+        keptBytes
+            + 2 * (Math.clamp(allBatchBytes, ROW_GROUP_BYTES, groupBytes) - ROW_GROUP_BYTES)
+            + COPIES_OF_A_BATCH * Math.max(0, batchBytes - BATCH_BYTES));
     long before = stream.written;
     try {
       file.columnWriter()
@@ -159,7 +171,7 @@ final class ParquetRowWriter implements RowWriter {
       throw new UncheckedIOException(e);
     }
     if (stream.written > before) {
-      keptBytes += chunkBytes;
+      keptBytes += chunkBytes + QUOTES * fields.stream().mapToLong(ParquetField::quoted).sum();
     }
     for (byte[][] cells : texts) {
       Arrays.fill(cells, 0, rows, null);

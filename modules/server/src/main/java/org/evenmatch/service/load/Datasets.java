@@ -226,6 +226,11 @@ public final class Datasets {
     }
   }
 
+  /** The folder for the temporary files of loads. */
+  public Path scratch() {
+    return scratch;
+  }
+
   /** Whether this node has a load, or is probably between two. */
   public boolean isLoading() {
     return active.anyWithin(BETWEEN_LOADS.toNanos());
