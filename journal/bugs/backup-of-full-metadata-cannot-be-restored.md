@@ -1,4 +1,4 @@
-# An equal cluster refused the backup of a full one
+# An equal cluster refuses the backup of a full one (open)
 
 **Found by** an independent test of the operator's tools.
 
@@ -6,10 +6,10 @@
 
 **Cause.** A cluster refuses additions only once it is over its limit, and a restore refused any state over that limit.
 
-**Fix.** A restore takes an eighth more than the limit. A decoded state shares its files' names, and its batches' lists have no spare room.
+**Fix.** None yet, so such a backup needs nodes with more memory. A decoded state shares its files' names, and its batches' lists have no spare room.
 
 **Test.** None in the project, as filling a cluster takes minutes.
 
-**Cost.** Such a cluster refuses loads until something is dropped, as its original did.
+**Cost.** None.
 
-The higher limit alone turned the refusal into a node without heap. The 32 MiB decoded to 57 MiB, beside some 45 MiB that a node of 384 MiB holds anyway. The restore now fits on such a node, but only just.
+A higher limit for restores turned the refusal into a node without heap. The 32 MiB decoded to 57 MiB, beside some 45 MiB that a node of 384 MiB holds anyway. With the shared names, one restore passed, and in the next the node stopped answering. So the higher limit was taken back.

@@ -85,11 +85,9 @@ public final class Restores {
 
   private ClusterState decode(InputStream state) throws IOException {
     long limit = StateLimit.bytesFor(cluster.peers().stream().map(Cluster.Peer::member).toList());
-    // A cluster refuses additions only once it is over its limit.
-    long most = limit + limit / 8;
     FrameParts frame = FrameParts.read(state, limit);
     try (InputStream plain = frame.open()) {
-      if (frame.bytes() <= limit && IOUtils.skip(plain, most + 1) <= most) {
+      if (frame.bytes() <= limit && IOUtils.skip(plain, limit + 1) <= limit) {
         return frame.decode(ClusterState.class);
       }
     } catch (IOException | RuntimeException e) {
