@@ -8,7 +8,7 @@
 
 **Fix.** None yet, so such a backup needs nodes with more memory. A decoded state shares its files' names, and its batches' lists have no spare room.
 
-**Test.** None in the project, as filling a cluster takes minutes.
+**Test.** `StateSizeTest.aFullStateIsWithinWhatARestoreTakes`, a known issue.
 
 **Cost.** None.
 

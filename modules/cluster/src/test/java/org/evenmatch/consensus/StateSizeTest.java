@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.evenmatch.base.KnownIssue;
 import org.evenmatch.base.Wire;
 import org.evenmatch.dataset.Batch;
 import org.evenmatch.dataset.Snapshot;
@@ -250,6 +251,21 @@ class StateSizeTest {
     assertThatThrownBy(state::encode).hasMessage("this voter has stopped");
     state.restore(snapshot);
     assertThat(state.encode()).isEqualTo(snapshot);
+  }
+
+  @Test
+  @KnownIssue(value = "an equal cluster refuses a full one's backup", failsAt = "the state's size")
+  void aFullStateIsWithinWhatARestoreTakes() {
+    load();
+    LeaderSession session = new LeaderSession(state, entry -> state.apply(entry, true));
+    try {
+      fill(session);
+    } finally {
+      session.end();
+    }
+
+    long bytes = state.read(Wire::encode).length;
+    assertThat(bytes).as("the state's size").isLessThanOrEqualTo(StateLimit.bytesFor(List.of()));
   }
 
   private static void fill(LeaderSession session) {

@@ -15,6 +15,7 @@ import org.evenmatch.analysis.code.References;
 import org.evenmatch.analysis.code.RowTexts;
 import org.evenmatch.analysis.code.SymbolCounts;
 import org.evenmatch.base.ByteWriter;
+import org.evenmatch.base.KnownIssue;
 import org.evenmatch.job.JobFile;
 import org.evenmatch.job.JobSpec;
 import org.evenmatch.record.Column;
@@ -194,6 +195,25 @@ class BodyCodecTest {
         new int[] {0, 0, 0, 0, body.length});
 
     assertThat(decoder.text().length).isBetween(ids.byteSize(), 2 * ids.byteSize());
+  }
+
+  @Test
+  @KnownIssue(value = "the coverage check sees only a large record's id", failsAt = "the hashes")
+  void largeRecordsWithOtherFieldsHaveOtherHashes() {
+    Column ids = Column.of(List.of(List.of("1"), List.of("1")));
+    Column[] titles = {Column.of(List.of(List.of("Emma"), List.of("Persuasion")))};
+    BodyCode code = new LargeBodies(trainPairs(titles, 2), new References().choose(1));
+    BodyCode.Writer writer = code.writer();
+    writer.expect(titles);
+
+    List<Long> hashes = new ArrayList<>();
+    for (int row = 0; row < 2; row++) {
+      ByteWriter out = new ByteWriter(1);
+      writer.write(ids, titles, row, null, out);
+      hashes.add(code.hash(out.toArray(), 0, out.size()));
+    }
+
+    assertThat(hashes).as("the hashes").doesNotHaveDuplicates();
   }
 
   /** Letters of one script, a few of which are far commoner than the rest. */

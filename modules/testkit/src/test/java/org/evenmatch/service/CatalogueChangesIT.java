@@ -250,6 +250,22 @@ class CatalogueChangesIT {
   }
 
   @Test
+  @KnownIssue(value = "lost entities are kept, so their files fail backups", failsAt = "the runs")
+  void lostEntitiesGoOnceTheyAreComputedAgain() throws IOException {
+    load("a", BOOKS);
+    String job = run(1);
+    List<Path> earlier = stored();
+    ok("entities", job);
+    long runs = storedEntities();
+    assertThat(runs).isPositive();
+    damage(storedSince(earlier));
+
+    ok("entities", job);
+
+    assertThat(storedEntities()).as("the runs").isEqualTo(runs);
+  }
+
+  @Test
   void aDroppedDataSetIsNamedToTheOperatorAndClosedToLibraries() throws IOException {
     load("a", BOOKS);
     ok("publish", run(1));
@@ -262,6 +278,10 @@ class CatalogueChangesIT {
     refused("has been dropped", "load", dataset, "rows.csv", "--source", "b", "--cluster", library);
     assertThat(drop.err()).contains("drop publications " + dataset);
     assertThat(cluster.run("datasets").err()).contains("drop publications " + dataset);
+  }
+
+  private long storedEntities() {
+    return ok("jobs", "--all").lines().filter(line -> line.contains("entities-")).count();
   }
 
   private static Path store() {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_16LE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -13,6 +14,7 @@ import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.evenmatch.base.Failure;
+import org.evenmatch.base.KnownIssue;
 import org.evenmatch.dataset.Batch;
 import org.evenmatch.dataset.TestSnapshots;
 import org.evenmatch.dataset.TestSnapshots.Row;
@@ -139,13 +141,7 @@ class HoledDumpsTest extends NightsFixture {
 
   @Test
   void aDumpOfAnOlderReleaseExcusesALetterButNoSector() throws IOException {
-    Upload upload = new Upload(UploadIds.of(datasets.position(), "old"), "d", "old", "a");
-    cluster.submit(new BeginUpload(upload, "s", false));
-    List<Row> rows = List.of(new Row("s:1", "v"), new Row("s:2", "v"), new Row("s:3", "v"));
-    Batch batch = TestSnapshots.batch(files.sink(upload.id()), scratch, "s", true, rows, 7);
-    StagedBatch staged = new StagedBatch(upload, batch, false, 100, 1, 0, List.of());
-    cluster.submit(
-        new ConfirmBatch(staged, null, new BatchInfo(0, List.of(), null, null), 0, false));
+    storeDumpOfAnOlderRelease();
 
     assertThatThrownBy(() -> dump("a.csv", "id,v\n1,v\n2," + "\u00FF".repeat(9) + "\n"))
         .hasMessageContaining("lacks: 3\n");
@@ -232,6 +228,29 @@ class HoledDumpsTest extends NightsFixture {
   void anAddressOfSeveralLinesBlocksNoWithdrawal() throws IOException {
     load("s", false, "1,v\n3,v\n");
     assertThat(dump("a.csv", "id,v\n1,\"3 Quay\nOslo, Norway\"\n").removed()).isOne();
+  }
+
+  @Test
+  @KnownIssue(value = "an older release's dump excuses a new, slight flaw", failsAt = "the refusal")
+  void aSoundDumpOfAnOlderReleaseExcusesNoHalfLetter() throws IOException {
+    storeDumpOfAnOlderRelease();
+
+    assertThat(catchThrowable(() -> dump("a.csv", "id,v\n1,v\n2,\u00D0v\n")))
+        .as("the refusal")
+        .isNotNull();
+  }
+
+  private void storeDumpOfAnOlderRelease() throws IOException {
+    Upload upload = new Upload(UploadIds.of(datasets.position(), "old"), "d", "old", "a");
+    List<Row> rows = List.of(new Row("s:1", "v"), new Row("s:2", "v"), new Row("s:3", "v"));
+    Batch batch = TestSnapshots.batch(files.sink(upload.id()), scratch, "s", true, rows, 7);
+    StagedBatch staged = new StagedBatch(upload, batch, false, 100, 1, 0, List.of());
+    BatchInfo info = new BatchInfo(0, List.of(), null, null);
+    // In one step, as the leader gives up an upload that no node works on.
+    synchronized (cluster) {
+      cluster.submit(new BeginUpload(upload, "s", false));
+      cluster.submit(new ConfirmBatch(staged, null, info, 0, false));
+    }
   }
 
   private void assertRemovesNothing(String name, String sound, String damaged) throws IOException {
