@@ -1,4 +1,5 @@
 package org.evenmatch.consensus;
+import org.evenmatch.metadata.file.FreeDroppedFiles;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.io.IOException;
@@ -36,7 +37,7 @@ import tools.jackson.databind.annotation.JsonDeserialize;
 /**
  * Copies of the replicated state on a few nodes, if possible ones that do not vote. Compaction
  * makes files garbage that older logs still need, so no garbage is deleted until the state after it
- * has been copied. The files of replaced batches wait likewise. A forced recovery from such a log
+ * has been copied. The files of replaced batches, and of what was dropped, wait likewise. A forced recovery from such a log
  * starts from the copy instead.
  */
 final class Checkpoints {
@@ -60,6 +61,8 @@ final class Checkpoints {
 
   /** Names the node, as a wiped one takes over its address. The file follows. */
   record Save(Hello hello, String node, Checkpoint position) {}
+
+  private record Sent(List<String> holders, boolean metFullDisk) {}
 
   /** What a search keeps of a state, as two whole ones may not fit the heap. */
   private record Outline(long progress, List<String> members) {
@@ -133,18 +136,23 @@ final class Checkpoints {
         Comparator.comparing((Peer peer) -> !last.contains(peer.member().id()))
             .thenComparing(Peer::voter));
     DurabilityPolicy policy = new DurabilityPolicy(copies - 1, peers);
-    List<String> holders = send(taken.position(), taken.file(), order, policy);
+    Sent sent = send(taken.position(), taken.file(), order, policy);
+    List<String> holders = sent.holders();
     if (!policy.isDurable(holders)) {
+      if (sent.metFullDisk() && term.read(state -> state.files().held().hasDropped())) {
+        Threads.get(term.propose(new FreeDroppedFiles(taken.releases())));
+      }
       throw Failure.notNow("too few nodes took a checkpoint, so garbage is kept for now");
     }
     Threads.get(term.propose(new MarkCheckpoint(taken.compactions(), holders, taken.releases())));
   }
 
   /** Goes through the nodes until enough that do not vote have it, and no zone has all copies. */
-  private List<String> send(
+  private Sent send(
       Checkpoint position, byte[] bytes, List<Peer> order, DurabilityPolicy policy) {
     List<String> holders = new ArrayList<>();
     int withoutVote = 0;
+    boolean metFullDisk = false;
     for (Peer peer : order) {
       String id = peer.member().id();
       boolean wanted =
@@ -157,11 +165,12 @@ final class Checkpoints {
             withoutVote += peer.voter() ? 0 : 1;
           }
         } catch (Failure e) {
+          metFullDisk |= e.kind() == Failure.Kind.DISK_FULL;
           LOG.debug("{} took no checkpoint: {}", peer.member().name(), e.getMessage());
         }
       }
     }
-    return holders;
+    return new Sent(holders, metFullDisk);
   }
 
   private boolean send(Peer peer, Checkpoint position, byte[] bytes) {

@@ -264,4 +264,9 @@ final class LeaderSession implements Leadership {
   public long now() {
     return state.now();
   }
+
+  @Override
+  public long lastChange() {
+    return state.lastChange();
+  }
 }

@@ -28,9 +28,13 @@ final class LockedState {
   /** Entries of earlier formats must replay with all the answers that their commands then found. */
   private static final int TRIMS_REQUESTS = 6;
 
+  /** Before this format, a drop freed its files at once. */
+  private static final int HOLDS_DROPPED = 7;
+
   private final LogClock clock;
   private @Nullable ClusterState state = ClusterState.empty();
   private volatile boolean idle = true;
+  private volatile long lastChange;
 
   LockedState() {
     this(InstantSource.system());
@@ -64,6 +68,7 @@ final class LockedState {
       clock.follow(entry.time(), idle);
     }
     current.runs().stamp(entry.time());
+    current.files().retention().holdWhatIsDropped(entry.format() >= HOLDS_DROPPED);
     List<CommandOutcome> outcomes = new ArrayList<>();
     for (Command<?> command : commands) {
       outcomes.add(
@@ -127,5 +132,15 @@ final class LockedState {
   /** The log's time. It takes no lock, as a snapshot may hold that for long. */
   long now() {
     return clock.now(idle);
+  }
+
+  /** Notes the index of a committed entry that had commands. */
+  void changedAt(long index) {
+    lastChange = index;
+  }
+
+  /** It takes no lock either. */
+  long lastChange() {
+    return lastChange;
   }
 }

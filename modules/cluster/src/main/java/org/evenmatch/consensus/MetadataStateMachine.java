@@ -128,6 +128,9 @@ final class MetadataStateMachine extends BaseStateMachine {
         state.apply(
             entry.getStateMachineLogEntry().getLogData().toByteArray(),
             transaction.getClientRequest() != null);
+    if (!outcomes.isEmpty()) {
+      state.changedAt(entry.getIndex());
+    }
     updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
     nanosSinceSnapshot.addAndGet(System.nanoTime() - start);
     return CompletableFuture.completedFuture(new Outcomes(outcomes));

@@ -148,6 +148,7 @@ public final class DataFolder implements AutoCloseable {
   private void probe() throws IOException {
     requirePresent();
     probe(path);
+    ancestry.saveSeen();
     Object device = Files.getAttribute(path, "unix:dev");
     for (Path part : parts) {
       if (!Files.notExists(part) && !Files.getAttribute(part, "unix:dev").equals(device)) {
@@ -163,6 +164,15 @@ public final class DataFolder implements AutoCloseable {
     }
     if (!lockKey.equals(lockKey())) {
       throw new IOException("another folder has taken the place of " + path);
+    }
+  }
+
+  private boolean isPresent() {
+    try {
+      requirePresent();
+      return true;
+    } catch (IOException _) {
+      return false;
     }
   }
 
@@ -362,6 +372,9 @@ public final class DataFolder implements AutoCloseable {
 
   @Override
   public void close() {
+    if (disk.fault() == null && isPresent()) {
+      ancestry.saveSeen();
+    }
     try {
       lock.close();
     } catch (IOException e) {

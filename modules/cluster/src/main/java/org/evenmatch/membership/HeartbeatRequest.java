@@ -51,6 +51,7 @@ public record HeartbeatRequest(
   /**
    * The leader's answer.
    *
+   * @param lastChange the index of the latest change that this leader has confirmed, or 0
    * @param whole whether the difference is from the empty view, not from the node's
    * @param difference empty if the node's view is current
    */
@@ -58,6 +59,7 @@ public record HeartbeatRequest(
       MemberTable.Standing standing,
       LeaderRef leader,
       int tolerate,
+      long lastChange,
       boolean whole,
       byte[] difference)
       implements Packed {}

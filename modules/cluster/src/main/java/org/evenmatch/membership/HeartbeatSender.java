@@ -1,4 +1,5 @@
 package org.evenmatch.membership;
+import org.evenmatch.metadata.Ancestry;
 
 import java.time.Duration;
 import java.util.ArrayList;
@@ -205,6 +206,7 @@ public final class HeartbeatSender implements AutoCloseable {
       expelled.complete(reason);
       throw Failure.badInput(reason);
     }
+    folder.ancestry().reach(new Ancestry.Position(answer.leader().generation(), answer.lastChange()));
     if (answer.difference().length > 0) {
       MemberView next = (answer.whole() ? MemberView.EMPTY : view).plus(answer.difference());
       // A node that has expired joins again with its next heartbeat. Its services expect it listed.

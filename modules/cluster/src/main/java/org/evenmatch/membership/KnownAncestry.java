@@ -16,6 +16,9 @@ import org.slf4j.LoggerFactory;
 /**
  * The ancestry of the latest leader that this node has followed. It outlasts a restart, so that the
  * node never serves a history that lacks what it has seen confirmed.
+ *
+ * <p>Heartbeats raise the last index too often to replace a file each time. So the {@link
+ * NumberFile} {@code seen} has the generation and index of the latest change that the node heard of.
  */
 public final class KnownAncestry {
   /** The layout of format 5, which the checksum covers. Its last field has no use any more. */
@@ -36,6 +39,7 @@ public final class KnownAncestry {
   private final Path file;
   private final AtomicReference<Ancestry> known = new AtomicReference<>(Ancestry.NONE);
   private volatile long outlasted;
+  private Ancestry.Position saved = Ancestry.NONE.last();
 
   KnownAncestry(Path file) {
     this.file = file;
@@ -50,6 +54,8 @@ public final class KnownAncestry {
           throw new IOException("its checksum is wrong");
         }
         known.set(new Ancestry(stored.ancestry().path(), stored.ancestry().forced()));
+        NumberFile.read(seenFile(), 2).ifPresent(it -> reach(new Ancestry.Position(it[0], it[1])));
+        saved = known.get().last();
       }
     } catch (IOException | RuntimeException e) {
       LOG.warn("cannot read {}: {}", file, e.toString());
@@ -80,6 +86,43 @@ public final class KnownAncestry {
     if (leader.isPast(before.last())) {
       save();
     }
+  }
+
+  /** The same, but it waits for the disk only if the generation is new. */
+  void hear(Ancestry leader) {
+    if (leader.last().generation() == known.get().last().generation()) {
+      reach(leader.last());
+    } else {
+      follow(leader);
+    }
+  }
+
+  /** Takes note of a committed entry, if it is of the generation that this node follows. */
+  void reach(Ancestry.Position committed) {
+    known.updateAndGet(
+        mine ->
+            mine.last().generation() == committed.generation()
+                    && mine.last().index() < committed.index()
+                ? mine.reaching(committed)
+                : mine);
+  }
+
+  /** Stores what {@link #reach} has noted. */
+  synchronized void saveSeen() {
+    Ancestry.Position last = known.get().last();
+    if (last.equals(saved)) {
+      return;
+    }
+    try {
+      NumberFile.write(seenFile(), last.generation(), last.index());
+      saved = last;
+    } catch (IOException e) {
+      LOG.debug("cannot write {}: {}", seenFile(), e.toString());
+    }
+  }
+
+  private Path seenFile() {
+    return file.resolveSibling("seen");
   }
 
   private static Ancestry next(Ancestry mine, Ancestry leader) {

@@ -363,7 +363,7 @@ public final class LeaderClient {
       if (folder.hello().cluster().isEmpty()) {
         requireSeedsOf(hint.hello());
       }
-      folder.ancestry().follow(hint.ancestry());
+      folder.ancestry().hear(hint.ancestry());
       folder.adopt(hint.hello(), hint.address());
       learn(hint.leader());
       return true;

@@ -16,6 +16,11 @@ public interface Leadership {
   /** Calls the listener after entries are applied. It must not block. */
   void onChange(Runnable listener);
 
+  /** The log index of the latest command that has been applied, or 0 if that is not known. */
+  default long lastChange() {
+    return 0;
+  }
+
   /** Milliseconds since 1970, by the clock from which runs get their times. */
   default long now() {
     return System.currentTimeMillis();

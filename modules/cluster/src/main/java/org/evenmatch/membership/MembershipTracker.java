@@ -132,7 +132,7 @@ public final class MembershipTracker implements AutoCloseable {
                 standing == MemberTable.Standing.MEMBER
                     ? hold(heartbeat)
                     : CompletableFuture.completedFuture(
-                        new HeartbeatRequest.Answer(standing, self, tolerate, false, new byte[0])));
+                        new HeartbeatRequest.Answer(standing, self, tolerate, 0, false, new byte[0])));
   }
 
   private CompletableFuture<HeartbeatRequest.Answer> hold(HeartbeatRequest heartbeat) {
@@ -205,14 +205,14 @@ public final class MembershipTracker implements AutoCloseable {
     PublishedView current = published;
     if (current.view().digest() == theirs) {
       return new HeartbeatRequest.Answer(
-          MemberTable.Standing.MEMBER, self, tolerate, false, new byte[0]);
+          MemberTable.Standing.MEMBER, self, tolerate, leadership.lastChange(), false, new byte[0]);
     }
     MemberView base;
     synchronized (recent) {
       base = recent.getOrDefault(theirs, MemberView.EMPTY);
     }
     return new HeartbeatRequest.Answer(
-        MemberTable.Standing.MEMBER, self, tolerate, base.peers().isEmpty(), current.since(base));
+        MemberTable.Standing.MEMBER, self, tolerate, leadership.lastChange(), base.peers().isEmpty(), current.since(base));
   }
 
   /** Waits a moment, longer in a large cluster, and publishes what has changed. */

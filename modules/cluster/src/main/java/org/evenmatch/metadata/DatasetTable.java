@@ -318,11 +318,13 @@ public final class DatasetTable extends OldKeyHistories.OfDatasets {
           .forEach(entry -> entry.fileNames().forEach(names::remove));
       released.forEach(
           (dataset, own) -> {
+            Stream<String> unused = own.stream().filter(names::contains);
             if (contains(dataset)) {
-              Stream<String> unused = own.stream().filter(names::contains);
               files
                   .held()
                   .hold(dataset, unused.flatMap(name -> files.find(name).stream()).toList());
+            } else {
+              files.holdDropped(unused.toList());
             }
           });
       names.forEach(files::discard);

@@ -1,4 +1,5 @@
 package org.evenmatch.metadata;
+import org.evenmatch.files.FileRef;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
@@ -29,6 +30,9 @@ public final class FileRetention {
   @JsonInclude(JsonInclude.Include.NON_NULL)
   private @Nullable HeldFiles held;
 
+  /** False while an entry of a format up to 6 is replayed. It is not stored. */
+  private boolean holdsDropped = true;
+
   /** Whether the state after the last compaction has been copied. */
   public boolean checkpointed() {
     return checkpointed == compactions;
@@ -47,7 +51,28 @@ public final class FileRetention {
     held = held();
   }
 
-  /** Rises with each change that makes garbage of files that an older log's data sets need. */
+  public void holdWhatIsDropped(boolean on) {
+    holdsDropped = on;
+  }
+
+  /** Holds the files of a dropped run or data set. */
+  void holdDropped(List<FileRef> files) {
+    if (holdsDropped && !files.isEmpty()) {
+      startHolding();
+      held().hold(HeldFiles.DROPPED, files);
+    }
+  }
+
+  /** The files that a data set has let go earlier now count as dropped too. */
+  public void noteDrop(String dataset) {
+    if (holdsDropped) {
+      held().markDropped(dataset);
+    } else {
+      held().free(dataset);
+    }
+  }
+
+  /** Rises with each change that makes garbage of files that an older log lists. */
   public long checkpointProgress() {
     return compactions + held().releases();
   }

@@ -169,6 +169,11 @@ public final class FileTable {
     end(owner, references.releaseWriter(namesOf(owner)));
   }
 
+  /** Keeps these files on the disks until a checkpoint knows of their drop. */
+  public void holdDropped(List<String> names) {
+    retention.holdDropped(names.stream().flatMap(name -> find(name).stream()).toList());
+  }
+
   /** Makes one file of a closed owner garbage, as soon as nothing else keeps it. */
   void discard(String name) {
     if (references.releaseWriter(List.of(name)).isEmpty()) {

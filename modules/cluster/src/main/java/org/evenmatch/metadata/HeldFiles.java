@@ -9,12 +9,15 @@ import java.util.stream.Collectors;
 import org.evenmatch.files.FileRef;
 
 /**
- * The files that batches and named references have let go. An older log still lists them, so they
+ * The files that batches, runs and named references have let go. An older log still lists them, so they
  * stay on the disks until a checkpoint can take the place of that log.
  */
 public final class HeldFiles {
   /** A file counts as at least so large, which bounds the number of names too. */
   private static final int LEAST_BYTES = 16 << 10;
+
+  /** Stands for the data set in a release of what users have dropped. */
+  static final String DROPPED = "";
 
   record Release(long number, String dataset, List<String> names, long bytes) {}
 
@@ -67,7 +70,26 @@ public final class HeldFiles {
     freedEarly = Math.max(freedEarly, release);
   }
 
-  public void free(String dataset) {
+  /** Whether any of the files are of something that was dropped. */
+  public boolean hasDropped() {
+    return waiting.stream().anyMatch(each -> each.dataset().equals(DROPPED));
+  }
+
+  /** Frees only those, without a checkpoint. */
+  public void freeDroppedEarly(long release) {
+    waiting.removeIf(each -> each.dataset().equals(DROPPED) && each.number() <= release);
+    freedEarly = Math.max(freedEarly, release);
+  }
+
+  void markDropped(String dataset) {
+    waiting.replaceAll(
+        each ->
+            each.dataset().equals(dataset)
+                ? new Release(each.number(), DROPPED, each.names(), each.bytes())
+                : each);
+  }
+
+  void free(String dataset) {
     waiting.removeIf(each -> each.dataset().equals(dataset));
   }
 }

@@ -1,5 +1,6 @@
 package org.evenmatch.consensus;
 
+import org.evenmatch.base.KnownIssue;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -112,6 +113,39 @@ final class CheckpointsTest {
         .isOne();
     boolean owed = cluster.read(now -> now.files().held().owesCheckpoint());
     assertThat(owed).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void droppedFilesGoWithoutItOnlyToMakeRoom(boolean full) {
+    holdADroppedFile();
+
+    failToSaveForAHeldFile(full);
+
+    assertThat(cluster.query(new FindFiles(List.of("f", "dropped"))).held())
+        .isEqualTo(full ? List.of("f") : List.of("f", "dropped"));
+  }
+
+  @Test
+  @KnownIssue(
+      value = "what is dropped on disks too full for a checkpoint can return without its files",
+      failsAt = "the held files")
+  void anOlderLogFindsWhatWasDroppedOnFullDisks() {
+    holdADroppedFile();
+
+    failToSaveForAHeldFile(true);
+
+    assertThat(cluster.query(new FindFiles(List.of("dropped"))).held()).as("the held files").isNotEmpty();
+  }
+
+  private void holdADroppedFile() {
+    cluster.submit(new ReleaseBatches(List.of()));
+    cluster.read(
+        state -> {
+          state.files().held().hold("gone", List.of(new FileRef("dropped", 1, List.of())));
+          state.files().retention().noteDrop("gone");
+          return true;
+        });
   }
 
   private void failToSaveForAHeldFile(boolean full) {

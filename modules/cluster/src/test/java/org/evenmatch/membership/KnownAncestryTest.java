@@ -94,9 +94,26 @@ final class KnownAncestryTest {
     }
   }
 
+  @Test
+  void aChangeThatWasSeenOutlastsARestartButNotItsGeneration() {
+    KnownAncestry running = restarted();
+    Position later = new Position(1, 60);
+    running.reach(later);
+    running.reach(new Position(1, 55));
+    running.reach(new Position(2, 70));
+    running.saveSeen();
+
+    assertThatThrownBy(() -> restarted().follow(FIRST.child(new Position(1, 59), 2, false)))
+        .hasMessageContaining("lacks");
+    restarted().follow(FIRST.child(later, 2, false));
+    assertThat(restarted().get().last()).isEqualTo(new Position(2, 0));
+  }
+
   private KnownAncestry restarted() {
     KnownAncestry known = new KnownAncestry(dir.resolve("ancestry"));
     known.load();
     return known;
   }
+
+
 }

@@ -1,4 +1,8 @@
 package org.evenmatch.metadata;
+import org.evenmatch.metadata.file.MarkCheckpoint;
+import org.evenmatch.metadata.batch.ReleaseBatches;
+import org.evenmatch.metadata.run.CommitRun;
+import org.evenmatch.files.FileRef;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -247,9 +251,6 @@ final class ForcedStartTest {
   }
 
   @Test
-  @KnownIssue(
-      value = "what a lost history has dropped returns without its files",
-      failsAt = "deleted")
   void aDropDeletesNoFileThatAnOlderLogLists(@TempDir Path dir) {
     CompactionFixture cluster = new CompactionFixture(dir);
     cluster.load("s", true, List.of(new Row("a", "first")));
@@ -257,7 +258,32 @@ final class ForcedStartTest {
 
     new DropDatasetOnce(CompactionFixture.DATASET, "drop").apply(cluster.state);
 
-    assertThat(listed.read(cluster.state).unneeded()).as("deleted").isEmpty();
+    assertGoOnlyAfterACheckpoint(listed, cluster.state);
+  }
+
+  @Test
+  void nothingGoesWhenTheLastJobOfADroppedDataSetIsDropped(@TempDir Path dir) {
+    CompactionFixture cluster = new CompactionFixture(dir);
+    cluster.load("s", true, List.of(new Row("a", "first")));
+    String job = cluster.startJob();
+    FileRef any = cluster.state.files().locations().all().iterator().next();
+    FileRef result = new FileRef(job + ".result", 1, any.holders());
+    new CommitRun(job, 0, Map.of(), List.of(result), List.of(result.name()), new byte[0], RunFigures.NONE, 0)
+        .apply(cluster.state);
+    FindFiles listed = new FindFiles(cluster.state.files().locations().namesWhere(_ -> true));
+    assertThat(listed.names()).contains(result.name());
+
+    new DropDatasetOnce(CompactionFixture.DATASET, "drop").apply(cluster.state);
+    new DropRun(job).apply(cluster.state);
+    new ReleaseBatches(List.of()).apply(cluster.state);
+
+    assertGoOnlyAfterACheckpoint(listed, cluster.state);
+  }
+
+  private static void assertGoOnlyAfterACheckpoint(FindFiles listed, ClusterState state) {
+    assertThat(listed.read(state).unneeded()).as("deleted").isEmpty();
+    new MarkCheckpoint(0, List.of(), state.files().held().releases()).apply(state);
+    assertThat(listed.read(state).unneeded()).isEqualTo(listed.names());
   }
 
   private static BatchReceipt load(ClusterState state, String key) {

@@ -44,7 +44,8 @@ final class HeldFilesTest {
   }
 
   @Test
-  void droppingTheDatasetFreesAllWithoutACheckpoint() {
+  void aDropOfAnEarlierLogFreesAllWithoutACheckpoint() {
+    fixture.state.files().retention().holdWhatIsDropped(false);
     replace();
     replace();
     release();

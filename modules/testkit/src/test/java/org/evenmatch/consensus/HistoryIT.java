@@ -71,6 +71,30 @@ final class HistoryIT extends LiveClusterFixture {
     assertThat(has(0, "late")).as("the later data set").isTrue();
   }
 
+  /** No vote has moved and nothing has restarted since the log was copied. */
+  @Test
+  void rolledBackVoterWaitsIfAMemberHasSeenALaterChange() throws IOException {
+    create(0);
+    join(1);
+    metadata(0).submit(Mark.of("early"));
+    Path log = logs(data(0).resolve("raft")).getFirst();
+    copy(log, folder.resolve("log"));
+    metadata(0).submit(Mark.of("late"));
+    join(2);
+    await("a later heartbeat", () -> node(1).peers().size() == 3);
+    String old = node(0).id();
+    stopAll();
+    StoredLog.delete(log);
+    Files.move(folder.resolve("log"), log);
+
+    start(1, 0);
+
+    await("its decision", () -> leads(0) || node(0).trouble().contains("were seen by n1"));
+    assertThat(node(0).replica()).isEmpty();
+    assertThat(recover(0, 1)).isNotEqualTo(old);
+    assertThat(has(1, "early")).isTrue();
+  }
+
   @Test
   void voterWithoutItsMembersStartsWithOneOfThemOrByRecovery() {
     create(0);

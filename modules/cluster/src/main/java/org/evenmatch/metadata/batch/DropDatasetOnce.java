@@ -39,7 +39,7 @@ public record DropDatasetOnce(String dataset, String key, @Nullable String keptB
     if (!keepsOverrides) {
       state.datasets().dropOverrides(dataset);
     }
-    state.files().held().free(dataset);
+    state.files().retention().noteDrop(dataset);
     state.datasets().releaseUnneeded(state.files());
     state.keepRecovery();
   }

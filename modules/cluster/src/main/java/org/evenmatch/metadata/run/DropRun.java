@@ -39,6 +39,10 @@ public record DropRun(String id) implements Command<Boolean> {
       for (RunInfo other : state.runs().all()) {
         if (other.id().equals(dropped) || dropped.equals(other.parent())) {
           state.runs().remove(other.id());
+          // No checkpoint is taken meanwhile, and only readers' runs can be dropped.
+          if (!state.recoveryMayBeUndone()) {
+            state.files().holdDropped(state.files().keptBy(other.id()));
+          }
           state.files().release(other.id());
           state.datasets().unpin(other.id());
         }

@@ -1,0 +1,21 @@
+package org.evenmatch.metadata.file;
+
+import org.evenmatch.metadata.ClusterState;
+import org.evenmatch.metadata.Command;
+
+/**
+ * Lets the files of what was dropped go before their checkpoint, because full disks have refused
+ * it. A drop is the operator's only way to make room, and nobody wants these files any more.
+ */
+public record FreeDroppedFiles(long releases) implements Command<Boolean> {
+  @Override
+  public Boolean apply(ClusterState state) {
+    state.files().held().freeDroppedEarly(releases);
+    return true;
+  }
+
+  @Override
+  public Class<Boolean> answerType() {
+    return Boolean.class;
+  }
+}
