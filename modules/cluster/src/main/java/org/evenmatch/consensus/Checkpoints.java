@@ -1,5 +1,4 @@
 package org.evenmatch.consensus;
-import org.evenmatch.metadata.file.FreeDroppedFiles;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.io.IOException;
@@ -27,6 +26,7 @@ import org.evenmatch.membership.Threads;
 import org.evenmatch.metadata.ClusterState;
 import org.evenmatch.metadata.FileRetention;
 import org.evenmatch.metadata.Member;
+import org.evenmatch.metadata.file.FreeDroppedFiles;
 import org.evenmatch.metadata.file.MarkCheckpoint;
 import org.evenmatch.rpc.Operation;
 import org.evenmatch.rpc.Rpc;
@@ -37,8 +37,8 @@ import tools.jackson.databind.annotation.JsonDeserialize;
 /**
  * Copies of the replicated state on a few nodes, if possible ones that do not vote. Compaction
  * makes files garbage that older logs still need, so no garbage is deleted until the state after it
- * has been copied. The files of replaced batches, and of what was dropped, wait likewise. A forced recovery from such a log
- * starts from the copy instead.
+ * has been copied. The files of replaced batches, and of what was dropped, wait likewise. A forced
+ * recovery from such a log starts from the copy instead.
  */
 final class Checkpoints {
   /**
@@ -148,8 +148,7 @@ final class Checkpoints {
   }
 
   /** Goes through the nodes until enough that do not vote have it, and no zone has all copies. */
-  private Sent send(
-      Checkpoint position, byte[] bytes, List<Peer> order, DurabilityPolicy policy) {
+  private Sent send(Checkpoint position, byte[] bytes, List<Peer> order, DurabilityPolicy policy) {
     List<String> holders = new ArrayList<>();
     int withoutVote = 0;
     boolean metFullDisk = false;

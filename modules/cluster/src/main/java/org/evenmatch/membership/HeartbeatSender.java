@@ -1,5 +1,4 @@
 package org.evenmatch.membership;
-import org.evenmatch.metadata.Ancestry;
 
 import java.time.Duration;
 import java.util.ArrayList;
@@ -17,6 +16,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BooleanSupplier;
 import org.evenmatch.base.Failure;
 import org.evenmatch.membership.Cluster.Peer;
+import org.evenmatch.metadata.Ancestry;
 import org.evenmatch.metadata.Member;
 import org.evenmatch.metadata.MemberTable;
 
@@ -206,13 +206,16 @@ public final class HeartbeatSender implements AutoCloseable {
       expelled.complete(reason);
       throw Failure.badInput(reason);
     }
-    folder.ancestry().reach(new Ancestry.Position(answer.leader().generation(), answer.lastChange()));
+    folder
+        .ancestry()
+        .reach(new Ancestry.Position(answer.leader().generation(), answer.lastChange()));
     if (answer.difference().length > 0) {
       MemberView next = (answer.whole() ? MemberView.EMPTY : view).plus(answer.difference());
       // A node that has expired joins again with its next heartbeat. Its services expect it listed.
       view = joined.isDone() && next.peer(folder.nodeId()).isEmpty() ? view : next;
       List<String> gateways = GatewaySelector.of(folder.nodeId(), view.peers());
       link.reroute(route -> route.among(gateways));
+      link.noteMembers(view.peers());
     }
     tolerate = answer.tolerate();
     answeredAt = System.nanoTime();

@@ -18,7 +18,8 @@ import org.slf4j.LoggerFactory;
  * node never serves a history that lacks what it has seen confirmed.
  *
  * <p>Heartbeats raise the last index too often to replace a file each time. So the {@link
- * NumberFile} {@code seen} has the generation and index of the latest change that the node heard of.
+ * NumberFile} {@code seen} has the generation and index of the latest change that the node heard
+ * of.
  */
 public final class KnownAncestry {
   /** The layout of format 5, which the checksum covers. Its last field has no use any more. */

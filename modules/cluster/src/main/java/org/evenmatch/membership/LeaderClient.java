@@ -66,11 +66,9 @@ public final class LeaderClient {
   /** Enough for all members of a large cluster. */
   private static final int SEEKERS_KEPT = 4096;
 
-  private static final int SEEDS_COMPARED = 16;
-  private static final Duration SEED_ANSWER = Duration.ofSeconds(5);
-
   private final Rpc rpc;
   private final DataFolder folder;
+  private final SeedCheck seedCheck;
   private final Set<String> warnedOf = ConcurrentHashMap.newKeySet();
   private final Set<String> asking = ConcurrentHashMap.newKeySet();
   private final Set<CompletableFuture<?>> waiting =
@@ -91,6 +89,7 @@ public final class LeaderClient {
   public LeaderClient(Rpc rpc, DataFolder folder) {
     this.rpc = rpc;
     this.folder = folder;
+    seedCheck = new SeedCheck(rpc, folder);
     rpc.serve(
         LOCATE,
         theirs -> {
@@ -124,6 +123,12 @@ public final class LeaderClient {
   void setAddresses(String own, List<String> seedAddresses) {
     self = own;
     seeds = seedAddresses;
+    seedCheck.noteOwn(seedAddresses);
+  }
+
+  void noteMembers(List<Cluster.Peer> peers) {
+    seedCheck.noteOwn(
+        peers.stream().filter(Cluster.Peer::up).map(it -> it.member().address()).toList());
   }
 
   /** The members that last asked here for a leader. No log may have their present addresses. */
@@ -361,7 +366,7 @@ public final class LeaderClient {
     }
     try {
       if (folder.hello().cluster().isEmpty()) {
-        requireSeedsOf(hint.hello());
+        seedCheck.require(hint.hello(), seeds.stream().filter(seed -> !seed.equals(self)).toList());
       }
       folder.ancestry().hear(hint.ancestry());
       folder.adopt(hint.hello(), hint.address());
@@ -375,22 +380,6 @@ public final class LeaderClient {
       }
       return false;
     }
-  }
-
-  /** An empty folder is bound for good, so the seed that answers first must not decide alone. */
-  private void requireSeedsOf(Hello cluster) {
-    List<String> others =
-        seeds.stream().filter(seed -> !seed.equals(self)).limit(SEEDS_COMPARED).toList();
-    Threads.askAll(others, seed -> rpc.call(seed, ANNOUNCE, hint(), SEED_ANSWER).hello())
-        .forEach(
-            (seed, theirs) -> {
-              if (theirs.isOfAnotherCluster(cluster)
-                  && !ClusterIds.replaces(cluster.cluster(), theirs.cluster())) {
-                throw Failure.notNow(
-                    "this empty node has heard of cluster %s, but its seed %s belongs to cluster %s; start it with the seeds of one cluster only"
-                        .formatted(cluster.cluster(), seed, theirs.cluster()));
-              }
-            });
   }
 
   private void hearStranger(LeaderHint hint, Consumer<Failure> onStranger) {

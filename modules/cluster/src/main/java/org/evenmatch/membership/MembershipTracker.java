@@ -132,7 +132,8 @@ public final class MembershipTracker implements AutoCloseable {
                 standing == MemberTable.Standing.MEMBER
                     ? hold(heartbeat)
                     : CompletableFuture.completedFuture(
-                        new HeartbeatRequest.Answer(standing, self, tolerate, 0, false, new byte[0])));
+                        new HeartbeatRequest.Answer(
+                            standing, self, tolerate, 0, false, new byte[0])));
   }
 
   private CompletableFuture<HeartbeatRequest.Answer> hold(HeartbeatRequest heartbeat) {
@@ -212,7 +213,12 @@ public final class MembershipTracker implements AutoCloseable {
       base = recent.getOrDefault(theirs, MemberView.EMPTY);
     }
     return new HeartbeatRequest.Answer(
-        MemberTable.Standing.MEMBER, self, tolerate, leadership.lastChange(), base.peers().isEmpty(), current.since(base));
+        MemberTable.Standing.MEMBER,
+        self,
+        tolerate,
+        leadership.lastChange(),
+        base.peers().isEmpty(),
+        current.since(base));
   }
 
   /** Waits a moment, longer in a large cluster, and publishes what has changed. */

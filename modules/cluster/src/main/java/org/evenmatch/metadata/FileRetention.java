@@ -1,5 +1,4 @@
 package org.evenmatch.metadata;
-import org.evenmatch.files.FileRef;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
@@ -7,6 +6,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import org.evenmatch.files.FileRef;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -9,8 +9,8 @@ import java.util.stream.Collectors;
 import org.evenmatch.files.FileRef;
 
 /**
- * The files that batches, runs and named references have let go. An older log still lists them, so they
- * stay on the disks until a checkpoint can take the place of that log.
+ * The files that batches, runs and named references have let go. An older log still lists them, so
+ * they stay on the disks until a checkpoint can take the place of that log.
  */
 public final class HeldFiles {
   /** A file counts as at least so large, which bounds the number of names too. */

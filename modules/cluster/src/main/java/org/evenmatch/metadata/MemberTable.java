@@ -35,7 +35,10 @@ public final class MemberTable {
   @JsonProperty private final TreeSet<String> draining = new TreeSet<>();
   @JsonProperty private final TreeMap<String, Standing> departed = new TreeMap<>();
 
-  /** By the id of each replaced storage node, the name that it lost. */
+  /**
+   * By the id of each replaced node, the name that it lost. A compute node is listed only while a
+   * compute node at another address has its name.
+   */
   @JsonProperty
   @JsonInclude(JsonInclude.Include.NON_EMPTY)
   private final TreeMap<String, String> lostNames = new TreeMap<>();
@@ -156,7 +159,10 @@ public final class MemberTable {
    */
   public Optional<Standing> departure(Member node) {
     if (!departed.containsKey(node.id())) {
-      return Optional.empty();
+      return named(node.name())
+          .filter(holder -> !holder.address().equals(node.address()))
+          .filter(_ -> node.name().equals(lostNames.get(node.id())))
+          .map(_ -> Standing.NAME_LOST);
     }
     if (departed.get(node.id()) == Standing.REMOVED) {
       return Optional.of(Standing.REMOVED);
@@ -172,8 +178,31 @@ public final class MemberTable {
   public void makeWayFor(Member moved) {
     named(moved.name())
         .filter(old -> known(moved.id()).isPresent() && !old.id().equals(moved.id()))
-        .map(old -> old.renamed(old.id(), old.name() + "-" + old.id()))
+        .map(MemberTable::setAside)
         .ifPresent(this::join);
+  }
+
+  /**
+   * Prepares the join of a compute node under another node's name. An expired storage node is
+   * renamed, as the newcomer stands in neither for its disk nor for its zone.
+   */
+  public void makeWayForComputeNode(Member node) {
+    if (!departed.containsKey(node.id())) {
+      lostNames.remove(node.id());
+    }
+    Member old = named(node.name()).filter(it -> !it.id().equals(node.id())).orElse(null);
+    if (old == null) {
+      return;
+    }
+    if (old.stores()) {
+      expired.replaceAll(it -> it.equals(old) ? setAside(it) : it);
+    } else if (known(node.id()).isEmpty() && !old.address().equals(node.address())) {
+      lostNames.put(old.id(), old.name());
+    }
+  }
+
+  private static Member setAside(Member old) {
+    return old.renamed(old.id(), old.name() + "-" + old.id());
   }
 
   public void drain(Member member, boolean on) {
@@ -201,6 +230,10 @@ public final class MemberTable {
       departed.put(member.id(), standing);
     } else if (standing == Standing.REMOVED) {
       dismissed.add(member.id());
+      lostNames
+          .entrySet()
+          .removeIf(
+              it -> it.getValue().equals(member.name()) && !departed.containsKey(it.getKey()));
     }
     version++;
   }

@@ -1,5 +1,6 @@
 package org.evenmatch.metadata;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
 import java.util.Objects;
@@ -21,6 +22,11 @@ public final class PendingRestore {
   /** The files that have arrived. They also serve a later attempt, with any backup. */
   @JsonProperty private final TreeSet<String> arrived = new TreeSet<>();
 
+  /** Those of them that this backup does not need. They may be deleted. */
+  @JsonProperty
+  @JsonInclude(JsonInclude.Include.NON_EMPTY)
+  private final TreeSet<String> abandoned = new TreeSet<>();
+
   /** Takes the place of any other restore. */
   public static void begin(ClusterState state, String id, int partCount) {
     BackupTable table = state.backups();
@@ -29,6 +35,7 @@ public final class PendingRestore {
     PendingRestore restore = Objects.requireNonNullElseGet(table.restoring, PendingRestore::new);
     if (!restore.id.equals(id)) {
       restore.parts.clear();
+      restore.abandoned.clear();
     }
     restore.id = id;
     restore.partCount = partCount;
@@ -42,6 +49,15 @@ public final class PendingRestore {
   /** Returns whether the file is new. */
   public boolean noteArrival(String file) {
     return arrived.add(file);
+  }
+
+  public void abandon(List<String> names, FileTable files) {
+    abandoned.addAll(names);
+    names.forEach(files::discard);
+  }
+
+  public boolean hasAbandoned(String file) {
+    return abandoned.contains(file);
   }
 
   public Stream<String> arrivedFiles() {

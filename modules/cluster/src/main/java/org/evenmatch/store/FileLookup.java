@@ -11,8 +11,6 @@ import org.evenmatch.metadata.file.FindFiles;
 
 /** Looks files up in the replicated table. */
 final class FileLookup {
-  /** Keeps a message small, and the leader's lock short. */
-  static final int NAMES_PER_MESSAGE = 5_000;
 
   private final Metadata metadata;
 
@@ -27,7 +25,7 @@ final class FileLookup {
     List<String> spent = new ArrayList<>();
     boolean deletable = true;
     for (List<String> some :
-        names.stream().gather(Gatherers.windowFixed(NAMES_PER_MESSAGE)).toList()) {
+        names.stream().gather(Gatherers.windowFixed(FindFiles.NAMES_PER_MESSAGE)).toList()) {
       FindFiles.Found found = metadata.query(new FindFiles(some));
       known.addAll(found.known());
       garbage.addAll(found.garbage());

@@ -23,6 +23,7 @@ import org.evenmatch.membership.Leadership;
 import org.evenmatch.membership.Threads;
 import org.evenmatch.metadata.BackupTable;
 import org.evenmatch.metadata.ClusterState;
+import org.evenmatch.metadata.file.FindFiles;
 import org.evenmatch.metadata.restore.BackupHolds;
 import org.evenmatch.rpc.Operation;
 import org.evenmatch.rpc.Rpc;
@@ -57,7 +58,7 @@ public final class Moments {
           FrameParts.of(state),
           state.files().holdable(BackupTable.HOLD_PREFIX).stream()
               .map(name -> state.files().find(name).orElseThrow())
-              .gather(Gatherers.windowFixed(FileLookup.NAMES_PER_MESSAGE))
+              .gather(Gatherers.windowFixed(FindFiles.NAMES_PER_MESSAGE))
               .map(Wire::compress)
               .toList());
     }

@@ -22,6 +22,7 @@ import java.util.stream.Stream;
 import org.apache.commons.io.IOUtils;
 import org.evenmatch.base.DiskSpace;
 import org.evenmatch.base.Failure;
+import org.evenmatch.base.NamelessFile;
 import org.evenmatch.base.SyncedFiles;
 import org.evenmatch.files.FileNames;
 import org.slf4j.Logger;
@@ -191,12 +192,7 @@ final class ReplicaDisk {
     }
     FileChannel file = null;
     try (source) {
-      file =
-          FileChannel.open(
-              Files.createTempFile(incoming, "spool", ""),
-              StandardOpenOption.READ,
-              StandardOpenOption.WRITE,
-              StandardOpenOption.DELETE_ON_CLOSE);
+      file = NamelessFile.in(incoming);
       source.transferTo(Channels.newOutputStream(file));
       return Channels.newInputStream(file.position(0));
     } catch (IOException | Failure e) {

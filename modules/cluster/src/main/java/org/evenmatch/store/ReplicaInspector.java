@@ -12,6 +12,7 @@ import java.util.stream.Gatherers;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.Parallel;
 import org.evenmatch.files.FileRef;
+import org.evenmatch.metadata.file.FindFiles;
 import org.evenmatch.rpc.Rpc;
 import org.evenmatch.store.ReplicaReport.Fault;
 import org.evenmatch.store.ReplicaReport.Problem;
@@ -88,7 +89,7 @@ final class ReplicaInspector {
     List<List<FileRef>> batches =
         thorough
             ? StoreOperations.batches(files)
-            : files.stream().gather(Gatherers.windowFixed(FileLookup.NAMES_PER_MESSAGE)).toList();
+            : files.stream().gather(Gatherers.windowFixed(FindFiles.NAMES_PER_MESSAGE)).toList();
     for (List<FileRef> batch : batches) {
       Map<String, Problem> problems = new HashMap<>();
       if (reachable) {

@@ -9,6 +9,7 @@ import org.evenmatch.base.Failure;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.metadata.Metadata;
 import org.evenmatch.metadata.file.ChangeCopies;
+import org.evenmatch.metadata.file.FindFiles;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,7 +63,7 @@ final class ReplicaReporter {
   private <T> List<String> inTurns(List<T> items, Function<List<T>, List<String>> change) {
     List<String> results = new ArrayList<>();
     for (List<T> some :
-        items.stream().gather(Gatherers.windowFixed(FileLookup.NAMES_PER_MESSAGE)).toList()) {
+        items.stream().gather(Gatherers.windowFixed(FindFiles.NAMES_PER_MESSAGE)).toList()) {
       try {
         lock.lockInterruptibly();
       } catch (InterruptedException e) {

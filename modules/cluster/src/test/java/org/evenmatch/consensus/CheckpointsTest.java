@@ -1,6 +1,5 @@
 package org.evenmatch.consensus;
 
-import org.evenmatch.base.KnownIssue;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -13,6 +12,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.evenmatch.base.Failure;
+import org.evenmatch.base.KnownIssue;
 import org.evenmatch.base.Wire;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.membership.Cluster.Peer;
@@ -135,7 +135,9 @@ final class CheckpointsTest {
 
     failToSaveForAHeldFile(true);
 
-    assertThat(cluster.query(new FindFiles(List.of("dropped"))).held()).as("the held files").isNotEmpty();
+    assertThat(cluster.query(new FindFiles(List.of("dropped"))).held())
+        .as("the held files")
+        .isNotEmpty();
   }
 
   private void holdADroppedFile() {

@@ -10,7 +10,6 @@ import java.util.Random;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
-import org.evenmatch.base.KnownIssue;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.membership.Cluster;
 import org.evenmatch.metadata.Member;
@@ -57,13 +56,13 @@ class AssessSurvivalTest {
   }
 
   @Test
-  @KnownIssue(value = "a compute node under an expired name hides a lost zone", failsAt = "healed")
   void aLostZoneIsMissedAlthoughAComputeNodeHasTakenItsNodesName() {
     fleet.kill("c1");
     new AdmitMember(new Member("spot", "c1", "c1", "c", 1, 1, Member.Role.COMPUTE))
         .apply(fleet.state);
 
     assertThat(assess(CROWDED).healed()).as("healed").isFalse();
+    assertThat(assess(CROWDED).expired()).containsExactly("c1-c1");
   }
 
   @Test

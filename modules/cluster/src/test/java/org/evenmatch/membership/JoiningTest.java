@@ -6,7 +6,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
-import org.evenmatch.base.KnownIssue;
 import org.evenmatch.rpc.LoopbackRpc;
 import org.evenmatch.rpc.TlsRpc;
 import org.evenmatch.security.Credentials;
@@ -54,39 +53,48 @@ final class JoiningTest {
   @Test
   @Timeout(60)
   void anEmptyNodeJoinsNoClusterWhileItsSeedsNameTwo(@TempDir Path dir) {
-    assertStaysOutOfTheCopy(dir, "copy:1", "original:1", "dead:1");
+    assertThat(refusal(dir, "copy:1", "original:1", "dead:1")).contains("original:1", CLUSTER);
   }
 
   @Test
   @Timeout(60)
-  @KnownIssue(
-      value = "an empty node joins a copy if no other seed answers",
-      failsAt = "its cluster")
   void anEmptyNodeJoinsNoCopyWhileItsOtherSeedsAreDown(@TempDir Path dir) {
-    assertStaysOutOfTheCopy(dir, "copy:1", "dead:1");
+    assertThat(refusal(dir, "copy:1", "dead:1")).contains("dead:1", "restored");
   }
 
-  private static void assertStaysOutOfTheCopy(Path dir, String... seeds) {
+  @ParameterizedTest
+  @ValueSource(strings = {"copy:1", "copy:1 copy:2 empty:1", "original:1 dead:1"})
+  @Timeout(60)
+  void anEmptyNodeJoinsAlthoughSeedsOfThatClusterAreDown(String seeds, @TempDir Path dir) {
+    assertThat(refusal(dir, seeds.split(" "))).isEmpty();
+  }
+
+  /** Why an empty node stays out of the cluster of its first seed, or nothing if it joins. */
+  private static String refusal(Path dir, String... seeds) {
     LoopbackRpc.Network network = new LoopbackRpc.Network();
     try (DataFolder original = DataFolder.open(dir.resolve("original"));
         DataFolder copy = DataFolder.open(dir.resolve("copy"));
         DataFolder empty = DataFolder.open(dir.resolve("empty"))) {
       original.adopt(Hello.of(CLUSTER), "the test");
-      copy.adopt(Hello.of("fedcba9876543210"), "the test");
-      new LeaderClient(network.node("original:1"), original).setAddresses("original:1", List.of());
+      copy.restore("fedcba9876543210", CLUSTER, 0);
+      LeaderClient production = new LeaderClient(network.node("original:1"), original);
+      production.setAddresses("original:1", List.of());
+      if (seeds[0].equals("original:1")) {
+        production.learn(new LeaderRef(1, 1, "original:1"));
+      }
       LeaderClient drill = new LeaderClient(network.node("copy:1"), copy);
-      drill.setAddresses("copy:1", List.of());
+      drill.setAddresses("copy:1", List.of("copy:1", "copy:2"));
       drill.learn(new LeaderRef(1, 1, "copy:1"));
       LeaderClient node = new LeaderClient(network.node("empty:1"), empty);
       node.setAddresses("empty:1", List.of(seeds));
 
-      node.ask("copy:1", _ -> {});
+      node.ask(seeds[0], _ -> {});
       while (node.awaitsNews()) {
         Threads.sleep(Duration.ofMillis(10));
       }
 
-      assertThat(empty.hello().cluster()).as("its cluster").isEmpty();
-      assertThat(node.refusal()).contains("original:1", CLUSTER);
+      assertThat(empty.hello().cluster().isEmpty()).isNotEqualTo(node.refusal().isEmpty());
+      return node.refusal();
     }
   }
 }

@@ -114,6 +114,4 @@ final class KnownAncestryTest {
     known.load();
     return known;
   }
-
-
 }

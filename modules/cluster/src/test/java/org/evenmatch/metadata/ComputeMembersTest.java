@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
-import org.evenmatch.base.KnownIssue;
 import org.evenmatch.base.Wire;
 import org.evenmatch.metadata.MemberTable.Standing;
 import org.evenmatch.metadata.member.AdmitMember;
@@ -68,12 +67,16 @@ class ComputeMembersTest {
   }
 
   @Test
-  @KnownIssue(value = "a replaced compute node can take its name back", failsAt = "its standing")
   void aReplacedComputeNodeHasLostItsName() {
     Member old = new Member("old", "x", "elsewhere:1", "", 1, 1, Member.Role.COMPUTE);
     admit(old);
     admit(compute("new", "x"));
 
     assertThat(state.members().departure(old)).as("its standing").contains(Standing.NAME_LOST);
+
+    new ForgetComputeNodes(List.of("new")).apply(state);
+    assertThat(new String(Wire.encode(state), StandardCharsets.ISO_8859_1))
+        .doesNotContain("lostNames");
+    assertThat(state.members().departure(old)).isEmpty();
   }
 }

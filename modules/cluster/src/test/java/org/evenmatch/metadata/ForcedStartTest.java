@@ -1,8 +1,4 @@
 package org.evenmatch.metadata;
-import org.evenmatch.metadata.file.MarkCheckpoint;
-import org.evenmatch.metadata.batch.ReleaseBatches;
-import org.evenmatch.metadata.run.CommitRun;
-import org.evenmatch.files.FileRef;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,18 +6,21 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import org.evenmatch.base.KnownIssue;
 import org.evenmatch.base.Wire;
 import org.evenmatch.dataset.Batch;
 import org.evenmatch.dataset.TestSnapshots.Row;
+import org.evenmatch.files.FileRef;
 import org.evenmatch.metadata.Ancestry.Position;
 import org.evenmatch.metadata.DatasetTable.Upload;
 import org.evenmatch.metadata.batch.BeginUpload;
 import org.evenmatch.metadata.batch.DropDatasetOnce;
+import org.evenmatch.metadata.batch.ReleaseBatches;
 import org.evenmatch.metadata.file.FindFiles;
+import org.evenmatch.metadata.file.MarkCheckpoint;
 import org.evenmatch.metadata.legacy.CommitBatch;
 import org.evenmatch.metadata.member.ChangeCredentials;
 import org.evenmatch.metadata.run.AbortRun;
+import org.evenmatch.metadata.run.CommitRun;
 import org.evenmatch.metadata.run.CountCompactions;
 import org.evenmatch.metadata.run.DropRun;
 import org.evenmatch.metadata.run.StartCompaction;
@@ -268,7 +267,15 @@ final class ForcedStartTest {
     String job = cluster.startJob();
     FileRef any = cluster.state.files().locations().all().iterator().next();
     FileRef result = new FileRef(job + ".result", 1, any.holders());
-    new CommitRun(job, 0, Map.of(), List.of(result), List.of(result.name()), new byte[0], RunFigures.NONE, 0)
+    new CommitRun(
+            job,
+            0,
+            Map.of(),
+            List.of(result),
+            List.of(result.name()),
+            new byte[0],
+            RunFigures.NONE,
+            0)
         .apply(cluster.state);
     FindFiles listed = new FindFiles(cluster.state.files().locations().namesWhere(_ -> true));
     assertThat(listed.names()).contains(result.name());

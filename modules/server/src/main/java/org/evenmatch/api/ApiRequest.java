@@ -292,7 +292,7 @@ final class ApiRequest {
       throws IOException {
     running.giveShareBack();
     running.admitCopy(copies);
-    CopiedFiles copied = new CopiedFiles();
+    CopiedFiles copied = new CopiedFiles(running.scratch());
     atEnd(() -> IOUtils.closeQuietly(copied));
     copied.addAll(files(body), mostBytes, tooLong);
     return copied;

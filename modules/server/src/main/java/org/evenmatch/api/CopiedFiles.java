@@ -5,15 +5,17 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
-import java.nio.file.StandardOpenOption;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Supplier;
 import org.apache.commons.io.IOUtils;
 import org.apache.commons.io.input.BoundedInputStream;
+import org.evenmatch.base.DiskSpace;
 import org.evenmatch.base.Failure;
+import org.evenmatch.base.NamelessFile;
+import org.evenmatch.base.SyncedFiles;
 import org.evenmatch.service.load.Datasets;
 
 /**
@@ -30,13 +32,8 @@ final class CopiedFiles implements Closeable {
   private final List<Entry> entries = new ArrayList<>();
   private final FileChannel copy;
 
-  CopiedFiles() throws IOException {
-    copy =
-        FileChannel.open(
-            Files.createTempFile("request", null),
-            StandardOpenOption.READ,
-            StandardOpenOption.WRITE,
-            StandardOpenOption.DELETE_ON_CLOSE);
+  CopiedFiles(Path scratch) throws IOException {
+    copy = NamelessFile.in(SyncedFiles.restoreFolder(scratch));
   }
 
   void addAll(Iterator<Datasets.File> files, long mostBytes, Supplier<Failure> tooLong)
@@ -45,8 +42,7 @@ final class CopiedFiles implements Closeable {
     while (files.hasNext()) {
       Datasets.File file = files.next();
       long start = copy.position();
-      long length =
-          IOUtils.copyLarge(file.bytes(), Channels.newOutputStream(copy), 0, mostBytes - start + 1);
+      long length = append(file.bytes(), mostBytes - start + 1);
       if (start + length > mostBytes) {
         throw tooLong.get();
       }
@@ -57,6 +53,18 @@ final class CopiedFiles implements Closeable {
                 .formatted(MOST_NAME_BYTES >> 20));
       }
       entries.add(new Entry(file.name(), start, length));
+    }
+  }
+
+  private long append(InputStream bytes, long most) throws IOException {
+    try {
+      return IOUtils.copyLarge(bytes, Channels.newOutputStream(copy), 0, most);
+    } catch (IOException e) {
+      if (DiskSpace.ranOut(e)) {
+        throw new Failure(
+            Failure.Kind.DISK_FULL, "the disk has no room for the request's files", e);
+      }
+      throw e;
     }
   }
 

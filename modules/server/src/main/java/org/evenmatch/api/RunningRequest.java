@@ -3,6 +3,7 @@ package org.evenmatch.api;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -174,6 +175,10 @@ final class RunningRequest implements AutoCloseable {
     try (OversizeAccount account = oversize) {
       return WorkingMemory.charging(account, work);
     }
+  }
+
+  Path scratch() {
+    return memory.scratch();
   }
 
   /** Waits for so many bytes beside the share. Null if that has held others up for too long. */

@@ -16,6 +16,7 @@ import org.evenmatch.membership.Threads;
 import org.evenmatch.metadata.Ancestry;
 import org.evenmatch.metadata.LostHistories;
 import org.evenmatch.metadata.Metadata;
+import org.evenmatch.metadata.file.FindFiles;
 
 /**
  * The operator's side of {@code cluster recover}. It keeps no state, and starts from what the nodes
@@ -34,7 +35,6 @@ public final class AdminRecovery {
           + " cluster's nodes to keep their data, or give it up and take them in with"
           + " `evenmatch cluster recover --discard`";
 
-  private static final int NAMES_PER_QUERY = 5_000;
   private static final Duration WAIT_FOR_LEADER = Duration.ofMinutes(1);
 
   /** A running node that no log names shows itself only when it next looks for a leader. */
@@ -182,7 +182,7 @@ public final class AdminRecovery {
   private boolean holdsLostFiles(String address, NodeStatus leader) {
     Metadata state = admin.metadataAt(leader.self().member().address());
     return admin.storedFiles(address).stream()
-        .gather(Gatherers.windowFixed(NAMES_PER_QUERY))
+        .gather(Gatherers.windowFixed(FindFiles.NAMES_PER_MESSAGE))
         .anyMatch(names -> state.query(new LostHistories.MayOwn(names)));
   }
 

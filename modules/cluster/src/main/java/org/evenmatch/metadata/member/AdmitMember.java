@@ -29,6 +29,9 @@ public record AdmitMember(Member member, @Nullable Boolean draining)
           .named(member.name())
           .filter(holder -> state.members().contains(holder.id()))
           .ifPresent(AdmitMember::requireComputeNode);
+      if (draining != null) {
+        state.members().makeWayForComputeNode(member);
+      }
     }
     state.members().makeWayFor(member);
     MemberTable.Standing standing = join(member, state);

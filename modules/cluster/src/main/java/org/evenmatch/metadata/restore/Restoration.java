@@ -4,6 +4,8 @@ import com.dynatrace.hash4j.hashing.HashValue128;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Gatherers;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.FrameParts;
 import org.evenmatch.dataset.index.StrongHash;
@@ -20,6 +22,7 @@ import org.evenmatch.metadata.Query;
 import org.evenmatch.metadata.RunFigures;
 import org.evenmatch.metadata.RunInfo;
 import org.evenmatch.metadata.batch.ReleaseBatches;
+import org.evenmatch.metadata.file.FindFiles;
 import org.evenmatch.metadata.run.AbortRun;
 import org.evenmatch.metadata.run.AgeReaders;
 import org.evenmatch.metadata.run.DropRun;
@@ -32,8 +35,8 @@ import org.jspecify.annotations.Nullable;
  * log entry.
  *
  * <p>Restored files keep their names, as other files name them. Their owners are closed from the
- * start, so whatever a failed restore leaves on a disk is garbage. No garbage is deleted while a
- * restore is on its way.
+ * start, so whatever a failed restore leaves on a disk is garbage. While a restore is on its way,
+ * no garbage is deleted but what {@link Abandon} names.
  */
 public final class Restoration {
 
@@ -72,6 +75,16 @@ public final class Restoration {
           commands,
           files.locations().namesWhere(_ -> true),
           backup.credentials().find(null, null).size());
+    }
+
+    /** The commands that free those of an earlier attempt's files which this backup lacks. */
+    public List<Abandon> freeing(List<String> earlier) {
+      Set<String> needed = earlier.isEmpty() ? Set.of() : Set.copyOf(files);
+      return earlier.stream()
+          .filter(name -> !needed.contains(name))
+          .gather(Gatherers.windowFixed(FindFiles.NAMES_PER_MESSAGE))
+          .map(names -> new Abandon(id, names))
+          .toList();
     }
 
     private static void settle(ClusterState state) {
@@ -133,6 +146,33 @@ public final class Restoration {
     @Override
     public Boolean apply(ClusterState state) {
       PendingRestore.current(state, id).addPart(part, bytes);
+      return true;
+    }
+
+    @Override
+    public Class<Boolean> answerType() {
+      return Boolean.class;
+    }
+  }
+
+  /** The names of all files that this attempt, or an earlier one, has sent. */
+  public record ListSent(String id) implements Query<String[]> {
+    @Override
+    public String[] read(ClusterState state) {
+      return PendingRestore.current(state, id).arrivedFiles().toArray(String[]::new);
+    }
+
+    @Override
+    public Class<String[]> answerType() {
+      return String[].class;
+    }
+  }
+
+  /** Frees files that came with another backup. */
+  public record Abandon(String id, List<String> names) implements Command<Boolean> {
+    @Override
+    public Boolean apply(ClusterState state) {
+      PendingRestore.current(state, id).abandon(names, state.files());
       return true;
     }
 

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import org.evenmatch.base.KnownIssue;
 import org.evenmatch.base.Wire;
 import org.evenmatch.dataset.TestSnapshots.Row;
 import org.evenmatch.files.FileRef;
@@ -159,9 +158,6 @@ final class RestorationTest {
   }
 
   @Test
-  @KnownIssue(
-      value = "a restore keeps the files of one that it replaces",
-      failsAt = "the earlier files")
   void aRestoreOfAnotherBackupFreesTheEarlierOnesFiles() {
     Moment large = take("b");
     send(begin(large), large.files());
@@ -171,6 +167,27 @@ final class RestorationTest {
     assertThat(new FindFiles(names(large)).read(target.state).unneeded())
         .as("the earlier files")
         .isEqualTo(names(large));
+
+    Restoration.Plan again = begin(large);
+    assertThat(new FindFiles(names(large)).read(target.state).unneeded()).isEmpty();
+    assertThat(new Restoration.ListArrived(again.id()).read(target.state)).isEmpty();
+    send(again, large.files());
+    finish(again, false);
+    assertThat(names(large)).noneMatch(target.state.files()::isGarbage);
+  }
+
+  @Test
+  void filesThatBothBackupsHaveAreSentOnce() {
+    Moment earlier = take("a");
+    String job = commitJob(origin);
+    Moment later = take("b");
+    send(begin(later), later.files());
+
+    Restoration.Plan plan = begin(earlier);
+
+    assertThat(new FindFiles(names(later)).read(target.state).unneeded())
+        .containsExactly(job + ".result");
+    finish(plan, false);
   }
 
   private record Moment(byte[] state, List<FileRef> files) {}
@@ -190,6 +207,8 @@ final class RestorationTest {
     Restoration.Plan plan =
         Restoration.Plan.of(Wire.decode(moment.state(), ClusterState.class), NOW);
     plan.commands().forEach(command -> apply(target, command));
+    plan.freeing(List.of(new Restoration.ListSent(plan.id()).read(target.state)))
+        .forEach(command -> apply(target, command));
     return plan;
   }
 

@@ -5,9 +5,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
@@ -17,6 +15,7 @@ import org.evenmatch.base.ByteReader;
 import org.evenmatch.base.ByteWriter;
 import org.evenmatch.base.DiskSpace;
 import org.evenmatch.base.Failure;
+import org.evenmatch.base.NamelessFile;
 import org.evenmatch.format.BadRecord;
 import org.evenmatch.format.InputLimits;
 import org.evenmatch.format.chunk.ChunkBuilder;
@@ -83,12 +82,7 @@ final class ColumnSpool implements Closeable {
     this.fields = fields;
     this.limit = limit;
     blockBytes = Math.clamp(BYTES_OF_ALL_BLOCKS / fields.size(), 1 << 10, 1 << 16);
-    file =
-        FileChannel.open(
-            Files.createTempFile(folder, "columns", ".tmp"),
-            StandardOpenOption.READ,
-            StandardOpenOption.WRITE,
-            StandardOpenOption.DELETE_ON_CLOSE);
+    file = NamelessFile.in(folder);
   }
 
   /** Starts again, with columns of so many rows. */

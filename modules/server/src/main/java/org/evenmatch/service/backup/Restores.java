@@ -48,6 +48,8 @@ public final class Restores {
     cluster.metadata().query(new Restoration.RequireEmpty());
     Restoration.Plan plan = Restoration.Plan.of(decode(state), Instant.now().getEpochSecond());
     plan.commands().forEach(cluster.metadata()::submit);
+    plan.freeing(List.of(cluster.metadata().query(new Restoration.ListSent(plan.id()))))
+        .forEach(cluster.metadata()::submit);
     Set<String> arrived =
         arrived(plan.id()).stream().map(FileRef::name).collect(Collectors.toSet());
     return new Begun(
