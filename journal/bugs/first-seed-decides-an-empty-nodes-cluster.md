@@ -14,4 +14,6 @@
 
 A majority of the seeds does not decide, as such rules bred the bugs of [earlier releases](lessons/membership.md).
 
-**Still open.** If only the copy's seed answers, the node joins the copy. That looks the same as a cluster with dead seeds, which must take new nodes.
+**The second fix.** If only the copy's seed answered, the node still joined the copy. That was thought to look the same as a cluster with dead seeds, but a restored folder knows that it was restored.
+Such a seed now names the newcomer's seeds that are neither its own seeds nor members that it has seen up. The node waits while one of those is silent (`SeedCheck`). Clusters that were never restored take new nodes as before.
+`JoiningTest.anEmptyNodeJoinsNoCopyWhileItsOtherSeedsAreDown` shows it.

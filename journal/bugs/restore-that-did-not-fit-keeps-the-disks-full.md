@@ -1,4 +1,4 @@
-# A restore that did not fit keeps the disks full (open)
+# A restore that did not fit kept the disks full
 
 **Found by** an independent test of the operator's tools.
 
@@ -6,8 +6,8 @@
 
 **Cause.** A restore keeps the files of earlier attempts, and no garbage goes while one is pending, since the backup's files count as garbage until they are logged.
 
-**Fix.** None yet. The cluster has no data, so it can be created again.
+**Fix.** A restore names the files of earlier attempts that its backup lacks, and those are deleted (`Restoration.Abandon`). Files of both backups are still sent only once.
 
-**Test.** `RestorationTest.aRestoreOfAnotherBackupFreesTheEarlierOnesFiles`, which is expected to fail.
+**Test.** `RestorationTest.aRestoreOfAnotherBackupFreesTheEarlierOnesFiles`.
 
-**Cost.** None.
+**Cost.** A command and a field in format 7.

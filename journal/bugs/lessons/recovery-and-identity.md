@@ -8,8 +8,10 @@ Entries:
 [read-ends-the-way-back-from-a-recovery](../read-ends-the-way-back-from-a-recovery.md),
 [recovery-deletes-files-of-the-lost-history](../recovery-deletes-files-of-the-lost-history.md),
 [checkpoints-ignore-zones](../checkpoints-ignore-zones.md),
+[dropped-data-returns-without-its-files](../dropped-data-returns-without-its-files.md),
 [full-disks-free-files-without-a-checkpoint](../full-disks-free-files-without-a-checkpoint.md),
-[zeroed-end-of-a-lone-log](../zeroed-end-of-a-lone-log.md).
+[zeroed-end-of-a-lone-log](../zeroed-end-of-a-lone-log.md),
+[rolled-back-voters-go-on-beside-informed-members](../rolled-back-voters-go-on-beside-informed-members.md).
 
 ## Identity
 
@@ -18,7 +20,9 @@ A missing option, the first answer and a pause are not the operator's word. Wher
 Entries:
 [drill-without-a-restore-drops-the-original](../drill-without-a-restore-drops-the-original.md),
 [compute-node-becomes-storage](../compute-node-becomes-storage.md),
+[compute-node-hides-a-lost-zone](../compute-node-hides-a-lost-zone.md),
 [replaced-node-ousts-its-successor](../replaced-node-ousts-its-successor.md),
+[replaced-compute-node-takes-its-name-back](../replaced-compute-node-takes-its-name-back.md),
 [first-seed-decides-an-empty-nodes-cluster](../first-seed-decides-an-empty-nodes-cluster.md).
 
 ## Stopping, going back and reporting

@@ -82,6 +82,9 @@
  * and the receipts of jobs and of the catalogue cover their whole requests. Fields that are new in
  * a command say so in its comment.
  *
+ * <p>From format 7 on, a drop holds its files for a checkpoint, unless {@code free-dropped-files}
+ * frees them. A pending restore lists the files that {@code restore-abandon} has freed.
+ *
  * <p>A named reference's files and snapshot are listed under {@code @NAME}.
  */
 @NullMarked

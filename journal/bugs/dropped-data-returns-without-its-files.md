@@ -1,0 +1,15 @@
+# What was dropped before a forced recovery returned without its files
+
+**Found by** a review of the documents against the promises.
+
+**How it showed.** A recovery from a log that ended before a drop listed the job or data set again, and every read of it failed.
+
+**Cause.** Replaced batches waited for a checkpoint, but a drop deleted at once.
+
+**Fix.** The files of dropped runs and data sets wait too, so the recovery finds either them or a checkpoint that has the drop. Entries up to format 6 replay as they did.
+
+**Test.** `ForcedStartTest.aDropDeletesNoFileThatAnOlderLogLists` and `nothingGoesWhenTheLastJobOfADroppedDataSetIsDropped`.
+
+**Cost.** A checkpoint follows each burst of drops, also those of ended exports. Their room is free 2 s later, or up to a minute later for under 256 MiB in a large cluster.
+
+**Still open.** If the state has outgrown the reserved room on disks without a free block, the checkpoint needs the room that only the drop can give. Waiting would leave the operator no way out, so dropped files then go first (`FreeDroppedFiles`), and the checkpoint stays due. `CheckpointsTest.anOlderLogFindsWhatWasDroppedOnFullDisks` shows that gap.

@@ -1,0 +1,13 @@
+# A replaced compute node took its name back
+
+**Found by** an independent test of [the same fix for storage nodes](replaced-node-ousts-its-successor.md).
+
+**How it showed.** The old machine started while its successor was paused, and ousted it.
+
+**Cause.** The state keeps nothing of departed compute nodes, so that their churn cannot grow it.
+
+**Fix.** It keeps the lost name for as long as a compute node at another address has that name.
+
+**Test.** `ComputeMembersTest.aReplacedComputeNodeHasLostItsName`.
+
+**Cost.** None. Once the successor has been silent long enough to be forgotten, the name is free for any node.
