@@ -33,6 +33,9 @@ final class EntryWriter {
   /** No record's entries copy its text into more than this. */
   private static final int MOST_BODY_BYTES = 1 << 20;
 
+  /** What a stub adds to its id: a sign, a hash and three numbers. */
+  private static final int USUAL_STUB_BYTES = 15;
+
   private static final int MOST_SIZE_BYTES = 5;
   private static final int WIDE_PIECE_BYTES = 64 << 10;
 
@@ -294,6 +297,8 @@ final class EntryWriter {
     int size = Math.max(weight, bodySize());
     record.truncate(body);
     bodies.write(ids, BodyCodec.NO_FIELDS, row, null, record);
+    record.writeVar(LargeBodies.STUB);
+    record.writeLong(bodyHash);
     record.writeVar(part);
     record.writeVar(keptKeys);
     record.writeVar(size);
@@ -306,7 +311,9 @@ final class EntryWriter {
       int start = makeEntry(position);
       sent.read(record.array(), starts[position]);
       send(keys, position, record.array(), start, record.size() - start);
-      bytes += layout.code().paysToSendKeysFirst() ? 0 : unsentBytes;
+      if (!layout.withFields()) {
+        bytes += layout.code().paysToSendKeysFirst() ? USUAL_STUB_BYTES : unsentBytes;
+      }
     }
   }
 

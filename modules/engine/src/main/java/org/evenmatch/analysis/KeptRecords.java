@@ -12,8 +12,8 @@ import org.evenmatch.task.TaskContext;
  * The count asks for the members that own a pair, and only those are sent whole.
  *
  * <pre>
- * kept    := keyCount smallCount bucket* size key* body     the keys and buckets as in an entry
- * stub    := idLength id part keysBefore bodySize
+ * kept    := keyCount smallCount bucket* size key* body mark?   the keys and buckets as in an entry
+ * stub    := idLength id 0 hash part keysBefore bodySize
  * request := (keysBefore + position) sizeClass              in the partition of its part
  * </pre>
  *
@@ -24,6 +24,7 @@ final class KeptRecords {
   private final int part;
   private final BodyCode code;
   private final int bucketCount;
+  private final int markBytes;
   private final int earlyClasses;
   private final long[] wanted;
   private final long[] early;
@@ -40,12 +41,13 @@ final class KeptRecords {
       LateEntryWork work,
       TaskContext.PartitionWriter output,
       BodyCode code,
-      int bucketCount,
+      KeyLayout layout,
       Checksum.Builder entries) {
     this.output = output;
     this.part = work.part();
     this.code = code;
-    this.bucketCount = bucketCount;
+    this.bucketCount = layout.buckets();
+    this.markBytes = layout.markBytes();
     this.earlyClasses = work.earlyClasses();
     this.wanted = new long[Math.toIntExact(Math.ceilDiv(work.keptKeys(), Long.SIZE))];
     this.early = new long[wanted.length];
@@ -92,7 +94,7 @@ final class KeptRecords {
         if ((early[(int) (number >>> 6)] & 1L << number) != 0) {
           partition += bucketCount;
         } else {
-          long hash = code.hash(record, KeyCodec.skipAll(record, at), end);
+          long hash = code.hash(record, KeyCodec.skipAll(record, at), end - markBytes);
           entries.add(EntryFormat.digest(key.low(), hash));
         }
         output.write(partition, entry.array(), 0, entry.size());

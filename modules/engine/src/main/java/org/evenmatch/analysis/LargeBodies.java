@@ -17,11 +17,15 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * body := idLength id (weight coded)?       the weight is about the bytes of the decoded record
+ * stub := idLength id 0 hash ...            stands for a body: see {@link KeptRecords}
  * </pre>
  *
  * @param references see {@link References}
  */
 record LargeBodies(PairCode code, int[] references) implements BodyCode {
+  /** Stands where a body has its weight. */
+  static final int STUB = 0;
+
   /** So many bytes of text stay in the cache while they are cut into columns. */
   private static final int BATCH_BYTES = 96 << 10;
 
@@ -40,12 +44,14 @@ record LargeBodies(PairCode code, int[] references) implements BodyCode {
     return new String(new ByteReader(bytes, from, to - from).readSized(), StandardCharsets.UTF_8);
   }
 
-  /** That of the id alone, which a stub has too. */
+  /** A stub gives that of the body for which it stands. */
   @Override
   public long hash(byte[] bytes, int from, int to) {
     ByteReader in = new ByteReader(bytes, from, to - from);
-    int length = in.readVarInt();
-    return EntryFormat.hash(bytes, in.position(), in.position() + length);
+    in.skip(in.readVarInt());
+    return in.hasMore() && bytes[in.position()] == STUB
+        ? ByteReader.longAt(bytes, in.position() + 1)
+        : EntryFormat.hash(bytes, from, to);
   }
 
   @Override
@@ -83,7 +89,7 @@ record LargeBodies(PairCode code, int[] references) implements BodyCode {
         return ids.length(row);
       }
       RowTexts texts = fields == expected ? batch : single.take(fields, references, row, row + 1);
-      int weight = ids.length(row) + texts.weight(row);
+      int weight = Math.max(STUB + 1, ids.length(row) + texts.weight(row));
       out.writeVar(weight);
       code.write(texts.array(), texts.start(row), texts.end(row), scratch, out);
       return weight;

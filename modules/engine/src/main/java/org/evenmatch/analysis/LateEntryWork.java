@@ -33,7 +33,7 @@ public record LateEntryWork(String layout, int part, long keptKeys, int earlyCla
     Checksum.Builder entries = new Checksum.Builder();
 
     KeptRecords kept =
-        new KeptRecords(this, output, EntryCode.tables(context).bodies(), where.buckets(), entries);
+        new KeptRecords(this, output, EntryCode.tables(context).bodies(), where, entries);
     replies.read(probes.requestsOf(part), kept::readRequests);
     records.read(where.keptPartition(), withProgress(context, kept::send));
     WideRecords wide = new WideRecords(context, output, replies, part, probes, entries);

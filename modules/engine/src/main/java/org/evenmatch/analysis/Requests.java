@@ -26,6 +26,7 @@ final class Requests {
   int add(long keyLow, int sizeClass, byte[] bytes, int earlierKeys, int stub) {
     ByteReader in = new ByteReader(bytes, stub, bytes.length - stub);
     in.skip(in.readVarInt());
+    in.skip(1 + Long.BYTES); // The stub's sign, and the body's hash.
     int part = in.readVarInt();
     long number = in.readVar();
     for (int at = earlierKeys; at < stub; at += KeyCodec.size(bytes, at)) {

@@ -15,7 +15,6 @@ import org.evenmatch.analysis.code.References;
 import org.evenmatch.analysis.code.RowTexts;
 import org.evenmatch.analysis.code.SymbolCounts;
 import org.evenmatch.base.ByteWriter;
-import org.evenmatch.base.KnownIssue;
 import org.evenmatch.job.JobFile;
 import org.evenmatch.job.JobSpec;
 import org.evenmatch.record.Column;
@@ -198,7 +197,6 @@ class BodyCodecTest {
   }
 
   @Test
-  @KnownIssue(value = "the coverage check sees only a large record's id", failsAt = "the hashes")
   void largeRecordsWithOtherFieldsHaveOtherHashes() {
     Column ids = Column.of(List.of(List.of("1"), List.of("1")));
     Column[] titles = {Column.of(List.of(List.of("Emma"), List.of("Persuasion")))};
