@@ -6,10 +6,10 @@
 
 **Cause.** No warning covered a compared field without values.
 
-**Fix.** A job names a compared field that passes through `date` and has no value in any record, with its formats.
+**Fix.** A job counts the records in which a `date` step leaves no value, and warns with that count and the formats. A first fix warned only if every record lacked the field, which missed one source of two in another spelling.
 
-**Test.** `WarningsTest.aDateThatFitsNoRecordIsNamed`.
+**Test.** `WarningsTest.aDateThatFitsNoRecordIsNamed` and `aDateThatFitsOnlySomeRecordsIsNamed`.
 
 **Not taken.** A refusal would let one source's bad date stop the job, where the others have no dates. Naming every empty field would give dozens of warnings under the MARC preset.
 
-**Still open.** Formats that fit only some records give no warning. That needs a count of the values that a normalizer drops.
+**Cost.** A job with dates does not build on a result of 0.6.0, which lacks the count.

@@ -196,7 +196,7 @@ final class PartScan {
 
   private void write(Column ids, PreparedChunk prepared, BitSet needlessKeys) {
     Column[] compared = prepared.compared();
-    statistics.add(ids.rows(), compared, prepared.keys(), prepared.truncatedRows());
+    statistics.add(ids.rows(), compared, prepared);
     writer.write(ids, compared, prepared, needlessKeys);
   }
 

@@ -6,6 +6,7 @@ import org.evenmatch.job.Comparison;
 import org.evenmatch.job.Condition;
 import org.evenmatch.job.JobSpec;
 import org.evenmatch.job.Keys;
+import org.evenmatch.job.PreparedChunk;
 import org.evenmatch.record.Column;
 import org.evenmatch.score.measure.Decimals;
 
@@ -16,9 +17,10 @@ import org.evenmatch.score.measure.Decimals;
  * @param missing for each compared field, the records without a value
  * @param notNumbers for each compared field with a {@code within} level, the values it cannot read
  * @param truncated the records that lose values or keys to a limit
+ * @param undated the records that lose a field because it fits no {@code date} format
  */
 public record RecordStatistics(
-    long records, long[] keyed, long[] missing, long[] notNumbers, long truncated) {
+    long records, long[] keyed, long[] missing, long[] notNumbers, long truncated, long undated) {
   public static RecordStatistics none(JobSpec job) {
     return new Counter(job).result();
   }
@@ -33,7 +35,8 @@ public record RecordStatistics(
         sum(keyed, other.keyed, sign),
         sum(missing, other.missing, sign),
         sum(notNumbers, other.notNumbers, sign),
-        truncated + sign * other.truncated);
+        truncated + sign * other.truncated,
+        undated + sign * other.undated);
   }
 
   public RecordStatistics minus(RecordStatistics other) {
@@ -52,6 +55,7 @@ public record RecordStatistics(
     private final long[] notNumbers;
     private long records;
     private long truncated;
+    private long undated;
 
     Counter(JobSpec job) {
       List<String> fields = job.model().fields();
@@ -67,8 +71,10 @@ public record RecordStatistics(
       }
     }
 
-    void add(int rows, Column[] fields, Keys all, int truncatedRows) {
-      truncated += truncatedRows;
+    void add(int rows, Column[] fields, PreparedChunk prepared) {
+      Keys all = prepared.keys();
+      truncated += prepared.truncatedRows();
+      undated += prepared.undatedRows();
       records += rows;
       for (int field = 0; field < fields.length; field++) {
         missing[field] += countMissing(fields[field]);
@@ -80,7 +86,7 @@ public record RecordStatistics(
     }
 
     RecordStatistics result() {
-      return new RecordStatistics(records, keyed, missing, notNumbers, truncated);
+      return new RecordStatistics(records, keyed, missing, notNumbers, truncated, undated);
     }
 
     private static int countMissing(Column field) {

@@ -15,6 +15,7 @@ final class ChunkFields {
   private final RecordChunk chunk;
   private final Runnable check;
   private final BitSet truncated = new BitSet();
+  private final BitSet undated = new BitSet();
 
   /** By node, a list for each row, made on first use. */
   private final @Nullable Column[] columns;
@@ -33,6 +34,11 @@ final class ChunkFields {
   /** The rows that have lost values in the nodes so far. */
   BitSet truncated() {
     return truncated;
+  }
+
+  /** The rows that a {@code date} step has left without a value, in the nodes so far. */
+  BitSet undated() {
+    return undated;
   }
 
   Column[] columns(int[] wanted) {
@@ -63,11 +69,24 @@ final class ChunkFields {
       for (int i = 0; i < inputs.length; i++) {
         columnsIn[i] = Objects.requireNonNull(nodes.get(inputs[i]));
       }
-      nodes.add(evaluator.evaluate(node, chunk, columnsIn, truncated));
+      DictionaryColumn result = evaluator.evaluate(node, chunk, columnsIn, truncated);
+      nodes.add(result);
+      if (graph.operation(node) instanceof FieldGraph.Normalize(DerivedField.Step step)
+          && step.name().equals("date")) {
+        noteUndated(columnsIn[0], result);
+      }
       for (int input : inputs) {
         if (graph.lastUse(input) == node) {
           nodes.set(input, null);
         }
+      }
+    }
+  }
+
+  private void noteUndated(DictionaryColumn texts, DictionaryColumn days) {
+    for (int row = 0; row < chunk.rows(); row++) {
+      if (texts.lists().count(texts.code(row)) > 0 && days.lists().count(days.code(row)) == 0) {
+        undated.set(row);
       }
     }
   }

@@ -12,6 +12,9 @@ import java.time.temporal.TemporalAccessor;
 import java.time.temporal.TemporalQueries;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.evenmatch.record.Text;
@@ -19,24 +22,68 @@ import org.jspecify.annotations.Nullable;
 
 /** One format of the {@code date} normalizer. It is strict, and has English names everywhere. */
 final class DatePattern {
-  private static final LocalDate PROBE = LocalDate.of(2031, 2, 23);
 
   private static final Pattern MONTH_AFTER_HOUR = Pattern.compile("[Hh][:.]?M");
 
+  /** A format, and the first of the hundred years that its year of two digits can mean. */
+  private static final Pattern WITH_CENTURY = Pattern.compile("(.*) from ([1-9][0-9]{3})");
+
+  private static final Pattern QUOTE_OR_YEAR = Pattern.compile("'[^']*'|y+|u+");
+  private static final int USUAL_FIRST_YEAR = 2000;
+
   private final String pattern;
+  private final boolean lacksCentury;
+  private final LocalDate probe;
   private final DateTimeFormatter format;
 
   /** Throws an {@link IllegalArgumentException} for a malformed pattern. */
-  DatePattern(String pattern) {
-    this.pattern = pattern;
+  DatePattern(String text) {
+    Matcher century = WITH_CENTURY.matcher(text);
+    boolean stated = century.matches();
+    pattern = stated ? century.group(1) : text;
+    int firstYear = stated ? Integer.parseInt(century.group(2)) : USUAL_FIRST_YEAR;
+    probe = LocalDate.of(firstYear + 31, 2, 23);
+
+    DateTimeFormatterBuilder builder = new DateTimeFormatterBuilder().parseCaseInsensitive();
+    int read = 0;
+    for (Matcher part = QUOTE_OR_YEAR.matcher(pattern); part.find(); ) {
+      if (part.group().equals("yy") || part.group().equals("uu")) {
+        ChronoField year = part.group().equals("yy") ? ChronoField.YEAR_OF_ERA : ChronoField.YEAR;
+        builder
+            .appendPattern(pattern.substring(read, part.start()))
+            .appendValueReduced(year, 2, 2, firstYear);
+        read = part.end();
+      }
+    }
+    if (stated && read == 0) {
+      throw new IllegalArgumentException("only a format with yy takes 'from'");
+    }
+    lacksCentury = read > 0 && !stated;
     format =
-        new DateTimeFormatterBuilder()
-            .parseCaseInsensitive()
-            .appendPattern(pattern)
+        builder
+            .appendPattern(pattern.substring(read))
             // Without an era, the strict style does not resolve yyyy.
             .parseDefaulting(ChronoField.ERA, 1)
             .toFormatter(Locale.US)
             .withResolverStyle(ResolverStyle.STRICT);
+  }
+
+  /** The formats of the {@code date} steps through which these fields pass. */
+  static List<String> formatsOf(List<String> names, Map<String, DerivedField> fields) {
+    return DerivedField.closure(names, fields).stream()
+        .flatMap(name -> Stream.ofNullable(fields.get(name)))
+        .flatMap(derived -> derived.steps().stream())
+        .filter(step -> step.name().equals("date"))
+        .flatMap(step -> step.texts().stream())
+        .distinct()
+        .toList();
+  }
+
+  /** A format without a century beside one that has it: the two could give one date two days. */
+  static Optional<String> ambiguousAmong(List<String> formats) {
+    List<String> lacking =
+        formats.stream().filter(each -> new DatePattern(each).lacksCentury).toList();
+    return lacking.size() < formats.size() ? lacking.stream().findFirst() : Optional.empty();
   }
 
   /** Gives the days since 1970, by the first pattern that fits. */
@@ -57,9 +104,9 @@ final class DatePattern {
   /** False for {@code yyyy-MM}, and for the usual slips YYYY, mm and DD in place of yyyy-MM-dd. */
   boolean namesADay() {
     try {
-      String text = format.format(PROBE.atStartOfDay(ZoneOffset.UTC));
+      String text = format.format(probe.atStartOfDay(ZoneOffset.UTC));
       TemporalAccessor parts = format.parseUnresolved(text, new ParsePosition(0));
-      return PROBE.equals(read(text))
+      return probe.equals(read(text))
           && parts.isSupported(ChronoField.MONTH_OF_YEAR)
               == parts.isSupported(ChronoField.DAY_OF_MONTH);
     } catch (DateTimeException e) {
@@ -72,7 +119,7 @@ final class DatePattern {
    * fit. Only for a pattern that {@link #namesADay}.
    */
   boolean hasBrokenTime() {
-    TemporalAccessor parts = format.parse(format.format(PROBE.atStartOfDay(ZoneOffset.UTC)));
+    TemporalAccessor parts = format.parse(format.format(probe.atStartOfDay(ZoneOffset.UTC)));
     boolean hasTime =
         Stream.of(ChronoField.values())
             .anyMatch(field -> field.isTimeBased() && parts.isSupported(field));

@@ -107,7 +107,9 @@ public final class JobFile {
     ScoreModel model = model(job.get("prior"), YamlTree.unlessEmpty(job.get("compare")));
     double threshold = yaml.number(job.get("threshold"), "'threshold'");
     EntityRules entities = entityRules(YamlTree.unlessEmpty(job.get("entities")));
+    // Only a new job is checked against its data set; a stored one must still open.
     if (dataset != null && fieldsOfDataset != null) {
+      checkCenturies(definitions, fields);
       fieldsOfDataset
           .apply(dataset)
           .ifPresentOrElse(
@@ -211,6 +213,23 @@ public final class JobFile {
     }
     definitions.forEach((name, node) -> checkCycle(name, node, fields));
     return fields;
+  }
+
+  private void checkCenturies(Map<String, Node> definitions, Map<String, DerivedField> fields) {
+    for (Map.Entry<String, Node> each : definitions.entrySet()) {
+      if (errors.any()) {
+        return;
+      }
+      DatePattern.ambiguousAmong(DatePattern.formatsOf(List.of(each.getKey()), fields))
+          .ifPresent(
+              format ->
+                  errors.add(
+                      each.getValue(),
+                      "the date format %s needs a century, as another format of the field has one; name its first year, as in %s"
+                          .formatted(
+                              ValidationErrors.quote(format),
+                              ValidationErrors.quote(format + " from 1930"))));
+    }
   }
 
   private void checkCycle(String name, Node node, Map<String, DerivedField> fields) {

@@ -115,13 +115,12 @@ public record JobSpec(
     return loaded;
   }
 
-  /** The formats of the {@code date} steps through which a field's values pass. */
+  /** The formats of the {@code date} steps through which the used fields pass. */
+  public List<String> dateFormats() {
+    return DatePattern.formatsOf(usedFields(), fields);
+  }
+
   public List<String> dateFormats(String field) {
-    return DerivedField.closure(List.of(field), fields()).stream()
-        .flatMap(name -> Stream.ofNullable(fields().get(name)))
-        .flatMap(derived -> derived.steps().stream())
-        .filter(step -> step.name().equals("date"))
-        .flatMap(step -> step.texts().stream())
-        .toList();
+    return DatePattern.formatsOf(List.of(field), fields);
   }
 }

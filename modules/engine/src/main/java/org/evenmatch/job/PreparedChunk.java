@@ -58,6 +58,13 @@ public final class PreparedChunk {
     return fields.truncated().cardinality();
   }
 
+  /** How many rows lose a field because none of its values fits a {@code date} format. */
+  public int undatedRows() {
+    var _ = compared();
+    var _ = keyCount();
+    return fields.undated().cardinality();
+  }
+
   /** Visits a row's keys without holding them, and not in the order of {@link #keys}. */
   public void forEachKey(int row, KeyMaker.Visitor visitor) {
     keyMaker().forEach(row, visitor);

@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param plannedBalance the busiest worker's planned comparisons over the mean
  * @param olderMarc the optional fields that some sources lack, if any
  * @param truncated the records that lose values or keys to a limit, if any
+ * @param undated the records that lose a field because it fits no {@code date} format; null if the
+ *     job has no such format, or is older than this count
  */
 public record AnalysisReport(
     long records,
@@ -37,7 +39,8 @@ public record AnalysisReport(
     Keyless keyless,
     @Nullable OlderMarc olderMarc,
     List<Largest> largestBlocks,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long truncated) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long truncated,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long undated) {
   public static final AnalysisReport NONE =
       new AnalysisReport(
           0,
@@ -57,6 +60,7 @@ public record AnalysisReport(
           Keyless.NONE,
           null,
           List.of(),
+          null,
           null);
 
   /** Results of formats 1 to 3 know nothing of rules or sources. */
@@ -93,7 +97,8 @@ public record AnalysisReport(
         keyless,
         lacking,
         largestBlocks,
-        truncated);
+        truncated,
+        undated);
   }
 
   /** What it says of the records. */
@@ -103,7 +108,8 @@ public record AnalysisReport(
         rules.stream().mapToLong(Rule::records).toArray(),
         fields.stream().mapToLong(Field::missing).toArray(),
         fields.stream().mapToLong(Field::notNumbers).toArray(),
-        Objects.requireNonNullElse(truncated, 0L));
+        Objects.requireNonNullElse(truncated, 0L),
+        Objects.requireNonNullElse(undated, 0L));
   }
 
   private AnalysisReport with(long pairs, long bytes) {
@@ -125,7 +131,8 @@ public record AnalysisReport(
         keyless,
         olderMarc,
         largestBlocks,
-        truncated);
+        truncated,
+        undated);
   }
 
   /** A blocking rule, counted from 1, and the records that it gives a key. */

@@ -88,7 +88,8 @@ final class AnalysisReportBuilder {
         sourcesWithoutKeys(),
         OlderMarc.lacking(plan.job(), snapshot.marcSources()),
         largest,
-        records.truncated() == 0 ? null : records.truncated());
+        records.truncated() == 0 ? null : records.truncated(),
+        plan.job().dateFormats().isEmpty() ? null : records.undated());
   }
 
   private List<AnalysisReport.Largest> largest() {

@@ -78,7 +78,8 @@ public record IncrementalFlow(MatchFlow full, Parent parent, Limits limits) impl
     }
     Manifest manifest = Manifest.read(flow.files(), parent.result().manifest(), older);
     StoredAnalysis analysis = StoredAnalysis.read(flow.files(), saved.file()).orElse(null);
-    if (analysis == null || !manifest.reproducible(full.job())) {
+    boolean uncounted = found().undated() == null && !older.dateFormats().isEmpty();
+    if (analysis == null || uncounted || !manifest.reproducible(full.job())) {
       throw new FullJobNeeded("another release ran " + parent.id());
     }
     if (!LinkedSources.agree(full.job(), parent.snapshot(), full.snapshot())) {

@@ -3,6 +3,7 @@ package org.evenmatch.match;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.Collectors;
 import org.evenmatch.job.Comparison;
 import org.evenmatch.job.Implications;
 import org.evenmatch.job.JobSpec;
@@ -43,17 +44,23 @@ public final class Warnings {
               found.truncated(),
               found.truncated() == 1 ? "" : "s"));
     }
+    if (found.undated() != null && found.undated() > 0) {
+      warnings.add(
+          String.format(
+              Locale.ROOT,
+              "In %,d of %,d records, a date in %s fits none of the formats %s, so it counts as missing.",
+              found.undated(),
+              found.records(),
+              job.usedFields().stream()
+                  .filter(field -> !job.dateFormats(field).isEmpty())
+                  .collect(Collectors.joining("' or '", "'", "'")),
+              job.dateFormats()));
+    }
     if (found.olderMarc() != null) {
       warnings.add(found.olderMarc().warning());
     }
     job.model().comparisons().forEach(comparison -> addHiddenLevels(job, comparison, warnings));
     for (AnalysisReport.Field field : found.fields()) {
-      List<String> formats = job.dateFormats(field.name());
-      if (found.records() > 0 && field.missing() == found.records() && !formats.isEmpty()) {
-        warnings.add(
-            "No record has a date in '%s', so that field adds nothing to any score. Check the formats %s."
-                .formatted(field.name(), formats));
-      }
       if (field.notNumbers() > 0) {
         warnings.add(
             String.format(

@@ -232,6 +232,19 @@ class JobFileTest {
     }
   }
 
+  @Test
+  void aShortYearBesideALongOneNeedsItsCentury() {
+    String job = HEAD + "fields: {day: {from: year, normalize: [{date: [%s]}]}}";
+    String mixed = job.formatted("dd/MM/yyyy, dd/MM/yy");
+
+    assertThatThrownBy(() -> JobFile.parse(mixed, FIELDS))
+        .hasMessageContaining("dd/MM/yy from 1930");
+    assertThat(JobFile.parse(mixed).dateFormats("day")).as("a stored job's formats").hasSize(2);
+    for (String clear : List.of("dd/MM/yyyy, dd/MM/yy from 1930", "dd/MM/yy, ddMMyy")) {
+      assertThat(JobFile.parse(job.formatted(clear), FIELDS).dateFormats("day")).hasSize(2);
+    }
+  }
+
   private static String errors(String text) {
     Failure failure = catchThrowableOfType(Failure.class, () -> JobFile.parse(text, FIELDS));
     assertThat(failure).isNotNull();

@@ -49,6 +49,9 @@ class TextNormalizersTest {
           {date: [M/d/yyyy, d/M/yyyy]};   13/01/1970;                12
           {date: d MMMM uuuu};            1 FEBRUARY 1970;           31
           {date: dd.MM.yy};               01.01.70;                  36525
+          {date: dd.MM.yy from 1930};     01.01.70;                  0
+          {date: yyMMdd from 1930};       290101;                    21550
+          {date: EEE ddMMyy from 1930};   Thu 010170;                0
           {date: "yyyy-MM-dd'T'HH:mmXXX"}; 1970-01-01T23:30-11:00;   0
           """)
   void givesItsValues(String normalizer, String input, String expected) {

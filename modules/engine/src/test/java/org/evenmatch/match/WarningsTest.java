@@ -6,7 +6,7 @@ import java.nio.file.Path;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
-import org.evenmatch.base.KnownIssue;
+import org.evenmatch.base.Json;
 import org.evenmatch.base.Wire;
 import org.evenmatch.dataset.Batch;
 import org.evenmatch.dataset.Snapshot;
@@ -21,8 +21,16 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 
 class WarningsTest {
+  private static final String DATED =
+      """
+      {dataset: d, fields: {day: {from: born, normalize: [{date: [dd/MM/yyyy]}]}},
+       blocking: [[born]], compare: [{field: day, levels: [{exact: true, weight: 1}]}]}""";
+
   private final MemoryFiles files = new MemoryFiles();
   @TempDir Path scratch;
 
@@ -116,19 +124,41 @@ class WarningsTest {
   }
 
   @Test
-  @KnownIssue(value = "a date that fits only some records gives no warning", failsAt = "warnings")
   void aDateThatFitsOnlySomeRecordsIsNamed() {
-    assertThat(warningsOfDates("09/03/1950", "1951-03-09")).as("warnings").isNotEmpty();
+    assertThat(warningsOfDates("09/03/1950", "1951-03-09"))
+        .singleElement()
+        .asString()
+        .startsWith("In 2 of 4 records, a date in 'day'");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLaterJobCountsTheUnfitDatesOfUnchangedRecordsToo(boolean olderRelease) {
+    LocalFlows flows = new LocalFlows(2, files);
+    Batch first = batch("a", "born", "1950-03-09");
+    Snapshot before = new Snapshot(List.of(first));
+    Snapshot after = new Snapshot(List.of(first, batch("b", "born", "1951-03-09")));
+    JsonMapper mapper = Json.builder().build();
+    JsonNode stored = mapper.valueToTree(flows.run(new MatchFlow(DATED, before)).commit().result());
+    if (olderRelease) {
+      stored.withObject("findings").remove("undated");
+    }
+    var parent =
+        new IncrementalFlow.Parent(
+            "job", DATED, mapper.treeToValue(stored, MatchResult.class), before);
+
+    var later =
+        new IncrementalFlow(
+            new MatchFlow(DATED, after), parent, new IncrementalFlow.Limits(9, 9, 9));
+
+    assertThat(((MatchResult) flows.run(later).commit().result()).findings().undated())
+        .isEqualTo(4);
   }
 
   private List<String> warningsOfDates(String one, String other) {
-    String yaml =
-        """
-        {dataset: d, fields: {day: {from: born, normalize: [{date: [dd/MM/yyyy]}]}},
-         blocking: [[born]], compare: [{field: day, levels: [{exact: true, weight: 1}]}]}""";
     Snapshot snapshot = new Snapshot(List.of(batch("a", "born", one), batch("b", "born", other)));
-    Object result = new LocalFlows(2, files).run(new MatchFlow(yaml, snapshot)).commit().result();
-    return Warnings.of(JobFile.parse(yaml), ((MatchResult) result).findings());
+    Object result = new LocalFlows(2, files).run(new MatchFlow(DATED, snapshot)).commit().result();
+    return Warnings.of(JobFile.parse(DATED), ((MatchResult) result).findings());
   }
 
   private Batch batch(String source, String field) {

@@ -28,7 +28,8 @@ import org.jspecify.annotations.Nullable;
  * @param matrix the block distribution matrix, if it was asked for
  */
 public record Preview(
-    @JsonUnwrapped @JsonIgnoreProperties({"largest_blocks", "keyless", "older_marc", "truncated"})
+    @JsonUnwrapped
+        @JsonIgnoreProperties({"largest_blocks", "keyless", "older_marc", "truncated", "undated"})
         AnalysisReport found,
     List<String> warnings,
     List<LargeBlock> largestBlocks,

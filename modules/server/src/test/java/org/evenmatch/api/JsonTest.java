@@ -31,6 +31,7 @@ class JsonTest {
             new AnalysisReport.Keyless(0, List.of()),
             null,
             List.of(),
+            null,
             null);
 
     assertThat(
