@@ -6,6 +6,7 @@ import org.evenmatch.backup.BackupWriter;
 import org.evenmatch.base.Failure;
 import org.evenmatch.cli.output.Display;
 import org.evenmatch.client.Client;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -27,8 +28,9 @@ final class BackupCommand implements Callable<Integer> {
   @Option(
       names = "--keep",
       paramLabel = "N",
-      description = "Keep the latest N backups there, and delete older ones. Default: 2.")
-  private int keep = 2;
+      description =
+          "Keep the latest N backups there, and delete older ones. Default: as last time, and at least 2.")
+  private @Nullable Integer keep;
 
   @Option(
       names = "--verify",
@@ -44,7 +46,7 @@ final class BackupCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    if (keep < 1) {
+    if (keep != null && keep < 1) {
       throw Failure.badInput("--keep is at least 1");
     }
     var settings = new BackupWriter.Settings(keep, verify, options.parallel());

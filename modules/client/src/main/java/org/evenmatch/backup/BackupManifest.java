@@ -21,6 +21,7 @@ import tools.jackson.databind.json.JsonMapper;
  * @param number rises with the moments of one cluster
  * @param format the version of {@code state}, which only nodes read
  * @param earlier the numbers of the backups that its writer found in the place; null before 0.7.0
+ * @param keep how many backups the place keeps; null before 0.7.0
  */
 public record BackupManifest(
     int version,
@@ -30,7 +31,8 @@ public record BackupManifest(
     int format,
     byte[] state,
     List<File> files,
-    @Nullable List<Long> earlier) {
+    @Nullable List<Long> earlier,
+    @Nullable Integer keep) {
   static final int VERSION = 1;
 
   static final JsonMapper MAPPER = Json.builder().build();

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -35,7 +36,7 @@ record BackupPruner(BackupPlace place, BackupWriter.Settings settings) {
     }
     Set<String> needed = new HashSet<>();
     boolean allRead = true;
-    int wanted = settings.keep();
+    int wanted = Objects.requireNonNull(own.keep());
     long oldest = 1;
     for (BackupPlace.Listed listed : manifests) {
       if (wanted == 0) {

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -47,10 +48,10 @@ public final class BackupWriter {
   /**
    * How to make a backup.
    *
-   * @param keep how many backups stay, with this one
+   * @param keep how many backups stay, with this one; null for as many as last time
    * @param verify whether to read files back although their tags show no change
    */
-  public record Settings(int keep, boolean verify, int parallel) {}
+  public record Settings(@Nullable Integer keep, boolean verify, int parallel) {}
 
   private record Offered(String name, int size, List<String> nodes) {}
 
@@ -62,6 +63,8 @@ public final class BackupWriter {
       int format,
       byte[] state,
       List<Offered> files) {}
+
+  private static final int USUALLY_KEPT = 2;
 
   private final Client client;
   private final ObjectStore store;
@@ -89,11 +92,16 @@ public final class BackupWriter {
   private Outcome run() throws IOException {
     List<BackupPlace.Listed> earlier = place.manifests();
     requireOwn(earlier);
+    Integer stated = null;
     for (BackupPlace.Listed listed : earlier) {
-      place
-          .read(listed)
-          .ifPresent(old -> old.files().forEach(file -> checked.putIfAbsent(file.name(), file)));
+      BackupManifest old = place.read(listed).orElse(null);
+      if (old != null) {
+        old.files().forEach(file -> checked.putIfAbsent(file.name(), file));
+        stated = stated == null ? old.keep() : stated;
+      }
     }
+    int usual = Math.max(USUALLY_KEPT, Objects.requireNonNullElse(stated, earlier.size()));
+    int keep = Objects.requireNonNullElse(settings.keep(), usual);
     Map<String, ObjectStore.Entry> present = place.files(cluster);
     List<IORunnable> leftovers =
         new ArrayList<>(store.unfinishedWrites(BackupPlace.filesOf(cluster)));
@@ -116,7 +124,7 @@ public final class BackupWriter {
           leftovers.forEach(Uncheck::run);
           leftovers.clear();
         }
-        manifest = copyAll(moment, present, earlier);
+        manifest = copyAll(moment, present, earlier, keep);
         place.requireFiles(manifest);
         store.write(key, manifest::writeTo);
         withdrawUnlessHeld(moment, key);
@@ -207,7 +215,10 @@ public final class BackupWriter {
   }
 
   private BackupManifest copyAll(
-      Moment moment, Map<String, ObjectStore.Entry> present, List<BackupPlace.Listed> earlier) {
+      Moment moment,
+      Map<String, ObjectStore.Entry> present,
+      List<BackupPlace.Listed> earlier,
+      int keep) {
     try {
       List<BackupManifest.File> files =
           Parallel.compute(
@@ -222,7 +233,8 @@ public final class BackupWriter {
           moment.format(),
           moment.state(),
           files,
-          earlier.stream().map(BackupPlace.Listed::number).toList());
+          earlier.stream().map(BackupPlace.Listed::number).toList(),
+          keep);
     } catch (Failure failure) {
       // The hold has lapsed, which a new backup cures.
       throw failure.kind() == Failure.Kind.NOT_FOUND

@@ -1,0 +1,28 @@
+package org.evenmatch.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import org.evenmatch.local.TestCluster;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+final class BackupRetentionIT {
+  @Test
+  void aCallWithoutKeepNeverShortensTheHistory(@TempDir Path scratch) throws IOException {
+    String place = scratch.resolve("backups").toString();
+    Path manifests = Path.of(place, BackupPlace.MANIFESTS);
+    try (TestCluster cluster = TestCluster.start(scratch, 1)) {
+      cluster.run("backup", place, "--keep=3").ok();
+      for (int night = 0; night < 3; night++) {
+        cluster.run("backup", place).ok();
+      }
+      assertThat(manifests.toFile().list()).hasSize(3);
+
+      cluster.run("backup", place, "--keep=1").ok();
+      cluster.run("backup", place).ok();
+      assertThat(manifests.toFile().list()).hasSize(2);
+    }
+  }
+}
