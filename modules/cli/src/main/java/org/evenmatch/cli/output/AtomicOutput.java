@@ -8,6 +8,7 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileAttribute;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
@@ -127,6 +128,11 @@ public final class AtomicOutput implements AutoCloseable {
       Files.setAttribute(path, "unix:mode", finalMode);
     }
     Files.move(path, target, StandardCopyOption.ATOMIC_MOVE);
+    Path folder = Objects.requireNonNull(target.getParent());
+    // A drop box, which can only be written, cannot be opened for a sync.
+    if (Files.isReadable(folder)) {
+      SyncedFiles.sync(folder);
+    }
   }
 
   private synchronized void discard() {

@@ -11,6 +11,8 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Set;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -81,5 +83,21 @@ class AtomicOutputTest {
   void aNameThatWasNotUtf8IsRefused(@TempDir Path parent) {
     assertThatThrownBy(() -> AtomicOutput.file(parent.resolve("M\uFFFDnchen.csv")).close())
         .hasMessageContaining("not UTF-8");
+  }
+
+  @Test
+  void theNewNameOutlastsAPowerCut(@TempDir Path parent) throws IOException {
+    Path events = parent.resolve("events.jfr");
+    try (Recording recording = new Recording();
+        AtomicOutput output = AtomicOutput.file(parent.resolve("out"))) {
+      recording.enable("jdk.FileForce").withoutThreshold();
+      recording.start();
+      output.publish();
+      recording.dump(events);
+    }
+
+    assertThat(RecordingFile.readAllEvents(events))
+        .map(event -> event.getString("path"))
+        .contains(parent.toString());
   }
 }
