@@ -82,7 +82,10 @@ final class PreviewCommand implements Callable<Integer> {
     Display.fact("Pairs", Display.count(preview.path("pairs")));
     Display.fact("Pairs at most", Display.count(preview.path("pairs_at_most")));
     Display.fact("To move", Display.bytes(preview.path("bytes_to_move")));
-    Display.fact("To store", Display.bytes(preview.path("bytes_to_store")));
+    double estimate = preview.path("bytes_to_store").asDouble(0);
+    Display.fact(
+        "To store",
+        "likely %s to %s".formatted(Display.bytes(estimate / 2), Display.bytes(estimate * 2)));
     Display.fact(
         "Balance",
         "%s times the mean on the busiest of %s"

@@ -10,7 +10,6 @@ import java.util.Random;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
-import org.evenmatch.base.KnownIssue;
 import org.evenmatch.dataset.Snapshot;
 import org.evenmatch.dataset.write.BatchWriter;
 import org.evenmatch.files.MemoryFiles;
@@ -18,7 +17,6 @@ import org.evenmatch.job.JobFile;
 import org.evenmatch.record.Column;
 import org.evenmatch.record.RecordChunk;
 import org.evenmatch.runtime.LocalFlows;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -51,14 +49,6 @@ class ResultSizeTest {
   })
   void aPreviewIsWithinAFactorOfTwoOfTheResult(int rows, int blocks, int values, int alike) {
     assertThat(estimateOverStored(rows, blocks, values, alike)).isBetween(0.5, 2.0);
-  }
-
-  @Test
-  @KnownIssue(
-      value = "a preview's size of the result is an estimate from a sample",
-      failsAt = "estimate over stored")
-  void aPreviewIsWithinATenthOfTheResult() {
-    assertThat(estimateOverStored(12_000, 1, 1, 0)).as("estimate over stored").isBetween(0.9, 1.1);
   }
 
   private double estimateOverStored(int rows, int blocks, int values, int alike) {

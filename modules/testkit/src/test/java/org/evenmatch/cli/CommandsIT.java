@@ -68,6 +68,7 @@ class CommandsIT {
     assertThat(cluster.run("train", job, labels).ok())
         .isEqualTo(cluster.run("train", job, people, labels).ok());
     assertThat(cluster.run("jobs", "--all").ok()).doesNotContain("training");
+    assertThat(cluster.run("preview", job).ok()).containsPattern("To store.*likely .*B to .*B");
     String run = cluster.run("run", file("trained.yaml", trained.ok())).ok().strip();
     assertThat(
             cluster
@@ -142,6 +143,7 @@ class CommandsIT {
     String job = file("job.yaml", "dataset: kept\nblocking: [[id]]\n");
     assertThat(cluster.run("load", "kept", "dump", "--rejects", books).err())
         .contains("would overwrite the input");
+
     assertThat(cluster.run("preview", job, "--matrix", job).err())
         .contains("would overwrite the input");
     assertThat(temp.resolve(books)).hasContent("id\n1\n");

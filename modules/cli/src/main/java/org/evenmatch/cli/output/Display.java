@@ -87,7 +87,11 @@ public final class Display {
   }
 
   public static String bytes(JsonNode number) {
-    double size = number.asDouble(0);
+    return bytes(number.asDouble(0));
+  }
+
+  public static String bytes(double bytes) {
+    double size = bytes;
     List<String> units = List.of("B", "KiB", "MiB", "GiB", "TiB");
     int unit = 0;
     for (; size >= 1024 && unit + 1 < units.size(); unit++) {
