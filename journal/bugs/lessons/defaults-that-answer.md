@@ -20,3 +20,7 @@ and a number of an unknown type passed for a plain one. Each such case now has a
 - [A later job with few changes passed 1.25 times the mean](../later-job-is-uneven.md)
 - [One lost node failed a job with `rarer_than` on nodes of unequal memory](../counting-depends-on-memory.md)
 - [A date format that fitted no record gave no message](../unfit-date-format-is-silent.md)
+- [The coverage check saw only the id of a large record](../coverage-check-sees-only-ids.md)
+- [`85` and `1985` were a hundred years apart](../short-year-has-no-century.md)
+- [Training makes the MARC preset merge look-alikes (open)](../training-undoes-the-presets-guards.md)
+- [Without labels, `train` takes households for matches (open)](../households-pass-for-matches.md)

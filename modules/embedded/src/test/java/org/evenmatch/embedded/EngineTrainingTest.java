@@ -20,9 +20,11 @@ import java.util.stream.Stream;
 import org.apache.commons.io.function.Uncheck;
 import org.evenmatch.base.KnownIssue;
 import org.evenmatch.evaluate.Labels;
+import org.evenmatch.format.ReadOptions;
 import org.evenmatch.format.output.TableFormat;
 import org.evenmatch.job.Comparison;
 import org.evenmatch.job.JobFile;
+import org.evenmatch.job.Presets;
 import org.evenmatch.train.Training;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
@@ -264,6 +266,51 @@ class EngineTrainingTest {
     add(null, people.households(2000, 1, 0));
     add(null, people.households(500, 4, 0));
     assertThat(catchThrowable(() -> engine.train(JOB))).as("refusal").isNotNull();
+  }
+
+  @Test
+  @KnownIssue(
+      value = "training undoes the preset's guards against look-alikes",
+      failsAt = "trained")
+  void theTrainedPresetStillPartsLookAlikes(@TempDir Path folder) throws IOException {
+    Random random = new Random(1);
+    StringBuilder books = new StringBuilder();
+    for (int book = 0; book < 600; book++) {
+      String name = Long.toString(random.nextLong() >>> 20, 36).replaceAll("[0-9]", "o");
+      for (int copy = 0; copy < 2; copy++) {
+        String title = name + " mills" + (copy > 0 && book % 3 == 0 ? " of Virginia" : "");
+        books.append(book(book + "-" + copy, name, title, 1900 + book % 100, 50 + book));
+      }
+    }
+    engine.load(
+        Files.writeString(folder.resolve("books.mrk"), books), ReadOptions.DEFAULT.withSource("s"));
+    String preset = Presets.jobFile("marc21", "books");
+    String trained = engine.train(preset).jobFile();
+
+    try (Engine other = Engine.open()) {
+      String twins =
+          book("1", "Velloway", "The mills of Virginia", 2004, 312)
+              + book("2", "Velloway", "The mills of West Virginia", 2004, 312);
+      other.load(
+          Files.writeString(folder.resolve("twins.mrk"), twins),
+          ReadOptions.DEFAULT.withSource("s"));
+      assertThat(other.run(preset).countPairs(0)).as("the preset's matches").isZero();
+      JobResult result = other.run(trained);
+      assertThat(result.countPairs(result.threshold())).as("trained").isZero();
+    }
+  }
+
+  private static String book(String id, String author, String title, int year, int pages) {
+    return """
+        =LDR  00000nam a2200000 a 4500
+        =001  %s
+        =100  1 $a%s, Tarn.
+        =245  10$a%s
+        =260    $aNew York :$bWrenfield,$c%d.
+        =300    $a%d p.
+
+        """
+        .formatted(id, author, title, year, pages);
   }
 
   private void add(@Nullable String source, List<Map<String, String>> records) {
