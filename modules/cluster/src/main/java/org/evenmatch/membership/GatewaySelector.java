@@ -13,7 +13,11 @@ import org.evenmatch.membership.Cluster.Peer;
  * out from its view. Any node can do it, so nodes with different views do no harm.
  */
 public final class GatewaySelector {
-  /** The system property that fixes their number, whatever the cluster's size. */
+  /**
+   * The system property that fixes their number. Gateways cut the leader's packets thirteenfold. It
+   * is unset because they take no tasks and add about 60 ms to a call, which pays only in large
+   * clusters. Set it where a smaller cluster's leader is overloaded. See journal/gateways.md.
+   */
   public static final String COUNT = "evenmatch.gateways";
 
   /** A node tries this many, so it gets through when any two machines are lost. */

@@ -15,7 +15,12 @@ import org.evenmatch.membership.Cluster.Peer;
  * A small cluster is one row. Any node can relay, so nodes with different views do no harm.
  */
 public final class Grid {
-  /** The system property with the most members that stand in one row. 0 always gives a square. */
+  /**
+   * The system property with the most members that stand in one row; 0 always gives a square. One
+   * row spares each byte its second hop. It is unset because 1,000 connections took 20 to 30% of an
+   * idle core. Raise it where connections are cheap and bandwidth is scarce. See
+   * journal/few-peers.md.
+   */
   public static final String DIRECT_UP_TO = "evenmatch.directUpTo";
 
   /** Up to here a connection to every node costs less than a second hop. */

@@ -55,13 +55,13 @@ public final class NodeCommand implements Callable<Integer> {
   @Option(
       names = "--credentials",
       paramLabel = "DIR",
-      description = "The folder made by `credentials create`, the same on every node.")
+      description = "A folder with ca.pem, node.pem and node.key from `credentials create`.")
   private @Nullable Path credentials;
 
   @Option(
       names = "--seeds",
       paramLabel = "HOST[:PORT],...",
-      description = "Some nodes of the cluster. One that answers is enough.")
+      description = "Some storage nodes of the cluster. One that answers is enough.")
   private String seeds = "";
 
   @Option(
@@ -112,7 +112,11 @@ public final class NodeCommand implements Callable<Integer> {
       description = "For the whole process, such as 4g. Default: 85%% of the machine's.")
   private @Nullable String memory;
 
-  /** Set for the nodes of a local cluster on a machine with too few cores for them. */
+  /**
+   * Skips the long warm-ups, which leaves their cores to other nodes on the machine. It is off
+   * because a node's first loads and jobs are then slower. Turn it on where nodes have fewer than
+   * three cores each, as {@code cluster start} does. See journal/secondary-warm-ups.md.
+   */
   @Option(names = "--crowded", hidden = true)
   private boolean crowded;
 
