@@ -16,6 +16,6 @@
 | `delete --source hal` made a source that took over records. | Deletions skipped the check. | A deletion starts no source. | `SourcePrefixesTest` |
 | A wrong name that was undone doubled the library again. | Its empty batch kept the name known. | Such a batch does not count. | `CommandsIT` |
 
-**Cost.** For a source's first dump after the upgrade, a hole of up to three undecodable bytes still passes, as in 0.6.0. A test of these mends lost 60 records that way, and it is a known issue. Every dump stores a list of hashes, even an empty one, which tells it from an older dump.
+**Cost.** For a source's first dump after the upgrade, a hole of up to three undecodable bytes still passed, as in 0.6.0. A test of these mends lost 60 records that way, and [the excuse is gone](first-dump-after-the-upgrade-excuses-damage.md). Every dump stores a list of hashes, even an empty one, which tells it from an older dump.
 
-A further test found two more that these fixes caused. The rest of a padded last block changed its size class from night to night, and is now no flaw (`HoledDumpsTest.aWriterMayFillItsLastBlock`). A long row without an id had got another hash than in 0.6.0, and has the old one again unless it has undecodable bytes (`RejectedRecordTest`).
+A further test found two more that these fixes caused. The rest of a padded last block changed its size class from night to night, and was made no flaw, [wrongly](zeroed-tail-passes-for-padding.md) (`HoledDumpsTest.aWriterMayFillItsLastBlock`). A long row without an id had got another hash than in 0.6.0, and has the old one again unless it has undecodable bytes (`RejectedRecordTest`).

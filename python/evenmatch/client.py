@@ -53,10 +53,12 @@ class Client:
         id: str | None = None,
         replace: bool = False,
         max_shrink: float | None = None,
+        usual_flaws: bool = False,
         prefixed_ids: bool = False,
     ) -> dict[str, Any]:
         """Saves a table as one batch, all or nothing, and returns its counts."""
         query = {"source": source, "id": id, "replace": replace, "max_shrink": max_shrink}
+        query["usual_flaws"] = usual_flaws or None
         query["prefixed_ids"] = prefixed_ids or None
         return self._connection.change(
             ["datasets", dataset, "batches"], {"format": "parquet", **query}, _parquet(table)

@@ -8,6 +8,8 @@ Entries:
 [hole-in-a-dump-removes-records](../hole-in-a-dump-removes-records.md),
 [stray-quotes-remove-records](../stray-quotes-remove-records.md),
 [usual-rejects-block-a-source](../usual-rejects-block-a-source.md),
+[first-dump-after-the-upgrade-excuses-damage](../first-dump-after-the-upgrade-excuses-damage.md),
+[zeroed-tail-passes-for-padding](../zeroed-tail-passes-for-padding.md),
 [inputs-that-cannot-be-told-apart](../inputs-that-cannot-be-told-apart.md).
 
 ## Sources

@@ -92,6 +92,12 @@ final class LoadCommand implements Callable<Integer> {
   private @Nullable Double maxShrink;
 
   @Option(
+      names = "--usual-flaws",
+      description =
+          "Take a dump's rejects and flaws for usual, if no earlier dump tells which are.")
+  private boolean usualFlaws;
+
+  @Option(
       names = "--rejects",
       paramLabel = "FILE",
       description = "List unreadable records in this CSV file and load the rest.")
@@ -213,6 +219,7 @@ final class LoadCommand implements Callable<Integer> {
   private ApiCall replacing(ApiCall call) {
     return call.with("replace", replace ? "true" : null)
         .with("max_shrink", maxShrink)
+        .with("usual_flaws", usualFlaws ? "true" : null)
         .with("prefixed_ids", prefixedIds ? "true" : null);
   }
 

@@ -6,6 +6,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import org.evenmatch.base.Failure;
 import org.evenmatch.dataset.NameRules;
 import org.evenmatch.dataset.index.IdHash;
@@ -29,6 +30,7 @@ public final class DumpGaps {
   private final Set<String> ids = new HashSet<>();
   private final FlawList flaws = new FlawList();
   private final LongSet habits = new LongOpenHashSet();
+  private final Set<Long> harmless = new TreeSet<>();
   private final LongSet enclosed = new LongOpenHashSet();
   private final Harvest harvest = new Harvest();
   private int idChars;
@@ -46,16 +48,18 @@ public final class DumpGaps {
     if (record.hash() == null) {
       damage(message(record.reject()));
     } else {
-      flaws.add(record.hash(), message(record.reject()), record.slight());
+      flaws.add(record.hash(), message(record.reject()));
     }
   }
 
   void add(Flaw flaw) {
-    if (!flaw.habit()
+    if (flaw.kind() == Flaw.Kind.HARMLESS) {
+      harmless.add(flaw.hash());
+    } else if (flaw.kind() == Flaw.Kind.SINGLE
         || (habits.size() < FileFaults.MOST_HABITS
             ? habits.add(flaw.hash())
             : !habits.contains(flaw.hash()))) {
-      flaws.add(flaw.hash(), message(flaw.place()), flaw.slight());
+      flaws.add(flaw.hash(), message(flaw.place()));
     }
   }
 
@@ -98,6 +102,11 @@ public final class DumpGaps {
 
   public List<FlawList.Entry> flaws() {
     return flaws.entries();
+  }
+
+  /** The hashes of the {@linkplain Flaw.Kind#HARMLESS harmless} flaws. */
+  public List<Long> harmless() {
+    return List.copyOf(harmless);
   }
 
   /** The {@link IdHash#brief}s of the ids that stray quotes may enclose, sorted. */

@@ -5,13 +5,20 @@ package org.evenmatch.format;
  * leave a sound structure, so even a record that loads may stand for others.
  *
  * @param hash the same whenever a file has this flaw, at whatever place
- * @param habit whether some writers leave it in every record, so that its number tells nothing
- * @param slight whether it is too small for an overwritten sector, as a letter in another encoding
- *     is
  */
-public record Flaw(Reject place, long hash, boolean habit, boolean slight) {
+public record Flaw(Reject place, long hash, Kind kind) {
+  /** How it counts. */
+  public enum Kind {
+    /** Each time that it comes. */
+    SINGLE,
+    /** Once, as some writers leave it in every record. */
+    HABIT,
+    /** Not at all: it shows a habit, but has no room to hide a record this time. */
+    HARMLESS
+  }
+
   /** The same, if so many more lines, rows or records came before it. */
   Flaw shifted(long count) {
-    return new Flaw(place.shifted(count), hash, habit, slight);
+    return new Flaw(place.shifted(count), hash, kind);
   }
 }

@@ -237,7 +237,7 @@ class PiecesTest {
     // Each piece reports a habit anew.
     Set<Long> habits = new HashSet<>();
     sink.loaded.flaws.stream()
-        .filter(flaw -> !flaw.habit() || habits.add(flaw.hash()))
+        .filter(flaw -> flaw.kind() != Flaw.Kind.HABIT || habits.add(flaw.hash()))
         .forEach(flaw -> all.add(flaw.toString()));
     all.addAll(sink.loaded.enclosedIds);
     TreeSet<String> fields = new TreeSet<>();

@@ -20,6 +20,7 @@ import org.evenmatch.service.load.BundleOutcome;
 import org.evenmatch.service.load.Caller;
 import org.evenmatch.service.load.Datasets;
 import org.evenmatch.service.load.Overtaken;
+import org.evenmatch.service.load.Replacement;
 import org.jspecify.annotations.Nullable;
 
 /** Loading, deleting, listing and dropping. */
@@ -59,10 +60,11 @@ final class DatasetRoutes {
                     "footer_bytes",
                     "replace",
                     "max_shrink",
+                    "usual_flaws",
                     "rejects",
                     "prefixed_ids")),
         Route.post("/v1/datasets/{dataset}/bundles", change(this::loadBundle))
-            .taking(reading("replace", "max_shrink", "prefixed_ids")),
+            .taking(reading("replace", "max_shrink", "usual_flaws", "prefixed_ids")),
         Route.post("/v1/datasets/{dataset}/deletions", change(this::delete))
             .taking(reading("source", "file", "footer_bytes")),
         Route.post("/v1/datasets/{dataset}/undo", change(this::undo)).taking("source", "position"),
@@ -143,7 +145,7 @@ final class DatasetRoutes {
               name(request),
               caller,
               ReadOptions.fromParameters(request::optional),
-              maxShrink(request),
+              replacement(request),
               request.files(),
               rejects == null ? null : reject -> RejectList.add(reject, rejects));
       return new Receipt(batch, rejects);
@@ -163,7 +165,7 @@ final class DatasetRoutes {
             name(request),
             caller,
             ReadOptions.fromParameters(request::optional),
-            maxShrink(request),
+            replacement(request),
             files,
             files::partName);
     outcome.receipts().forEach((source, batch) -> receipts.put(source, new Receipt(batch, null)));
@@ -173,18 +175,20 @@ final class DatasetRoutes {
   }
 
   /** Null unless the batch replaces its source. */
-  private static @Nullable Double maxShrink(ApiRequest request) {
+  private static @Nullable Replacement replacement(ApiRequest request) {
     Double percent = request.number("max_shrink");
-    if (percent == null) {
-      return request.flag("replace") ? Datasets.MAX_SHRINK : null;
-    }
+    boolean usualFlaws = request.flag("usual_flaws");
     if (!request.flag("replace")) {
-      throw Failure.badInput("--max-shrink needs --replace");
+      if (percent != null || usualFlaws) {
+        throw Failure.badInput(
+            (usualFlaws ? "--usual-flaws" : "--max-shrink") + " needs --replace");
+      }
+      return null;
     }
-    if (percent < 0 || percent > 100) {
+    if (percent != null && (percent < 0 || percent > 100)) {
       throw Failure.badInput("--max-shrink is a percentage from 0 to 100");
     }
-    return percent;
+    return new Replacement(percent == null ? Replacement.DEFAULT.maxShrink() : percent, usualFlaws);
   }
 
   private Object confirm(ApiRequest request) {

@@ -305,6 +305,7 @@ paths:
         - $ref: "#/components/parameters/footer_bytes"
         - $ref: "#/components/parameters/replace"
         - $ref: "#/components/parameters/max_shrink"
+        - $ref: "#/components/parameters/usual_flaws"
         - $ref: "#/components/parameters/prefixed_ids"
         - $ref: "#/components/parameters/position"
         - $ref: "#/components/parameters/rejects"
@@ -333,6 +334,7 @@ paths:
         - $ref: "#/components/parameters/oai_prefix"
         - $ref: "#/components/parameters/replace"
         - $ref: "#/components/parameters/max_shrink"
+        - $ref: "#/components/parameters/usual_flaws"
         - $ref: "#/components/parameters/prefixed_ids"
         - $ref: "#/components/parameters/position"
       requestBody:
@@ -1302,6 +1304,11 @@ components:
       in: query
       description: With replace, refuses a batch that removes or rejects more than this percentage of the source's live records, and more than 10.
       schema: {type: number, minimum: 0, maximum: 100, default: 10}
+    usual_flaws:
+      name: usual_flaws
+      in: query
+      description: With replace, states that the source's exports always have the batch's rejects and flaws. It counts only if no earlier dump tells which are usual.
+      schema: {type: boolean}
     position:
       name: position
       in: query

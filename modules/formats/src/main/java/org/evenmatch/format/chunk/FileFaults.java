@@ -28,7 +28,6 @@ public final class FileFaults {
   private static final Pattern FILLED_TEXT = Pattern.compile("\\xFF{3}|\\x{FFFF}");
   private static final Pattern VALUE_END = Pattern.compile("[\\n\"\\x1E\\x1F\\[\\]]");
   private static final Pattern UNUSUAL = Pattern.compile("[^\\s!-~]");
-  private static final Pattern UNDECODED_RUN = Pattern.compile("[\\p{Cs}\\xFD\\xFF]{4}");
 
   /** Further habits are reported each time. */
   public static final int MOST_HABITS = 10_000;
@@ -54,12 +53,7 @@ public final class FileFaults {
             : id + cause.reason() + unusualValues(Objects.toString(cause.content(), ""));
     Long hash = content == null ? null : hash(content);
     release();
-    justRejected =
-        new RejectedRecord(
-            new Reject(fileName, position, cause.reason()),
-            id,
-            hash,
-            id != null && content != null && isSlight(content));
+    justRejected = new RejectedRecord(new Reject(fileName, position, cause.reason()), id, hash);
     held = justRejected;
     if (!holdsNext) {
       release();
@@ -94,16 +88,14 @@ public final class FileFaults {
 
   /** Reports a {@link Flaw}, which is the same wherever the content is. */
   public void flaw(String position, String cause, String content) {
-    sink.flawed(new Flaw(new Reject(fileName, position, cause), hash(content), false, false));
+    sink.flawed(new Flaw(new Reject(fileName, position, cause), hash(content), Flaw.Kind.SINGLE));
   }
 
   /**
    * Reports undecodable bytes in a text, whose other values may change, as an export's date does.
    */
   public void undecodable(String position, String text) {
-    String values = unusualValues(text);
-    Reject place = new Reject(fileName, position, "some bytes do not fit the encoding");
-    sink.flawed(new Flaw(place, hash(values), false, isSlight(values)));
+    flaw(position, "some bytes do not fit the encoding", unusualValues(text));
   }
 
   /** A record's values that are not printable ASCII. */
@@ -114,19 +106,17 @@ public final class FileFaults {
         .collect(Collectors.joining("\n"));
   }
 
-  private static boolean isSlight(String values) {
-    return values.chars().noneMatch(FileFaults::isNoText) && !UNDECODED_RUN.matcher(values).find();
-  }
-
   /** Reports a flaw that may be its writer's habit, which is the same wherever the cause is. */
   public void habit(String position, String cause) {
-    habit(position, cause, false);
+
+    if (habits.size() < MOST_HABITS ? habits.add(cause) : !habits.contains(cause)) {
+      sink.flawed(new Flaw(new Reject(fileName, position, cause), hash(cause), Flaw.Kind.HABIT));
+    }
   }
 
-  public void habit(String position, String cause, boolean slight) {
-    if (habits.size() < MOST_HABITS ? habits.add(cause) : !habits.contains(cause)) {
-      sink.flawed(new Flaw(new Reject(fileName, position, cause), hash(cause), true, slight));
-    }
+  /** Reports the sign of a {@link #habit} that hides no record here. */
+  public void harmless(String position, String cause) {
+    sink.flawed(new Flaw(new Reject(fileName, position, cause), hash(cause), Flaw.Kind.HARMLESS));
   }
 
   /** Whether it is a control character other than white space, an escape or a separator. */

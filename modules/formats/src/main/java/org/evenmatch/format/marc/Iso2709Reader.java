@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import org.evenmatch.base.ByteSearch;
 import org.evenmatch.base.Failure;
 import org.evenmatch.format.BadRecord;
@@ -99,7 +100,7 @@ public final class Iso2709Reader {
     return ByteSearch.distantIndexOf(buffer, Constants.RT, from, limit);
   }
 
-  public ReaderState read(InputStream in) throws IOException {
+  public ReaderState read(InputStream in, boolean endsFile) throws IOException {
     int start = 0;
     int filled = 0;
     boolean skipping = false;
@@ -138,7 +139,7 @@ public final class Iso2709Reader {
       }
     }
     flush();
-    fileEnd = bufferOffset + filled;
+    fileEnd = endsFile ? bufferOffset + filled : fileEnd;
     int last = frameAllButLast(skipping ? Iso2709Layout.nextStart(buffer, 0, filled) : 0, filled);
     boolean cut = skipPadding(last, filled) < filled;
     if (cut) {
@@ -218,9 +219,7 @@ public final class Iso2709Reader {
     } else if (layout.isMiscounted(buffer)
         && content.chars().noneMatch(FileFaults::isNoText)
         && !FileFaults.isFilled(content)) {
-      records
-          .faults()
-          .habit(position(start), "the record's leader or directory is miscounted", true);
+      records.faults().habit(position(start), "the record's leader or directory is miscounted");
     } else {
       records
           .faults()
@@ -284,17 +283,33 @@ public final class Iso2709Reader {
 
   /** Padding that has room for a record may stand in its place. */
   private void notePadding(int start, int length) {
+    int block = Math.max(SECTOR, 2 * Integer.highestOneBit(length));
     if (length >= TAPE_BLOCK) {
       String cause = length + " blank or zero bytes follow the record";
       records.faults().flaw(position(start), cause, cause);
+    } else if (bufferOffset + start + length == fileEnd && fileEnd % block == 0) {
+      noteFilledBlock(start, length, block);
     } else if (length >= Iso2709Layout.START_BYTES) {
-      int block = Math.max(SECTOR, 2 * Integer.highestOneBit(length));
-      boolean fillsLastBlock = bufferOffset + start + length == fileEnd && fileEnd % block == 0;
       // A run also excuses shorter ones.
-      for (int most = SECTOR; most <= block && !fillsLastBlock; most *= 2) {
+      for (int most = SECTOR; most <= block; most *= 2) {
         records
             .faults()
             .habit(position(start), "up to " + most + " blank or zero bytes follow the record");
+      }
+    }
+  }
+
+  /** The rest of a last block has another length each night, so it excuses all sizes that fit. */
+  private void noteFilledBlock(int start, int length, int leastBlock) {
+    for (int filler :
+        IntStream.range(start, start + length).map(at -> buffer[at] & 0xFF).distinct().toArray()) {
+      for (int block = SECTOR; block <= TAPE_BLOCK && fileEnd % block == 0; block *= 2) {
+        String cause = "the byte " + filler + " fills up a last block of " + block + " bytes";
+        if (block == leastBlock && length >= Iso2709Layout.START_BYTES) {
+          records.faults().habit(position(start), cause);
+        } else {
+          records.faults().harmless(position(start), cause);
+        }
       }
     }
   }

@@ -201,7 +201,7 @@ public final class RecordFiles {
       case MRK -> new MarcTextReader(records, marc).read(UnpackedInput.textOf(piece, in));
       default -> {
         Iso2709Reader reader = new Iso2709Reader(piece, records, marc);
-        state = reader.read(in);
+        state = reader.read(in, last);
         if (last) {
           reader.finish();
         }

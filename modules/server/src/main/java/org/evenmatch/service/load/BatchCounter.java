@@ -13,7 +13,6 @@ import org.evenmatch.dataset.write.EffectCounter;
 import org.evenmatch.dataset.write.SourcePrefixes;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSource;
-import org.evenmatch.io.FlawList;
 import org.evenmatch.io.RoundedIds;
 import org.evenmatch.io.StoredTitles;
 import org.evenmatch.metadata.BatchInfo;
@@ -83,7 +82,7 @@ final class BatchCounter {
       LongConsumer unknown) {
     CurrentBatches.Answer before = answer;
     StoredVersions.Unread unread = stored.unread(staged);
-    List<FlawList.Entry> flaws = Objects.requireNonNullElse(unread.flaws(), List.of());
+
     List<String> untitled =
         Stream.of(staged.untitled(), unread.untitled())
             .filter(Objects::nonNull)
@@ -112,8 +111,7 @@ final class BatchCounter {
             && effect.removed() > 0) {
           EffectCounter counter =
               new EffectCounter(files, Objects.requireNonNull(before.batches()), batch);
-          refusal =
-              DamageCheck.refusal(staged, flaws, unread.enclosedIds(), before.lastDump(), counter);
+          refusal = DamageCheck.refusal(staged, unread, before.lastDump(), counter);
         }
       } catch (Failure failure) {
         CurrentBatches.Answer now = metadata.query(query);
@@ -133,7 +131,7 @@ final class BatchCounter {
           batch,
           effect,
           liveAfter(query.dataset(), batch, before, effect),
-          !batch.replaces() ? null : flaws.stream().map(FlawList.Entry::hash).toList(),
+          batch.replaces() ? unread.excuses() : null,
           refusal);
     }
   }

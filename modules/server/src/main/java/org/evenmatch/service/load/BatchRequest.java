@@ -30,12 +30,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * A load or a deletion, as a client asked for it.
  *
- * @param maxShrink if not null, the batch replaces its source and may remove this percentage of it
+ * @param replacement not null for a dump
  * @param deleted not null for a deletion
  */
 record BatchRequest(
     ReadOptions options,
-    @Nullable Double maxShrink,
+    @Nullable Replacement replacement,
     @Nullable FirstIds deleted,
     @Nullable Consumer<Reject> rejects,
     Input input) {
@@ -61,17 +61,17 @@ record BatchRequest(
 
   static BatchRequest load(
       ReadOptions options,
-      @Nullable Double maxShrink,
+      @Nullable Replacement replacement,
       Iterator<Datasets.File> files,
       @Nullable Consumer<Reject> rejects,
       Path scratch) {
     NameRules.checkDecoded(options.source());
-    if (maxShrink != null && options.source() == null) {
+    if (replacement != null && options.source() == null) {
       throw Failure.badInput("--replace needs --source, to say whose records it replaces");
     }
     Input input =
         (sink, fingerprint) -> {
-          if (maxShrink != null && !files.hasNext()) {
+          if (replacement != null && !files.hasNext()) {
             throw Failure.badInput(
                 "the request has no file, so --replace would remove all records");
           }
@@ -92,12 +92,12 @@ record BatchRequest(
             }
           }
         };
-    return new BatchRequest(options, maxShrink, null, rejects, input);
+    return new BatchRequest(options, replacement, null, rejects, input);
   }
 
   /** Reads the input and keeps nothing, for its rejects and its fingerprint. */
   Fingerprint readAgain(@Nullable String storedTitles, MemoryBudget budget) throws IOException {
-    Fingerprint fingerprint = new Fingerprint(options, maxShrink);
+    Fingerprint fingerprint = new Fingerprint(options, replacement);
     // The stored records answer as they did the first time, whatever is stored by now.
     BitSet answers =
         storedTitles == null ? new BitSet() : BitSet.valueOf(HexFormat.of().parseHex(storedTitles));
@@ -116,17 +116,18 @@ record BatchRequest(
       Predicate<String> hasStoredTitle,
       MemoryBudget budget)
       throws IOException {
-    Fingerprint fingerprint = new Fingerprint(options, maxShrink);
+    Fingerprint fingerprint = new Fingerprint(options, replacement);
     DumpGaps gaps = new DumpGaps();
     LoadSink sink =
         new LoadSink(
-                writer, readers, rejects, maxShrink == null ? null : gaps, hasStoredTitle, budget)
-            .knowing(writer.known(maxShrink != null));
+                writer, readers, rejects, replacement == null ? null : gaps, hasStoredTitle, budget)
+            .knowing(writer.known(replacement != null));
     Batch batch;
     try {
       input.read(sink, fingerprint);
       gaps.finish();
-      batch = writer.finish(options.source(), maxShrink != null).withMarcReader(sink.marcReader());
+      batch =
+          writer.finish(options.source(), replacement != null).withMarcReader(sink.marcReader());
       sink.checkOrder(writer);
       if (batch.replaces() && batch.rows() == 0 && sink.rejected() > 0) {
         throw Failure.badInput(
@@ -140,14 +141,15 @@ record BatchRequest(
         upload,
         batch,
         deleted != null,
-        maxShrink == null ? 0 : maxShrink,
+        replacement == null ? 0 : replacement.maxShrink(),
         sink.rejected(),
         fingerprint.value(),
         fingerprint.digest(),
         sink.files(),
         List.of(),
         null,
-        stored.saveUnread(upload, batch, gaps, sink),
+        stored.saveUnread(
+            upload, batch, gaps, sink, replacement != null && replacement.usualFlaws()),
         gaps.damage(),
         null,
         sink.lossyOriginals(),

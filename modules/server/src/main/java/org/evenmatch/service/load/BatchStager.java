@@ -98,7 +98,7 @@ final class BatchStager {
                 pieces,
                 upload.id(),
                 countPiece.andThen(writer::append),
-                writer.known(request.maxShrink() != null))) {
+                writer.known(request.replacement() != null))) {
       StagedBatch staged =
           request.write(upload, writer, readers, stored, titles(upload, request), budget);
       limit.check(staged.batch().parts().size());
@@ -111,7 +111,7 @@ final class BatchStager {
       Upload upload,
       String key,
       ReadOptions options,
-      @Nullable Double maxShrink,
+      @Nullable Replacement replacement,
       Iterator<File> files,
       Supplier<String> sourceOfLatest)
       throws IOException {
@@ -150,7 +150,7 @@ final class BatchStager {
       try {
         NameRules.checkBatch(upload.dataset(), source);
         BatchRequest request =
-            BatchRequest.load(options.withSource(source), maxShrink, one, null, scratch);
+            BatchRequest.load(options.withSource(source), replacement, one, null, scratch);
         StagedBatch written;
         try (ReusableRows reusable =
                 head.length < LEAST_REUSING_BYTES

@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A reject or another flaw is excused if the source's last dump had the same one. That dump was
  * confirmed, so the flaw stood for none of the records that it left live. The flaw may still stand
  * for a record that came later, so the excuse covers only that dump's own records.
+ *
+ * <p>Where no dump tells which flaws are usual, only the caller can.
  */
 final class DamageCheck {
   private static final int PLACES_NAMED = 10;
@@ -28,6 +30,9 @@ final class DamageCheck {
   private static final int LONGEST_NAMED_ID = 100;
   private static final String ENCLOSED =
       "quotes enclose lines that could be the rows of these ids; " + QuoteEvidence.REMEDY;
+
+  private static final String UNTOLD =
+      ".\nNo earlier dump tells which flaws are usual for this source. If its exports always have these, repeat with --usual-flaws";
 
   private DamageCheck() {}
 
@@ -38,11 +43,15 @@ final class DamageCheck {
    */
   static @Nullable String refusal(
       StagedBatch staged,
-      List<FlawList.Entry> flaws,
-      long @Nullable [] enclosedIds,
+      StoredVersions.Unread unread,
       @Nullable LastDump last,
       EffectCounter effect) {
-    List<String> places = places(staged.damage(), unexcused(flaws, last));
+    List<FlawList.Entry> flaws = unread.allFlaws();
+    long[] enclosedIds = unread.enclosedIds();
+    boolean untold = last == null || last.older();
+    List<FlawList.Entry> fresh =
+        untold && Boolean.TRUE.equals(unread.usualFlaws()) ? List.of() : unexcused(flaws, last);
+    List<String> places = places(staged.damage(), fresh);
     List<String> lacked = List.of();
     if (!places.isEmpty()) {
       lacked = effect.lackedIds(IDS_NAMED + 1, EffectCounter.NO_BATCH, _ -> true);
@@ -73,8 +82,12 @@ final class DamageCheck {
           %s
         The live ids that the dump lacks: %s
         Mend the dump, or remove the withdrawn ids with 'evenmatch delete' and load it again. \
-        Without --replace it loads, and removes none"""
-        .formatted(source, first(places, PLACES_NAMED, "\n  "), first(ids, IDS_NAMED, ", "));
+        Without --replace it loads, and removes none%s"""
+        .formatted(
+            source,
+            first(places, PLACES_NAMED, "\n  "),
+            first(ids, IDS_NAMED, ", "),
+            untold && !fresh.isEmpty() && staged.damage() == null ? UNTOLD : "");
   }
 
   private static List<FlawList.Entry> unexcused(
@@ -85,9 +98,7 @@ final class DamageCheck {
     }
     List<FlawList.Entry> left = new ArrayList<>();
     for (FlawList.Entry reject : flaws) {
-      // Nothing tells whether an older dump had it, and a refusal would never let one tell.
-      boolean presumed = last != null && last.older() && Boolean.TRUE.equals(reject.slight());
-      if (excuses.addTo(reject.hash(), -1) <= 0 && !presumed) {
+      if (excuses.addTo(reject.hash(), -1) <= 0) {
         left.add(reject);
       }
     }

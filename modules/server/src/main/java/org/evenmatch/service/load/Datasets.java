@@ -47,11 +47,6 @@ import org.jspecify.annotations.Nullable;
 /** Loads, deletes, lists and drops. Each batch is applied whole, and once for each key. */
 public final class Datasets {
 
-  /**
-   * The percentage of a source's records that a replacing batch may remove, unless it says more.
-   */
-  public static final double MAX_SHRINK = 10;
-
   private static final Duration BETWEEN_LOADS = Duration.ofSeconds(2);
 
   /**
@@ -132,19 +127,18 @@ public final class Datasets {
   /**
    * Adds the files as one batch.
    *
-   * @param maxShrink if not null, the batch becomes its source's whole holding, and may remove this
-   *     percentage of its records
+   * @param replacement not null for a dump
    * @param rejects takes unreadable records; without it, one refuses the batch
    */
   public BatchReceipt load(
       String dataset,
       Caller caller,
       ReadOptions options,
-      @Nullable Double maxShrink,
+      @Nullable Replacement replacement,
       Iterator<File> input,
       @Nullable Consumer<Reject> rejects)
       throws IOException {
-    return store(dataset, caller, BatchRequest.load(options, maxShrink, input, rejects, scratch));
+    return store(dataset, caller, BatchRequest.load(options, replacement, input, rejects, scratch));
   }
 
   /**
@@ -158,7 +152,7 @@ public final class Datasets {
       String dataset,
       Caller caller,
       ReadOptions options,
-      @Nullable Double maxShrink,
+      @Nullable Replacement replacement,
       Iterator<File> files,
       Supplier<String> sourceOfLatest)
       throws IOException {
@@ -168,10 +162,10 @@ public final class Datasets {
         dataset,
         null,
         "bundle " + caller.key(),
-        maxShrink != null,
+        replacement != null,
         (upload, _) -> {
           Map<String, StagedBatch> staged =
-              stager.writeBundle(upload, caller.key(), options, maxShrink, files, sourceOfLatest);
+              stager.writeBundle(upload, caller.key(), options, replacement, files, sourceOfLatest);
           return confirmer.confirmBundle(upload, staged, caller.position());
         });
   }
@@ -284,7 +278,7 @@ public final class Datasets {
         dataset,
         request.options().source(),
         request.deleted() != null ? "delete " + caller.key() : caller.key(),
-        request.maxShrink() != null,
+        request.replacement() != null,
         (upload, begun) -> {
           BatchReceipt earlier = begun.earlier();
           if (earlier != null) {

@@ -26,11 +26,15 @@ final class Fingerprint {
   private final CRC32C rest = new CRC32C();
   private final MessageDigest sha256 = StrongHash.newDigest();
 
-  Fingerprint(ReadOptions options, @Nullable Double maxShrink) {
-    String settings = (maxShrink != null) + " " + new TreeMap<>(options.toParameters());
+  Fingerprint(ReadOptions options, @Nullable Replacement replacement) {
+    String settings = (replacement != null) + " " + new TreeMap<>(options.toParameters());
     add(content, settings);
     addToDigest(settings);
-    add(rest, String.valueOf(maxShrink));
+    add(
+        rest,
+        replacement == null
+            ? "null"
+            : replacement.maxShrink() + (replacement.usualFlaws() ? " usual" : ""));
   }
 
   /** Adds a file's name, where it starts, and its bytes as they are read. */

@@ -63,7 +63,7 @@ final class HeldSources {
    */
   @Nullable ReusableRows open(BatchRequest request, int following) {
     String source = request.options().source();
-    if (source == null || request.maxShrink() == null) {
+    if (source == null || request.replacement() == null) {
       return null;
     }
     if (latest == null || !latest.covers(source)) {

@@ -40,13 +40,29 @@ final class StoredVersions {
    * @param enclosedIds see {@link DumpGaps#enclosedIds}
    * @param untitled ids of MARC records without a title, which must replace none that has one
    * @param rounded see {@link RoundedIds#suspects}
+   * @param harmless see {@link DumpGaps#harmless}
+   * @param usualFlaws see {@link Replacement#usualFlaws}
    */
   record Unread(
       List<String> ids,
       @JsonAlias("idless") @Nullable List<FlawList.Entry> flaws,
       long @Nullable [] enclosedIds,
       @Nullable List<String> untitled,
-      @Nullable List<String> rounded) {}
+      @Nullable List<String> rounded,
+      @Nullable List<Long> harmless,
+      @Nullable Boolean usualFlaws) {
+    List<FlawList.Entry> allFlaws() {
+      return Objects.requireNonNullElse(flaws, List.of());
+    }
+
+    /** The hashes that the next dump is excused. */
+    List<Long> excuses() {
+      return Stream.concat(
+              allFlaws().stream().map(FlawList.Entry::hash),
+              Stream.ofNullable(harmless).flatMap(List::stream))
+          .toList();
+    }
+  }
 
   private final Datasets.Storage storage;
   private final FileWork.Runner runner;
@@ -61,13 +77,15 @@ final class StoredVersions {
   }
 
   /** Stores what a dump knows of its rejects, if anything, for whichever node confirms it. */
-  @Nullable FileRef saveUnread(Upload upload, Batch dump, DumpGaps gaps, LoadSink sink) {
+  @Nullable FileRef saveUnread(
+      Upload upload, Batch dump, DumpGaps gaps, LoadSink sink, boolean usualFlaws) {
     List<String> untitled = sink.untitled();
     List<String> rounded = RoundedIds.suspects(sink.doubtedIds());
     List<String> ids = RecordLookup.lacking(runner, dump, gaps.ids());
     List<FlawList.Entry> flaws = gaps.flaws();
     long[] enclosed = gaps.enclosedIds();
-    if (Stream.of(ids, flaws, untitled, rounded).allMatch(List::isEmpty) && enclosed.length == 0) {
+    if (Stream.of(ids, flaws, untitled, rounded, gaps.harmless()).allMatch(List::isEmpty)
+        && enclosed.length == 0) {
       return null;
     }
     byte[] bytes =
@@ -77,14 +95,16 @@ final class StoredVersions {
                 flaws,
                 enclosed.length == 0 ? null : enclosed,
                 untitled,
-                rounded.isEmpty() ? null : rounded));
+                rounded.isEmpty() ? null : rounded,
+                gaps.harmless(),
+                usualFlaws));
     return storage.sink(upload.id()).save(bytes, bytes.length);
   }
 
   Unread unread(StagedBatch staged) {
     FileRef file = staged.unread();
     return file == null
-        ? new Unread(List.of(), null, null, null, null)
+        ? new Unread(List.of(), null, null, null, null, null, null)
         : Wire.decode(storage.files().read(file), Unread.class);
   }
 

@@ -181,7 +181,8 @@ class BatchCountsTest extends DatasetsFixture {
   }
 
   private BatchReceipt replace(Datasets node, double percent, String rows) throws IOException {
-    return node.load("d", caller("k" + keys++), SOURCE, percent, csv("id,v\n" + rows), null);
+    return node.load(
+        "d", caller("k" + keys++), SOURCE, Replacement.upTo(percent), csv("id,v\n" + rows), null);
   }
 
   static List<Long> counts(BatchReceipt receipt) {
@@ -195,7 +196,8 @@ class BatchCountsTest extends DatasetsFixture {
   @Test
   void aDumpThatIsCutBetweenRecordsWithdrawsTheRestUntilItIsUndone() throws IOException {
     load("s", false, rows(0, 100));
-    assertThat(replace(datasets, Datasets.MAX_SHRINK, rows(0, 95)).removed()).isEqualTo(5);
+    assertThat(replace(datasets, Replacement.DEFAULT.maxShrink(), rows(0, 95)).removed())
+        .isEqualTo(5);
     datasets.undo("d", "s", caller("undo"));
     assertThat(current()).hasSize(100);
   }

@@ -24,8 +24,8 @@ import org.junit.jupiter.api.Test;
 
 class BundleTest extends DatasetsFixture {
   /** Each source is its name, an equals sign and its rows. */
-  private Map<String, BatchReceipt> bundle(Caller caller, Double maxShrink, String... sources)
-      throws IOException {
+  private Map<String, BatchReceipt> bundle(
+      Caller caller, Replacement replacement, String... sources) throws IOException {
     List<String[]> parts = Arrays.stream(sources).map(source -> source.split("=", 2)).toList();
     Queue<String> names = new ArrayDeque<>(parts.stream().map(part -> part[0]).toList());
     return datasets
@@ -33,7 +33,7 @@ class BundleTest extends DatasetsFixture {
             "d",
             caller,
             ReadOptions.DEFAULT,
-            maxShrink,
+            replacement,
             parts.stream().map(part -> file("a.csv", "id,v\n" + part[1])).iterator(),
             names::remove)
         .receipts();
@@ -87,11 +87,19 @@ class BundleTest extends DatasetsFixture {
   @Test
   void dumpsInAnyOrderReuseTheirOwnRows() throws IOException {
     String rows = IntStream.range(0, 1000).mapToObj(i -> i + ",x\n").collect(Collectors.joining());
-    bundle(caller("first"), 0.0, "a=" + rows, "b=" + rows, "c=" + rows, "d=" + rows);
+    bundle(
+        caller("first"), Replacement.upTo(0), "a=" + rows, "b=" + rows, "c=" + rows, "d=" + rows);
     var segments =
         cluster.query(new CurrentSnapshot("d")).batches().stream().map(Batch::segments).toList();
 
-    assertThat(bundle(caller("next"), 0.0, "b=" + rows, "d=" + rows, "a=" + rows, "c=" + rows))
+    assertThat(
+            bundle(
+                caller("next"),
+                Replacement.upTo(0),
+                "b=" + rows,
+                "d=" + rows,
+                "a=" + rows,
+                "c=" + rows))
         .hasSize(4);
     assertThat(cluster.query(new CurrentSnapshot("d")).batches())
         .map(Batch::segments)
@@ -119,7 +127,8 @@ class BundleTest extends DatasetsFixture {
         IntStream.range(0, 30).mapToObj(i -> i + ",x\n").collect(Collectors.joining()));
     Caller late = new Caller("k", datasets.position());
     load("a", false, "1,newer");
-    assertThat(bundle(late, 10.0, "a=1,older", "big=1,y", "c=1,z")).containsOnlyKeys("c");
+    assertThat(bundle(late, Replacement.DEFAULT, "a=1,older", "big=1,y", "c=1,z"))
+        .containsOnlyKeys("c");
     assertThat(current()).hasSize(32).containsEntry("a:1", "newer").containsEntry("big:1", "x");
   }
 

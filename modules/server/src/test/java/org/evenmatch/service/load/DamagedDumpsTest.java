@@ -133,7 +133,14 @@ class DamagedDumpsTest extends DatasetsFixture {
     Overtaken overtaken =
         assertThrows(
             Overtaken.class,
-            () -> node.load("d", caller, SOURCE, 10.0, csv("id,v\n0,v\n1,v\n,x\n"), _ -> {}));
+            () ->
+                node.load(
+                    "d",
+                    caller,
+                    SOURCE,
+                    Replacement.DEFAULT,
+                    csv("id,v\n0,v\n1,v\n,x\n"),
+                    _ -> {}));
     String upload = Objects.requireNonNull(overtaken.upload());
     assertThatThrownBy(() -> nodes.get("c").confirm("d", upload, overtaken.position()))
         .hasMessageContainingAll("line 4", "lacks: 7\n");
@@ -143,7 +150,9 @@ class DamagedDumpsTest extends DatasetsFixture {
   @ValueSource(strings = {"id,v\n0,v\n,x\n", "id,v\n0,v"})
   void noLimitLetsADamagedDumpRemoveRecords(String text) throws IOException {
     load("s", false, rows(0, 2));
-    assertThatThrownBy(() -> datasets.load("d", caller("x"), SOURCE, 100.0, csv(text), _ -> {}))
+    assertThatThrownBy(
+            () ->
+                datasets.load("d", caller("x"), SOURCE, Replacement.upTo(100), csv(text), _ -> {}))
         .hasMessageContaining("lacks: 1\n");
   }
 
@@ -215,7 +224,7 @@ class DamagedDumpsTest extends DatasetsFixture {
         dataset,
         caller("k" + keys++),
         SOURCE,
-        Datasets.MAX_SHRINK,
+        Replacement.DEFAULT,
         List.of(new Datasets.File(name, bytes(text))).iterator(),
         _ -> {});
   }

@@ -65,7 +65,7 @@ abstract class DatasetsFixture {
         "d",
         caller("k" + keys++),
         ReadOptions.DEFAULT.withSource(source).withPrefixedIds(true),
-        replace ? 100.0 : null,
+        replace ? Replacement.upTo(100) : null,
         csv("id,v\n" + rows),
         null);
   }

@@ -171,7 +171,7 @@ class DatasetsTest extends DatasetsFixture {
     List<ThrowingCallable> others =
         List.of(
             () -> datasets.load("d", caller("k"), options, null, csv("id,v\n1,b\n2,a\n"), null),
-            () -> datasets.load("d", caller("k"), options, Datasets.MAX_SHRINK, csv(text), null),
+            () -> datasets.load("d", caller("k"), options, Replacement.DEFAULT, csv(text), null),
             () -> datasets.load("d", caller("k"), options.withSource("t"), null, csv(text), null),
             () -> datasets.delete("d", caller("k"), options, files("ids", "1")));
     for (ThrowingCallable other : others) {
@@ -283,7 +283,7 @@ class DatasetsTest extends DatasetsFixture {
     assertThatThrownBy(
             () ->
                 datasets.load(
-                    "d", caller("k"), options, Datasets.MAX_SHRINK, csv("id,v\n,a\n"), _ -> {}))
+                    "d", caller("k"), options, Replacement.DEFAULT, csv("id,v\n,a\n"), _ -> {}))
         .hasMessageContaining("rejected");
     assertThatThrownBy(() -> datasets.delete("e", caller("k"), options, files("ids", "1\n")))
         .hasMessageContaining("no data set");
@@ -310,7 +310,7 @@ class DatasetsTest extends DatasetsFixture {
                             "d",
                             caller("cut"),
                             options,
-                            Datasets.MAX_SHRINK,
+                            Replacement.DEFAULT,
                             List.of(file(name, text)).iterator(),
                             _ -> {}))
                 .hasMessageContaining("cut short"));

@@ -36,7 +36,7 @@ class FingerprintTest {
   }
 
   private static Fingerprint of(String name) throws IOException {
-    Fingerprint fingerprint = new Fingerprint(ReadOptions.DEFAULT, 10.0);
+    Fingerprint fingerprint = new Fingerprint(ReadOptions.DEFAULT, Replacement.DEFAULT);
     fingerprint
         .adding(new Datasets.File(name, new ByteArrayInputStream(new byte[9])))
         .readAllBytes();

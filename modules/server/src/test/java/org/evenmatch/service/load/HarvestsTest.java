@@ -68,18 +68,21 @@ class HarvestsTest extends DatasetsFixture {
     String otherSet = last.replace("<request ", "<request set='b'");
     String emptySet = "<OAI-PMH><request set='b'/><error code='noRecordsMatch'/></OAI-PMH>";
     for (String other : new String[] {otherSet, emptySet}) {
-      assertThatThrownBy(() -> harvest(10.0, first, other))
+      assertThatThrownBy(() -> harvest(Replacement.DEFAULT, first, other))
           .hasMessageContaining("next page is missing");
     }
     String sameSet = last.replace("<request ", "<request set='a'");
-    assertThat(harvest(10.0, first, sameSet, otherSet).removed()).isEqualTo(2);
+    assertThat(harvest(Replacement.DEFAULT, first, sameSet, otherSet).removed()).isEqualTo(2);
   }
 
   @Test
   void aHarvestThatCannotBeShownWholeRemovesNothing() throws IOException {
     load("s", false, rows(0, 3));
     var pages = List.of(file("1.xml", page("none", 0)), file("3.xml", page("none", 2)));
-    assertThatThrownBy(() -> datasets.load("d", caller("x"), OPTIONS, 10.0, pages.iterator(), null))
+    assertThatThrownBy(
+            () ->
+                datasets.load(
+                    "d", caller("x"), OPTIONS, Replacement.DEFAULT, pages.iterator(), null))
         .hasMessageContainingAll("before 3.xml", "lacks: 1\n");
   }
 
@@ -93,8 +96,9 @@ class HarvestsTest extends DatasetsFixture {
             page("cursor", n)
                 .replace("cursor='" + n, "cursor='" + (1 + 2 * n))
                 .replaceFirst("(?s)<record>.*</record>", "$0$0"));
-    assertThatThrownBy(() -> harvest(10.0, pages[0], pages[2])).hasMessageContaining("is missing");
-    assertThat(harvest(10.0, pages).removed()).isOne();
+    assertThatThrownBy(() -> harvest(Replacement.DEFAULT, pages[0], pages[2]))
+        .hasMessageContaining("is missing");
+    assertThat(harvest(Replacement.DEFAULT, pages).removed()).isOne();
   }
 
   @ParameterizedTest
@@ -120,10 +124,12 @@ class HarvestsTest extends DatasetsFixture {
   void neitherChangesNorNothingIsAWholeHolding() throws IOException {
     load("s", false, rows(0, 3));
     String changes = page("none", 2).replace("<request ", "<request from='2027-01-08'");
-    assertThatThrownBy(() -> harvest(10.0, changes)).hasMessageContaining("only the changes");
-    assertThatThrownBy(() -> harvest(10.0, "<OAI-PMH><error code='noRecordsMatch'/></OAI-PMH>"))
+    assertThatThrownBy(() -> harvest(Replacement.DEFAULT, changes))
+        .hasMessageContaining("only the changes");
+    assertThatThrownBy(
+            () -> harvest(Replacement.DEFAULT, "<OAI-PMH><error code='noRecordsMatch'/></OAI-PMH>"))
         .hasMessageContaining("without any record");
-    assertThatThrownBy(() -> harvest(10.0)).hasMessageContaining("has no file");
+    assertThatThrownBy(() -> harvest(Replacement.DEFAULT)).hasMessageContaining("has no file");
   }
 
   private static String sruPage(int number) {
@@ -141,7 +147,7 @@ class HarvestsTest extends DatasetsFixture {
         "d",
         caller("k" + keys++),
         ReadOptions.DEFAULT.withSource("s"),
-        10.0,
+        Replacement.DEFAULT,
         files("a.xml", pages),
         null);
   }
@@ -159,7 +165,10 @@ class HarvestsTest extends DatasetsFixture {
         .hasMessageContainingAll("badResumptionToken", "It has expired.");
     assertThat(harvest(null, error.formatted("noRecordsMatch")).records()).isZero();
     assertThat(
-            harvest(10.0, page("size", 0).replace("3", "1"), error.formatted("noRecordsMatch"))
+            harvest(
+                    Replacement.DEFAULT,
+                    page("size", 0).replace("3", "1"),
+                    error.formatted("noRecordsMatch"))
                 .live())
         .isOne();
   }
@@ -200,12 +209,13 @@ class HarvestsTest extends DatasetsFixture {
 
   private BatchReceipt replace(String evidence, int... pages) throws IOException {
     return harvest(
-        Datasets.MAX_SHRINK,
+        Replacement.DEFAULT,
         IntStream.of(pages).mapToObj(page -> page(evidence, page)).toArray(String[]::new));
   }
 
-  private BatchReceipt harvest(@Nullable Double maxShrink, String... pages) throws IOException {
+  private BatchReceipt harvest(@Nullable Replacement replacement, String... pages)
+      throws IOException {
     return datasets.load(
-        "d", caller("k" + keys++), OPTIONS, maxShrink, files("a.xml", pages), null);
+        "d", caller("k" + keys++), OPTIONS, replacement, files("a.xml", pages), null);
   }
 }

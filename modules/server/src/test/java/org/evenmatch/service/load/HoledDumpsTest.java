@@ -14,7 +14,6 @@ import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.evenmatch.base.Failure;
-import org.evenmatch.base.KnownIssue;
 import org.evenmatch.dataset.Batch;
 import org.evenmatch.dataset.TestSnapshots;
 import org.evenmatch.dataset.TestSnapshots.Row;
@@ -42,6 +41,7 @@ class HoledDumpsTest extends NightsFixture {
   private static final String TITLE = "Salt orchards of the north";
 
   private ReadOptions options = ReadOptions.DEFAULT.withSource("s");
+  private Replacement replacement = Replacement.DEFAULT;
 
   static List<String> names() {
     return List.of("a.csv", "a.tsv", "a.jsonl", "a.json", "a.mrc", "a.xml", "a.marc.json", "a.mrk");
@@ -140,14 +140,20 @@ class HoledDumpsTest extends NightsFixture {
   }
 
   @Test
-  void aDumpOfAnOlderReleaseExcusesALetterButNoSector() throws IOException {
+  void onlyTheCallerKnowsWhatAnOlderReleaseDidNotNote() throws IOException {
     storeDumpOfAnOlderRelease();
-
-    assertThatThrownBy(() -> dump("a.csv", "id,v\n1,v\n2," + "\u00FF".repeat(9) + "\n"))
-        .hasMessageContaining("lacks: 3\n");
+    for (String value : List.of("\u00FF".repeat(9), "café")) {
+      assertThatThrownBy(() -> dump("a.csv", "id,v\n1,v\n2," + value + "\n"))
+          .hasMessageContainingAll("lacks: 3\n", "--usual-flaws");
+    }
+    replacement = new Replacement(10, true);
+    assertThatThrownBy(() -> dump("a.csv", "id,v\n2,café\n1,v")).hasMessageContaining("cut short");
     assertThat(dump("a.csv", "id,v\n1,v\n2,café\n").removed()).isOne();
     assertThatThrownBy(() -> dump("a.csv", "id,v\n4,v\n2,thé\n"))
-        .hasMessageContaining("lacks: 1\n");
+        .hasMessageContaining("lacks: 1\n")
+        .hasMessageNotContaining("--usual-flaws");
+    replacement = Replacement.DEFAULT;
+    assertThat(dump("a.csv", "id,v\n4,v\n2,café\n").removed()).isOne();
   }
 
   @ParameterizedTest
@@ -169,6 +175,20 @@ class HoledDumpsTest extends NightsFixture {
       String filled = sound + " ".repeat(Math.floorMod(-sound.length(), 2048));
       assertThat(dump("a.mrc", filled).live()).isEqualTo(records);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2, 100})
+  void aZeroedTailIsNoPadding(int blanks) throws IOException {
+    String records = sample("a.mrc", RECORDS);
+    String first = noted("");
+    first = noted("n".repeat(Math.floorMod(-first.length() - records.length() - blanks, 2048)));
+    String sound = first + records + " ".repeat(blanks);
+    assertThat(sound.length() % 2048).isZero();
+    dump("a.mrc", sound);
+    int last = sound.length() - blanks - records.length() / RECORDS;
+    assertThatThrownBy(() -> dump("a.mrc", holed(sound, last, sound.length(), "\0")))
+        .hasMessageContaining("lacks: 14\n");
   }
 
   @Test
@@ -231,7 +251,6 @@ class HoledDumpsTest extends NightsFixture {
   }
 
   @Test
-  @KnownIssue(value = "an older release's dump excuses a new, slight flaw", failsAt = "the refusal")
   void aSoundDumpOfAnOlderReleaseExcusesNoHalfLetter() throws IOException {
     storeDumpOfAnOlderRelease();
 
@@ -264,6 +283,11 @@ class HoledDumpsTest extends NightsFixture {
     assertThat(dump(name, sound).live()).isEqualTo(RECORDS);
   }
 
+  private static String noted(String note) {
+    Record book = MarcSamples.book("1", "245 10$a" + TITLE, "590   $aA" + note);
+    return new String(MarcSamples.file("a.mrc", book), ISO_8859_1);
+  }
+
   private static String holed(String file, int from, int to, String filling) {
     return file.substring(0, from) + filling.repeat(to - from) + file.substring(to);
   }
@@ -294,6 +318,6 @@ class HoledDumpsTest extends NightsFixture {
   private BatchReceipt dump(String name, String text) throws IOException {
     var file = new Datasets.File(name, new ByteArrayInputStream(text.getBytes(ISO_8859_1)));
     return datasets.load(
-        "d", caller("k" + keys++), options, Datasets.MAX_SHRINK, List.of(file).iterator(), _ -> {});
+        "d", caller("k" + keys++), options, replacement, List.of(file).iterator(), _ -> {});
   }
 }

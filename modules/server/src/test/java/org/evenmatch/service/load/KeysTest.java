@@ -105,7 +105,11 @@ class KeysTest extends DatasetsFixture {
                 })
             .iterator();
 
-    assertThat(nodes.get("c").load("d", caller("dump"), SOURCE, 10.0, slow, null).removed())
+    assertThat(
+            nodes
+                .get("c")
+                .load("d", caller("dump"), SOURCE, Replacement.DEFAULT, slow, null)
+                .removed())
         .isEqualTo(5);
     assertThat(current()).hasSize(145);
   }
@@ -126,7 +130,7 @@ class KeysTest extends DatasetsFixture {
                     "d",
                     caller("dump"),
                     ReadOptions.DEFAULT,
-                    10.0,
+                    Replacement.DEFAULT,
                     csv("id,v\n" + rows(0, 50)),
                     () -> "s")
                 .receipts())
@@ -204,7 +208,7 @@ class KeysTest extends DatasetsFixture {
   private BatchReceipt replace(String key, double maxShrink, String name, String rows)
       throws IOException {
     Iterator<Datasets.File> input = List.of(file(name, "id,v\n" + rows)).iterator();
-    return datasets.load("d", caller(key), SOURCE, maxShrink, input, null);
+    return datasets.load("d", caller(key), SOURCE, Replacement.upTo(maxShrink), input, null);
   }
 
   private static String rows(int from, int to) {

@@ -55,7 +55,7 @@ class LateChangesTest extends DatasetsFixture {
             () -> datasets.undo("d", "s", late),
             () -> datasets.delete("d", late, source("s"), files("ids", "1")),
             () -> datasets.delete("d", late, source(null), files("ids", "s:1")),
-            () -> datasets.load("d", late, source("s"), 100.0, csv("id\n"), null),
+            () -> datasets.load("d", late, source("s"), Replacement.upTo(100), csv("id\n"), null),
             () -> datasets.load("d", late, source(null), null, csv("id,v\ns:1,a\n"), null));
     changes.forEach(change -> assertThatThrownBy(change).isInstanceOf(Overtaken.class));
     assertThat(current()).isEqualTo(Map.of("s:1", "newer"));
@@ -77,7 +77,12 @@ class LateChangesTest extends DatasetsFixture {
     long position = datasets.position();
     for (int i = 0; i < 20; i++) {
       datasets.load(
-          "d", new Caller("s" + i, position), source("s" + i), 10.0, csv("id,v\n1,a\n"), null);
+          "d",
+          new Caller("s" + i, position),
+          source("s" + i),
+          Replacement.DEFAULT,
+          csv("id,v\n1,a\n"),
+          null);
     }
     assertThat(current()).hasSize(20);
   }

@@ -42,7 +42,10 @@ class LibraryShareTest extends DatasetsFixture {
     ReadOptions options = ReadOptions.DEFAULT.withSource("lib1");
     String[] tables = IntStream.range(0, 20).mapToObj(n -> table(n, true)).toArray(String[]::new);
     Caller late = Caller.withoutPosition("late");
-    assertThatThrownBy(() -> datasets.load("d", late, options, 10.0, files("a.csv", tables), null))
+    assertThatThrownBy(
+            () ->
+                datasets.load(
+                    "d", late, options, Replacement.DEFAULT, files("a.csv", tables), null))
         .hasMessageContaining("a library's limit");
   }
 

@@ -23,24 +23,24 @@ class LoadedReaderTest extends DatasetsFixture {
     load("a.csv", null, "id,v\n2,table\n");
     assertThat(readers()).isEqualTo(MARC);
 
-    load("a.csv", 100.0, "id,v\n1,é\n2,new\n");
+    load("a.csv", Replacement.upTo(100), "id,v\n1,é\n2,new\n");
     assertThat(current()).containsOnlyKeys("s:1", "s:2");
     assertThat(readers()).isEqualTo(MARC);
 
     load("a.csv", null, "id,v\n1,mended\n");
-    load("a.csv", 100.0, "id,v\n1,é\n2,newer\n");
+    load("a.csv", Replacement.upTo(100), "id,v\n1,é\n2,newer\n");
     assertThat(current()).containsEntry("s:1", "mended");
     assertThat(readers()).isEmpty();
   }
 
   /** A letter beyond ASCII is no UTF-8 here, and spoils its record. */
-  private void load(String name, Double maxShrink, String text) throws IOException {
+  private void load(String name, Replacement replacement, String text) throws IOException {
     byte[] bytes = text.getBytes(StandardCharsets.ISO_8859_1);
     datasets.load(
         "d",
         caller("k" + keys++),
         ReadOptions.DEFAULT.withSource("s"),
-        maxShrink,
+        replacement,
         List.of(new Datasets.File(name, new ByteArrayInputStream(bytes))).iterator(),
         _ -> {});
   }

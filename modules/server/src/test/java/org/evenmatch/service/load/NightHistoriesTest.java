@@ -193,7 +193,7 @@ class NightHistoriesTest extends NightsFixture {
         "d",
         caller("k" + keys++),
         ReadOptions.DEFAULT.withSource(source).withPrefixedIds(true),
-        replace ? 100.0 : null,
+        replace ? Replacement.upTo(100) : null,
         List.of(records.file(rows.values())).iterator(),
         null);
   }

@@ -120,7 +120,10 @@ class ReloadHistoriesTest extends DatasetsFixture {
     }
     int oneIn = random.nextInt(8) == 0 ? 3 : 100;
     entries.removeIf(_ -> random.nextInt(oneIn) == 0);
-    load(source, disturbed(entries), random.nextBoolean() ? 100 : Datasets.MAX_SHRINK);
+    load(
+        source,
+        disturbed(entries),
+        random.nextBoolean() ? Replacement.upTo(100) : Replacement.DEFAULT);
   }
 
   /**
@@ -146,7 +149,7 @@ class ReloadHistoriesTest extends DatasetsFixture {
     return entries;
   }
 
-  private void load(String source, List<Entry> entries, @Nullable Double maxShrink)
+  private void load(String source, List<Entry> entries, @Nullable Replacement replacement)
       throws IOException {
     List<byte[]> parts =
         entries.stream()
@@ -160,14 +163,14 @@ class ReloadHistoriesTest extends DatasetsFixture {
                 dataset,
                 caller("k" + keys++),
                 options,
-                maxShrink,
+                replacement,
                 parts.stream()
                     .map(part -> new Datasets.File(fileName, new ByteArrayInputStream(part)))
                     .iterator(),
                 _ -> {});
     if (both(load)) {
       Map<Integer, String> records = changing(source);
-      if (maxShrink != null) {
+      if (replacement != null) {
         records.keySet().retainAll(entries.stream().map(Entry::id).collect(Collectors.toSet()));
       }
       entries.stream()

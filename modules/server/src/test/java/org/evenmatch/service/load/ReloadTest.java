@@ -161,7 +161,12 @@ class ReloadTest extends DatasetsFixture {
       change(3);
       long before = files.bytesStored();
       datasets.loadBundle(
-          "d", caller("k" + night), ReadOptions.DEFAULT, 10.0, csv(text()), () -> "s");
+          "d",
+          caller("k" + night),
+          ReadOptions.DEFAULT,
+          Replacement.DEFAULT,
+          csv(text()),
+          () -> "s");
       stored[night] = files.bytesStored() - before;
       assertThat(current()).isEqualTo(records);
     }
@@ -184,7 +189,10 @@ class ReloadTest extends DatasetsFixture {
     Set<List<Segment>> segments = new HashSet<>();
     for (String key : List.of("first", "second", "second")) {
       var dump = List.of(new Datasets.File("a.mrc", new ByteArrayInputStream(marc))).iterator();
-      assertThat(datasets.load("d", caller(key), options, 0.0, dump, null).lossyOriginals())
+      assertThat(
+              datasets
+                  .load("d", caller(key), options, Replacement.upTo(0), dump, null)
+                  .lossyOriginals())
           .isEqualTo(new LossyOriginals(30, "s:r7"));
       segments.add(snapshot().batches().getFirst().segments());
     }
@@ -199,9 +207,9 @@ class ReloadTest extends DatasetsFixture {
             .collect(Collectors.joining());
     ReadOptions options = ReadOptions.DEFAULT.withSource("s");
     var mixed = List.of(file("a.mrk", marc), file("b.csv", "id,v\nx,y\n"));
-    datasets.load("d", caller("mixed"), options, 100.0, mixed.iterator(), null);
+    datasets.load("d", caller("mixed"), options, Replacement.upTo(100), mixed.iterator(), null);
     assertThat(snapshot().batches().getFirst().hasOriginals()).isFalse();
-    datasets.load("d", caller("marc"), options, 100.0, files("a.mrk", marc), null);
+    datasets.load("d", caller("marc"), options, Replacement.upTo(100), files("a.mrk", marc), null);
     assertThat(snapshot().batches().getFirst().hasOriginals()).isTrue();
   }
 
@@ -224,7 +232,12 @@ class ReloadTest extends DatasetsFixture {
 
   private BatchReceipt dump(Datasets node) throws IOException {
     return node.load(
-        "d", caller("k" + keys++), ReadOptions.DEFAULT.withSource("s"), 100.0, csv(text()), null);
+        "d",
+        caller("k" + keys++),
+        ReadOptions.DEFAULT.withSource("s"),
+        Replacement.upTo(100),
+        csv(text()),
+        null);
   }
 
   private Snapshot snapshot() {

@@ -25,7 +25,7 @@ class SourcePrefixesTest extends DatasetsFixture {
             "d",
             caller("bundle"),
             ReadOptions.DEFAULT,
-            replace ? 10.0 : null,
+            replace ? Replacement.DEFAULT : null,
             csv("id\n1\n"),
             () -> "hal");
     assertThat(bundle.receipts()).isEmpty();
@@ -78,6 +78,11 @@ class SourcePrefixesTest extends DatasetsFixture {
       throws IOException {
     ReadOptions options = ReadOptions.DEFAULT.withSource(source);
     return node.load(
-        "d", caller("k" + keys++), options, replace ? 10.0 : null, csv("id,v\n" + rows), null);
+        "d",
+        caller("k" + keys++),
+        options,
+        replace ? Replacement.DEFAULT : null,
+        csv("id,v\n" + rows),
+        null);
   }
 }

@@ -43,7 +43,7 @@ class StoredVersionsTest extends DatasetsFixture {
   @ValueSource(doubles = {10, 100})
   void changesBetweenTheCopyAndTheConfirmationStand(double maxShrink) throws IOException {
     load("s", false, rows(0, 4));
-    dump(interrupted(this::change), caller("dump"), maxShrink, SPOILS_ALL_BUT_0);
+    dump(interrupted(this::change), caller("dump"), Replacement.upTo(maxShrink), SPOILS_ALL_BUT_0);
     assertThat(current()).isEqualTo(CHANGED);
   }
 
@@ -53,21 +53,26 @@ class StoredVersionsTest extends DatasetsFixture {
     Caller caller = new Caller("dump", datasets.position());
     Overtaken overtaken =
         assertThrows(
-            Overtaken.class, () -> dump(interrupted(this::change), caller, 100, SPOILS_ALL_BUT_0));
+            Overtaken.class,
+            () -> dump(interrupted(this::change), caller, Replacement.upTo(100), SPOILS_ALL_BUT_0));
     String upload = Objects.requireNonNull(overtaken.upload());
     BatchReceipt receipt = nodes.get("c").confirm("d", upload, overtaken.position());
     collect();
     assertThat(current()).isEqualTo(CHANGED);
 
     datasets.delete("d", caller("later"), SOURCE, files("ids", "3"));
-    assertThat(dump(datasets, caller, 100, SPOILS_ALL_BUT_0)).isEqualTo(receipt);
+    assertThat(dump(datasets, caller, Replacement.upTo(100), SPOILS_ALL_BUT_0)).isEqualTo(receipt);
     assertThat(current()).doesNotContainKey("s:3");
   }
 
   @Test
   void aDropMeanwhileLeavesNothingToKeep() throws IOException {
     load("s", false, rows(0, 4));
-    dump(interrupted(() -> datasets.drop("d", caller("drop"))), caller("x"), 100, SPOILS_ALL_BUT_0);
+    dump(
+        interrupted(() -> datasets.drop("d", caller("drop"))),
+        caller("x"),
+        Replacement.upTo(100),
+        SPOILS_ALL_BUT_0);
     assertThat(current()).containsOnlyKeys("s:0");
   }
 
@@ -89,14 +94,14 @@ class StoredVersionsTest extends DatasetsFixture {
     load("s", false, rows(0, 100));
     String spoiled = rows(0, 11).replace("v", "é") + rows(11, 100);
     assertThatThrownBy(() -> dump(spoiled)).hasMessageContaining("11 of the 100");
-    assertThat(dump(datasets, caller("more"), 11, spoiled).live()).isEqualTo(100);
+    assertThat(dump(datasets, caller("more"), Replacement.upTo(11), spoiled).live()).isEqualTo(100);
   }
 
   @Test
   void aDumpWithRejectsMakesUpForLostFilesOnceTheSourceIsEmptied() throws IOException {
     load("s", false, rows(0, 4));
     files.names().forEach(files::lose);
-    assertThatThrownBy(() -> dump(datasets, caller("x"), 100, "1,v\n2,é\n"))
+    assertThatThrownBy(() -> dump(datasets, caller("x"), Replacement.upTo(100), "1,v\n2,é\n"))
         .hasMessageContainingAll("is gone", "first empty the source");
     load("s", true, "");
     dump("1,v\n2,é\n");
@@ -109,13 +114,13 @@ class StoredVersionsTest extends DatasetsFixture {
   }
 
   private BatchReceipt dump(String rows) throws IOException {
-    return dump(datasets, caller("k" + keys++), Datasets.MAX_SHRINK, rows);
+    return dump(datasets, caller("k" + keys++), Replacement.DEFAULT, rows);
   }
 
-  private static BatchReceipt dump(Datasets node, Caller caller, double maxShrink, String rows)
-      throws IOException {
+  private static BatchReceipt dump(
+      Datasets node, Caller caller, Replacement replacement, String rows) throws IOException {
     byte[] latin1 = ("id,v\n" + rows).getBytes(StandardCharsets.ISO_8859_1);
     Datasets.File file = new Datasets.File("a.csv", new ByteArrayInputStream(latin1));
-    return node.load("d", caller, SOURCE, maxShrink, List.of(file).iterator(), _ -> {});
+    return node.load("d", caller, SOURCE, replacement, List.of(file).iterator(), _ -> {});
   }
 }
