@@ -1,5 +1,6 @@
 package org.evenmatch.consensus;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.io.IOException;
 import java.io.InputStream;
@@ -11,11 +12,13 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.evenmatch.base.DiskSpace;
 import org.evenmatch.base.Failure;
+import org.evenmatch.base.FrameParts;
 import org.evenmatch.base.Wire;
 import org.evenmatch.durability.DurabilityPolicy;
 import org.evenmatch.membership.Cluster.Peer;
@@ -54,10 +57,15 @@ final class Checkpoints {
     static final Comparator<Checkpoint> PROGRESS =
         Comparator.comparingLong(Checkpoint::generation).thenComparingLong(Checkpoint::progress);
 
-    byte[] encodeWith(ClusterState whole) {
-      return Wire.encode(new Checkpoint(generation, progress, Wire.compress(whole)));
+    FrameParts encodeWith(ClusterState whole) {
+      return FrameParts.of(new InParts(generation, progress, FrameParts.of(whole)));
     }
   }
+
+  record InParts(long generation, long compactions, FrameParts state) {}
+
+  @JsonIgnoreProperties("state")
+  record WithoutState(long generation, long compactions) {}
 
   /** Names the node, as a wiped one takes over its address. The file follows. */
   record Save(Hello hello, String node, Checkpoint position) {}
@@ -80,6 +88,7 @@ final class Checkpoints {
       new Operation<>("checkpoint.read", Hello.class, Checkpoint.class);
 
   private static final Logger LOG = LoggerFactory.getLogger(Checkpoints.class);
+  private static final String CALLER = "the calling node";
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
   private final Rpc rpc;
@@ -126,7 +135,7 @@ final class Checkpoints {
                   retention.compactions(),
                   retention.held().releases(),
                   position,
-                  new RaftSnapshot(Voters.NONE, position.encodeWith(state)).toFile());
+                  RaftSnapshot.file(Voters.NONE, position.encodeWith(state)).join());
             });
     int copies = term.read(state -> state.files().locations().requiredCopies());
     // The last holders come first, because an old log may not know of newer members.
@@ -214,13 +223,14 @@ final class Checkpoints {
 
   /** A deposed leader's late copy must not replace a newer one. */
   private synchronized boolean keep(Save save, InputStream body) throws IOException {
-    Checkpoint known = read(save.hello());
+    folder.check(save.hello(), CALLER);
+    Checkpoint known = position();
     if (!save.node().equals(folder.nodeId())) {
       return false;
     }
     if (Checkpoint.PROGRESS.compare(save.position(), known) > 0) {
       try {
-        room.replace(body.readAllBytes());
+        room.replace(body);
       } catch (IOException e) {
         if (DiskSpace.ranOut(e)) {
           throw new Failure(Failure.Kind.DISK_FULL, "no room for a checkpoint", e);
@@ -233,12 +243,23 @@ final class Checkpoints {
 
   /** A missing or damaged file counts as none, since other nodes have the same. */
   private Checkpoint read(Hello caller) {
-    folder.check(caller, "the calling node");
+    folder.check(caller, CALLER);
+    return stored(Checkpoint.class).orElse(Checkpoint.NONE);
+  }
+
+  /** The file's place in history, without its state. */
+  private Checkpoint position() {
+    return stored(WithoutState.class)
+        .map(it -> new Checkpoint(it.generation(), it.compactions(), new byte[0]))
+        .orElse(Checkpoint.NONE);
+  }
+
+  private <T> Optional<T> stored(Class<T> type) {
     try {
-      return Wire.decode(RaftSnapshot.read(file).state(), Checkpoint.class);
+      return Optional.of(RaftSnapshot.readInParts(file).state().decode(type));
     } catch (IOException | RuntimeException e) {
       LOG.debug("no readable checkpoint: {}", e.toString());
-      return Checkpoint.NONE;
+      return Optional.empty();
     }
   }
 }

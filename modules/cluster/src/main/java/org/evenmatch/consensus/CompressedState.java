@@ -1,10 +1,5 @@
 package org.evenmatch.consensus;
 
-import java.io.IOException;
-import java.io.InputStream;
-import java.io.UncheckedIOException;
-import org.apache.commons.io.IOUtils;
-import org.evenmatch.base.Compression;
 import org.evenmatch.base.FrameParts;
 import tools.jackson.core.JsonParser;
 import tools.jackson.databind.DeserializationContext;
@@ -15,16 +10,16 @@ import tools.jackson.databind.ValueDeserializer;
  * heap, so it is compressed as it streams by.
  */
 final class CompressedState extends ValueDeserializer<byte[]> {
+  /** The same, without joining the frame. */
+  static final class Parts extends ValueDeserializer<FrameParts> {
+    @Override
+    public FrameParts deserialize(JsonParser parser, DeserializationContext context) {
+      return FrameParts.framing(parser::readBinaryValue);
+    }
+  }
+
   @Override
   public byte[] deserialize(JsonParser parser, DeserializationContext context) {
-    FrameParts frame = FrameParts.compress(parser::readBinaryValue);
-    try (InputStream first = frame.open();
-        InputStream second = frame.open()) {
-      return Compression.isFrame(first.readNBytes(Integer.BYTES))
-          ? IOUtils.toByteArray(second, Integer.BYTES + IOUtils.consume(first))
-          : frame.join();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    return FrameParts.framing(parser::readBinaryValue).join();
   }
 }

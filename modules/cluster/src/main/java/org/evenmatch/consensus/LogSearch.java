@@ -104,7 +104,7 @@ final class LogSearch {
           reports().stream()
               .filter(node -> LogSummary.PROGRESS.compare(node.bestLog().orElse(log), log) > 0);
       return Stream.concat(better, past(log).stream())
-          .filter(node -> before.all().noneMatch(it -> it.name().equals(node.name())))
+          .filter(node -> before.all().noneMatch(it -> it.address().equals(node.address())))
           .map(RaftNodeReport::address)
           .toList();
     }
@@ -176,7 +176,7 @@ final class LogSearch {
     Set<String> rivals = new TreeSet<>();
     Set<String> otherReleases = new ConcurrentSkipListSet<>();
     Set<String> asked = new HashSet<>();
-    // This node comes first, so that it is the one that counts under its name.
+    // This node comes first, so that it is the one that counts under its address.
     Set<String> next = new LinkedHashSet<>(List.of(self));
     next.addAll(more);
     seeds.stream().limit(SEEDS_ASKED).forEach(next::add);
@@ -185,7 +185,8 @@ final class LogSearch {
       for (Answer answer :
           Threads.askAll(next, it -> visit(it, recovering, otherReleases)).values()) {
         if (related(answer.ancestry(), own)) {
-          answers.putIfAbsent(answer.report().name(), answer);
+          // Not by name, which a folder that was moved or replaced shares with its successor.
+          answers.putIfAbsent(answer.report().address(), answer);
         } else {
           folder.ancestry().meet(answer.ancestry());
           rivals.add(answer.report().name());

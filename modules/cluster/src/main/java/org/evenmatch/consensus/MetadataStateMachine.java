@@ -23,6 +23,7 @@ import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.util.LifeCycle;
 import org.apache.ratis.util.MD5FileUtil;
+import org.evenmatch.base.FrameParts;
 import org.evenmatch.base.SyncedFiles;
 import org.jspecify.annotations.Nullable;
 
@@ -140,7 +141,7 @@ final class MetadataStateMachine extends BaseStateMachine {
   public long takeSnapshot() throws IOException {
     TermIndex last = getLastAppliedTermIndex();
     Path file = snapshots.getSnapshotFile(last.getTerm(), last.getIndex()).toPath();
-    StoredLog.save(file, new RaftSnapshot(voters, state.encode()).toFile());
+    StoredLog.save(file, RaftSnapshot.file(voters, state.read(FrameParts::of)).join());
     FileInfo stored = new FileInfo(file, MD5FileUtil.readStoredMd5ForFile(file.toFile()));
     snapshots.updateLatestSnapshot(new SingleFileSnapshotInfo(stored, last));
     nanosSinceSnapshot.set(0);

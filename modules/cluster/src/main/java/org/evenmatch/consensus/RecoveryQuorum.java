@@ -27,7 +27,8 @@ import org.evenmatch.consensus.Voters.Voter;
  * a restore is the exception, as its id is new.
  */
 final class RecoveryQuorum {
-  private final Map<String, RaftNodeReport> byName = new TreeMap<>();
+  /** A folder that was moved or replaced may answer too, so names can repeat. */
+  private final List<RaftNodeReport> reports;
 
   /** The nodes that answer for the voters, by the names in the best log. */
   private final Map<String, RaftNodeReport> byVoter = new HashMap<>();
@@ -37,11 +38,11 @@ final class RecoveryQuorum {
 
   private RecoveryQuorum(
       Collection<RaftNodeReport> reports, RaftNodeReport holder, LogSummary best) {
-    reports.forEach(report -> byName.put(report.name(), report));
+    this.reports = reports.stream().sorted(Comparator.comparing(RaftNodeReport::name).thenComparing(RaftNodeReport::address)).toList();
     this.holder = holder;
     this.best = best;
     // A default name changes with the address, even to another voter's. Logs keep the old one.
-    List<RaftNodeReport> rest = new ArrayList<>(byName.values());
+    List<RaftNodeReport> rest = new ArrayList<>(this.reports);
     rest.removeIf(node -> writers(node).anyMatch(node.name()::equals) && claim(node.name(), node));
     rest.removeIf(node -> writers(node).findFirst().filter(name -> claim(name, node)).isPresent());
     for (RaftNodeReport node : rest) {
@@ -54,7 +55,9 @@ final class RecoveryQuorum {
   }
 
   private boolean claim(String voter, RaftNodeReport node) {
-    return mayAnswerFor(voter, node) && byVoter.putIfAbsent(voter, node) == null;
+    return mayAnswerFor(voter, node)
+ && byVoter.values().stream().noneMatch(other -> other.name().equals(node.name()))
+ && byVoter.putIfAbsent(voter, node) == null;
   }
 
   /** Whether the best log is from before a restore. */
@@ -76,7 +79,8 @@ final class RecoveryQuorum {
         .max(
             Comparator.comparing(
                     (RaftNodeReport report) -> report.bestLog().orElseThrow(), LogSummary.PROGRESS)
-                .thenComparing(RaftNodeReport::name, Comparator.reverseOrder()))
+                .thenComparing(RaftNodeReport::name, Comparator.reverseOrder())
+                .thenComparing(RaftNodeReport::address))
         .map(holder -> new RecoveryQuorum(reports, holder, holder.bestLog().orElseThrow()));
   }
 
@@ -90,7 +94,7 @@ final class RecoveryQuorum {
   }
 
   Collection<RaftNodeReport> reports() {
-    return byName.values();
+    return reports;
   }
 
   boolean safe() {

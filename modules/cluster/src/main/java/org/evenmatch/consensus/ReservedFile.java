@@ -1,7 +1,9 @@
 package org.evenmatch.consensus;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import org.evenmatch.base.DiskSpace;
@@ -27,16 +29,13 @@ final class ReservedFile {
   }
 
   /** Replaces the file, whole or not at all. */
-  synchronized void replace(byte[] content) throws IOException {
+  synchronized void replace(InputStream content) throws IOException {
     long room = spare.toFile().length() + file.toFile().length();
     try (FileChannel out = SyncedFiles.openPrivate(spare)) {
-      for (int at = 0; at < content.length; ) {
-        at += out.write(ByteBuffer.wrap(content, at, Math.min(STEP_BYTES, content.length - at)));
-      }
-      out.truncate(content.length).force(true);
+      out.truncate(content.transferTo(Channels.newOutputStream(out))).force(true);
     }
     SyncedFiles.rename(spare, file);
-    growTo(room - content.length);
+    growTo(room - file.toFile().length());
   }
 
   /** Brings the spare to its size, unless that would take the last room from the Raft log. */

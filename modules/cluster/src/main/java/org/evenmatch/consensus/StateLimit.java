@@ -81,7 +81,7 @@ public final class StateLimit {
                 "%s %,d MiB, which is over the limit of %,d MiB, a quarter of the"
                     + " smallest node's heap; drop old jobs or data sets, or give the nodes more --memory",
                 size > limit ? "takes" : "would take",
-Math.ceilDiv(size > limit ? size : size + bytes, 1 << 20),
+                Math.ceilDiv(size > limit ? size : size + bytes, 1 << 20),
                 limit >> 20));
       }
     }
@@ -124,8 +124,9 @@ Math.ceilDiv(size > limit ? size : size + bytes, 1 << 20),
   }
 
   /**
-   * The most that a restore takes, which is all that an equal cluster can reach. One step is for the
-   * commands that pass the limit, and another for what they and later commits leave beside them.
+   * The most that a restore takes, which is all that an equal cluster can reach. One step is for
+   * the commands that pass the limit, and another for what they and later commits leave beside
+   * them.
    */
   public static long restorableBytesFor(Collection<Member> members) {
     long limit = bytesFor(members);

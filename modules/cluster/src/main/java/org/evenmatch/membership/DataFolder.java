@@ -18,6 +18,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.evenmatch.base.DiskSpace;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.SyncedFiles;
 import org.evenmatch.files.FileNames;
@@ -50,6 +51,10 @@ public final class DataFolder implements AutoCloseable {
       Pattern.compile(
           "format=(\\d{1,9})\nscoring=(\\d{1,9})\ncluster=(\\p{XDigit}*)\nnode=(\\p{XDigit}+)\n"
               + "(?:restored=(\\p{XDigit}+) (\\d{1,18})\n)?(role=compute\n)?");
+
+  /** Java has no types for these. */
+  private static final List<String> DISK_FAULTS =
+      List.of("Read-only file system", "Input/output error");
 
   private final Path path;
   private final FileChannel lock;
@@ -102,7 +107,13 @@ public final class DataFolder implements AutoCloseable {
         throw e;
       }
     } catch (IOException e) {
-      throw new Failure(Failure.Kind.BAD_INPUT, "cannot use the data folder " + path + ": " + e, e);
+      // A supervisor starts the node again after any exit but that for bad input.
+      boolean mayPass =
+          DiskSpace.ranOut(e) || DISK_FAULTS.stream().anyMatch(e.toString()::contains);
+      throw new Failure(
+          mayPass ? Failure.Kind.NOT_NOW : Failure.Kind.BAD_INPUT,
+          "cannot use the data folder " + path + ": " + e,
+          e);
     }
   }
 

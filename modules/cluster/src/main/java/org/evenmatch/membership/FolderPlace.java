@@ -8,6 +8,7 @@ import java.util.Optional;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.SyncedFiles;
 import org.evenmatch.base.Wire;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -19,8 +20,10 @@ import org.slf4j.LoggerFactory;
  * second cluster, whose users would then act on the original. Only the operator knows which.
  *
  * @param lock the inode and the time of creation of the folder's lock, which no copy keeps
+ * @param cluster the id that the folder had at that start
  */
-public record FolderPlace(String lock, String address, List<String> seeds) {
+public record FolderPlace(
+    String lock, String address, List<String> seeds, @Nullable String cluster) {
   private static final Logger LOG = LoggerFactory.getLogger(FolderPlace.class);
 
   /**
@@ -33,7 +36,7 @@ public record FolderPlace(String lock, String address, List<String> seeds) {
       Path lock = folder.path().resolve("lock");
       String key =
           Files.getAttribute(lock, "unix:ino") + " " + Files.getAttribute(lock, "creationTime");
-      FolderPlace now = new FolderPlace(key, address, seeds);
+      FolderPlace now = new FolderPlace(key, address, seeds, folder.hello().cluster());
       Optional<FolderPlace> last = read(folder);
       if (!moved && !folder.hello().cluster().isEmpty()) {
         last.ifPresent(it -> now.requireNoStrayCopy(it, folder));
@@ -51,9 +54,11 @@ public record FolderPlace(String lock, String address, List<String> seeds) {
     }
   }
 
-  /** Lets a restored folder start anywhere. */
+  /** Lets a restored folder start anywhere, unless it has run under its new id. */
   public static void forget(DataFolder folder) throws IOException {
-    Files.deleteIfExists(file(folder));
+    if (read(folder).filter(it -> folder.hello().cluster().equals(it.cluster)).isEmpty()) {
+      Files.deleteIfExists(file(folder));
+    }
   }
 
   private void requireNoStrayCopy(FolderPlace last, DataFolder folder) {

@@ -14,7 +14,6 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.raftlog.RaftLogBase;
-import org.evenmatch.base.KnownIssue;
 import org.evenmatch.membership.Threads;
 import org.junit.jupiter.api.Test;
 
@@ -105,9 +104,6 @@ final class FollowerTest extends LoneFollower {
   }
 
   @Test
-  @KnownIssue(
-      value = "a vote needs a free block, which another program may keep taking",
-      failsAt = "the vote")
   void votesOnADiskThatHasNoBlockForANewFile() throws IOException {
     Path current = follower.division().getRaftStorage().getStorageDir().getCurrentDir().toPath();
     Files.createSymbolicLink(current.resolve("raft-meta.tmp"), Path.of("/dev/full"));

@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
-import org.evenmatch.base.KnownIssue;
 import org.evenmatch.base.Wire;
 import org.evenmatch.dataset.Batch;
 import org.evenmatch.dataset.Snapshot;
@@ -254,7 +253,6 @@ class StateSizeTest {
   }
 
   @Test
-  @KnownIssue(value = "an equal cluster refuses a full one's backup", failsAt = "the state's size")
   void aFullStateIsWithinWhatARestoreTakes() {
     load();
     LeaderSession session = new LeaderSession(state, entry -> state.apply(entry, true));
@@ -265,7 +263,19 @@ class StateSizeTest {
     }
 
     long bytes = state.read(Wire::encode).length;
-    assertThat(bytes).as("the state's size").isLessThanOrEqualTo(StateLimit.bytesFor(List.of()));
+    assertThat(bytes)
+        .as("the state's size")
+        .isLessThanOrEqualTo(StateLimit.restorableBytesFor(List.of()));
+  }
+
+  @Test
+  void oneLargeCommandDoesNotTakeTheStateBeyondThat() {
+    load();
+    IntStream.range(0, 31).forEach(i -> apply(start(i)));
+    StateLimit limit = new StateLimit(state);
+
+    assertThatThrownBy(() -> limit.admit(true, 8 << 20)).hasMessageContaining("would take 40 MiB");
+    assertThatCode(() -> limit.admit(true, 1 << 20)).doesNotThrowAnyException();
   }
 
   private static void fill(LeaderSession session) {

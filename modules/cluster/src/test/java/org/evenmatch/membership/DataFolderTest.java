@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
+import org.evenmatch.base.Failure;
 import org.evenmatch.base.SyncedFiles;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -35,6 +36,17 @@ final class DataFolderTest {
             .isEqualTo("rwx------");
       }
     }
+  }
+
+  @Test
+  void aFailingDiskIsWorthAnotherStartButAWrongPathIsNot() throws IOException {
+    // Reading this gives EIO.
+    Files.createSymbolicLink(dir.resolve("identity"), Path.of("/proc/self/mem"));
+
+    assertThatThrownBy(() -> DataFolder.open(dir))
+        .hasFieldOrPropertyWithValue("kind", Failure.Kind.NOT_NOW);
+    assertThatThrownBy(() -> DataFolder.open(dir.resolve("lock/data")))
+        .hasFieldOrPropertyWithValue("kind", Failure.Kind.BAD_INPUT);
   }
 
   @Test

@@ -63,6 +63,17 @@ final class FolderPlaceTest {
   }
 
   @Test
+  void aRestoreUnderItsOwnIdLeavesACopyACopy() throws IOException {
+    RestoredFolders.restore(List.of(dir.resolve("copy")), "0123456789abcdef", () -> {});
+    start("copy", "x", "x y", false);
+    PathUtils.copyDirectory(dir.resolve("copy"), dir.resolve("drill"));
+
+    RestoredFolders.restore(List.of(dir.resolve("drill")), "0123456789abcdef", () -> {});
+
+    assertThatThrownBy(() -> start("drill", "x", "x z", false)).hasMessageContaining("is a copy");
+  }
+
+  @Test
   @KnownIssue(
       value = "a copy from before format 7 is like an original with other seeds",
       failsAt = "the refusal")

@@ -10,15 +10,29 @@ import java.io.OutputStream;
 import java.io.SequenceInputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.databind.SerializationContext;
+import tools.jackson.databind.ValueSerializer;
+import tools.jackson.databind.annotation.JsonSerialize;
 
 /**
  * What {@link Wire#compress} gives, in parts, for a value of which the heap holds one copy only.
  */
+@JsonSerialize(using = FrameParts.AsBytes.class)
 public record FrameParts(List<byte[]> parts) {
+  /** Inside another value, the parts are written as one byte string, without being joined. */
+  static final class AsBytes extends ValueSerializer<FrameParts> {
+    @Override
+    public void serialize(FrameParts value, JsonGenerator out, SerializationContext context) {
+      out.writeBinary(value.frame(), Math.toIntExact(value.bytes()));
+    }
+  }
+
   /** A part may be longer by one block of Zstandard. */
   private static final int PART_BYTES = 256 << 10;
 
@@ -46,6 +60,36 @@ public record FrameParts(List<byte[]> parts) {
     }
     parts.add(last.toByteArray());
     return new FrameParts(parts);
+  }
+
+  /** Compresses content unless it is a frame already. The heap holds it only once meanwhile. */
+  public static FrameParts framing(Consumer<OutputStream> content) {
+    FrameParts outer = compress(content);
+    try (InputStream start = outer.open()) {
+      if (!Compression.isFrame(start.readNBytes(Integer.BYTES))) {
+        return outer;
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    List<InputStream> spent =
+        new AbstractList<>() {
+          @Override
+          public InputStream get(int part) {
+            return new ByteArrayInputStream(outer.parts.set(part, new byte[0]));
+          }
+
+          @Override
+          public int size() {
+            return outer.parts.size();
+          }
+        };
+    try (InputStream inner =
+        new ZstdInputStream(new SequenceInputStream(Collections.enumeration(spent)))) {
+      return read(inner, Long.MAX_VALUE);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** Reads to the stream's end, or until it has more than so many bytes. */

@@ -17,13 +17,13 @@ final class PartitionSpace {
   private final AtomicLong files = new AtomicLong();
   private long used;
 
-  /** Empties the folder, since partitions do not outlive their process. */
+  /** Deletes the partitions of an earlier process. A disk of its own also has lost+found. */
   PartitionSpace(Path folder, MemoryBudget budget) {
     this.folder = folder;
     this.heap = budget.quota(MemoryUse.PARTITIONS).limit();
     this.reservation = budget.open(MemoryUse.PARTITIONS);
     try (Stream<Path> leftovers = Files.list(Files.createDirectories(folder))) {
-      for (Path file : leftovers.toList()) {
+      for (Path file : leftovers.filter(Files::isRegularFile).toList()) {
         Files.delete(file);
       }
     } catch (IOException e) {

@@ -24,9 +24,9 @@ import org.evenmatch.metadata.file.FindFiles;
  */
 public final class AdminRecovery {
   public static final String RISKS =
-      "The risks: loads and results confirmed by the missing voters alone are lost for good."
-          + " So are older batches that were replaced after that log ends."
-          + " The cluster gets a new id, so users need the new connection file. If the"
+      "The risks, if too few voters answer for a safe start: the cluster lacks the loads and"
+          + " results that the missing voters alone confirmed."
+          + " It gets a new id, so users need the new connection file. If the"
           + " missing voters still run somewhere, they stay a cluster of their own.";
 
   private static final String AHEAD =

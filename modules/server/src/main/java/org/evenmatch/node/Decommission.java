@@ -16,6 +16,7 @@ import org.evenmatch.metadata.member.FinishDrain;
 import org.evenmatch.metadata.member.RemoveDrained;
 import org.evenmatch.metadata.member.StartDrain;
 import org.evenmatch.metadata.member.TakesWork;
+import org.evenmatch.metadata.reference.CatalogueNames;
 
 /** Empties a node and takes it out of the cluster, without a moment of too few copies. */
 public final class Decommission {
@@ -106,7 +107,13 @@ public final class Decommission {
         Stream.of(
                 found.datasets().stream().map(dataset -> "data set " + dataset),
                 found.runs().stream().map(run -> "job " + run),
-                found.references().stream())
+                found.references().stream()
+                    .map(
+                        it ->
+                            it.startsWith(CatalogueNames.PREFIX)
+                                ? "the catalogue of " + CatalogueNames.datasetOf(it)
+                                : it)
+                    .distinct())
             .flatMap(names -> names)
             .collect(Collectors.joining(", "));
     return owners.isEmpty()

@@ -125,6 +125,22 @@ final class HistoryIT extends LiveClusterFixture {
   }
 
   @Test
+  void aReplacedFolderDoesNotHideTheVoterOfItsName() throws IOException {
+    create(1);
+    String cluster = node(0).id();
+    stop(2);
+    join(COPY + 2);
+    await("the vote to move", () -> node(COPY + 2).replica().filter(RaftReplica::upToDate).isPresent());
+    metadata(0).submit(Mark.of("late"));
+    stopAll();
+
+    start(2, 0, 1, COPY + 2);
+
+    assertThat(recover(2, 0, 1, COPY + 2)).isEqualTo(cluster);
+    assertThat(has(COPY + 2, "late")).isTrue();
+  }
+
+  @Test
   void votersStartWithoutTheBestLogIfItsDiskFails() throws IOException {
     create(2);
     metadata(0).submit(Mark.of("kept"));

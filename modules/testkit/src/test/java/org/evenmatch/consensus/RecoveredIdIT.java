@@ -7,7 +7,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.KnownIssue;
@@ -64,7 +66,7 @@ final class RecoveredIdIT extends LiveClusterFixture {
   @Test
   void oldVotersThatWentOnKeepWhatTheyConfirmed() throws IOException {
     String old = recoverWithoutFourVoters();
-    // The two would not restart by themselves without four of their members.
+    // Otherwise the two must wait for those members, as the next test shows.
     node(5).peers().stream()
         .filter(peer -> !peer.up())
         .forEach(peer -> metadata(5).submit(new DrainMember(peer.member().id(), true)));
@@ -86,6 +88,41 @@ final class RecoveredIdIT extends LiveClusterFixture {
         .containsExactly(false, true);
     assertThat(recover(through(old, survivor, lost[0]))).isEqualTo(old);
     assertThat(node(5).id()).isEqualTo(recovered);
+  }
+
+  /** Their logs are as if they had stopped right after the recovery, so then they must wait too. */
+  @Test
+  void aRecoveredPairWaitsForMembersThatItMayHaveTakenInSince() throws IOException {
+    recoverWithoutFourVoters();
+    Map<Integer, String> early = new HashMap<>();
+    for (int node : List.of(survivor, 5)) {
+      early.put(node, "raft/" + node(node).replica().orElseThrow().name().folder());
+      copy(data(node).resolve(early.get(node)), folder.resolve("log" + node));
+    }
+    start(lost);
+    for (int node : lost) {
+      await("its advice", () -> node(node).trouble().contains("missed a recovery; run"));
+    }
+    recover(survivor);
+    await("five voters", () -> voters(5) == 5);
+    metadata(5).submit(Mark.of("late"));
+    stopAll();
+    for (int node : early.keySet()) {
+      Files.delete(data(node).resolve("ancestry"));
+      StoredLog.delete(data(node).resolve(early.get(node)));
+      Files.move(folder.resolve("log" + node), data(node).resolve(early.get(node)));
+    }
+
+    start(survivor, 5);
+
+    await(
+        "their decision",
+        () ->
+            early.keySet().stream()
+                .anyMatch(n -> leads(n) || node(n).trouble().contains("may have gone on")));
+    assertThat(early.keySet()).noneMatch(this::leads);
+    start(lost);
+    assertThat(has(5, "late")).isTrue();
   }
 
   @Test

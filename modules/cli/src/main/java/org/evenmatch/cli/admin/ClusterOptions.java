@@ -1,13 +1,17 @@
 package org.evenmatch.cli.admin;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import org.evenmatch.base.Failure;
 import org.evenmatch.client.AddressCache;
 import org.evenmatch.client.ConnectionFile;
 import org.evenmatch.local.LocalCluster;
+import org.evenmatch.membership.ClusterIds;
 import org.evenmatch.node.AdminClient;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -32,7 +36,22 @@ final class ClusterOptions {
       return Optional.of(LocalCluster.open(dir));
     }
     Path beside = file().toAbsolutePath().resolveSibling("");
-    return LocalCluster.exists(beside) ? Optional.of(LocalCluster.open(beside)) : Optional.empty();
+    return LocalCluster.exists(beside)
+        ? Optional.of(LocalCluster.open(beside)).filter(this::isNamedByFile)
+        : Optional.empty();
+  }
+
+  /** Another cluster's file may be kept in a local cluster's folder. */
+  private boolean isNamedByFile(LocalCluster local) {
+    Path own = local.connectionFile();
+    if (own.endsWith(Objects.requireNonNull(file().getFileName())) || Files.notExists(own)) {
+      return true;
+    }
+    ConnectionFile given = ConnectionFile.read(file());
+    ConnectionFile ours = ConnectionFile.read(own);
+    return given.cluster().isEmpty() || ours.cluster().isEmpty()
+        ? !Collections.disjoint(given.addresses(), ours.addresses())
+        : ClusterIds.related(given.cluster(), ours.cluster());
   }
 
   LocalCluster requireLocal() throws IOException {
