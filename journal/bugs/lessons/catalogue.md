@@ -20,4 +20,8 @@ Entries:
 [page-erases-decisions](../page-erases-decisions.md),
 [false-reason-for-a-pair](../false-reason-for-a-pair.md),
 [page-misleads](../page-misleads.md),
-[library-deadlocks-if-progress-asks-the-engine](../library-deadlocks-if-progress-asks-the-engine.md).
+[library-deadlocks-if-progress-asks-the-engine](../library-deadlocks-if-progress-asks-the-engine.md),
+[merged-parts-system-numbers](../merged-parts-system-numbers.md),
+[dedupe-leaves-out-merged-marc](../dedupe-leaves-out-merged-marc.md),
+[decisions-on-records-out-of-date](../decisions-on-records-out-of-date.md),
+[upgrade-exports-unchanged-marc-as-changed](../upgrade-exports-unchanged-marc-as-changed.md).

@@ -9,6 +9,7 @@ import org.evenmatch.catalogue.table.ByteSlice;
 import org.evenmatch.catalogue.table.KeyedRow;
 import org.evenmatch.catalogue.table.MergedRows;
 import org.evenmatch.catalogue.table.RowCursor;
+import org.evenmatch.dataset.diff.SnapshotDiff;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +26,11 @@ public record RecordChange(
     @Nullable Content content) {
 
   /** The digests of all fields and the original. That of an absent record is empty. */
-  public record Content(ByteSlice before, ByteSlice after) {}
+  public record Content(ByteSlice before, ByteSlice after) {
+    public boolean differs() {
+      return !before.equals(after) && !SnapshotDiff.sameContent(before.toArray(), after.toArray());
+    }
+  }
 
   public static RecordChange of(KeyedRow row) {
     ByteReader in = row.value().reader();
@@ -68,7 +73,7 @@ public record RecordChange(
 
   /** Whether anything is left of the change, which later ones may have taken back. */
   private boolean differs() {
-    return entityDiffers() || (content != null && !content.before.equals(content.after));
+    return entityDiffers() || (content != null && content.differs());
   }
 
   /** This change followed by a later one. */

@@ -9,7 +9,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.evenmatch.base.ByteWriter;
-import org.evenmatch.base.KnownIssue;
+import org.evenmatch.catalogue.table.ByteSlice;
 import org.evenmatch.dataset.diff.DiffFields;
 import org.evenmatch.dataset.diff.SnapshotDiff;
 import org.evenmatch.format.ReadOptions;
@@ -19,12 +19,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class OlderDigestsTest {
-  /** {@link RecordChange} takes an edit for undone only if the digests around it are equal. */
   @Test
-  @KnownIssue(
-      value = "a MARC record that was edited under 0.6.0 and edited back later counts as changed",
-      failsAt = "the digest")
-  void aRecordHasTheDigestThatFormat6Stored(@TempDir Path scratch) throws IOException {
+  void anEditOfFormat6IsUndoneByALaterRelease(@TempDir Path scratch) throws IOException {
     byte[] book = "=LDR  00000nam a2200000 a 4500\n=001  1\n=245  10$aEmma\n".getBytes(UTF_8);
     List<RecordChunk> chunks = new ArrayList<>();
     RecordFiles.read(
@@ -38,6 +34,9 @@ class OlderDigestsTest {
     new DiffFields.Digests(DiffFields.of(null), chunk).write(0, stored);
     ByteWriter now = new ByteWriter();
     SnapshotDiff.digests(chunk).accept(now, 0);
-    assertThat(now.toArray()).as("the digest").isEqualTo(stored.toArray());
+    assertThat(new RecordChange.Content(ByteSlice.of(stored), ByteSlice.of(now)).differs())
+        .isFalse();
+    assertThat(new RecordChange.Content(ByteSlice.of("x".repeat(32)), ByteSlice.of(now)).differs())
+        .isTrue();
   }
 }

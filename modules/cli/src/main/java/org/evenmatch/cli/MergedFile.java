@@ -65,7 +65,8 @@ final class MergedFile {
     Path file = folder.path().resolve("merged" + chosen.extension());
     String refusal = null;
     try (OutputStream out = Files.newOutputStream(file)) {
-      result.writeMerged(result.threshold(), prefer, chosen, out);
+      // Adapting an original loses nothing, unlike a brief record in place of a table's row.
+      result.writeMerged(result.threshold(), prefer, result.hasOriginals(), chosen, out);
     } catch (Failure failure) {
       if (failure.kind() != Failure.Kind.BAD_INPUT) {
         throw failure;

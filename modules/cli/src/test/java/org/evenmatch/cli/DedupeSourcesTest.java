@@ -40,6 +40,14 @@ class DedupeSourcesTest {
     assertThat(temp.resolve("out/merged.csv")).content().contains("'=1+1");
   }
 
+  @Test
+  void oneLongNoteDoesNotCostTheMergedRecords() throws IOException {
+    String book = "=LDR  00000nam a2200000 a 4500\n=001  1\n=245  10$aEmma\n=505  0\\$a";
+    String file = write("east.mrk", book + "Chapter -- ".repeat(1200) + "End\n");
+    assertThat(Main.run("dedupe", file, "--out=" + temp.resolve("out"))).isZero();
+    assertThat(temp.resolve("out/merged.mrc")).content().contains("Emma", "-- End");
+  }
+
   private int dedupe(String out, String... options) throws IOException {
     Stream<String> arguments =
         Stream.of(

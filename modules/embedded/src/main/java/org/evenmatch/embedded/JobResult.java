@@ -12,6 +12,7 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.evenmatch.catalogue.PublishedKeys;
+import org.evenmatch.catalogue.export.MarcOptions;
 import org.evenmatch.catalogue.export.MergeFlow;
 import org.evenmatch.catalogue.export.MergedExport;
 import org.evenmatch.catalogue.publish.PublishFlow;
@@ -212,10 +213,18 @@ public final class JobResult {
   public void writeMerged(
       double minScore, List<String> prefer, OutputFormat format, OutputStream out)
       throws IOException {
+    writeMerged(minScore, prefer, false, format, out);
+  }
+
+  /** The same. With {@code adapt}, what MARC cannot hold is adapted instead of refused. */
+  public void writeMerged(
+      double minScore, List<String> prefer, boolean adapt, OutputFormat format, OutputStream out)
+      throws IOException {
     prefer.forEach(NameRules::checkSource);
     Flow flow =
         MergeFlow.ofJob(
-            stored.spec().dataset(), entityDirectory(minScore), snapshot, prefer, format);
+                stored.spec().dataset(), entityDirectory(minScore), snapshot, prefer, format)
+            .with(new MarcOptions(adapt, null));
     writeMerged(flow, format, out);
   }
 

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -128,6 +129,29 @@ class EngineRecordsTest {
 
     assertThatThrownBy(() -> merged("marc")).hasMessageContainingAll("entity s:1", "marcxml");
     assertThat(merged("marcxml")).contains(note);
+  }
+
+  @Test
+  void aRecordTooLargeForMemoryKeepsEachNumberWithItsQualifiers() throws IOException {
+    String holdings = ("=866  \\0$a" + "v.1-99 ".repeat(1280) + "\n").repeat(10);
+    load(
+        "a.mrk",
+        IntStream.range(1000, 1200)
+            .mapToObj(
+                id ->
+                    "=LDR  00000nam a2200000 a 4500\n=001  %d\n=019  \\\\$a12-34\n=035  \\\\$%s(X)%d$9q%1$d\n=245  10$aReport\n%s\n"
+                        .formatted(id, id < 1100 ? "a" : "z", id % 100, holdings))
+            .collect(Collectors.joining()),
+        "s");
+    String marc = merged("marc").replace('\u001F', '$');
+    List<String> fields =
+        Pattern.compile("\\$.\\((X|OCoLC)\\)[^\u001E]*")
+            .matcher(marc)
+            .results()
+            .map(MatchResult::group)
+            .toList();
+    assertThat(fields).contains("$z(X)99$9q1099$9q1199").allMatch(each -> each.startsWith("$z(X)"));
+    assertThat(count(String.join("", fields), "$9q")).isEqualTo(200);
   }
 
   @Test

@@ -490,7 +490,7 @@ paths:
                 ids: {type: array, items: {type: string}, description: "Two records, or for split some members of one published entity."}
                 by: {type: [string, "null"], maxLength: 200}
                 reason: {type: [string, "null"], maxLength: 2000}
-                publication: {type: integer, format: int64, description: "For split, the publication in which you saw the entity. It must be the latest."}
+                publication: {type: integer, format: int64, description: "The publication in which you saw the records. Unless the action is forget, it must be the latest."}
                 replaces: {type: array, items: {type: string, format: date-time}, description: "If given, the times of the only decisions that this request may replace or forget."}
       responses:
         "200":

@@ -227,6 +227,30 @@ class CataloguerPageIT {
   }
 
   @Test
+  void aComparisonDecidesNothingOnceItsRecordsMayDiffer() throws IOException {
+    String dataset = publishTitles("edited", "a,Emma\nb,Emma\n");
+    open(dataset + "/compare?a=a&b=b");
+    browser.await("Nobody has decided");
+    publishTitles(dataset, "b,Dune\n");
+    decide("Keep together");
+    browser.await("Not saved:", "look at it again");
+    assertThat(browser.takeErrors()).singleElement().asString().contains("400");
+  }
+
+  @Test
+  void aSplitReplacesTheDecisionThatThePageShows() throws IOException {
+    String dataset = publishTitles("joined", "a,Emma\nb,Emma\n");
+    cluster.run("override", dataset, "--together", "a", "b", "--reason", "Same printing").ok();
+    JsonNode entity = cluster.run("entity", dataset, "--record", "b", "--json").json();
+    open(dataset + "/entity?id=" + entity.path("entity_id").asString());
+    browser.await("Same printing");
+    browser.find("[aria-label='Tick b']").sendKeys(Keys.SPACE);
+    decide("Split off the ticked records");
+    browser.await("Saved.");
+    assertThat(cluster.run("overrides", dataset).ok()).contains("split").doesNotContain("together");
+  }
+
+  @Test
   void theProxyLandsNoOverrideOnOneThatBeganLater() throws IOException {
     String dataset = publishTitles("late", "a,Emma\nb,Emma\n");
     String position = client.json(ApiCall.get("position")).path("position").asString();

@@ -167,6 +167,19 @@ class CatalogueChangesIT {
   }
 
   @Test
+  void anOverrideOfADroppedDataSetCanBeForgotten() throws IOException {
+    load("a", BOOKS);
+    ok("override", dataset, "--apart", "a:1", "a:2");
+    ok("publish", run(1));
+    ok("drop", "dataset", dataset);
+
+    ok("override", dataset, "--forget", "a:1", "a:2");
+
+    assertThat(ok("overrides", dataset)).doesNotContain("apart");
+    refused("no data set", "override", "unknown", "--forget", "a:1", "a:2");
+  }
+
+  @Test
   void overridesLastAsLongAsTheDataSetOrItsIds() throws IOException {
     load("a", BOOKS);
     ok("override", dataset, "--apart", "a:1", "a:2");

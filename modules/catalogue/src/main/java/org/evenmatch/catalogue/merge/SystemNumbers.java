@@ -1,13 +1,16 @@
 package org.evenmatch.catalogue.merge;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.evenmatch.format.whole.WholeField;
 import org.evenmatch.format.whole.WholeField.Subfield;
 import org.evenmatch.job.Identifiers;
@@ -16,12 +19,22 @@ import org.jspecify.annotations.Nullable;
 /**
  * The numbers that systems have given to an entity's records. Each is written once, in an 035: in
  * $z if any member lists it as retired, and else in $a. One LCCN stays in the 010, which cannot be
- * repeated. Any other subfield, such as an 010 $b or an 035 $9, is kept once as it is.
+ * repeated. An 035's other subfields, its <i>qualifiers</i>, stay with its numbers. If a number
+ * does not name its system, they may, so such a field is kept once as it is.
  */
 final class SystemNumbers {
   private static final String OCLC = "(OCoLC)";
   private static final String LC = "(DLC)";
   private static final Pattern PREFIXED_OCLC = Pattern.compile("(ocm|ocn|on)[0-9]{8,}");
+
+  /**
+   * Matching reads the number at the start of any text, but respelling that would lose the rest.
+   */
+  private static final Pattern LONE_OCLC = Pattern.compile("\\P{Nd}*\\p{Nd}+[^\\p{L}\\p{Nd}]*");
+
+  /** An LCCN may have a suffix and a revision, which are no part of it. */
+  private static final Pattern LONE_LCCN =
+      Pattern.compile("[^0-9]*+[0-9 -]++[^0-9]*+(?:(?<=r)[0-9]{2,4}[^0-9]*)?");
 
   private final Set<String> current = new LinkedHashSet<>();
   private final Set<String> retired = new LinkedHashSet<>();
@@ -29,10 +42,16 @@ final class SystemNumbers {
   /** The first 010 with each LCCN. */
   private final Map<String, WholeField> lccns = new LinkedHashMap<>();
 
-  /** The other subfields, each as a field of its own. */
+  private final Map<String, Set<Subfield>> qualifiers = new HashMap<>();
+
+  /** The numbers in memory that have further qualifiers in the overflow. */
+  private final Set<String> continued = new LinkedHashSet<>();
+
+  /** What is kept as it is. */
   private final Map<String, WholeField> others = new LinkedHashMap<>();
 
   private long length;
+  private int qualifierCount;
   private @Nullable Overflow overflow;
 
   /** From now on, passes on the numbers that it does not have. */
@@ -41,7 +60,7 @@ final class SystemNumbers {
   }
 
   int count() {
-    return current.size() + retired.size() + lccns.size() + others.size();
+    return current.size() + retired.size() + lccns.size() + others.size() + qualifierCount;
   }
 
   /** The characters of all numbers. */
@@ -62,11 +81,69 @@ final class SystemNumbers {
 
   /** Takes an 010, an 019 or an 035. */
   void add(WholeField field) {
+    List<Subfield> subfields = new ArrayList<>(field.subfields());
+    subfields.removeIf(each -> each.text().isBlank() || "68".indexOf(each.code()) >= 0);
+    if (field.number() == 10 || subfields.stream().allMatch(SystemNumbers::isNumber)) {
+      addEach(field, subfields);
+    } else if (field.number() == 19) {
+      // OCLC's 019 has only numbers.
+      addOther(field, subfields);
+    } else {
+      addQualified(field, subfields);
+    }
+  }
+
+  private void addQualified(WholeField field, List<Subfield> subfields) {
+    List<Subfield> named =
+        subfields.stream().filter(each -> number("035", each).startsWith("(")).toList();
+    List<Subfield> rest = new ArrayList<>(subfields);
+    rest.removeAll(Set.copyOf(named));
+    boolean standsAlone = named.isEmpty() || rest.stream().anyMatch(SystemNumbers::isNumber);
+    for (Subfield each : named) {
+      note(each.code(), number("035", each));
+    }
+    if (standsAlone) {
+      addOther(field, rest);
+      return;
+    }
+    // A field has one current number; a repeated $a begins another.
+    Subfield owner =
+        named.stream().filter(each -> each.code() == 'a').findFirst().orElse(named.getFirst());
+    for (Subfield each : subfields) {
+      if (each.code() == 'a') {
+        owner = each;
+      } else if (!isNumber(each)) {
+        qualify(number("035", owner), each);
+      }
+    }
+  }
+
+  private void qualify(String number, Subfield qualifier) {
+    if (qualifiers.getOrDefault(number, Set.of()).contains(qualifier)) {
+      return;
+    }
+    if (overflow == null) {
+      qualifiers.computeIfAbsent(number, _ -> new LinkedHashSet<>()).add(qualifier);
+      qualifierCount++;
+      length += qualifier.text().length();
+    } else {
+      overflow.addOnce(identity(number), false, field('a', number).plus(qualifier));
+      if (current.contains(number) || retired.contains(number)) {
+        continued.add(number);
+      }
+    }
+  }
+
+  private static boolean isNumber(Subfield subfield) {
+    return subfield.code() == 'a' || subfield.code() == 'z';
+  }
+
+  private void addEach(WholeField field, List<Subfield> subfields) {
     WholeField whole = field.tag().equals("010") ? onlyNumbers(field) : field;
-    for (Subfield subfield : field.subfields()) {
+    for (Subfield subfield : subfields) {
       String number = number(field.tag(), subfield);
       if (number.isEmpty()) {
-        addOther(field, subfield);
+        addOther(field, List.of(subfield));
       } else if (subfield.code() == 'z' || field.tag().equals("019")) {
         note('z', number);
       } else {
@@ -84,14 +161,15 @@ final class SystemNumbers {
     return WholeField.of("010", lccn.indicators(), subfields);
   }
 
-  private void addOther(WholeField field, Subfield subfield) {
-    String key = field.tag() + subfield.code() + subfield.text().strip();
-    if (subfield.text().isBlank()
-        || "68".indexOf(subfield.code()) >= 0
-        || others.containsKey(key)) {
+  private void addOther(WholeField field, List<Subfield> subfields) {
+    String key =
+        subfields.stream()
+            .map(each -> each.code() + each.text().strip())
+            .collect(Collectors.joining("\u001F", field.tag() + "$", ""));
+    if (others.containsKey(key)) {
       return;
     }
-    WholeField alone = WholeField.of(field.tag(), field.indicators(), List.of(subfield));
+    WholeField alone = WholeField.of(field.tag(), field.indicators(), subfields);
     if (overflow == null) {
       others.put(key, alone);
       length += alone.length();
@@ -114,14 +192,19 @@ final class SystemNumbers {
         break;
       }
     }
+    // An 010 cannot hold an 035's qualifiers.
+    written.removeAll(qualifiers.keySet());
     for (String number : current) {
       if (!retired.contains(number) && !written.contains(number)) {
-        fields.add(field('a', number));
+        write('a', number, fields);
       }
     }
     for (String number : retired) {
       if (!written.contains(number)) {
-        fields.add(field('z', number));
+        write('z', number, fields);
+      }
+      if (overflow != null && continued.contains(number)) {
+        overflow.addOnce(identity(number), true, field('z', number));
       }
     }
     for (WholeField other : others.values()) {
@@ -138,12 +221,33 @@ final class SystemNumbers {
     return fields;
   }
 
+  private void write(char code, String number, List<WholeField> fields) {
+    Iterator<Subfield> rest = qualifiers.getOrDefault(number, Set.of()).iterator();
+    do {
+      fields.add(qualified(field(code, number), rest));
+    } while (rest.hasNext());
+  }
+
+  /** A number with as many of the next qualifiers as one field takes. */
+  static WholeField qualified(WholeField number, Iterator<Subfield> qualifiers) {
+    WholeField field = number;
+    while (qualifiers.hasNext()
+        && field.length() - number.length() < WorkNumbers.MOST_JOINED_BYTES) {
+      field = field.plus(qualifiers.next());
+    }
+    return field;
+  }
+
+  private static String identity(String number) {
+    return Overflow.QUALIFIED + number;
+  }
+
   private void note(char code, String number) {
     boolean isRetired = code == 'z';
     if (overflow == null || current.contains(number) || retired.contains(number)) {
       length += (isRetired ? retired : current).add(number) ? number.length() : 0;
     } else {
-      overflow.addOnce("035 " + number, isRetired, field(code, number));
+      overflow.addOnce(identity(number), isRetired, field(code, number));
     }
   }
 
@@ -154,13 +258,13 @@ final class SystemNumbers {
   /** The subfield's number as an 035 spells it, or "" if it holds none. */
   private static String number(String tag, Subfield subfield) {
     String text = subfield.text().strip();
-    if (text.isEmpty() || (subfield.code() != 'a' && subfield.code() != 'z')) {
+    if (text.isEmpty() || !isNumber(subfield)) {
       return "";
     }
     return switch (tag) {
       case "010" -> spelling(LC + text);
       // Outside OCLC's records, an 019 may hold anything.
-      case "019" -> Identifiers.oclc(text).isEmpty() ? "" : spelling(OCLC + text);
+      case "019" -> oclc(text);
       default -> spelling(text);
     };
   }
@@ -181,12 +285,18 @@ final class SystemNumbers {
     }
     if (number.startsWith(LC)) {
       String lccn = Identifiers.lccn(number.substring(LC.length()));
-      return lccn.isEmpty() ? number : LC + lccn;
+      return lccn.isEmpty() || !LONE_LCCN.matcher(number).matches() ? number : LC + lccn;
     }
     boolean oclc =
         number.regionMatches(true, 0, OCLC, 0, OCLC.length())
             || (number.startsWith("o") && PREFIXED_OCLC.matcher(number).matches());
-    String digits = oclc ? Identifiers.oclc(number) : "";
-    return digits.isEmpty() ? number : OCLC + digits;
+    String respelled = oclc ? oclc(number) : "";
+    return respelled.isEmpty() ? number : respelled;
+  }
+
+  /** As an 035 spells it, or "" unless the text is one OCLC number and no more. */
+  private static String oclc(String text) {
+    String digits = LONE_OCLC.matcher(text).matches() ? Identifiers.oclc(text) : "";
+    return digits.isEmpty() ? "" : OCLC + digits;
   }
 }

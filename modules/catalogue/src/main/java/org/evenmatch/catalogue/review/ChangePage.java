@@ -41,10 +41,7 @@ public record ChangePage(List<Changed> changes, @Nullable Long next) {
           change.id().toString(),
           before == null ? null : before.toString(),
           after == null ? null : after.toString(),
-          before != null
-              && after != null
-              && content != null
-              && !content.before().equals(content.after()));
+          before != null && after != null && content != null && content.differs());
     }
   }
 

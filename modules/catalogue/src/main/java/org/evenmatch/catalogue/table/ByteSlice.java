@@ -92,6 +92,10 @@ public final class ByteSlice implements Comparable<ByteSlice> {
     out.writeByte(0);
   }
 
+  public byte[] toArray() {
+    return Arrays.copyOfRange(array, start, end);
+  }
+
   public ByteReader reader() {
     return new ByteReader(array, start, length());
   }

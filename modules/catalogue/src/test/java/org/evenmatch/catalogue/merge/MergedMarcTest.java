@@ -202,9 +202,44 @@ class MergedMarcTest {
             "019   $aLocal",
             "035   $a(a)1",
             "035   $a(b)1",
-            "035   $a(X)5",
-            "035   $9Old1",
-            "035   $9Old2");
+            "035   $a(X)5$9Old1$9Old2",
+            "035   $9Old1");
+  }
+
+  @Test
+  void aSystemNumberStaysWithWhatQualifiesIt() {
+    assertThat(
+            merge(
+                member("a", "035   $a123$bLIBA", "035   $a(X)5$9one", "019   $a77$bnote"),
+                member("b", "035   $a123$bLIBB", "035   $a(X)5$9two$9one", "035   $a123$bLIBA"),
+                member("c", "035   $z123$bLIBC", "035   $z(X)5")))
+        .filteredOn(line -> !line.matches("00.*|.*\\(.\\)1"))
+        .containsExactly(
+            "019   $a77$bnote",
+            "035   $z(X)5$9one$9two",
+            "035   $a123$bLIBA",
+            "035   $a123$bLIBB",
+            "035   $z123$bLIBC");
+  }
+
+  @Test
+  void aSubfieldWithMoreThanOneNumberIsKeptAsItIs() {
+    assertThat(
+            merge(
+                member(
+                    "a",
+                    "019   $a123-456$a55$a2 Bde",
+                    "035   $a(OCoLC)123 (OCoLC)456",
+                    "035   $a(DLC)85000001; 85000002",
+                    "035   $a(DLC)   85000003 //r852")))
+        .filteredOn(line -> !line.matches("00.*|.*\\(.\\)1"))
+        .containsExactly(
+            "019   $a123-456",
+            "019   $a2 Bde",
+            "035   $a(OCoLC)123 (OCoLC)456",
+            "035   $a(DLC)85000001; 85000002",
+            "035   $a(DLC)85000003",
+            "035   $z(OCoLC)55");
   }
 
   @Test

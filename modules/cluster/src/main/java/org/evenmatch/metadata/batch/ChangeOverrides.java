@@ -9,6 +9,7 @@ import org.evenmatch.metadata.KeyedCommand;
 import org.evenmatch.metadata.Member;
 import org.evenmatch.metadata.OverrideTable;
 import org.evenmatch.metadata.RequestKind;
+import org.evenmatch.metadata.reference.DroppedButPublished;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param forget the two records, or none
  * @param refusal what the node found wrong with the request's records, or null
  * @param replaces if not null, the times of the only decisions that it may end
+ * @param ifDropped true if it also applies to a dropped data set whose publications remain
  */
 public record ChangeOverrides(
     String dataset,
@@ -32,7 +34,8 @@ public record ChangeOverrides(
     @Nullable Decision decision,
     List<String> forget,
     @Nullable String refusal,
-    @Nullable List<Long> replaces)
+    @Nullable List<Long> replaces,
+    @Nullable Boolean ifDropped)
     implements KeyedCommand<ChangeOverrides.Answer> {
   /** Under DATASET/KEY. */
   private static final RequestKind<Answer> KIND = new RequestKind<>("override", Answer.class);
@@ -62,7 +65,7 @@ public record ChangeOverrides(
       @Nullable Decision decision,
       List<String> forget,
       @Nullable String refusal) {
-    this(dataset, key, fingerprint, decision, forget, refusal, null);
+    this(dataset, key, fingerprint, decision, forget, refusal, null, null);
   }
 
   @Override
@@ -81,7 +84,10 @@ public record ChangeOverrides(
 
   private int change(ClusterState state) {
     DatasetTable table = state.datasets();
-    table.requireKnown(dataset);
+    if (!Boolean.TRUE.equals(ifDropped)
+        || new DroppedButPublished(dataset).read(state).length == 0) {
+      table.requireKnown(dataset);
+    }
     table.advance(orderOf(dataset), null, table.sequence(), false);
     if (refusal != null) {
       throw Failure.badInput(refusal);

@@ -140,10 +140,32 @@ public final class SnapshotDiff {
     return ChangedBatches.of(before, after).after();
   }
 
-  /** Writes the digest by which a row of a chunk is compared when every column counts. */
+  /**
+   * Writes the digest by which a row of a chunk is compared when every column counts. For a row
+   * with an original, the digest that format 6 stored follows. See {@link #sameContent}.
+   */
   public static ObjIntConsumer<ByteWriter> digests(RecordChunk chunk) {
     DiffFields.Digests digests = DiffFields.Digests.ofContent(DiffFields.of(null), chunk);
-    return (out, row) -> digests.write(row, out);
+    DiffFields.Digests exact = new DiffFields.Digests(DiffFields.of(null), chunk);
+    return (out, row) -> {
+      digests.write(row, out);
+      if (chunk.originals().get(row) != null) {
+        exact.write(row, out);
+      }
+    };
+  }
+
+  /** Whether two results of {@link #digests}, of any release, have a digest in common. */
+  public static boolean sameContent(byte[] one, byte[] other) {
+    int size = DiffFields.DIGEST_BYTES;
+    for (int left = 0; left + size <= one.length; left += size) {
+      for (int right = 0; right + size <= other.length; right += size) {
+        if (Arrays.equals(one, left, left + size, other, right, right + size)) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   /**

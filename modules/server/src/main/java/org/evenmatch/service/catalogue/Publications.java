@@ -101,7 +101,7 @@ public final class Publications {
     long number = catalogue.latest().number();
     if (seen != null && seen != number) {
       throw Failure.badInput(
-          "the latest publication is now %d, not %d, and the entity may have other members; look at it again"
+          "the latest publication is now %d, not %d, and what you saw may have changed; look at it again"
               .formatted(number, seen));
     }
     PublishedEntities latest = open(catalogue, number).through(this::readCached);

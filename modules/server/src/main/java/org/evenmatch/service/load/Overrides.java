@@ -3,9 +3,11 @@ package org.evenmatch.service.load;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.Wire;
 import org.evenmatch.dataset.IdRange;
@@ -37,7 +39,7 @@ public final class Overrides {
   /**
    * A request, as the API takes it.
    *
-   * @param publication for a split, the one in which the caller saw the entity
+   * @param publication the one in which the caller saw the records, which must be the latest
    * @param replaces if not null, the times of the only decisions that it may replace or forget
    */
   public record Request(
@@ -118,7 +120,8 @@ public final class Overrides {
             refusal,
             request.replaces == null
                 ? null
-                : request.replaces.stream().map(Instant::toEpochMilli).toList());
+                : request.replaces.stream().map(Instant::toEpochMilli).toList(),
+            request.action() == Action.FORGET);
     return new Receipt(
         dataset, caller.submit(metadata, dataset, ChangeOverrides.SOURCE, change).orThrow());
   }
@@ -126,25 +129,47 @@ public final class Overrides {
   private Decision decide(String dataset, Request request, Decision.Note note) {
     List<String> ids = request.ids();
     if (note.kind() == Decision.Kind.SPLIT) {
-      return Decision.split(
-          ids,
-          published.membersWith(
-              dataset, request.publication(), ids.getFirst(), Decision.MAX_RECORDS + 1),
-          note);
+      Decision split =
+          Decision.split(
+              ids,
+              published.membersWith(
+                  dataset, request.publication(), ids.getFirst(), Decision.MAX_RECORDS + 1),
+              note);
+      requireLive(dataset, ids);
+      return split;
     }
-    ids.forEach(id -> requireLive(dataset, id));
+    if (request.publication() != null) {
+      var _ = published.membersWith(dataset, request.publication(), ids.getFirst(), 0);
+    }
+    requireLive(dataset, ids);
     return Decision.of(ids.getFirst(), ids.getLast(), note);
   }
 
-  private void requireLive(String dataset, String id) {
-    IdRange range = IdRange.of(id.getBytes(StandardCharsets.UTF_8));
+  /** Asks for each source apart, as a range across sources has the batches of all in between. */
+  private void requireLive(String dataset, List<String> ids) {
+    ids.stream()
+        .collect(
+            Collectors.groupingBy(
+                id -> id.substring(0, id.indexOf(':') + 1),
+                LinkedHashMap::new,
+                Collectors.toList()))
+        .values()
+        .forEach(some -> requireLiveInRange(dataset, some));
+  }
+
+  private void requireLiveInRange(String dataset, List<String> ids) {
+    IdRange range =
+        ids.stream()
+            .map(id -> IdRange.of(id.getBytes(StandardCharsets.UTF_8)))
+            .reduce(IdRange::span)
+            .orElseThrow();
     CurrentBatches query = new CurrentBatches(dataset, null, range, Integer.MAX_VALUE);
     CurrentBatches.Answer before = metadata.query(query);
     Set<String> live;
     try {
       live =
           RecordLookup.liveIds(
-              FileWork.Runner.here(files), Objects.requireNonNull(before.batches()), List.of(id));
+              FileWork.Runner.here(files), Objects.requireNonNull(before.batches()), ids);
     } catch (Failure failure) {
       CurrentBatches.Answer now = metadata.query(query);
       // Nothing pins the batches, so a file may have gone with its batch.
@@ -152,8 +177,10 @@ public final class Overrides {
           ? failure
           : Failure.notNow("the data set changed while it was read");
     }
-    if (live.isEmpty()) {
-      throw Failure.badInput(dataset + " has no live record " + id);
+    for (String id : ids) {
+      if (!live.contains(id)) {
+        throw Failure.badInput(dataset + " has no live record " + id);
+      }
     }
   }
 }

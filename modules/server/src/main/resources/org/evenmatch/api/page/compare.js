@@ -1,5 +1,5 @@
 import { varied } from "./address.js";
-import { decisionForm } from "./decide.js";
+import { decisionForm, standingOn } from "./decide.js";
 import { decisionLine } from "./decisions.js";
 import { card, el, note } from "./dom.js";
 import { sheet } from "./sheet.js";
@@ -9,36 +9,28 @@ import { verdict } from "./verdict.js";
 const ACTIONS = [["together", "Keep together"], ["apart", "Keep apart"], ["forget", "Forget the decision"]];
 
 /** Two records: the verdict, the user's decision, and both records side by side. */
-export async function compareView(dataset, query) {
+export async function compareView(dataset, query, { publication }) {
   const ids = [query.get("a") ?? "", query.get("b") ?? ""];
   const pair = { id_l: ids[0], id_r: ids[1] };
-  const read = async () => (await dataset.get("overrides/latest", pair)).decisions;
-  const [records, judged, decisions] = await Promise.all([dataset.wholeRecords(ids), dataset.get("published/comparison", pair), read()]);
-  return [verdict(dataset, records, judged), decision(dataset, ids, decisions, read), sideBySide(dataset, records, query)];
+  const [records, judged, standing] = await Promise.all([dataset.wholeRecords(ids), dataset.get("published/comparison", pair), standingOn(dataset, ids)]);
+  return [verdict(dataset, records, judged), decision(dataset, ids, publication, standing), sideBySide(dataset, records, query)];
 }
 
-function decision(dataset, ids, first, read) {
-  let replaces;
-  const standing = el("div", { id: "standing" });
-  const form = decisionForm(dataset, ACTIONS, () => ids, seen,
-    () => read().then(show, (error) => standing.replaceChildren(note(error.message, "bad"))));
-  // A decision that the user gave up may have landed since the view was read. It is no rival's.
-  async function seen(sent) {
-    const isSent = (each) => Object.keys(sent).every((name) => each[name] === sent[name]);
-    const own = sent ? (await read().catch(() => [])).filter(isSent) : [];
-    return { replaces: [...replaces, ...own.map((each) => each.time)] };
-  }
-  function show(decisions) {
-    replaces = decisions.map((each) => each.time);
+function decision(dataset, ids, publication, standing) {
+  const lines = el("div", { id: "standing" });
+  const form = decisionForm(dataset, ACTIONS, () => ids, async (sent) => ({ publication, replaces: await standing.seen(sent) }),
+    () => standing.refresh().then(show, (error) => lines.replaceChildren(note(error.message, "bad"))));
+  function show() {
+    const { decisions } = standing;
     // It keeps its place, so that no button moves.
     form.querySelector("[value=forget]").disabled = decisions.length === 0;
-    standing.replaceChildren(el("div", { class: "stack" },
+    lines.replaceChildren(el("div", { class: "stack" },
       decisions.length === 0 && note("Nobody has decided on these two records."),
       decisions.map((each) => decisionLine(each)),
       decisions.some((each) => each.count_l + each.count_r > 2) && note("Forgetting takes back the whole split, for all its records.")));
   }
-  show(first);
-  return card("Your decision", standing, form);
+  show();
+  return card("Your decision", lines, form);
 }
 
 function sideBySide(dataset, records, query) {

@@ -3,6 +3,23 @@ import { isFinal } from "./states.js";
 
 const NAME = "cataloguer";
 
+/** The decisions on two records, which the view must show. `seen` gives the times of those that a new one may end. */
+export async function standingOn(dataset, [one, other]) {
+  const read = async () => (await dataset.get("overrides/latest", { id_l: one, id_r: other })).decisions;
+  return {
+    decisions: await read(),
+    async refresh() {
+      this.decisions = await read();
+    },
+    // A decision that the user gave up may have landed since the view was read. It is no rival's.
+    async seen(sent) {
+      const isSent = (each) => Object.keys(sent).every((name) => each[name] === sent[name]);
+      const own = sent ? (await read().catch(() => [])).filter(isSent) : [];
+      return [...this.decisions, ...own].map((each) => each.time);
+    },
+  };
+}
+
 /**
  * The form that records a decision on the records that `ids` gives. Each action is an override's
  * name and its button's label. `seen` gives the fields that tell the cluster what the user knows of;

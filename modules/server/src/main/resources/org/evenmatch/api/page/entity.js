@@ -1,5 +1,6 @@
 import { citation, titleOf } from "./citation.js";
-import { decisionForm } from "./decide.js";
+import { decisionForm, standingOn } from "./decide.js";
+import { decisionLine } from "./decisions.js";
 import { button, card, count, el, link, note, plural, quoted } from "./dom.js";
 import { countedPager, range } from "./paging.js";
 import { selection } from "./selection.js";
@@ -14,8 +15,18 @@ export async function entityView(dataset, query, { publication }) {
   const toForm = button("Split off…", () => form.querySelector("input").focus());
   // In a later publication, the ticked records may belong to another entity.
   const ticked = selection(dataset, `${id} ${publication}`, "Tick two records to compare them, or tick those that do not belong here.", toForm);
+  // Only a split of two members has the same sides as a decision on a pair, and so can replace one.
+  const standing = size === 2 && members.length === 2 ? await standingOn(dataset, members) : null;
+  const lines = el("div", { class: "stack" });
+  const show = () => lines.replaceChildren(...standing.decisions.map((each) => decisionLine(each)));
+  if (standing) show();
   const form = decisionForm(dataset, [["split", "Split off the ticked records"]], () => [...ticked.ids],
-    () => ({ publication, replaces: [] }), (saved) => saved && ticked.clear());
+    async (sent) => ({ publication, replaces: await standing?.seen(sent) ?? [] }), answered);
+
+  async function answered(saved) {
+    if (saved) ticked.clear();
+    await standing?.refresh().then(show, (error) => lines.replaceChildren(note(error.message, "bad")));
+  }
 
   function item(record) {
     const content = citation(dataset, record,
@@ -32,6 +43,6 @@ export async function entityView(dataset, query, { publication }) {
       size > 1 && ticked.bar,
       el("ul", { class: "rows" }, members.map((member) => records.get(member)).filter(Boolean).map(item)),
       countedPager(query, Math.min(size, MOST_COUNTED))),
-    size > 1 && card("Split this entity", note("The ticked records will be kept apart from each of the others."), form),
+    size > 1 && card("Split this entity", note("The ticked records will be kept apart from each of the others."), standing && lines, form),
   ];
 }

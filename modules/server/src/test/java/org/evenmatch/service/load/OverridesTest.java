@@ -115,6 +115,13 @@ class OverridesTest extends DatasetsFixture {
   }
 
   @Test
+  void aSplitTakesNoRecordThatHasGoneSinceItsPublication() throws IOException {
+    load("x", true, "0,v\n2,v\n");
+    assertThatThrownBy(() -> change(Action.SPLIT, 0, 1)).hasMessageContaining("no live record x:1");
+    assertThat(change(Action.SPLIT, 0, 2)).isZero();
+  }
+
+  @Test
   void aDecisionOutlastsItsRecordsButNotItsDataSet() throws IOException {
     change(Action.APART, 0, 1);
     load("x", true, "2,v\n");
