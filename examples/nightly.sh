@@ -102,11 +102,23 @@ if ! flock -n 9; then
   exit 3
 fi
 
+# The first night's dumps start their sources, however often that night has to be run.
+datasets=$(evenmatch datasets)
+[[ $'\n'$datasets == *$'\n'"$dataset "* ]] || {
+  printf '%s\n' "$dataset" "$@" >"$entities.first"
+  sync -- "$entities.first" "$(dirname -- "$entities")"
+}
+options=(--source-per-file --replace --json)
+if [[ -e $entities.first && $(<"$entities.first") == "$(printf '%s\n' "$dataset" "$@")" ]]; then
+  options+=(--new-sources)
+fi
+
 # Exit code 1 with an error among the receipts: some dumps were refused. Their sources keep their
 # records, so the night goes on.
 loaded=0
-receipts=$(evenmatch load "$dataset" --source-per-file --replace --json -- "$@") || loaded=$?
+receipts=$(evenmatch load "$dataset" "${options[@]}" -- "$@") || loaded=$?
 [[ $loaded == 0 || ($loaded == 1 && $receipts == *'"error"'*) ]] || exit "$loaded"
+((loaded != 0)) || rm -f -- "$entities.first"
 
 # Each job is recorded with the time of its submission, since a new cluster gives out the same ids.
 ran=0

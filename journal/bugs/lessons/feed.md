@@ -35,3 +35,4 @@ Entries:
 [merged-within-its-limit-runs-out-of-memory](../merged-within-its-limit-runs-out-of-memory.md),
 [preset-misses-stated-vetoes](../preset-misses-stated-vetoes.md),
 [dedupe-spreadsheet-leaves-formulas](../dedupe-spreadsheet-leaves-formulas.md).
+- [A first night that was cut off could not be run again](../first-night-cannot-be-run-again.md)

@@ -33,12 +33,32 @@ class NightlyScriptTest {
   @Test
   void theNightGoesOnAfterARefusedDump() throws IOException, InterruptedException {
     assertThat(commandsAfter("{\"a\": {}, \"b\": {\"error\": {}}}"))
-        .containsExactly("load", "run", "entities", "jobs");
+        .containsExactly("datasets", "load", "run", "entities", "jobs");
   }
 
   @Test
   void anyOtherFailureOfTheLoadStopsIt() throws IOException, InterruptedException {
-    assertThat(commandsAfter("Error occurred during initialization of VM")).containsExactly("load");
+    assertThat(commandsAfter("Error occurred during initialization of VM"))
+        .containsExactly("datasets", "load");
+  }
+
+  @Test
+  void aFirstNightThatWasCutOffMayStartItsOtherSources() throws IOException, InterruptedException {
+    String program =
+        """
+        case $1 in
+          datasets) [ ! -e loads ] || echo "d  (all)" ;;
+          load) echo "$*" >>loads; exit "$OUTPUT" ;;
+        esac
+        """;
+
+    assertThat(night(program, "3")).isEqualTo(3);
+    assertThat(night(program, "0")).isZero();
+    assertThat(night(program, "0")).isZero();
+
+    assertThat(Files.readAllLines(temp.resolve("loads")))
+        .map(load -> load.contains("--new-sources"))
+        .containsExactly(true, true, false);
   }
 
   @Test
