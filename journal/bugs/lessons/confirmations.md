@@ -12,3 +12,4 @@ A write now counts once the store shows it, and a file goes once every kept mani
 - [An `Error` in the client made a cut upload look whole](../error-in-upload-looks-whole.md)
 - [An export that had exited 0 could be gone after a power cut](../export-lost-in-a-power-cut.md)
 - [One `backup` without `--keep` deleted a longer history](../backup-without-keep-deletes-the-history.md)
+- [Two exports entered one folder of a bucket, and one deleted the other's rows](../two-exports-share-a-bucket-folder.md)

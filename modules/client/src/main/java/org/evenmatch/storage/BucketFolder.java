@@ -3,6 +3,7 @@ package org.evenmatch.storage;
 import java.io.IOException;
 import java.util.List;
 import java.util.Queue;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
@@ -16,6 +17,10 @@ public final class BucketFolder implements AutoCloseable {
   private static final String MARK = "_temporary";
 
   private final ObjectStore store;
+
+  /** Of two writers that each write their claim and then list, at least one sees the other's. */
+  private final String claim = ".writer-" + UUID.randomUUID();
+
   private final Queue<String> written = new ConcurrentLinkedQueue<>();
 
   /** Lets the clean-up wait for the writes that are under way. */
@@ -29,14 +34,15 @@ public final class BucketFolder implements AutoCloseable {
     if (!store.list("").isEmpty() || store.find(MARK).isPresent()) {
       throw notEmpty();
     }
-    store.write(MARK, _ -> {});
+    store.write(claim, _ -> {});
     try {
-      // Only a listing that shows the mark says anything about this folder.
-      if (store.listWith("", List.of(MARK)).size() > 1) {
+      // Only a listing that shows the claim says anything about this folder.
+      if (store.listWith("", List.of(claim)).size() > 1) {
         throw notEmpty();
       }
+      store.write(MARK, _ -> {});
     } catch (IOException | Failure e) {
-      store.delete(MARK);
+      store.delete(claim);
       throw e;
     }
   }
@@ -61,6 +67,7 @@ public final class BucketFolder implements AutoCloseable {
 
   /** Call it once all writes have returned. */
   public void publish() throws IOException {
+    store.delete(claim);
     // The mark may go although the call fails, and the folder must then be whole.
     ended = true;
     store.delete(MARK);
@@ -75,6 +82,7 @@ public final class BucketFolder implements AutoCloseable {
         for (String name : written) {
           store.delete(name);
         }
+        store.delete(claim);
         store.delete(MARK);
       }
     } finally {

@@ -12,9 +12,12 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.apache.commons.io.function.Uncheck;
 import org.evenmatch.base.Failure;
 import org.evenmatch.format.input.InputFolders;
 import org.junit.jupiter.api.AfterEach;
@@ -133,6 +136,27 @@ final class BucketFilesTest {
     assertThat(bucket.objects).containsOnlyKeys("a.csv", "out/part.csv");
     assertThatThrownBy(() -> new BucketFolder(bucket.store("out")))
         .hasMessageContaining("not an empty folder");
+  }
+
+  @Test
+  void ofTwoWritersThatBothFoundAFolderEmptyOnlyOneEntersIt() throws IOException {
+    AtomicBoolean first = new AtomicBoolean(true);
+    CompletableFuture<BucketFolder> rival = new CompletableFuture<>();
+    bucket.fault =
+        request -> {
+          if (request.startsWith("PUT") && first.getAndSet(false)) {
+            rival.complete(Uncheck.get(() -> new BucketFolder(bucket.store("out"))));
+          }
+          return 0;
+        };
+
+    assertThatThrownBy(() -> new BucketFolder(bucket.store("out")))
+        .hasMessageContaining("not an empty folder");
+
+    assertThat(bucket.objects).containsKey("out/_temporary");
+    rival.join().write("part.csv", out -> out.write('x'));
+    rival.join().publish();
+    assertThat(bucket.objects).containsOnlyKeys("a.csv", "out/part.csv");
   }
 
   @Test
