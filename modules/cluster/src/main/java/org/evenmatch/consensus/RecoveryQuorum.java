@@ -9,7 +9,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.evenmatch.consensus.LogSummary.Health;
@@ -38,7 +37,11 @@ final class RecoveryQuorum {
 
   private RecoveryQuorum(
       Collection<RaftNodeReport> reports, RaftNodeReport holder, LogSummary best) {
-    this.reports = reports.stream().sorted(Comparator.comparing(RaftNodeReport::name).thenComparing(RaftNodeReport::address)).toList();
+    this.reports =
+        reports.stream()
+            .sorted(
+                Comparator.comparing(RaftNodeReport::name).thenComparing(RaftNodeReport::address))
+            .toList();
     this.holder = holder;
     this.best = best;
     // A default name changes with the address, even to another voter's. Logs keep the old one.
@@ -56,8 +59,8 @@ final class RecoveryQuorum {
 
   private boolean claim(String voter, RaftNodeReport node) {
     return mayAnswerFor(voter, node)
- && byVoter.values().stream().noneMatch(other -> other.name().equals(node.name()))
- && byVoter.putIfAbsent(voter, node) == null;
+        && byVoter.values().stream().noneMatch(other -> other.name().equals(node.name()))
+        && byVoter.putIfAbsent(voter, node) == null;
   }
 
   /** Whether the best log is from before a restore. */

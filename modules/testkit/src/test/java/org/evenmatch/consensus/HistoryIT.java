@@ -130,7 +130,9 @@ final class HistoryIT extends LiveClusterFixture {
     String cluster = node(0).id();
     stop(2);
     join(COPY + 2);
-    await("the vote to move", () -> node(COPY + 2).replica().filter(RaftReplica::upToDate).isPresent());
+    await(
+        "the vote to move",
+        () -> node(COPY + 2).replica().filter(RaftReplica::upToDate).isPresent());
     metadata(0).submit(Mark.of("late"));
     stopAll();
 
