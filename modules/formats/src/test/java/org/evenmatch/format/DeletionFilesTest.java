@@ -37,6 +37,12 @@ class DeletionFilesTest {
   }
 
   @Test
+  void joinedFilesLeaveNoByteOrderMarkInAnId() throws IOException {
+    assertThat(read("gone.txt", "\uFEFF5\n\uFEFF6\n")).containsExactly("5 deleted", "6 deleted");
+    assertThat(read("gone.jsonl", "{\"id\":5}\n\uFEFF{\"id\":6}\n")).containsExactly("5", "6");
+  }
+
+  @Test
   void suchATableIsReadWithItsFormatAndColumn() throws IOException {
     assertThat(read("gone.txt", "no\twhy\n5\tlost\n", "format", "tsv", "id", "no"))
         .hasSize(1)

@@ -250,7 +250,7 @@ class ArchivesTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"_temporary/", "y=1/_started_8"})
+  @ValueSource(strings = {"_temporary/", "y=1/_started_8", ".b.csv.gz.Xa81Qz"})
   void anUnfinishedWriteIsRefused(String mark, @TempDir Path folder) throws IOException {
     String[] files = {"_committed_8", "", "_started_8", "", "a.csv", "id\n1", mark, ""};
     assertThat(records("a.zip", zip(Arrays.copyOf(files, 6)))).containsExactly("1");
@@ -311,6 +311,15 @@ class ArchivesTest {
         .containsExactly("_a.csv", "y=1/a.parquet", "y=2/b.parquet");
     Files.createFile(Files.createDirectory(folder.resolve("_delta_log")).resolve("0.json"));
     assertThatThrownBy(() -> InputFolders.files(folder)).hasMessageContaining("Delta Lake");
+  }
+
+  @Test
+  void recordsAreNoMarkerWhateverTheirName(@TempDir Path folder) throws IOException {
+    byte[] archive = zip("_NEW", "id\n1\n", "_OK", "", "_SUCCESS", "{}", "a", "id\n2\n");
+    assertThat(records("a.zip", archive, "format", "csv")).containsExactly("1", "2");
+    Files.createFile(folder.resolve("_OK"));
+    Path records = Files.writeString(folder.resolve("_NEW"), "id\n1\n");
+    assertThat(InputFolders.files(folder)).containsExactly(records);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package org.evenmatch.format.marc;
 
+import org.evenmatch.record.LossyOriginals;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -100,9 +101,11 @@ class WholeOriginalsTest {
   }
 
   @Test
-  void aSubjectThatReadsBothWaysNeedsItsEncoding() {
-    assertThatThrownBy(() -> binary(' ', "245 10$aA history", "650  0$aPérez"))
-        .hasMessageContaining("--encoding latin1");
+  void aSubjectThatReadsBothWaysIsCountedAndRefusesNothing() throws IOException {
+    assertThat(loadBinary(' ', "245 10$aA history", "650  0$aPérez").lossy)
+        .isEqualTo(new LossyOriginals(1, "s:1"));
+    assertThat(loadBinary(' ', "245 10$aA history", "650  0$aPâerez").lossy).isNull();
+    assertThatThrownBy(() -> binary(' ', "245 10$aPérez")).hasMessageContaining("--encoding latin1");
   }
 
   @Test
@@ -127,12 +130,16 @@ class WholeOriginalsTest {
 
   /** Each character is a byte, and a tilde stands for a dollar sign. */
   private static List<String> binary(char coding, String... fields) throws IOException {
+    return lastFields(loadBinary(coding, fields));
+  }
+
+  private static Loaded loadBinary(char coding, String... fields) throws IOException {
     Record record = book("1", fields);
     ByteArrayOutputStream out = new ByteArrayOutputStream();
     new MarcStreamWriter(out, "ISO8859_1").write(record);
     byte[] bytes = out.toString(ISO_8859_1).replace('~', '$').getBytes(ISO_8859_1);
     bytes[9] = (byte) coding;
-    return lastFields(Loaded.withRejects("a.mrc", bytes, "source", "s"));
+    return Loaded.withRejects("a.mrc", bytes, "source", "s");
   }
 
   private static Loaded xml(String fields) throws IOException {

@@ -1,5 +1,6 @@
 package org.evenmatch.format.parquet;
 
+import org.evenmatch.format.Flaw;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -144,7 +145,7 @@ class ParquetReaderTest {
   }
 
   @Test
-  @KnownIssue(value = "a zoned date that names a folder stays in UTC", failsAt = "day")
+  
   void aZonedDateKeepsItsDayAsAPartition() throws IOException {
     assertThat(
             Loaded.records(
@@ -153,6 +154,33 @@ class ParquetReaderTest {
                 .getFirst())
         .as("day")
         .contains("1990-03-09");
+  }
+
+  @Test
+  void aPartitionThatPandasCallsTextStaysText() throws IOException {
+    assertThat(Loaded.records("v=2.0/a.parquet", resource("pandas-text-partition.parquet")))
+        .containsExactly("a v=[2.0]");
+  }
+
+  @Test
+  void twoBinaryIdsNeverBecomeOne() throws IOException {
+    byte[] file = resource("binary-ids.parquet");
+    assertThatThrownBy(() -> Loaded.withRejects("a.parquet", file))
+        .hasMessageContaining("two ids could become one");
+    assertThat(Loaded.withRejects("a.parquet", file, "id", "wide").ids()).containsExactly("0041", "41");
+  }
+
+  /** Each column has three ids of nine rows. In the last, the first id comes again. */
+  @Test
+  void aRowForEachItemIsOneHabitThatExcusesNoHole() throws IOException {
+    assertThat(flawsOfItems("next")).isEqualTo(flawsOfItems("id"));
+    assertThat(flawsOfItems("holed")).hasSizeGreaterThan(flawsOfItems("id").size());
+  }
+
+  private List<Long> flawsOfItems(String id) throws IOException {
+    return Loaded.withRejects("a.parquet", resource("item-rows.parquet"), "id", id).flaws.stream()
+        .map(Flaw::hash)
+        .toList();
   }
 
   @Test

@@ -67,13 +67,20 @@ class AmbiguousInputsTest extends DatasetsFixture {
   }
 
   @Test
-  @KnownIssue(
-      value = "a lone rounded id of 16 or 17 digits replaces another record",
-      failsAt = "refusal")
+  
   void norDoesAnIdThatLostOneDigit() throws IOException {
     load("s", false, "9912345678901230,Emma\n9912345678901234,Dune\n");
     Throwable refusal = catchThrowable(() -> load("s", false, "9912345678901230,Dune\n"));
     assertThat(refusal).as("refusal").isNotNull();
+    assertThat(load("s", false, "9912345678901239,Salt\n").added()).isOne();
+    assertThat(load("s", false, "9912345678901240,Tides\n").added()).isOne();
+  }
+
+  @Test
+  void norDoesOneThatWasRoundedUp() throws IOException {
+    load("s", false, "991234567890124000,Emma\n991234567890123789,Dune\n");
+    assertThatThrownBy(() -> load("s", false, "991234567890124000,Dune\n"))
+        .hasMessageContaining("spreadsheet");
   }
 
   @Test

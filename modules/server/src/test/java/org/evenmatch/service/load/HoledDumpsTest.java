@@ -1,5 +1,8 @@
 package org.evenmatch.service.load;
 
+import org.apache.commons.compress.archivers.tar.TarArchiveOutputStream;
+import org.apache.commons.compress.archivers.tar.TarArchiveEntry;
+import java.io.ByteArrayOutputStream;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_16LE;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -192,6 +195,26 @@ class HoledDumpsTest extends NightsFixture {
   }
 
   @Test
+  void aLongUsualRejectExcusesNoHoleInItsSurplusCell() throws IOException {
+    String sound = "id,t\n0,A, " + "long ".repeat(400) + "\n1,Emma\n2,Dune\n3,Salt\n";
+    dump("a.csv", sound);
+    String damaged = holed(sound, 1900, sound.indexOf("ne\n3"), "\u00FF");
+    assertThatThrownBy(() -> dump("a.csv", damaged)).hasMessageContaining("lacks: 1, 2\n");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {512, 10_240})
+  void aZeroedTailIsNoEndOfATar(int block) throws IOException {
+    String sound = tar(200, block);
+    dump("a.tar", sound);
+    assertThatThrownBy(() -> dump("a.tar", holed(sound, 188 << 10, sound.length(), "\0")))
+        .hasMessageContainingAll("zero bytes", "lacks: 188, ");
+    for (int files = 199; files > 188; files--) {
+      assertThat(dump("a.tar", tar(files, block)).removed()).isOne();
+    }
+  }
+
+  @Test
   void aWritersPaddingExcusesNoLongerRun() throws IOException {
     String sound =
         Arrays.stream(sample("a.mrc", RECORDS).split("(?<=\u001D)", 0))
@@ -281,6 +304,21 @@ class HoledDumpsTest extends NightsFixture {
     }
     load("s", true, "");
     assertThat(dump(name, sound).live()).isEqualTo(RECORDS);
+  }
+
+  private static String tar(int files, int block) throws IOException {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    try (TarArchiveOutputStream tar = new TarArchiveOutputStream(bytes, block)) {
+      for (int i = 0; i < files; i++) {
+        byte[] table = ("id\n" + i + "\n").getBytes(ISO_8859_1);
+        TarArchiveEntry entry = new TarArchiveEntry(i + ".csv");
+        entry.setSize(table.length);
+        tar.putArchiveEntry(entry);
+        tar.write(table);
+        tar.closeArchiveEntry();
+      }
+    }
+    return bytes.toString(ISO_8859_1);
   }
 
   private static String noted(String note) {
