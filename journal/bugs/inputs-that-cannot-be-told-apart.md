@@ -6,9 +6,9 @@
 | --- | --- | --- | --- |
 | the first 950 rows of a dump of 1,000 | an export that died | a library that withdrew its latest import, such as a package of e-books | every dump without a count, which no library system writes; or, by the tail alone, that withdrawal |
 | `1,"Ahoy,said,1990` and `3,On 7",1980` in a first load | two rows from a writer that never quotes | one record of RFC 4180 | addresses and notes of several lines with commas |
-| one row with the id `9912345678901230`, while `9912345678901234` is stored too | the latter, rounded | an update of the former | one in ten updates of a single 16-digit id |
 | `T`, 0xE2, `oism` in binary MARC | `Tâoism` in Latin-1 | `Tóism` in MARC-8 | nearly all MARC-8 without `--encoding`, as any byte is valid Latin-1 |
-| the folder `v=2.0/` | text | a double, as Spark writes it | every table that is partitioned by a double |
+| the folder `v=2.0/`, unless pandas' metadata gives its type | text | a double, as Spark writes it | every table that is partitioned by a double |
+| the id 1024 in a Parquet page without a checksum (`DamageTest`) | 1234, before its low byte was zeroed | 1024 | every dump that pyarrow writes by default |
 
 An undecodable byte in an unused MARC field has no known meaning, and exports are UTF-8. Rejecting its record would lose a whole book for it, as with one of 139 in a real government file. The load counts it, and a dump takes it for a flaw.
 

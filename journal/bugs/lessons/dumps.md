@@ -40,4 +40,15 @@ Entries:
 [stored-titles-change-a-repeated-load](../stored-titles-change-a-repeated-load.md),
 [subscript-leaves-a-note-in-mnemonics](../subscript-leaves-a-note-in-mnemonics.md),
 [byte-order-mark-enters-an-id](../byte-order-mark-enters-an-id.md),
+[zeroed-tail-ends-a-tar](../zeroed-tail-ends-a-tar.md),
+[long-reject-excuses-a-hole](../long-reject-excuses-a-hole.md),
+[folder-hides-files-of-records](../folder-hides-files-of-records.md),
+[curl-joins-the-ids-of-a-deletion](../curl-joins-the-ids-of-a-deletion.md),
+[binary-ids-collide](../binary-ids-collide.md),
+[byte-order-mark-in-joined-lists](../byte-order-mark-in-joined-lists.md),
+[lone-rounded-id-replaces-a-record](../lone-rounded-id-replaces-a-record.md),
+[row-for-each-item-blocks-dumps](../row-for-each-item-blocks-dumps.md),
+[doubtful-note-refuses-its-file](../doubtful-note-refuses-its-file.md),
+[partition-ignores-its-stated-type](../partition-ignores-its-stated-type.md),
+[refused-listing-lets-names-become-sources](../refused-listing-lets-names-become-sources.md),
 [first-fixes-for-dumps-had-gaps](../first-fixes-for-dumps-had-gaps.md).

@@ -46,11 +46,23 @@ final class ConnectionOptions {
 
   private static Client open(Path connectionFile, Duration patience) {
     ConnectionFile settings = ConnectionFile.read(connectionFile);
-    Credentials credentials =
-        Credentials.load(settings.authority(), settings.certificate(), settings.key());
+
     Path learned = ConnectionFile.learnedBeside(connectionFile);
     return new Client(
-        credentials.clientContext(), settings.cluster(), settings.addresses(), learned, patience);
+        credentials(settings).clientContext(),
+        settings.cluster(),
+        settings.addresses(),
+        learned,
+        patience);
+  }
+
+  private static Credentials credentials(ConnectionFile settings) {
+    return Credentials.load(settings.authority(), settings.certificate(), settings.key());
+  }
+
+  /** Whether the credential is that of one source. */
+  boolean isOfSource() {
+    return credentials(ConnectionFile.read(file())).isOfSource();
   }
 
   /** Whether an option or the environment names a cluster. */

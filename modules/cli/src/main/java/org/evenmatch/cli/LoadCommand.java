@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -143,8 +144,10 @@ final class LoadCommand implements Callable<Integer> {
         SideTable list = rejects == null ? null : new SideTable(rejects, files)) {
       ChangeSender changes = new ChangeSender(client);
       loads = new SourceLoads((call, body) -> send(changes, call, body), sources, calls);
-      if (!newSources && (sourcePerFile || replace)) {
-        loads.refuseOthersThan(() -> knownSources(client));
+      // A library's credential names its one source itself.
+      if (!newSources && (sourcePerFile || replace) && !connection.isOfSource()) {
+        loads.refuseOthersThan(
+            () -> knownSources(() -> client.json(ApiCall.get("datasets", dataset))));
       }
       loads.run(
           () ->
@@ -179,10 +182,11 @@ final class LoadCommand implements Callable<Integer> {
     return loads.changedNothing() ? Failure.Kind.BAD_INPUT.exitCode() : 1;
   }
 
-  private Set<String> knownSources(Client client) {
+  /** The sources in the listing of a data set, which may be new. */
+  static Set<String> knownSources(Supplier<JsonNode> listing) {
     try {
-      return client
-          .json(ApiCall.get("datasets", dataset))
+      return listing
+          .get()
           .path("batches")
           .valueStream()
           // An undone first batch leaves an empty one without a time.
@@ -191,8 +195,7 @@ final class LoadCommand implements Callable<Integer> {
           .filter(name -> !name.isEmpty())
           .collect(Collectors.toSet());
     } catch (Failure failure) {
-      // The data set is new, or the credential is a library's, which names its one source itself.
-      if (failure.kind() == Failure.Kind.NOT_FOUND || failure.kind() == Failure.Kind.BAD_INPUT) {
+      if (failure.kind() == Failure.Kind.NOT_FOUND) {
         return Set.of();
       }
       throw failure;
@@ -305,7 +308,7 @@ final class LoadCommand implements Callable<Integer> {
   static String losses(long records, String first) {
     return records == 0
         ? ""
-        : " Undecodable bytes or malformed parts were lost from the whole MARC of %s, first of %s; matching is not affected."
+        : " Undecodable bytes or malformed parts were lost from the whole MARC of %s, first of %s; matching is not affected. If the file is in another encoding, name that with --encoding."
             .formatted(Display.count(records, "record"), first);
   }
 

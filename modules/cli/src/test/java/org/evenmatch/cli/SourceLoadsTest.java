@@ -2,6 +2,7 @@ package org.evenmatch.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -57,6 +58,23 @@ class SourceLoadsTest {
     assertThat(loads.receipts).hasSize(11);
     assertThat(loads.failures.get("lib0")).hasMessageContaining("--new-sources");
     assertThat(sent.toString(UTF_8)).contains("lib1").doesNotContain("lib0");
+  }
+
+  @Test
+  void onlyAMissingDataSetHasNoSources() {
+    assertThat(
+            LoadCommand.knownSources(
+                () -> {
+                  throw Failure.notFound("no such data set");
+                }))
+        .isEmpty();
+    assertThatThrownBy(
+            () ->
+                LoadCommand.knownSources(
+                    () -> {
+                      throw Failure.badInput("over a limit");
+                    }))
+        .hasMessage("over a limit");
   }
 
   @Test

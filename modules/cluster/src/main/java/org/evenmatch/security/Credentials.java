@@ -65,6 +65,11 @@ public final class Credentials {
     }
   }
 
+  /** Whether this party's certificate is that of one source. */
+  public boolean isOfSource() {
+    return Role.claimedBy(certificate()).orElse(null) == Role.SOURCE;
+  }
+
   /** The SHA-256 of this party's certificate. */
   public String sha256() {
     return sha256(certificate());

@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.math.BigInteger;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.evenmatch.dataset.Snapshot;
 import org.evenmatch.dataset.read.RecordLookup;
@@ -22,24 +23,32 @@ public final class RoundedIds {
 
   private RoundedIds() {}
 
-  /** A few of the doubted ids, or none if chance explains their zeros. */
+  /** A few of the doubted ids. */
   public static List<String> suspects(LongSet doubted) {
-    List<String> ids =
-        doubted.longStream().sorted().limit(LEAST_ZEROS).mapToObj(LongIds::spelled).toList();
-    return ids.stream().mapToInt(RoundedIds::zeros).sum() < LEAST_ZEROS ? List.of() : ids;
+    return doubted.longStream().sorted().limit(LEAST_ZEROS).mapToObj(LongIds::spelled).toList();
   }
 
-  /** The refusal of a batch if a live record's id would be rounded to one of its suspects. */
+  /**
+   * The refusal of a batch if a live record's id would be rounded to one of its suspects. Where
+   * chance explains their zeros, the suspect must also replace a record.
+   */
   public static @Nullable String refusal(
       List<String> ids, @Nullable String source, FileSource files, Snapshot batches) {
     String prefix = source == null ? "" : source + ":";
+    Predicate<List<String>> anyLive =
+        some ->
+            !RecordLookup.visit(FileWork.Runner.here(files), batches, some, Set.of(), _ -> false);
+    boolean byChance = ids.stream().mapToInt(RoundedIds::zeros).sum() < LEAST_ZEROS;
     for (String id : ids) {
       BigInteger rounded = new BigInteger(id);
+      int unit = Math.powExact(10, Math.min(zeros(id), MOST_ZEROS));
+      // Excel cuts the digits off, and other spreadsheets round them.
       List<String> exact =
-          LongStream.range(1, Math.powExact(10, Math.min(zeros(id), MOST_ZEROS)))
+          LongStream.range(-unit / 2, unit)
+              .filter(lost -> lost != 0)
               .mapToObj(lost -> prefix + rounded.add(BigInteger.valueOf(lost)))
               .toList();
-      if (!RecordLookup.visit(FileWork.Runner.here(files), batches, exact, Set.of(), _ -> false)) {
+      if (anyLive.test(exact) && (!byChance || anyLive.test(List.of(prefix + id)))) {
         return ("all long ids have only zeros after 15 digits, and %s is what a spreadsheet makes of another id that is stored;"
                 + " export the ids again as text, or if they are right, load the records as JSON Lines")
             .formatted(id);

@@ -21,6 +21,7 @@ import org.marc4j.marc.Record;
 
 class DeletionFilesTest {
   @TempDir private Path temp;
+  private boolean fromCurl;
 
   @ParameterizedTest
   @ValueSource(
@@ -40,6 +41,15 @@ class DeletionFilesTest {
   void joinedFilesLeaveNoByteOrderMarkInAnId() throws IOException {
     assertThat(read("gone.txt", "\uFEFF5\n\uFEFF6\n")).containsExactly("5 deleted", "6 deleted");
     assertThat(read("gone.jsonl", "{\"id\":5}\n\uFEFF{\"id\":6}\n")).containsExactly("5", "6");
+  }
+
+  @Test
+  void idsThatCurlHasJoinedDeleteNoOtherRecord() throws IOException {
+    assertThat(read("request", "12")).containsExactly("12 deleted");
+    fromCurl = true;
+    assertThatThrownBy(() -> read("request", "12")).hasMessageContaining("--data-binary");
+    assertThat(read("request", "12\n")).containsExactly("12 deleted");
+    assertThat(read("request", "1\n2")).containsExactly("1 deleted", "2 deleted");
   }
 
   @Test
@@ -84,6 +94,7 @@ class DeletionFilesTest {
     DeletionFiles.read(
         "gone.csv.zip",
         new ByteArrayInputStream(bytes.toByteArray()),
+        false,
         ReadOptions.DEFAULT,
         temp,
         loaded);
@@ -95,6 +106,7 @@ class DeletionFilesTest {
     DeletionFiles.read(
         name,
         new ByteArrayInputStream(text.getBytes(UTF_8)),
+        fromCurl,
         Loaded.options(options),
         temp,
         loaded);

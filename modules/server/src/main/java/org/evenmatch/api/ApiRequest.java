@@ -259,6 +259,11 @@ final class ApiRequest {
     return contentType().toLowerCase(Locale.ROOT).startsWith("multipart/");
   }
 
+  /** Whether the body has the type that curl gives it, with -d as with --data-binary. */
+  private boolean isTypedAsForm() {
+    return contentType().toLowerCase(Locale.ROOT).startsWith("application/x-www-form-urlencoded");
+  }
+
   private String contentType() {
     return Objects.requireNonNullElse(request.getHeaders().get(HttpHeader.CONTENT_TYPE), "");
   }
@@ -273,7 +278,7 @@ final class ApiRequest {
     if (!isMultipart()) {
       String name = Objects.requireNonNullElse(optional("file"), "request");
       byte[] footer = body.readNBytes(integer("footer_bytes", 0, 0, ParquetFooter.MAX_BYTES));
-      return List.of(new Datasets.File(name, body, footer)).iterator();
+      return List.of(new Datasets.File(name, body, footer, isTypedAsForm())).iterator();
     }
     String boundary = MultiPart.extractBoundary(contentType());
     if (boundary == null || boundary.isEmpty()) {

@@ -11,7 +11,6 @@ import java.util.stream.IntStream;
 import org.evenmatch.base.ByteWriter;
 import org.evenmatch.base.Failure;
 import org.evenmatch.format.BadRecord;
-import org.evenmatch.format.Format;
 import org.evenmatch.format.InputLimits;
 import org.evenmatch.format.Piece;
 import org.evenmatch.format.ReadOptions;
@@ -20,6 +19,7 @@ import org.evenmatch.format.RecordSink;
 import org.evenmatch.format.Reject;
 import org.evenmatch.record.Column;
 import org.evenmatch.record.ColumnBuilder;
+import org.evenmatch.record.FieldNames;
 import org.evenmatch.record.Originals;
 import org.evenmatch.record.RecordChunk;
 import org.evenmatch.record.Text;
@@ -86,8 +86,7 @@ public final class ChunkBuilder {
   private boolean emitted;
   private boolean sized;
   private boolean fromTable;
-  private boolean fromParquet;
-  private long rowsBefore;
+  private @Nullable DecodedIds decodedIds;
 
   public ChunkBuilder(String fileName, ReadOptions options, RecordSink sink, ReaderState state) {
     this.fileName = fileName;
@@ -105,8 +104,7 @@ public final class ChunkBuilder {
   /** Starts a piece, whose records get the fields that its folders name. */
   public static ChunkBuilder of(Piece piece, RecordSink sink) {
     ChunkBuilder records = new ChunkBuilder(piece.file(), piece.options(), sink, piece.state());
-    records.fromParquet = piece.format() == Format.PARQUET;
-    records.rowsBefore = piece.state().count();
+
     if (!piece.format().isMarc()) {
       records.folderFields.addAll(piece.file());
     }
@@ -132,6 +130,19 @@ public final class ChunkBuilder {
   public LongIds watchLongIds() {
     fromTable = true;
     return longIds;
+  }
+
+  /** Starts to watch for what a hole does to the ids of Parquet, after so many rows. */
+  public DecodedIds watchDecodedIds(long rowsBefore) {
+    if (decodedIds == null) {
+      decodedIds = new DecodedIds(faults, rowsBefore);
+    }
+    return decodedIds;
+  }
+
+  /** States the type of a column, in case that a folder's name supplies it. */
+  public void typeFolder(String column, HivePartitions.Type type) {
+    folderFields.type(FieldNames.canonical(column), type);
   }
 
   /**
@@ -449,9 +460,8 @@ public final class ChunkBuilder {
   }
 
   private void pass(RecordChunk chunk) {
-    if (fromParquet) {
-      faults.checkDecoded(chunk.ids(), rowsBefore);
-      rowsBefore += chunk.rows();
+    if (decodedIds != null) {
+      decodedIds.check(chunk.ids());
     }
     sink.accept(chunk);
   }

@@ -34,8 +34,17 @@ final class FolderFields {
   private void add(Field field, String text) {
     if (!field.isNamed()) {
       supplied.putIfAbsent(
-          field, field.equals(records.id()) ? List.of(text) : HivePartitions.spellings(text));
+          field,
+          field.equals(records.id()) ? List.of(text) : HivePartitions.Type.UNKNOWN.values(text));
     }
+  }
+
+  void type(String name, HivePartitions.Type type) {
+    supplied.replaceAll(
+        (field, values) ->
+            field.name().equals(name) && !field.equals(records.id())
+                ? type.values(values.getFirst())
+                : values);
   }
 
   /** Notes that the file has this field itself. */

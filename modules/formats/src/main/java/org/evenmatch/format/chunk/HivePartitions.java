@@ -2,7 +2,9 @@ package org.evenmatch.format.chunk;
 
 import java.nio.charset.StandardCharsets;
 import java.time.LocalDateTime;
+import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.time.ZonedDateTime;
 import java.time.format.DateTimeParseException;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -19,13 +21,26 @@ public final class HivePartitions {
   private static final Pattern TIMESTAMP =
       Pattern.compile("([0-9-]{10})[ T]([0-9:.]+)(Z|\\+00(?::?00)?)?");
 
+  /** Turns a folder's text into a field's values. */
+  public interface Type {
+    Type TEXT = List::of;
+    Type UNKNOWN = zoned(ZoneOffset.UTC);
+
+    /** A folder names an instant in UTC, whatever zone its column is shown in. */
+    static Type zoned(ZoneId zone) {
+      return text -> spellings(text, zone);
+    }
+
+    List<String> values(String text);
+  }
+
   private HivePartitions() {}
 
   /**
    * A folder's text, and what a typed column gives for it where that differs. The name does not
    * tell whether 2004.0 was text or a double, so the field gets both.
    */
-  static List<String> spellings(String text) {
+  private static List<String> spellings(String text, ZoneId zone) {
     Matcher number = WHOLE_NUMBER.matcher(text);
     if (number.matches()) {
       return List.of(text, number.group(1));
@@ -36,8 +51,11 @@ public final class HivePartitions {
     }
     try {
       LocalDateTime local = LocalDateTime.parse(time.group(1) + "T" + time.group(2));
-      return List.of(
-          text, TypedNumbers.timestamp(local, time.group(3) == null ? null : ZoneOffset.UTC));
+      if (time.group(3) == null) {
+        return List.of(text, TypedNumbers.timestamp(local, null));
+      }
+      ZonedDateTime shown = local.atOffset(ZoneOffset.UTC).atZoneSameInstant(zone);
+      return List.of(text, TypedNumbers.timestamp(shown.toLocalDateTime(), shown.getOffset()));
     } catch (DateTimeParseException _) {
       return List.of(text);
     }

@@ -15,12 +15,19 @@ import org.apache.commons.compress.archivers.tar.TarArchiveInputStream;
 import org.apache.commons.io.function.IOConsumer;
 import org.apache.commons.io.input.BoundedInputStream;
 import org.evenmatch.base.Failure;
+import org.evenmatch.format.Flaw;
 import org.evenmatch.format.InputLimits;
+import org.evenmatch.format.RecordSink;
+import org.evenmatch.format.Reject;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the files of a zip or tar archive in their order. An archive that is not whole fails. */
 public final class Archives {
   private static final int TAR_BLOCK = 512;
+
+  /** Most writers fill the archive up to this size, and the others not at all. */
+  private static final int TAR_RECORD = 20 * TAR_BLOCK;
+
   private static final Set<String> OFFICE_FILES = Set.of("[Content_Types].xml", "mimetype");
   private static final Pattern OAI_PAGE = Pattern.compile("<(\\w+:)?OAI-PMH[\\s>]");
 
@@ -51,13 +58,14 @@ public final class Archives {
         || (file.fileName().matches("(?is).*\\.(tgz|tar(\\.\\w+)?)") && head.indexOf('\0') >= 0);
   }
 
-  public static void read(UnpackedInput archive, Path tempDir, IOConsumer<UnpackedInput> reader)
+  public static void read(
+      UnpackedInput archive, Path tempDir, RecordSink sink, IOConsumer<UnpackedInput> reader)
       throws IOException {
     Archives members = new Archives(archive, reader);
     if (isZip(archive.head())) {
       archive.asFile(tempDir, members::readZip);
     } else {
-      members.readTar();
+      members.readTar(sink);
     }
     members.marks.finish();
     if (!members.found) {
@@ -106,7 +114,7 @@ public final class Archives {
     }
   }
 
-  private void readTar() throws IOException {
+  private void readTar(RecordSink sink) throws IOException {
     BoundedInputStream bytes = BoundedInputStream.builder().setInputStream(archive.bytes()).get();
     HeaderLimit limit = new HeaderLimit(bytes);
     long end;
@@ -119,9 +127,21 @@ public final class Archives {
       throw archive.damage("tar", new IOException("no end marker"));
     }
     try {
-      Packing.requireZeros(archive.bytes());
+      Packing.requireZeros(bytes);
     } catch (IOException e) {
       throw archive.damage("tar", e);
+    }
+    // Zeros in the place of the last files look like the end marker and its padding.
+    long padding = bytes.getCount() - end - 2 * TAR_BLOCK;
+    if (archive.isPlain()
+        && padding > 0
+        && (padding >= TAR_RECORD || bytes.getCount() % TAR_RECORD != 0)) {
+      sink.flawed(
+          Flaw.habit(
+              new Reject(
+                  archive.fileName(),
+                  "byte " + end,
+                  "more zero bytes follow the last file than tar usually writes; if that is meant, pack the archive with gzip")));
     }
   }
 
@@ -164,7 +184,7 @@ public final class Archives {
       }
       if (WriterMarks.isCommit(name)) {
         member.readAll(() -> marks.readCommit(name, member.bytes()));
-      } else if (InputFolders.isMarkdown(name, member.head())) {
+      } else if (InputFolders.isNote(name, member.head())) {
         member.readAll(() -> {});
       } else {
         found = true;

@@ -65,12 +65,13 @@ public final class LineReader {
     return chars().toString();
   }
 
-  /** The line, until the next one is read. */
+  /** The line, until the next one is read, without the byte order mark of a joined file. */
   public CharBuffer chars() {
     if (isTooLong()) {
       throw BadRecord.tooLarge();
     }
-    return CharBuffer.wrap(buffer, start, end - start);
+    int from = start < end && buffer[start] == '\uFEFF' ? start + 1 : start;
+    return CharBuffer.wrap(buffer, from, end - from);
   }
 
   private boolean isTooLong() {

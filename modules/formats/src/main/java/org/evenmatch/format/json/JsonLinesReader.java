@@ -9,6 +9,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.regex.Pattern;
+import org.apache.commons.io.ByteOrderMark;
 import org.evenmatch.format.BadRecord;
 import org.evenmatch.format.Format;
 import org.evenmatch.format.InputLimits;
@@ -102,7 +103,9 @@ public final class JsonLinesReader {
     return true;
   }
 
-  /** Takes the window's next line, unless it is not UTF-8 or ends in a carriage return alone. */
+  /**
+   * Takes the window's next line, unless it is not plain UTF-8 or ends in a carriage return alone.
+   */
   private boolean readLine(LineWindow window, PlainJson plain, long number) {
     int start = window.start;
     int end = plain.stage();
@@ -110,7 +113,9 @@ public final class JsonLinesReader {
     if (!staged) {
       end = window.lineEnd(start);
 
-      if (window.afterLineEnd(end) < 0 || !Utf8Check.isValid(window.bytes, start, end)) {
+      if (window.afterLineEnd(end) < 0
+          || window.bytes[start] == (byte) ByteOrderMark.UTF_8.get(0)
+          || !Utf8Check.isValid(window.bytes, start, end)) {
         return false;
       }
     }

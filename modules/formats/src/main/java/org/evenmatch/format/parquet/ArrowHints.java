@@ -92,7 +92,7 @@ final class ArrowHints {
             field.name(), JsonMapper.shared().readTree(about).path("freq").asString("")));
   }
 
-  private static ColumnHint zone(String column, String name) {
+  static ColumnHint.DisplayZone zone(String column, String name) {
     try {
       return new ColumnHint.DisplayZone(
           name.equalsIgnoreCase("UTC") ? ZoneOffset.UTC : ZoneId.of(name, ZoneId.SHORT_IDS));

@@ -43,7 +43,7 @@ final class ParquetFile implements Closeable {
       List<RowGroup> groups,
       NavigableSet<Long> starts,
       Map<Integer, ColumnHint> hints,
-      PandasIndex index) {}
+      PandasFrame frame) {}
 
   /**
    * Every piece of a file brings the same footer, which may describe thousands of columns' chunks.
@@ -95,7 +95,7 @@ final class ParquetFile implements Closeable {
                   .map(ColumnChunk::chunkStartOffset)
                   .collect(Collectors.toCollection(TreeSet::new)),
               hints(metadata, schema.getColumnCount()),
-              PandasIndex.of(metadata, reader.getFileMetaData().numRows()));
+              PandasFrame.of(metadata, reader.getFileMetaData().numRows()));
       if (footer.length > 0) {
         latest = new WeakReference<>(read);
       }
@@ -125,8 +125,8 @@ final class ParquetFile implements Closeable {
     return layout.schema.getRootNode();
   }
 
-  PandasIndex index() {
-    return layout.index;
+  PandasFrame frame() {
+    return layout.frame;
   }
 
   int groups() {

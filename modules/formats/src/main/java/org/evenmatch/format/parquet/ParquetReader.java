@@ -14,6 +14,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.stream.IntStream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.MemoryBudget;
 import org.evenmatch.base.WorkingMemory;
@@ -22,6 +23,7 @@ import org.evenmatch.format.InputLimits;
 import org.evenmatch.format.ReaderState;
 import org.evenmatch.format.chunk.ChunkBuilder;
 import org.evenmatch.format.chunk.ChunkBuilder.Field;
+import org.evenmatch.format.chunk.DecodedIds;
 import org.evenmatch.record.Column;
 import org.evenmatch.record.RecordChunk;
 import org.jspecify.annotations.Nullable;
@@ -65,6 +67,9 @@ final class ParquetReader {
   ReaderState read(ParquetFile file, int first, int end, Path tempDir) throws IOException {
     try {
       findFields(file);
+      file.frame().types().forEach(records::typeFolder);
+      DecodedIds ids = records.watchDecodedIds(rowsRead);
+      IntStream.range(first, end).mapToLong(file::rows).forEach(ids::expectGroup);
       boolean rangeIsId = range != null && records.field(range.name()).equals(records.id());
       if (!fields.contains(records.id()) && !rangeIsId && !records.sink().numbersRows()) {
         throw new BadRecord(
@@ -215,12 +220,12 @@ final class ParquetReader {
     List<SchemaNode> columns = new ArrayList<>(file.schema().children());
     // An index comes last.
     while (columns.size() > 1
-        && file.index().unnamed().contains(columns.getLast().name())
+        && file.frame().index().unnamed().contains(columns.getLast().name())
         && !columns.getLast().name().equals(records.id().name())) {
       columns.removeLast();
     }
     columns.forEach(column -> findFields(column, column.name(), 1));
-    PandasIndex.NamedRange named = file.index().range();
+    PandasIndex.NamedRange named = file.frame().index().range();
     range = named == null || fields.contains(records.field(named.name())) ? null : named;
   }
 

@@ -201,7 +201,9 @@ public final class ParquetSplitter {
         ranges.add(new Range(first, end, parquet.start(first), rows));
       }
       // A piece does not know how many rows came before it, which a range index needs.
-      return ranges.size() > 1 && parquet.hasGroupsInOrder() && parquet.index().range() == null
+      return ranges.size() > 1
+              && parquet.hasGroupsInOrder()
+              && parquet.frame().index().range() == null
           ? ranges
           : List.of();
     } catch (Failure failure) {

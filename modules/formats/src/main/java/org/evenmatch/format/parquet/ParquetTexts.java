@@ -20,9 +20,11 @@ import java.time.ZonedDateTime;
 import java.time.format.DateTimeFormatter;
 import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HexFormat;
 import java.util.UUID;
 import java.util.function.IntConsumer;
+import java.util.regex.Pattern;
 import org.apache.commons.codec.digest.DigestUtils;
 import org.evenmatch.format.BadRecord;
 import org.evenmatch.format.InputLimits;
@@ -35,6 +37,7 @@ import org.jspecify.annotations.Nullable;
 final class ParquetTexts {
   private static final long JULIAN_DAY_OF_1970 = 2_440_588;
   private static final int LONGEST_HEX = 64;
+  private static final Pattern SPELLED = Pattern.compile("(sha256:)?[0-9a-f]++");
 
   private final ParquetCells out;
   private final PhysicalType stored;
@@ -43,6 +46,10 @@ final class ParquetTexts {
   private final boolean isId;
   private final boolean unsigned;
   private final byte[] digits = new byte[19];
+
+  // The lengths of the binary ids that became digits, and of those that were such digits already.
+  private final BitSet spelled = new BitSet();
+  private final BitSet alike = new BitSet();
 
   ParquetTexts(ColumnSchema column, @Nullable ColumnHint hint, boolean isId, ParquetCells out) {
     this.hint = hint;
@@ -77,6 +84,10 @@ final class ParquetTexts {
           | NumberFormatException e) {
         out.spoilRow(new BadRecord("a value does not fit its column's type"));
       }
+    }
+    if (spelled.intersects(alike)) {
+      throw new BadRecord(
+          "the binary id column has both raw bytes and hexadecimal text, so two ids could become one; write all as text");
     }
   }
 
@@ -175,11 +186,19 @@ final class ParquetTexts {
   private void addUntyped(byte[] bytes, int start, int length) {
     if (isText(bytes, start, length)) {
       out.add(bytes, start, length);
-    } else if (length <= LONGEST_HEX) {
-      add(HexFormat.of().formatHex(bytes, start, start + length));
-    } else {
-      add("sha256:" + DigestUtils.sha256Hex(Arrays.copyOfRange(bytes, start, start + length)));
+      if (isId && length <= 2 * LONGEST_HEX && !alike.get(length)) {
+        alike.set(
+            length,
+            SPELLED.matcher(new String(bytes, start, length, StandardCharsets.UTF_8)).matches());
+      }
+      return;
     }
+    String text =
+        length <= LONGEST_HEX
+            ? HexFormat.of().formatHex(bytes, start, start + length)
+            : "sha256:" + DigestUtils.sha256Hex(Arrays.copyOfRange(bytes, start, start + length));
+    spelled.set(text.length());
+    add(text);
   }
 
   private static boolean isText(byte[] bytes, int start, int length) {

@@ -37,7 +37,12 @@ public final class DeletionFiles {
 
   /** Passes on the ids, as records or as deletions. Refuses a file that could be of either kind. */
   public static void read(
-      String fileName, InputStream in, ReadOptions options, Path tempDir, RecordSink sink)
+      String fileName,
+      InputStream in,
+      boolean mayLackLineEnds,
+      ReadOptions options,
+      Path tempDir,
+      RecordSink sink)
       throws IOException {
     Format named = Format.find(fileName).orElse(null);
     if (options.format() != null
@@ -71,6 +76,10 @@ public final class DeletionFiles {
                   fileName
                       + " looks like a table: give its --format, and the column of its ids with --id;"
                       + " a list of whole lines as ids belongs in a .txt file");
+            } else if (mayLackLineEnds && head.matches("[^\\r\\n]+")) {
+              throw Failure.badInput(
+                  "the list has no line end, as if its ids had run together; with curl, send it with --data-binary, not -d."
+                      + " A single id needs a line end, or the Content-Type text/plain");
             } else {
               RecordFiles.readIds(fileName, all, options, sink);
             }

@@ -72,6 +72,7 @@ public final class RecordFiles {
               Archives.read(
                   upload,
                   tempDir,
+                  sink,
                   member -> {
                     sink.begins(member.fileName(), true);
                     readFile(member, new byte[0], options, tempDir, sink);

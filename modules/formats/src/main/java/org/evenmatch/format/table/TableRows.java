@@ -1,5 +1,7 @@
 package org.evenmatch.format.table;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import de.siegmar.fastcsv.reader.AbstractBaseCsvCallbackHandler;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -146,6 +148,10 @@ final class TableRows extends AbstractBaseCsvCallbackHandler<TableRows> {
       } catch (BadRecord e) {
         fault = e;
       }
+    } else if (cell >= columns.size()
+        && fault == null
+        && !UTF_8.newEncoder().canEncode(CharBuffer.wrap(chars, start, length))) {
+      fault = BadRecord.badText("a surplus value");
     }
   }
 

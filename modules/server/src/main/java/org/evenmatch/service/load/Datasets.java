@@ -76,10 +76,11 @@ public final class Datasets {
    * One file of a batch. Its name gives its format and appears in messages.
    *
    * @param footer a copy of a Parquet file's footer that came ahead of it, or no bytes
+   * @param mayLackLineEnds whether its sender may have dropped them, as {@code curl -d} does
    */
-  public record File(String name, InputStream bytes, byte[] footer) {
+  public record File(String name, InputStream bytes, byte[] footer, boolean mayLackLineEnds) {
     public File(String name, InputStream bytes) {
-      this(name, bytes, new byte[0]);
+      this(name, bytes, new byte[0], false);
     }
   }
 
@@ -194,7 +195,13 @@ public final class Datasets {
           while (files.hasNext()) {
             File ids = files.next();
             sink.open(ids.name());
-            DeletionFiles.read(ids.name(), fingerprint.adding(ids), options, scratch, deletions);
+            DeletionFiles.read(
+                ids.name(),
+                fingerprint.adding(ids),
+                ids.mayLackLineEnds(),
+                options,
+                scratch,
+                deletions);
           }
         };
     return store(dataset, caller, new BatchRequest(options, null, first, null, input));
