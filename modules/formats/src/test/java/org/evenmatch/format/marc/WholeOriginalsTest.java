@@ -1,6 +1,5 @@
 package org.evenmatch.format.marc;
 
-import org.evenmatch.record.LossyOriginals;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -16,6 +15,7 @@ import java.util.stream.IntStream;
 import org.evenmatch.format.Loaded;
 import org.evenmatch.format.MarcSamples;
 import org.evenmatch.format.whole.WholeRecords;
+import org.evenmatch.record.LossyOriginals;
 import org.evenmatch.record.RecordChunk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -105,7 +105,8 @@ class WholeOriginalsTest {
     assertThat(loadBinary(' ', "245 10$aA history", "650  0$aPérez").lossy)
         .isEqualTo(new LossyOriginals(1, "s:1"));
     assertThat(loadBinary(' ', "245 10$aA history", "650  0$aPâerez").lossy).isNull();
-    assertThatThrownBy(() -> binary(' ', "245 10$aPérez")).hasMessageContaining("--encoding latin1");
+    assertThatThrownBy(() -> binary(' ', "245 10$aPérez"))
+        .hasMessageContaining("--encoding latin1");
   }
 
   @Test

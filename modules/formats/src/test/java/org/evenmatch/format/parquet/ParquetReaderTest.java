@@ -1,6 +1,5 @@
 package org.evenmatch.format.parquet;
 
-import org.evenmatch.format.Flaw;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -16,7 +15,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
-import org.evenmatch.base.KnownIssue;
+import org.evenmatch.format.Flaw;
 import org.evenmatch.format.Loaded;
 import org.evenmatch.format.ReadOptions;
 import org.evenmatch.format.ReaderState;
@@ -145,7 +144,6 @@ class ParquetReaderTest {
   }
 
   @Test
-  
   void aZonedDateKeepsItsDayAsAPartition() throws IOException {
     assertThat(
             Loaded.records(
@@ -167,7 +165,8 @@ class ParquetReaderTest {
     byte[] file = resource("binary-ids.parquet");
     assertThatThrownBy(() -> Loaded.withRejects("a.parquet", file))
         .hasMessageContaining("two ids could become one");
-    assertThat(Loaded.withRejects("a.parquet", file, "id", "wide").ids()).containsExactly("0041", "41");
+    assertThat(Loaded.withRejects("a.parquet", file, "id", "wide").ids())
+        .containsExactly("0041", "41");
   }
 
   /** Each column has three ids of nine rows. In the last, the first id comes again. */

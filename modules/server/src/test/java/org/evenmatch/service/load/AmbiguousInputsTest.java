@@ -67,7 +67,6 @@ class AmbiguousInputsTest extends DatasetsFixture {
   }
 
   @Test
-  
   void norDoesAnIdThatLostOneDigit() throws IOException {
     load("s", false, "9912345678901230,Emma\n9912345678901234,Dune\n");
     Throwable refusal = catchThrowable(() -> load("s", false, "9912345678901230,Dune\n"));
