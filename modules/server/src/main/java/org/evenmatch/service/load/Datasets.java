@@ -310,9 +310,10 @@ public final class Datasets {
         });
   }
 
-  private static Path emptied(Path folder) {
+  /** A disk of its own also has the folder lost+found. */
+  static Path emptied(Path folder) {
     try (DirectoryStream<Path> leftovers =
-        Files.newDirectoryStream(Files.createDirectories(folder))) {
+        Files.newDirectoryStream(Files.createDirectories(folder), Files::isRegularFile)) {
       for (Path file : leftovers) {
         Files.delete(file);
       }

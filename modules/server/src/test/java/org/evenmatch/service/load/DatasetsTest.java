@@ -7,6 +7,8 @@ import java.io.IOException;
 import java.io.PipedInputStream;
 import java.io.PipedOutputStream;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -42,6 +44,15 @@ import org.junit.jupiter.api.Test;
 class DatasetsTest extends DatasetsFixture {
   private static final String ROW = "1," + "b".repeat(48) + "\n";
   private static final String SAME_CRC = "2,bbbbbbbbccbccbbcbcccbbcbcccbcbbcbbbbbbbbbbbbbbbb\n";
+
+  @Test
+  void aNodeStartsOnADiskOfItsOwnForUploads() throws IOException {
+    Path found = Files.createDirectories(scratch.resolve("disk/lost+found"));
+    Files.createFile(found.resolve("#12"));
+    Files.createFile(scratch.resolve("disk/leftover"));
+    assertThat(Datasets.emptied(scratch.resolve("disk")).toFile().list())
+        .containsExactly("lost+found");
+  }
 
   @Test
   void pinnedSnapshotsKeepTheirRecordsAndNothingElseIsKept() throws IOException {
