@@ -145,7 +145,9 @@ class Client:
 
     def _table(self, path: Sequence[str], body: bytes | None = None, /, **query: Any) -> pa.Table:
         method = "GET" if body is None else "POST"
-        response = self._connection.send(method, path, {"format": "parquet", **query}, body)
+        response = self._connection.send(
+            method, path, {"format": "parquet", **query}, body, table=True
+        )
         return pq.ParquetFile(pa.BufferReader(response.content)).read()
 
 

@@ -17,6 +17,8 @@ _PAUSE_SECONDS = 0.2
 _LEAST_TRIES = 5
 # A node takes about this long to notice that its leader is gone.
 _GRACE_SECONDS = 6
+# A node can only cut a table that fails part-way. Resumed here, it sends none, and so can say why.
+_PAST_THE_END = f"{10**17}-0"
 
 
 class EvenmatchError(Exception):
@@ -61,6 +63,8 @@ class Connection:
         query: Mapping[str, Any] | None = None,
         body: bytes | None = None,
         key: str | None = None,
+        *,
+        table: bool = False,
     ) -> httpx.Response:
         """Returns a whole, successful answer. A request that is not safe to repeat needs a key."""
         # Dots are escaped too, so that a name such as ".." stays a name.
@@ -68,6 +72,7 @@ class Connection:
         params = {name: it for name, it in (query or {}).items() if it is not None}
         deadline = None
         tries = 0
+        cut_by = None
         while True:
             turn = self._turn
             address = self._addresses[turn % len(self._addresses)]
@@ -82,11 +87,15 @@ class Connection:
                     raise failure
             except httpx.TransportError as error:
                 failure = EvenmatchError({"kind": "not_now", "message": f"no answer: {error!r}"})
+                cut_by = turn if table and exchange.answered else cut_by
             self._turn = turn + 1
             tries += 1
             deadline = deadline or time.monotonic() + self._patience
             if tries >= len(self._addresses) and time.monotonic() >= deadline:
-                raise failure
+                if cut_by is None or "resume" in params:
+                    raise failure
+                params["resume"] = _PAST_THE_END
+                self._turn = cut_by
             time.sleep(_PAUSE_SECONDS)
 
     def change(

@@ -42,6 +42,11 @@ class Exchange:
         finally:
             self._ended = True
 
+    @property
+    def answered(self) -> bool:
+        """Whether an answer has begun."""
+        return self._response is not None
+
     def _pieces(self, body: bytes) -> Iterator[bytes]:
         """The timeout applies to each write, so no write may be long."""
         while self._sent < len(body):

@@ -5,6 +5,7 @@ import random
 import socket
 from pathlib import Path
 
+import httpx
 import pyarrow as pa
 import pytest
 import yaml
@@ -94,6 +95,23 @@ def connection_file(folder, addresses):
     settings["addresses"] = addresses(settings["addresses"])
     (folder / "cluster.yaml").write_text(yaml.safe_dump(settings))
     return folder / "cluster.yaml"
+
+
+def test_a_table_that_always_breaks_off_gives_its_cause():
+    def cut():
+        yield b"PAR1"
+        raise httpx.RemoteProtocolError("cut")
+
+    def node(request):
+        if "resume" in request.url.params:
+            return httpx.Response(500, json={"kind": "damaged", "message": "file f is damaged"})
+        return httpx.Response(200, content=cut())
+
+    with Client(patience=0) as client:
+        client._connection._http = httpx.Client(transport=httpx.MockTransport(node))
+        with pytest.raises(EvenmatchError, match="file f") as failed:
+            client.pairs("job-1")
+    assert failed.value.kind == "damaged"
 
 
 def test_a_dead_node_is_passed_over(tmp_path):

@@ -24,3 +24,4 @@ and a number of an unknown type passed for a plain one. Each such case now has a
 - [`85` and `1985` were a hundred years apart](../short-year-has-no-century.md)
 - [Training makes the MARC preset merge look-alikes (open)](../training-undoes-the-presets-guards.md)
 - [Without labels, `train` takes households for matches (open)](../households-pass-for-matches.md)
+- [The Python client called lost data `not_now`](../python-calls-lost-data-not-now.md)
