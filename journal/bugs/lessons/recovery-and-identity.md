@@ -19,10 +19,12 @@ A missing option, the first answer and a pause are not the operator's word. Wher
 
 Entries:
 [drill-without-a-restore-drops-the-original](../drill-without-a-restore-drops-the-original.md),
+[reused-restore-id-unguards-a-copy](../reused-restore-id-unguards-a-copy.md),
 [compute-node-becomes-storage](../compute-node-becomes-storage.md),
 [compute-node-hides-a-lost-zone](../compute-node-hides-a-lost-zone.md),
 [replaced-node-ousts-its-successor](../replaced-node-ousts-its-successor.md),
 [replaced-compute-node-takes-its-name-back](../replaced-compute-node-takes-its-name-back.md),
+[left-folders-hide-moved-voters](../left-folders-hide-moved-voters.md),
 [first-seed-decides-an-empty-nodes-cluster](../first-seed-decides-an-empty-nodes-cluster.md).
 
 ## Stopping, going back and reporting
@@ -36,7 +38,8 @@ Entries:
 [restore-drops-the-clusters-own-credentials](../restore-drops-the-clusters-own-credentials.md),
 [restore-upgrades-a-cold-backup](../restore-upgrades-a-cold-backup.md),
 [uneven-zones-count-as-healed](../uneven-zones-count-as-healed.md),
-[dead-nodes-shown-as-up](../dead-nodes-shown-as-up.md).
+[dead-nodes-shown-as-up](../dead-nodes-shown-as-up.md),
+[repaired-disk-keeps-a-node-down](../repaired-disk-keeps-a-node-down.md).
 
 ## Large metadata, and the operator's tools
 
@@ -50,4 +53,5 @@ Entries:
 [restore-skips-resting-compute-nodes](../restore-skips-resting-compute-nodes.md),
 [library-folder-lists-only-removed-nodes](../library-folder-lists-only-removed-nodes.md),
 [pause-cancels-a-compute-nodes-drain](../pause-cancels-a-compute-nodes-drain.md),
+[connection-file-in-a-local-folder-is-ignored](../connection-file-in-a-local-folder-is-ignored.md),
 [restore-that-did-not-fit-keeps-the-disks-full](../restore-that-did-not-fit-keeps-the-disks-full.md).

@@ -84,6 +84,7 @@ final class HistoryIT extends LiveClusterFixture {
     await("a later heartbeat", () -> node(1).peers().size() == 3);
     String old = node(0).id();
     stopAll();
+    Files.deleteIfExists(data(0).resolve("seen"));
     StoredLog.delete(log);
     Files.move(folder.resolve("log"), log);
 

@@ -49,7 +49,7 @@ final class ClusterOptions {
     }
     ConnectionFile given = ConnectionFile.read(file());
     ConnectionFile ours = ConnectionFile.read(own);
-    return given.cluster().isEmpty() || ours.cluster().isEmpty()
+    return (given.cluster().isEmpty() || ours.cluster().isEmpty())
         ? !Collections.disjoint(given.addresses(), ours.addresses())
         : ClusterIds.related(given.cluster(), ours.cluster());
   }
