@@ -6,7 +6,7 @@
 
 **Cause.** `publish` read the last publication's records to find edits, and kept its search index unread.
 
-**Fix.** `PublishFlow` has a fallback that needs only the tables of ids. It counts each record of a changed batch as edited. `Publisher` has the index's copies checked, and a lost index is made again.
+**Fix.** `PublishFlow` can do with only the tables of ids. It then counts each record of a changed batch as edited. `Publisher` has the index's copies checked, and a lost index is made again.
 
 The stand-in for a lost digest names its publication. With one stand-in for all, two losses and a revert would cancel out and hide an edit.
 

@@ -24,4 +24,7 @@ Entries:
 [merged-parts-system-numbers](../merged-parts-system-numbers.md),
 [dedupe-leaves-out-merged-marc](../dedupe-leaves-out-merged-marc.md),
 [decisions-on-records-out-of-date](../decisions-on-records-out-of-date.md),
-[upgrade-exports-unchanged-marc-as-changed](../upgrade-exports-unchanged-marc-as-changed.md).
+[upgrade-exports-unchanged-marc-as-changed](../upgrade-exports-unchanged-marc-as-changed.md),
+[full-disks-make-publish-count-all-as-edited](../full-disks-make-publish-count-all-as-edited.md),
+[id-retired-by-0-6-leads-to-the-other-book](../id-retired-by-0-6-leads-to-the-other-book.md),
+[replaced-entities-still-fail-backups](../replaced-entities-still-fail-backups.md).

@@ -40,4 +40,9 @@ Entries:
 [library-is-told-revoked-by-a-restored-copy](../library-is-told-revoked-by-a-restored-copy.md),
 [long-find-is-sent-as-a-post](../long-find-is-sent-as-a-post.md),
 [nameless-json-key-stops-all-parquet-exports](../nameless-json-key-stops-all-parquet-exports.md),
-[parquet-export-fails-on-field-named-list](../parquet-export-fails-on-field-named-list.md).
+[parquet-export-fails-on-field-named-list](../parquet-export-fails-on-field-named-list.md),
+[library-reads-strangers-data-sets](../library-reads-strangers-data-sets.md),
+[one-source-pushes-out-remembered-answers](../one-source-pushes-out-remembered-answers.md),
+[one-library-fills-the-disks](../one-library-fills-the-disks.md),
+[unread-answer-keeps-its-turn](../unread-answer-keeps-its-turn.md),
+[zstd-windows-pass-the-nodes-memory](../zstd-windows-pass-the-nodes-memory.md).

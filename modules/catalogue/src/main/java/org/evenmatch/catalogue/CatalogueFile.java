@@ -1,4 +1,5 @@
 package org.evenmatch.catalogue;
+import org.jspecify.annotations.Nullable;
 
 import java.util.Arrays;
 import java.util.List;
@@ -59,13 +60,15 @@ public sealed interface CatalogueFile {
    * @param entities {@link EntityEntries} under each lasting id
    * @param largest the largest entities, largest first
    * @param index the files of the search index
+   * @param hasLastMembers true once the ids that were retired before format 7 have theirs too
    */
   record Edition(
       String jobFile,
       LayeredTable records,
       LayeredTable entities,
       List<EntitySize> largest,
-      List<FileRef> index)
+      List<FileRef> index,
+ @Nullable Boolean hasLastMembers)
       implements CatalogueFile {
     @Override
     public List<FileRef> files() {

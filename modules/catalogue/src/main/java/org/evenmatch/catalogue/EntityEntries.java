@@ -70,6 +70,10 @@ public final class EntityEntries {
     return !value.isEmpty() && value.reader().readByte() < FORMER;
   }
 
+  public static boolean isSuccessor(ByteSlice value) {
+    return value.reader().readByte() == RETIRED;
+  }
+
   static boolean isFormer(ByteSlice value) {
     return value.reader().readByte() == FORMER;
   }

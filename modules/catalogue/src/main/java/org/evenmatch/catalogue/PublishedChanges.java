@@ -27,6 +27,10 @@ public record PublishedChanges(List<Step> steps, LayeredTable all) {
 
   /** The changes of one publication in between. */
   public record Step(SortedTable rows, boolean reversed) {
+    public static Step of(FileSource files, PublicationInfo publication) {
+      return new Step(publication.readChanges(files).rows(), publication.reversed());
+    }
+
     RowCursor read(FileSource files, HashSpan span, int readBytes) {
       RowCursor stored = rows.read(files, span, readBytes);
       return !reversed
@@ -61,7 +65,7 @@ public record PublishedChanges(List<Step> steps, LayeredTable all) {
         Parallel.map(
             catalogue.publications().subList(first, end),
             READS_AT_ONCE,
-            each -> new Step(each.readChanges(files).rows(), each.reversed())),
+            each -> Step.of(files, each)),
         LayeredTable.EMPTY);
   }
 

@@ -74,6 +74,11 @@ public final class PublishedEntities {
     return edition.index();
   }
 
+  /** Whether even the ids that were retired before format 7 list their last members. */
+  public boolean hasLastMembers() {
+    return Boolean.TRUE.equals(edition.hasLastMembers());
+  }
+
   public List<EntitySize> largest() {
     return edition.largest();
   }

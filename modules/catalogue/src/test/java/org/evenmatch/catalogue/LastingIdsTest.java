@@ -1,4 +1,5 @@
 package org.evenmatch.catalogue;
+import org.evenmatch.catalogue.publish.PublishFlow;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -167,9 +168,6 @@ class LastingIdsTest {
   }
 
   @Test
-  @KnownIssue(
-      value = "an id that 0.6.0 retired keeps its first successor",
-      failsAt = "the successor")
   void anIdThatFormat6RetiredFollowsItsRecordToo() {
     TestCatalogue real = new TestCatalogue(scratch, 1 << 20);
     List<LastingId> ids = new ArrayList<>();
@@ -187,7 +185,20 @@ class LastingIdsTest {
         .isEqualTo(ids.getLast());
   }
 
-  /** Makes a row the only one of its key in the latest table of entities. */
+  /** Any failure may start a fallback, so none may count differently. */
+  @Test
+  void aFailedPublishDoesNotTakeTheRecordsForLost() {
+    TestCatalogue real = new TestCatalogue(scratch, 1 << 20);
+    real.load("a", List.of(TestCatalogue.row("a:0", 0, 0)));
+    real.publish(100);
+    Catalogue.Kept edition = real.catalogue.editions().getFirst();
+    var previous = new PublishFlow.Previous(edition, real.publishedSnapshot());
+    var flow = new PublishFlow(99, "", real.publishedSnapshot(), edition.file(), null, previous);
+
+    assertThat(flow.fallback("the disks are full")).isEmpty();
+  }
+
+  /** Makes a row the only one of its key in the latest table of entities, which becomes one of format 6. */
   private static void overlay(TestCatalogue real, KeyedRow row) {
     List<FileRef> saved = new ArrayList<>();
     SortedTableWriter writer =
@@ -205,12 +216,15 @@ class LastingIdsTest {
             .save(real.files);
     Catalogue now = real.catalogue;
     Catalogue.Kept latest = now.editions().getFirst();
+    CatalogueFile.Edition edition = CatalogueFile.read(real.files, latest.file(), CatalogueFile.Edition.class);
+    FileRef older = new CatalogueFile.Edition(edition.jobFile(), edition.records(), edition.entities(), edition.largest(), edition.index(), null).save(real.files);
+    real.listed.put(older, edition.files());
     real.catalogue =
         new Catalogue(
             now.dataset(),
             now.lastNumber(),
             now.publications(),
-            List.of(new Catalogue.Kept(latest.job(), latest.file(), List.of(layer))));
+            List.of(new Catalogue.Kept(latest.job(), older, List.of(layer))));
   }
 
   @Test

@@ -48,7 +48,7 @@ final class TestCatalogue {
   private final long taskMemory;
   private final List<Batch> batches = new ArrayList<>();
   private final Map<String, Snapshot> snapshots = new HashMap<>();
-  private final Map<FileRef, List<FileRef>> listed = new HashMap<>();
+  final Map<FileRef, List<FileRef>> listed = new HashMap<>();
   private IncrementalFlow.@Nullable Parent parent;
 
   TestCatalogue(Path scratch, long taskMemory) {
@@ -87,7 +87,7 @@ final class TestCatalogue {
     PublishFlow.Previous previous =
         catalogue.editions().stream()
             .findFirst()
-            .map(kept -> new PublishFlow.Previous(kept, snapshots.get(kept.job().id())))
+            .map(kept -> new PublishFlow.Previous(kept, snapshots.get(kept.job().id()), true, true, catalogue.publications()))
             .orElse(null);
     // The issues pass the lengths of one and two bytes.
     int issue = 60 * (snapshots.size() + 1);

@@ -17,9 +17,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param path with its segments already escaped
  * @param query escaped {@code name=value} pairs
+ * @param takesForm whether its route also takes the parameters as a form
  */
 public record ApiCall(
-    String method, String path, List<String> query, @Nullable Body body, String key) {
+    String method, String path, List<String> query, @Nullable Body body, String key, boolean takesForm) {
   private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_.-]*");
   private static final Pattern KEY = Pattern.compile("[A-Za-z0-9_.-]{1,128}");
 
@@ -35,6 +36,10 @@ public record ApiCall(
     public void writeTo(OutputStream out) throws IOException {
       out.write(bytes);
     }
+  }
+
+  public ApiCall(String method, String path, List<String> query, @Nullable Body body, String key) {
+    this(method, path, query, body, key, false);
   }
 
   public static ApiCall get(String... segments) {
@@ -84,11 +89,11 @@ public record ApiCall(
     for (String value : values) {
       longer.add(name + "=" + escape(value));
     }
-    return new ApiCall(method, path, longer, body, key);
+    return new ApiCall(method, path, longer, body, key, takesForm);
   }
 
   public ApiCall sending(Body content) {
-    return new ApiCall(method, path, query, content, key);
+    return new ApiCall(method, path, query, content, key, takesForm);
   }
 
   public ApiCall sending(String contentType, byte[] bytes) {
@@ -100,7 +105,12 @@ public record ApiCall(
     if (chosen != null && !KEY.matcher(chosen).matches()) {
       throw Failure.badInput("--idempotency-key is 1 to 128 letters, digits, '_', '.' and '-'");
     }
-    return chosen == null ? this : new ApiCall(method, path, query, body, chosen);
+    return chosen == null ? this : new ApiCall(method, path, query, body, chosen, takesForm);
+  }
+
+  /** Says that a download may send its parameters as a form, if they are too long for a URL. */
+  public ApiCall orAsForm() {
+    return new ApiCall(method, path, query, body, key, true);
   }
 
   /** The change as of a position. */

@@ -276,8 +276,7 @@ public final class Client implements AutoCloseable {
     public ApiCall next() {
       ApiCall next =
           received == 0 ? call : call.with("resume", received + "-" + checksum.getValue());
-      // Only a list of records may be sent as a form. In a value, the equals sign is encoded.
-      boolean asForm = next.target().contains("record=") && next.target().length() > LONGEST_URL;
+      boolean asForm = next.takesForm() && next.target().length() > LONGEST_URL;
       return asForm ? next.asForm() : next;
     }
 

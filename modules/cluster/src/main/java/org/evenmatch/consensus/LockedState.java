@@ -69,6 +69,7 @@ final class LockedState {
     }
     current.runs().stamp(entry.time());
     current.files().retention().holdWhatIsDropped(entry.format() >= HOLDS_DROPPED);
+    current.requests().stamp(entry.format());
     List<CommandOutcome> outcomes = new ArrayList<>();
     for (Command<?> command : commands) {
       outcomes.add(

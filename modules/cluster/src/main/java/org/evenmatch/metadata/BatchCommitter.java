@@ -112,7 +112,7 @@ public final class BatchCommitter {
                 info,
                 fingerprint != null && fingerprint.coversRest() ? fingerprint.content() : null,
                 commit.digest()));
-    BatchKeys.save(state, upload, receipt);
+    BatchKeys.save(state, upload, batch.source(), receipt);
     return receipt;
   }
 }

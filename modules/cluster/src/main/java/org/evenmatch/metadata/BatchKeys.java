@@ -1,4 +1,5 @@
 package org.evenmatch.metadata;
+import org.jspecify.annotations.Nullable;
 
 import static org.evenmatch.metadata.RequestKind.BATCH;
 import static org.evenmatch.metadata.RequestKind.REFUSED_BATCH;
@@ -15,8 +16,8 @@ public final class BatchKeys {
     return Optional.ofNullable(state.requests().answer(BATCH, request(upload)));
   }
 
-  static void save(ClusterState state, Upload upload, BatchReceipt receipt) {
-    state.requests().remember(BATCH, request(upload), receipt);
+  static void save(ClusterState state, Upload upload, @Nullable String source, BatchReceipt receipt) {
+    state.requests().rememberFor(source, BATCH, request(upload), receipt);
   }
 
   public static void refuse(

@@ -28,9 +28,14 @@ public final class BatchList {
   /** The places of the current entries by source, and under null those without one. */
   private static final class Index {
     final Map<@Nullable String, List<Integer>> bySource = new HashMap<>();
+
+    /** The same with the removed entries. */
+    final Map<@Nullable String, List<Integer>> allBySource = new HashMap<>();
+
     boolean anyRemoved;
 
     void add(Entry entry, int place) {
+      allBySource.computeIfAbsent(entry.batch().source(), _ -> new ArrayList<>()).add(place);
       if (entry.current()) {
         bySource.computeIfAbsent(entry.batch().source(), _ -> new ArrayList<>()).add(place);
       } else {
@@ -180,6 +185,11 @@ public final class BatchList {
                 entry -> source.equals(entry.batch().source()) || LiveCounts.reaches(entry, source))
             .toList()
         : ownOf(source);
+  }
+
+  /** The entries that have just this source, removed ones included. */
+  public List<Entry> allOf(String source) {
+    return index().allBySource.getOrDefault(source, List.of()).stream().map(entries::get).toList();
   }
 
   /** The current entries that have just this source. */

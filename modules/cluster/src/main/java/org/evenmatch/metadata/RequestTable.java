@@ -1,4 +1,8 @@
 package org.evenmatch.metadata;
+import java.util.function.Predicate;
+import java.util.Objects;
+import java.util.HashMap;
+import java.util.ArrayDeque;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import com.fasterxml.jackson.annotation.JsonFormat;
@@ -21,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>An answer that makes room leaves a hash for good, so that its request is refused and never
  * applied twice.
+ *
+ * <p>The oldest answer makes room, unless one source has over half of them all. Then its oldest
+ * does, so that no source pushes out the recent answers of the others.
  *
  * <p>A key's hash has 128 bits. Half is from SHA-256, and half is the XXH3 that stays when the
  * answer is forgotten.
@@ -50,46 +57,84 @@ public final class RequestTable {
     }
   }
 
+  /** {@code owner} is a hash of the source that it changed; null for other requests. */
   @JsonFormat(shape = JsonFormat.Shape.ARRAY)
-  private record Stored(long scope, long hash, byte[] answer) {}
+  private record Stored(long scope, long hash, byte[] answer, @Nullable Integer owner) {
+    Key key() {
+      return new Key(scope, hash);
+    }
+
+    long bytes() {
+      return KEY_BYTES + answer.length + (owner == null ? 0L : Integer.BYTES);
+    }
+  }
+
+  /** One owner's answers of a kind, oldest first. */
+  private static final class Share {
+    private final ArrayDeque<Stored> answers = new ArrayDeque<>(1);
+    private long bytes;
+  }
 
   /** One kind's encoded answers, oldest first. */
   private static final class History {
-    private final LinkedHashMap<Key, byte[]> answers = new LinkedHashMap<>();
+    private final LinkedHashMap<Key, Stored> answers = new LinkedHashMap<>();
+    private final Map<Integer, Share> shares = new HashMap<>();
     @JsonProperty private ForgottenKeys forgotten = new ForgottenKeys();
     private long bytes;
 
-    void add(Key key, byte[] answer) {
-      if (answers.putIfAbsent(key, answer) == null) {
-        bytes += KEY_BYTES + answer.length;
+    void add(Stored answer) {
+      if (answers.putIfAbsent(answer.key(), answer) != null) {
+        return;
+      }
+      bytes += answer.bytes();
+      if (answer.owner() != null) {
+        Share share = shares.computeIfAbsent(answer.owner(), _ -> new Share());
+        share.answers.add(answer);
+        share.bytes += answer.bytes();
       }
     }
 
-    void forgetOldest() {
-      Map.Entry<Key, byte[]> oldest = answers.pollFirstEntry();
-      forgotten.add(oldest.getKey().hash());
-      bytes -= KEY_BYTES + oldest.getValue().length;
+    /** Forgets the oldest answer of the one share that is too large, or else of all. */
+    void forgetOne(Predicate<Share> overHalf) {
+      Stored oldest =
+          shares.values().stream()
+              .filter(overHalf)
+              .map(share -> share.answers.getFirst())
+              .findAny()
+              .orElseGet(() -> answers.firstEntry().getValue());
+      answers.remove(oldest.key());
+      forgotten.add(oldest.hash());
+      bytes -= oldest.bytes();
+      if (oldest.owner() != null) {
+        shares.computeIfPresent(
+            oldest.owner(),
+            (_, share) -> {
+              share.bytes -= share.answers.removeFirst().bytes();
+              return share.answers.isEmpty() ? null : share;
+            });
+      }
     }
 
     @JsonProperty("stored")
     List<Stored> stored() {
-      return answers.entrySet().stream()
-          .map(each -> new Stored(each.getKey().scope(), each.getKey().hash(), each.getValue()))
-          .toList();
+      return List.copyOf(answers.values());
     }
 
     @JsonProperty("stored")
     void restore(List<Stored> stored) {
-      stored.forEach(each -> add(new Key(each.scope(), each.hash()), each.answer()));
+      stored.forEach(this::add);
     }
   }
+
+  /** Not stored, as each entry sets it. */
+  private boolean notesOwners = true;
 
   @JsonProperty private final TreeMap<String, History> kinds = new TreeMap<>();
 
   public <T> @Nullable T answer(RequestKind<T> kind, String request) {
     History history = kinds.get(kind.name());
-    byte[] answer = history == null ? null : history.answers.get(Key.of(kind, request));
-    return answer == null ? null : Wire.decode(answer, kind.answerType());
+    Stored stored = history == null ? null : history.answers.get(Key.of(kind, request));
+    return stored == null ? null : Wire.decode(stored.answer(), kind.answerType());
   }
 
   /** Whether any request of a kind has ever had an answer. */
@@ -99,10 +144,30 @@ public final class RequestTable {
 
   /** Only a request's first answer counts. */
   public <T> void remember(RequestKind<T> kind, String request, T answer) {
+    add(kind, stored(kind, request, answer, null));
+  }
+
+  /** The same for a change of one source. Changes without a source count as those of one more. */
+  public <T> void rememberFor(@Nullable String source, RequestKind<T> kind, String request, T answer) {
+    int owner = Hashing.xxh3_64().hashCharsToInt(Objects.toString(source, ""));
+    add(kind, stored(kind, request, answer, notesOwners ? owner : null));
+  }
+
+  /** Takes the format of the entry that is being applied. Before 7, no answer had an owner. */
+  public void stamp(int format) {
+    notesOwners = format >= 7;
+  }
+
+  private static <T> Stored stored(RequestKind<T> kind, String request, T answer, @Nullable Integer owner) {
+    Key key = Key.of(kind, request);
+    return new Stored(key.scope(), key.hash(), Wire.encode(answer), owner);
+  }
+
+  private void add(RequestKind<?> kind, Stored answer) {
     History history = kinds.computeIfAbsent(kind.name(), _ -> new History());
-    history.add(Key.of(kind, request), Wire.encode(answer));
+    history.add(answer);
     if (history.answers.size() > MOST_ANSWERS) {
-      history.forgetOldest();
+      history.forgetOne(share -> share.answers.size() > MOST_ANSWERS / 2);
     }
   }
 
@@ -130,7 +195,8 @@ public final class RequestTable {
   void trim(LongSupplier allowed) {
     long limit = bytes() <= LEAST_BYTES ? LEAST_BYTES : Math.max(LEAST_BYTES, allowed.getAsLong());
     while (bytes() > limit) {
-      Collections.max(kinds.values(), Comparator.comparingLong(each -> each.bytes)).forgetOldest();
+      History largest = Collections.max(kinds.values(), Comparator.comparingLong(each -> each.bytes));
+      largest.forgetOne(share -> share.bytes > largest.bytes / 2);
     }
   }
 
@@ -143,7 +209,7 @@ public final class RequestTable {
     if (!answers.isEmpty()) {
       History history = new History();
       history.forgotten = forgotten;
-      answers.forEach((request, answer) -> history.add(Key.of(kind, request), Wire.encode(answer)));
+      answers.forEach((request, answer) -> history.add(stored(kind, request, answer, null)));
       kinds.put(kind.name(), history);
     }
   }

@@ -7,18 +7,46 @@ import org.junit.jupiter.api.Test;
 
 final class SharedAnswersTest {
   @Test
-  @KnownIssue(
-      value = "one source's requests push out the answers that others may still ask for",
-      failsAt = "the other's answer")
   void aFloodOfOneSourceLeavesAnothersAnswer() {
     RequestKind<Boolean> kind = new RequestKind<>("load", Boolean.class);
     RequestTable table = new RequestTable();
-    table.remember(kind, "books/quiet", true);
+    table.rememberFor("quiet", kind, "books/quiet", true);
 
     for (int i = 0; i < 50_000; i++) {
-      table.remember(kind, "books/busy" + i, true);
+      table.rememberFor("busy", kind, "books/busy" + i, true);
     }
 
     assertThat(table.answer(kind, "books/quiet")).as("the other's answer").isNotNull();
+  }
+
+
+  @Test
+  void theOldestGoFirstInLogsOfFormat6() {
+    RequestKind<Boolean> kind = new RequestKind<>("load", Boolean.class);
+    RequestTable table = new RequestTable();
+    table.stamp(6);
+    for (int i = 0; i <= 50_000; i++) {
+      table.rememberFor(i == 0 ? "quiet" : "busy", kind, "k" + i, true);
+    }
+    assertThat(table.answer(kind, "k0")).isNull();
+    assertThat(table.answer(kind, "k1")).isTrue();
+  }
+
+  @Test
+  void longAnswersPushOutTheirOwnAlsoAfterASnapshot() {
+    RequestKind<String> kind = new RequestKind<>("load", String.class);
+    RequestTable table = new RequestTable();
+    table.remember(kind, "older", "short");
+    table.rememberFor("quiet", kind, "quiet", "short");
+    for (int i = 0; i < 20; i++) {
+      table.rememberFor("busy", kind, "busy" + i, "x".repeat(1 << 20));
+    }
+    RequestTable restored = Wire.decode(Wire.encode(table), RequestTable.class);
+
+    restored.trim(() -> 0);
+
+    assertThat(restored.answer(kind, "older")).isEqualTo("short");
+    assertThat(restored.answer(kind, "quiet")).isEqualTo("short");
+    assertThat(restored.answer(kind, "busy0")).isNull();
   }
 }

@@ -1,4 +1,6 @@
 package org.evenmatch.format;
+import com.github.luben.zstd.ZstdOutputStream;
+import java.io.OutputStream;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -45,6 +47,18 @@ class AnnouncedMemoryTest {
   }
 
   @Test
+  void zstandardAnnouncesALongWindowOnceForAllFrames() throws IOException {
+    ByteArrayOutputStream packed = new ByteArrayOutputStream();
+    for (String frame : List.of("id,title\n", "1,a\n")) {
+      try (ZstdOutputStream out = new ZstdOutputStream(packed).setLong(25)) {
+        out.write(frame.getBytes(StandardCharsets.UTF_8));
+      }
+    }
+
+    assertThat(peak(() -> read("a.csv.zst", packed.toByteArray()))).isBetween(32L << 20, 33L << 20);
+  }
+
+  @Test
   void parquetAnnouncesItsColumnsAndItsFooter() throws IOException {
     List<FieldColumn> columns =
         IntStream.range(0, 900).mapToObj(i -> new FieldColumn("f" + i, false)).toList();
@@ -62,6 +76,38 @@ class AnnouncedMemoryTest {
 
     assertThat(writing).isGreaterThan(900 * 11_000L);
     assertThat(peak(() -> read("a.parquet", file.toByteArray()))).isGreaterThan(900 * 500L);
+  }
+
+  @Test
+  void parquetAnnouncesTheLargerRowGroupsOfAWideTable() throws IOException {
+    int width = 3000;
+    List<FieldColumn> columns =
+        IntStream.range(0, width).mapToObj(i -> new FieldColumn("f" + i, false)).toList();
+    long writing =
+        peak(
+            () -> {
+              RowWriter rows = TableFormat.PARQUET.openWithFields(List.of("id"), columns, OutputStream.nullOutputStream());
+              Column none = Column.missing(1);
+              for (int row = 0; row < 24_000; row++) {
+                rows.text("r" + row);
+                for (int field = 0; field < width; field++) {
+                  rows.field(field == row % width ? Column.of(List.of(List.of(row + "x".repeat(70)))) : none, 0);
+                }
+                rows.endRow();
+              }
+              rows.finish();
+            });
+    System.out.println("PEAK " + (writing >> 20));
+    assertThat(writing).isBetween(1L << 20, 1000L << 20);
+  }
+
+  @Test
+  void marcTextAnnouncesARecordOfManySubfields() throws IOException {
+    int subfields = 100_000;
+    String text = "=LDR  00000nam a2200000 a 4500\n=001  1\n=245  10$aT\n=505  00" + "$ax".repeat(subfields);
+
+    assertThat(peak(() -> read("a.mrk", (text + "\n\n").getBytes(StandardCharsets.UTF_8))))
+        .isGreaterThan(32L * subfields);
   }
 
   @Test

@@ -51,7 +51,7 @@ public final class Api implements AutoCloseable {
                 services.cluster().self().member().memory(), budget, services.datasets().scratch()),
             metrics::served,
             () -> otherNodes(services.cluster()),
-            services.cluster()::metadata);
+            services::cluster);
     rpc.mount(handler);
   }
 

@@ -1,4 +1,5 @@
 package org.evenmatch.api;
+import org.evenmatch.membership.Cluster;
 
 import java.io.IOException;
 import java.io.InputStream;
@@ -69,7 +70,7 @@ final class ApiHandler extends JsonHandler {
   private final RequestMemory memory;
   private final Observer observer;
   private final Supplier<List<String>> otherNodes;
-  private final Supplier<Metadata> metadata;
+  private final Supplier<Cluster> members;
 
   // Parsing and exporting compute for long, which would starve other virtual threads.
   private final ExecutorService threads =
@@ -86,8 +87,8 @@ final class ApiHandler extends JsonHandler {
       RequestMemory memory,
       Observer observer,
       Supplier<List<String>> otherNodes,
-      Supplier<Metadata> metadata) {
-    this.metadata = metadata;
+      Supplier<Cluster> members) {
+    this.members = members;
     this.memory = memory;
     this.freeThreads = new Semaphore(memory.threads(), true);
     this.sourceTurns = new SourceTurns(memory);
@@ -184,7 +185,7 @@ final class ApiHandler extends JsonHandler {
         // Only the cluster that a source means can tell whether its credential is registered.
         requireMeant(request, own);
       }
-      SourceCaller source = SourceCaller.of(request, metadata);
+      SourceCaller source = SourceCaller.of(request, members);
       headers.put(CLUSTER, own);
       List<String> others = otherNodes.get();
       if (!others.isEmpty()) {

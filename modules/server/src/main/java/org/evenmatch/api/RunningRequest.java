@@ -61,6 +61,10 @@ final class RunningRequest implements AutoCloseable {
 
   private final SourceTurns.@Nullable Turns source;
   private final List<Semaphore> turns = new ArrayList<>();
+
+  /** Those of the turns that its endpoint took. They are few, unlike those for threads. */
+  private final List<Semaphore> scarceTurns = new ArrayList<>();
+
   private final Deque<Runnable> atEnd = new ArrayDeque<>();
   private final Runnable heapWatcher = this::endIfHeapIsFull;
 
@@ -228,6 +232,7 @@ final class RunningRequest implements AutoCloseable {
   private synchronized void keep(Semaphore turn) {
     atEnd(turn::release);
     turns.add(turn);
+    scarceTurns.add(turn);
   }
 
   /** Frees something when the request ends, however it does. The action must not wait or throw. */
@@ -284,10 +289,10 @@ final class RunningRequest implements AutoCloseable {
     };
   }
 
-  /** Whether it has waited long for its caller since then, and another waits for its memory. */
+  /** Whether it has waited long for its caller since then, and another waits for what it holds. */
   synchronized boolean holdsOthersUp(long sinceNanos) {
     return isLongAgo(sinceNanos)
-        && (isAwaited() || (share != null && budget().isAwaited(share.use())));
+        && (isAwaited() || scarceTurns.stream().anyMatch(Semaphore::hasQueuedThreads) || (share != null && budget().isAwaited(share.use())));
   }
 
   /**

@@ -1,4 +1,6 @@
 package org.evenmatch.api;
+import org.evenmatch.metadata.batch.SourceHolding;
+import org.evenmatch.membership.Cluster;
 
 import java.io.IOException;
 import java.io.InputStream;
@@ -30,27 +32,29 @@ final class SourceCaller {
   private static final String KEY = "Idempotency-Key";
   private static final Duration RECHECK = Duration.ofSeconds(1);
 
+  private final Cluster cluster;
   private final Metadata metadata;
   private final String sha256;
   private final String source;
 
-  private SourceCaller(Metadata metadata, String sha256, String source) {
-    this.metadata = metadata;
+  private SourceCaller(Cluster cluster, String sha256, String source) {
+    this.cluster = cluster;
+    this.metadata = cluster.metadata();
     this.sha256 = sha256;
     this.source = source;
   }
 
   /** Null for the roles that the authority has signed. Throws for an unregistered certificate. */
-  static @Nullable SourceCaller of(Request request, Supplier<Metadata> metadata) {
+  static @Nullable SourceCaller of(Request request, Supplier<Cluster> cluster) {
     String sha256 = certificate(request);
     if (sha256 == null) {
       return null;
     }
-    String source = sourceOf(metadata.get(), sha256);
+    String source = sourceOf(cluster.get().metadata(), sha256);
     if (source == null) {
       throw HttpFailure.unregistered();
     }
-    return new SourceCaller(metadata.get(), sha256, source);
+    return new SourceCaller(cluster.get(), sha256, source);
   }
 
   /** The SHA-256 of a source's certificate, registered or not. Null for the other roles. */
@@ -69,20 +73,24 @@ final class SourceCaller {
       Map<String, String> variables)
       throws IOException {
     SourceRights.requireOpen(route, source);
+    String dataset = variables.get("dataset");
+    SourceHolding.Answer holding = dataset == null ? null : metadata.query(new SourceHolding(source));
     ApiRequest admitted =
         new ApiRequest(
             withOwnKey(request),
-            untilRevoked(body),
+untilRevoked(holding != null && route.changes() ? new DiskShare(body, holding.bytes(), cluster) : body),
             running,
             route,
             withOwnUpload(variables),
             source);
     SourceRights.require(route, admitted, source);
-    String dataset = variables.get("dataset");
     // A load is refused too, as it would open the publications again.
     if (dataset != null && metadata.query(new DroppedButPublished(dataset)).length > 0) {
       throw Failure.notFound(
           dataset + " has been dropped, and is closed to sources until an operator loads it again");
+    }
+    if (holding != null && !route.changes() && !holding.datasets().contains(dataset)) {
+      throw Failure.notFound("%s has loaded nothing into %s, and reads only the data sets that it has a part in".formatted(source, dataset));
     }
     return admitted;
   }

@@ -46,8 +46,13 @@ public final class Entities {
    * @param asked every limit from this up to {@code minScore} selects the same pairs; null before
    *     format 6
    * @param toRank if not null, the run only finds the largest entities of this stored set
+   * @param replacesLost true if earlier entities for this limit were lost
    */
-  record Request(double minScore, @Nullable Double asked, @Nullable FileRef toRank) {
+  record Request(double minScore, @Nullable Double asked, @Nullable FileRef toRank, @Nullable Boolean replacesLost) {
+    Request(double minScore, @Nullable Double asked, @Nullable FileRef toRank) {
+      this(minScore, asked, toRank, null);
+    }
+
     static Request of(CommittedJob job, @Nullable Double minScore) {
       return new Request(
           lowest(job, minScore), minScore == null ? job.spec().threshold() : minScore, null);
@@ -63,7 +68,7 @@ public final class Entities {
   private record Key(String job, @Nullable Double minScore) {}
 
   /** {@code files} reads the set, and has it replaced if it turns out to be lost. */
-  private record Opened(RunInfo run, EntitySet set, FileSource files, boolean replacesLost) {}
+  private record Opened(String key, RunInfo run, EntitySet set, FileSource files, boolean replacesLost) {}
 
   private final RunClient runs;
   private final FileSource files;
@@ -215,7 +220,7 @@ public final class Entities {
   private Opened find(String job, @Nullable Double minScore) {
     Key key = new Key(job, minScore);
     Opened opened = kept.getIfPresent(key);
-    if (opened == null || !isCurrent(opened.run())) {
+    if (opened == null || !isCurrent(opened)) {
       opened = compute(job, minScore);
       kept.put(key, opened);
     }
@@ -247,14 +252,10 @@ public final class Entities {
       startFromEarlier(job, request);
     }
     RunInfo run = runs.runChild(key(job, lowest), KIND, jobId, Wire.encode(request));
-    boolean replacesLost = false;
-    while (isReplaced(run)) {
-      run = runs.runChild(inPlaceOf(run), KIND, jobId, run.input());
-      replacesLost = true;
-    }
+    boolean replacesLost = Boolean.TRUE.equals(Wire.decode(run.input(), Request.class).replacesLost);
     FileSource own = filesOf(run);
     FileRef directory = Wire.decode(CommittedJobs.result(run), FileRef.class);
-    return new Opened(run, EntitySet.read(own, directory), own, replacesLost);
+    return new Opened(key(job, lowest), run, EntitySet.read(own, directory), own, replacesLost);
   }
 
   private FileSource filesOf(RunInfo run) {
@@ -269,20 +270,13 @@ public final class Entities {
 
   /** Has lost entities computed again from the job's result, and tells the caller to come back. */
   private Failure replace(RunInfo run) {
-    runs.startChild(inPlaceOf(run), KIND, run.pin(), run.input());
+    Request lost = Wire.decode(run.input(), Request.class);
+    runs.replaceChild(run.id(), Wire.encode(new Request(lost.minScore, lost.asked, null, true)));
     return lost(run.pin());
   }
 
   private static Failure lost(String job) {
     return Failure.notNow("the stored entities of " + job + " were lost, and are computed again");
-  }
-
-  private boolean isReplaced(RunInfo run) {
-    return runs.idOf(inPlaceOf(run)) != null;
-  }
-
-  private static String inPlaceOf(RunInfo run) {
-    return "in place of " + run.id();
   }
 
   /**
@@ -324,7 +318,6 @@ public final class Entities {
   private boolean fits(CommittedJob job, Request request, RunInfo ancestor, RunInfo entities) {
     Request earlier = Wire.decode(entities.input(), Request.class);
     return earlier.serves(request)
-        && !isReplaced(entities)
         && IncrementalEntityFlow.agree(job.spec(), JobFile.parse(Jobs.yaml(ancestor)))
         && entities
             .id()
@@ -354,9 +347,10 @@ public final class Entities {
   }
 
   /** A recovery that lost part of the log may give a run's id to another. */
-  private boolean isCurrent(RunInfo run) {
+  private boolean isCurrent(Opened opened) {
+    RunInfo run = opened.run;
     try {
-      return Arrays.equals(runs.info(run.id()).result(), run.result()) && !isReplaced(run);
+      return Arrays.equals(runs.info(run.id()).result(), run.result()) && run.id().equals(runs.idOf(opened.key));
     } catch (Failure failure) {
       if (failure.kind() != Failure.Kind.NOT_FOUND) {
         throw failure;

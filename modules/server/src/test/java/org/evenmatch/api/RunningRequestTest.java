@@ -1,4 +1,6 @@
 package org.evenmatch.api;
+import org.evenmatch.base.WorkingMemory;
+import java.util.concurrent.TimeUnit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -147,7 +149,7 @@ class RunningRequestTest extends RouteFixture {
               return Map.of("open", open.decrementAndGet());
             });
     Client client = client(serve(route.taking("record").asForm()));
-    ApiCall call = ApiCall.get("x").with("record", "r".repeat(100_000));
+    ApiCall call = ApiCall.get("x").with("record", "r".repeat(100_000)).orAsForm();
 
     Parallel.map(
         List.of(1, 2, 3, 4, 5, 6),
@@ -214,6 +216,83 @@ class RunningRequestTest extends RouteFixture {
     assertThat(begun.availablePermits()).isZero();
     answer.complete(Map.of());
     begun.acquire(5);
+  }
+
+  @Test
+  void readsThatKeepTheirSharesMakeOthersWaitAndLightOnesPass() throws Exception {
+    int shares = memory.budget().quota(MemoryUse.LOOK_UP).atOnce();
+    int requests = memory.threads() + 5;
+    Semaphore begun = new Semaphore(0);
+    CompletableFuture<Object> answer = new CompletableFuture<>();
+    Route slow =
+        Route.get(
+            "/v1/x",
+            _ -> {
+              begun.release();
+              return answer.join();
+            });
+    String address = serve(slow, Route.get("/v1/y", _ -> true).asLight());
+    for (int i = 0; i < requests; i++) {
+      own(send(address, "GET /v1/x HTTP/1.1\r\nHost: a\r\n\r\n"));
+    }
+    begun.acquire(shares);
+
+    assertThat(client(address).json(ApiCall.get("y")).asBoolean()).isTrue();
+    assertThat(begun.availablePermits()).isZero();
+    answer.complete(Map.of());
+    begun.acquire(requests - shares);
+  }
+
+  @Test
+  void anAnswerThatNobodyReadsKeepsNoTurnFromOthers() throws Exception {
+    Semaphore turn = new Semaphore(1, true);
+    Semaphore admitted = new Semaphore(0);
+    Route route =
+        Route.get(
+            "/v1/x",
+            request -> {
+              request.takeTurn(turn);
+              admitted.release();
+              return table(request);
+            });
+    String address = serve(route.taking("resume"));
+    for (int i = 0; i < 2; i++) {
+      own(send(address, "GET /v1/x HTTP/1.1\r\nHost: a\r\n\r\n"));
+    }
+
+    assertThat(admitted.tryAcquire(2, 1, TimeUnit.MINUTES)).isTrue();
+  }
+
+  @Test
+  void aSteadySlowReaderGivesUpItsOversizeMemory() throws Exception {
+    Semaphore reserved = new Semaphore(0);
+    Route route =
+        Route.get(
+            "/v1/x",
+            request ->
+                new Download("text/csv", ResumedStream.from(null,
+                        out -> {
+                          request.takeShare(MemoryUse.EXPORT);
+                          try (WorkingMemory held = new WorkingMemory("a wide table")) {
+                            held.need(memory.mostForOne());
+                            reserved.release();
+                            while (true) {
+                              out.write(new byte[1 << 16]);
+                            }
+                          }
+                        })));
+    String address = serve(route);
+    Socket reader = own(send(address, "GET /v1/x HTTP/1.1\r\nHost: a\r\n\r\n"));
+    reserved.acquire();
+    own(send(address, "GET /v1/x HTTP/1.1\r\nHost: a\r\n\r\n"));
+
+    // Each read empties the sockets' buffers, so the reader never stands still for long.
+    for (int step = 0; step < 40 && reserved.availablePermits() == 0; step++) {
+      reader.getInputStream().skipNBytes(8 << 20);
+      slowly(1000);
+    }
+
+    assertThat(reserved.availablePermits()).isPositive();
   }
 
   private Download table(ApiRequest request) {

@@ -250,7 +250,7 @@ class TransportTest extends RouteFixture {
                 })
             .taking("record");
     client(Role.READ_ONLY, serve(route, route.asForm()))
-        .download(ApiCall.get("x").with("record", ids), List.of(), (_, _) -> {});
+        .download(ApiCall.get("x").with("record", ids).orAsForm(), List.of(), (_, _) -> {});
     assertThat(seen.equals(ids)).isTrue();
   }
 

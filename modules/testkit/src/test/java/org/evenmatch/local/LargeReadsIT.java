@@ -90,7 +90,7 @@ class LargeReadsIT {
 
     try (Client client = cluster.connect("cluster.yaml")) {
       client.download(
-          ApiCall.get("jobs", job, "pairs").with("record", ids),
+          ApiCall.get("jobs", job, "pairs").with("record", ids).orAsForm(),
           List.of(),
           (bytes, length) -> table.write(bytes, 0, length));
     }

@@ -132,9 +132,6 @@ class CatalogueChangesIT {
   }
 
   @Test
-  @KnownIssue(
-      value = "a library reads data sets that it has no part in",
-      failsAt = "a stranger's read")
   void aLibraryReadsOnlyItsOwnDataSets() throws IOException {
     load("a", BOOKS);
     ok("publish", run(1));
@@ -143,6 +140,10 @@ class CatalogueChangesIT {
     assertThat(cluster.run("merged", dataset, "--cluster", library).out())
         .as("a stranger's read")
         .doesNotContain("dune");
+    refused("has loaded nothing", "published", dataset, "--cluster", library);
+
+    load("stranger", "1,ulysses\n");
+    assertThat(ok("merged", dataset, "--cluster", library)).contains("dune");
   }
 
   @Test
@@ -220,6 +221,21 @@ class CatalogueChangesIT {
   }
 
   @Test
+  void lostRecordsStopNoNightThatRegroups() throws IOException {
+    List<Path> earlier = stored();
+    load("a", BOOKS);
+    List<Path> lost = storedSince(earlier);
+    load("b", "1,x\n2,x\n3,x\n4,y\n5,y\n6,y\n");
+    ok("publish", run(1));
+    damage(lost);
+    load("a", BOOKS + "4,kim\n");
+    Files.writeString(scratch.resolve("rows.csv"), "id,title\n4,x\n5,x\n");
+    ok("load", dataset, "rows.csv", "--source", "b");
+
+    assertThat(ok("publish", run(1))).isEqualTo("2");
+  }
+
+  @Test
   void aLostSearchIndexIsMadeAgain() throws IOException {
     load("a", BOOKS);
     ok("publish", run(1));
@@ -263,7 +279,6 @@ class CatalogueChangesIT {
   }
 
   @Test
-  @KnownIssue(value = "lost entities are kept, so their files fail backups", failsAt = "the runs")
   void lostEntitiesGoOnceTheyAreComputedAgain() throws IOException {
     load("a", BOOKS);
     String job = run(1);
@@ -281,6 +296,7 @@ class CatalogueChangesIT {
   @Test
   void aDroppedDataSetIsNamedToTheOperatorAndClosedToLibraries() throws IOException {
     load("a", BOOKS);
+    load("b", "1,ulysses\n");
     ok("publish", run(1));
     String library = ok("credentials", "add", "--source", "b");
     assertThat(ok("merged", dataset, "--cluster", library)).contains("dune");

@@ -107,7 +107,7 @@ record ChooseEntities(
           MergePlan.of(context).merger(context, MergedPages.passOn(out, task.ids.end()));
       for (KeyedRow entity; (entity = changed.peek()) != null; ) {
         boolean wasHeld = takeAny(changed, entity, WAS_HELD::equals);
-        skipTo(rows, entity);
+        rows.skipTo(entity);
         boolean succeeded = rows.isAt(entity) && !isLive(entity);
         // Whatever the reader had, and is not sent again, is deleted.
         if (!choose(entity) && wasHeld) {
@@ -149,7 +149,7 @@ record ChooseEntities(
       if (task.source == null) {
         return true;
       }
-      skipTo(scout, entity);
+      scout.skipTo(entity);
       return takeAny(scout, entity, wanted);
     }
 
@@ -168,11 +168,6 @@ record ChooseEntities(
           .orElse(null);
     }
 
-    private static void skipTo(RowCursor cursor, KeyedRow key) {
-      for (KeyedRow row; (row = cursor.peek()) != null && row.compareKeys(key) < 0; ) {
-        var _ = cursor.take();
-      }
-    }
 
     /** Takes all rows of a key, and says whether any of their values passes a test. */
     private static boolean takeAny(RowCursor cursor, KeyedRow key, Predicate<ByteSlice> test) {

@@ -1,4 +1,6 @@
 package org.evenmatch.catalogue.publish;
+import org.jspecify.annotations.Nullable;
+import org.evenmatch.catalogue.PublicationInfo;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -30,7 +32,11 @@ final class EditionStages {
   private final boolean foldsEntities;
   private final AssignIds.Targets targets;
 
-  EditionStages(FlowContext flow, PublishStages stages, TouchedEntities touched, EntitySet set) {
+  /** The publications to take {@link LastMembers} from, or null if that is left for later. */
+  private final @Nullable List<PublicationInfo> history;
+
+  EditionStages(FlowContext flow, PublishStages stages, TouchedEntities touched, EntitySet set, @Nullable List<PublicationInfo> history) {
+    this.history = history;
     this.flow = flow;
     this.stages = stages;
     this.touched = touched;
@@ -106,14 +112,18 @@ final class EditionStages {
             shard ->
                 new TableUpdate.Save(
                     TableUpdate.of(touched.records(), targets.records(), shard, foldsRecords)));
+    List<PublishStages.Sent> rows = new ArrayList<>(from(assigned, targets.entities()));
+    if (history != null && !history.isEmpty()) {
+      rows.add(LastMembers.send(flow.files(), stages, history, touched.entities(), targets.entities()));
+    }
     Stage<SaveEntityTable.Census> entities =
         stages.receive(
             "save-entities",
             SaveEntityTable.Census.class,
-            from(assigned, targets.entities()),
+rows,
             shard ->
                 new SaveEntityTable(
-                    TableUpdate.of(touched.entities(), targets.entities(), shard, foldsEntities)));
+                    TableUpdate.of(touched.entities(), targets.entities(), shard, foldsEntities), rows.size()));
     return () -> {
       List<SaveEntityTable.Census> census =
           entities.await().stream().map(Stage.Accepted::summary).toList();
@@ -138,7 +148,7 @@ final class EditionStages {
               .sorted(SaveEntityTable.LARGEST_FIRST)
               .limit(SaveEntityTable.LARGEST)
               .toList(),
-          index.finish());
+          index.finish(), history != null);
     };
   }
 

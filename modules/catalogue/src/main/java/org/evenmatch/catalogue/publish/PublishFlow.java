@@ -1,4 +1,5 @@
 package org.evenmatch.catalogue.publish;
+import org.evenmatch.catalogue.PublicationInfo;
 
 import java.util.List;
 import java.util.Map;
@@ -48,23 +49,15 @@ public record PublishFlow(
    * A publication's edition, with the snapshot of its job. Only the tables of ids are
    * indispensable.
    *
-   * @param hasRecords whether the snapshot's files can be read
+   * @param hasRecords whether the snapshot's files can be read. If not, every record that may have been edited counts as edited.
    * @param hasIndex the same for the search index
+   * @param history the kept publications, if the edition lacks the last members of retired ids
    */
   public record Previous(
-      Catalogue.Kept edition, Snapshot snapshot, boolean hasRecords, boolean hasIndex) {
+      Catalogue.Kept edition, Snapshot snapshot, boolean hasRecords, boolean hasIndex, @Nullable List<PublicationInfo> history) {
     public Previous(Catalogue.Kept edition, Snapshot snapshot) {
-      this(edition, snapshot, true, true);
+      this(edition, snapshot, true, true, null);
     }
-  }
-
-  /** Gives the same ids, but counts every record that may have been edited as edited. */
-  @Override
-  public Optional<Flow> fallback(String why) {
-    return Optional.ofNullable(previous)
-        .filter(Previous::hasRecords)
-        .map(whole -> new Previous(whole.edition, whole.snapshot, false, false))
-        .map(ids -> new PublishFlow(issue, jobFile, snapshot, entities, keys, ids));
   }
 
   @Override
@@ -91,8 +84,15 @@ public record PublishFlow(
             ? List.of()
             : GreedyPairing.run(stages, touched.stage(), touched.members());
     flow.phase("save");
-    return new EditionStages(flow, stages, touched, set)
+    return new EditionStages(flow, stages, touched, set, history(flow.files()))
         .run(issue, pairings, jobFile, index, earlierIndex);
+  }
+
+  /** Null in a run of an earlier release, which leaves the last members to the next one. */
+  private @Nullable List<PublicationInfo> history(FileSource files) {
+    return previous == null || PublishedEntities.open(files, previous.edition).hasLastMembers()
+        ? List.of()
+        : previous.history;
   }
 
   private Map<String, FileRange> keyHashes(FileSource files) {

@@ -17,7 +17,7 @@ import org.evenmatch.task.Work;
 import org.jspecify.annotations.Nullable;
 
 /** Saves one shard of the table of entities, and counts all that the shard then holds. */
-record SaveEntityTable(TableUpdate update) implements Work<SaveEntityTable.Census> {
+record SaveEntityTable(TableUpdate update, int inputs) implements Work<SaveEntityTable.Census> {
   /** So many of the largest entities are listed. */
   static final int LARGEST = 200;
 
@@ -36,7 +36,10 @@ record SaveEntityTable(TableUpdate update) implements Work<SaveEntityTable.Censu
     long records = 0;
     long entities = 0;
     try (RowSorter sorter = new RowSorter(context)) {
-      RowCursor upper = update.overlay(context, sorter.addInput(0, update.partition()).sorted());
+      for (int input = 0; input < inputs; input++) {
+        var _ = sorter.addInput(input, update.partition());
+      }
+      RowCursor upper = update.overlay(context, sorter.sorted());
       RowCursor base = update.base(context);
       for (KeyedRow entity; (entity = RowCursor.first(upper, base)) != null; ) {
         boolean changed = upper.isAt(entity);

@@ -1,4 +1,5 @@
 package org.evenmatch.catalogue.publish;
+import org.evenmatch.task.PrefixedFlowContext;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -46,7 +47,7 @@ record TouchedEntities(
       }
       List<SnapshotParts.Placed> came =
           SnapshotParts.plan(
-              flow, SnapshotDiff.mayDiffer(previous.snapshot(), snapshot), snapshot.fields());
+              new PrefixedFlowContext(flow, "content"), SnapshotDiff.mayDiffer(previous.snapshot(), snapshot), snapshot.fields());
       return new Versions(
           List.of(), came, came.stream().mapToLong(each -> each.part().rows()).sum());
     }

@@ -40,6 +40,13 @@ public abstract class RowCursor {
     return row != null && row.hash() == key.hash() && row.key().equals(key.key());
   }
 
+  /** Takes the rows before those with the key of another. */
+  public final void skipTo(KeyedRow key) {
+    for (KeyedRow row; (row = peek()) != null && row.compareKeys(key) < 0; ) {
+      var _ = take();
+    }
+  }
+
   /** Takes the next row only if it has the key of another. */
   public final @Nullable KeyedRow takeAt(KeyedRow key) {
     return isAt(key) ? take() : null;

@@ -1,4 +1,5 @@
 package org.evenmatch.execution.coordinator;
+import org.evenmatch.metadata.run.ReplaceChild;
 
 import java.time.Duration;
 import java.time.InstantSource;
@@ -84,6 +85,11 @@ public final class RunClient {
     return cluster
         .metadata()
         .submit(new StartRun(requestKey, kind, parent, true, inputRuns, input, now()));
+  }
+
+  /** Starts a child run again in the place of one whose files are lost, unless another caller has. */
+  public void replaceChild(String id, byte[] input) {
+    cluster.metadata().submit(new ReplaceChild(id, input, now()));
   }
 
   /** The run that a key started, if there is one. */

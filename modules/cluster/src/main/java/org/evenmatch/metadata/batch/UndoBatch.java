@@ -28,7 +28,7 @@ public record UndoBatch(String dataset, String source, String key, @Nullable Boo
     UndoAnswer answer = state.requests().answer(RequestKind.UNDO, request());
     if (answer == null) {
       answer = undo(state);
-      state.requests().remember(RequestKind.UNDO, request(), answer);
+      state.requests().rememberFor(source, RequestKind.UNDO, request(), answer);
     }
     return answer;
   }

@@ -13,6 +13,13 @@ final class ZstdFrame extends InputStream {
   private static final int BLOCK_HEADER = 3;
   private static final int RUN_BLOCK = 1;
 
+  /** RFC 8878 asks writers to stay within this, and a request's share covers it. */
+  private static final long USUAL_WINDOW = 8 << 20;
+
+  /** The decoder refuses a larger one. */
+  private static final long MOST_WINDOW = 128 << 20;
+
+  private final WorkingMemory memory = new WorkingMemory("unpacking this Zstandard file");
   private final InputStream in;
   private long left;
   private boolean last;
@@ -28,11 +35,19 @@ final class ZstdFrame extends InputStream {
       int dictionaryBytes = (1 << (flags & 3)) / 2;
       left = 5L + (oneSegment ? 0 : 1) + dictionaryBytes + sizeBytes;
       checksumBytes = flags & 4;
+      long window = oneSegment ? peek(5 + dictionaryBytes, sizeBytes) : window((int) peek(5, 1));
+      if (window > USUAL_WINDOW && window <= MOST_WINDOW) {
+        memory.need(window);
+      }
     } else {
       // A frame to skip, or else the decoder refuses it.
       left = 8 + peek(4, 4);
       last = true;
     }
+  }
+
+  private static long window(int descriptor) {
+    return (8L + (descriptor & 7)) << (7 + (descriptor >> 3));
   }
 
   /** A little-endian number among the next bytes. */
@@ -73,5 +88,11 @@ final class ZstdFrame extends InputStream {
     }
     left -= count;
     return count;
+  }
+
+
+  @Override
+  public void close() {
+    memory.close();
   }
 }

@@ -1,4 +1,8 @@
 package org.evenmatch.service.catalogue;
+import java.util.stream.Collectors;
+import org.evenmatch.dataset.diff.SnapshotDiff;
+import org.evenmatch.catalogue.PublishedChanges;
+import org.evenmatch.store.ReplicaReport;
 
 import java.time.InstantSource;
 import java.util.Arrays;
@@ -45,9 +49,9 @@ public final class Publisher {
   /** A publication, with what it changed for each source. */
   public record Published(PublicationInfo info, SortedMap<String, ChangeCounts> sources) {}
 
-  /** {@code lostIndex} is null before format 7. */
+  /** The last three are null before format 7; see {@link PublishFlow.Previous}. */
   record Request(
-      FileRef entities, Catalogue.@Nullable Kept previous, @Nullable Boolean lostIndex) {}
+      FileRef entities, Catalogue.@Nullable Kept previous, @Nullable Boolean lostIndex, @Nullable Boolean lostRecords, @Nullable List<PublicationInfo> history) {}
 
   private final Cluster cluster;
   private final FileStore store;
@@ -91,8 +95,8 @@ public final class Publisher {
             : new PublishFlow.Previous(
                 previous,
                 metadata.query(new PinnedSnapshot(StoredCatalogue.pin(run.dataset(), previous))),
-                true,
-                !Boolean.TRUE.equals(request.lostIndex())));
+!Boolean.TRUE.equals(request.lostRecords()),
+                !Boolean.TRUE.equals(request.lostIndex()), request.history()));
   }
 
   /**
@@ -214,20 +218,55 @@ public final class Publisher {
     // The run would keep most of the index unread, and so not notice a loss.
     boolean lostIndex =
         previous != null && anyLost(PublishedEntities.open(store, previous).index());
+    FileRef directory = entities.directory(job, this::anyLost);
+    List<PublicationInfo> history =
+        previous == null || PublishedEntities.open(store, previous).hasLastMembers()
+            ? null
+            : catalogue.publications().stream().filter(this::hasChanges).toList();
     // Retries and rivals share a run, and so does a second try with a higher limit.
     // A restored run is not shared, as a lost publication may have issued its ids.
     String key =
-        "%s %s in %s after %s%s"
+        "%s %s with %s in %s after %s%s"
             .formatted(
                 KIND,
-                job,
-                cluster.id(),
+job, directory.name(), cluster.id(),
                 previous == null ? "none " + catalogue.lastNumber() : catalogue.latest().number(),
                 lostIndex ? " without its index" : "");
     runKeys.add(key);
-    Request request = new Request(entities.directory(job, this::anyLost), previous, lostIndex);
+    Request request = new Request(directory, previous, lostIndex, false, history);
     RunInfo run = runs.runChild(key, KIND, job, Wire.encode(request));
+    // Doing without the records changes the counts, so nothing but a proven loss may lead there.
+    if (run.error() != null && previous != null && anyDestroyed(comparedFiles(StoredCatalogue.pin(catalogue.dataset(), previous), job))) {
+      String without = key + " without its records";
+      runKeys.add(without);
+      run = runs.runChild(without, KIND, job, Wire.encode(new Request(directory, previous, true, true, history)));
+    }
     return Wire.decode(CommittedJobs.result(run), PreparedEdition.class);
+  }
+
+  private boolean hasChanges(PublicationInfo publication) {
+    return !anyDestroyed(List.of(publication.changes()))
+        && !anyDestroyed(PublishedChanges.Step.of(store, publication).rows().files());
+  }
+
+  /** The files of a pinned snapshot that comparing it with another may read. */
+  private List<FileRef> comparedFiles(String pin, String other) {
+    Metadata metadata = cluster.metadata();
+    return SnapshotDiff.mayDiffer(metadata.query(new PinnedSnapshot(other)), metadata.query(new PinnedSnapshot(pin))).batches().stream()
+        .flatMap(batch -> batch.files().stream())
+        .distinct()
+        .toList();
+  }
+
+  /** Unlike {@link #anyLost}, it counts on a copy that is only out of reach. */
+  private boolean anyDestroyed(List<FileRef> files) {
+    ReplicaReport report = store.check(files);
+    Set<String> away =
+        report.faults().stream()
+            .filter(fault -> fault.problem() == ReplicaReport.Problem.UNREACHABLE)
+            .map(ReplicaReport.Fault::file)
+            .collect(Collectors.toSet());
+    return report.files().stream().anyMatch(file -> file.holders().isEmpty() && !away.contains(file.name()));
   }
 
   private boolean anyLost(List<FileRef> files) {

@@ -1,0 +1,15 @@
+# One library could fill the disks
+
+**Found by** a reading of the promises.
+
+**How it showed.** Nothing bounded what a library's credential stored.
+
+**Cause.** Only its metadata had a share.
+
+**Fix.** An upload breaks off once the library's batches and the upload take more than is still free for each copy.
+
+**Test.** `DiskShareTest`, in place of a case of `LibraryDisksTest` that asked the log for the refusal.
+
+**Cost.** A library that needs over half of the room that the others leave must be loaded with the client credential.
+
+A fixed bound in the log was rejected. It would apply only after the disks had filled, and no number suits both one machine and a thousand. The upload counts as sent, so packed files and simultaneous uploads can take more than half.

@@ -1,0 +1,13 @@
+# Files of `zstd --long` took memory that nothing counted
+
+**Found by** an independent test of the clients.
+
+**How it showed.** Three such files at once took a node of 512m to about 800 MiB.
+
+**Cause.** Each decoder allocated a window of up to 128 MiB, and only xz announced its dictionary.
+
+**Fix.** A frame announces a window of over 8 MiB, so such loads take turns.
+
+**Test.** `AnnouncedMemoryTest`.
+
+**Cost.** A heap of under 256 MiB refuses the largest window with a named limit. The window lies beside the heap, so one of them can still take a small node past its `--memory`.

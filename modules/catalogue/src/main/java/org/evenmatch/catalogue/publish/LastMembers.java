@@ -1,0 +1,103 @@
+package org.evenmatch.catalogue.publish;
+
+import java.util.List;
+import org.evenmatch.base.ByteReader;
+import org.evenmatch.base.ByteWriter;
+import org.evenmatch.catalogue.EntityEntries;
+import org.evenmatch.catalogue.LastingId;
+import org.evenmatch.catalogue.PublicationInfo;
+import org.evenmatch.catalogue.PublishedChanges;
+import org.evenmatch.catalogue.table.ByteSlice;
+import org.evenmatch.catalogue.table.HashSpan;
+import org.evenmatch.catalogue.table.KeyedRow;
+import org.evenmatch.catalogue.table.LayeredTable;
+import org.evenmatch.catalogue.table.RowCursor;
+import org.evenmatch.catalogue.table.RowSender;
+import org.evenmatch.catalogue.table.RowSorter;
+import org.evenmatch.catalogue.table.ShardRange;
+import org.evenmatch.files.FileSource;
+import org.evenmatch.task.Stage;
+import org.evenmatch.task.TaskContext;
+import org.evenmatch.task.Work;
+
+/**
+ * Gives one shard's ids that were retired before format 7 their {@link EntityEntries#former} rows.
+ * An id's last members are those that left it in the last publication in which any did.
+ *
+ * @param table the shard's part of the published table of entities
+ */
+record LastMembers(LayeredTable table, ShardRange entities, int shard) implements Work<Boolean> {
+  /** Runs the stages that send those rows to the shards of the table. */
+  static PublishStages.Sent send(FileSource files, PublishStages stages, List<PublicationInfo> history, LayeredTable table, ShardRange entities) {
+    PublishedChanges changes =
+        new PublishedChanges(history.stream().map(each -> PublishedChanges.Step.of(files, each)).toList(), LayeredTable.EMPTY);
+    int parts = stages.shards(changes.storedRows());
+    Stage<Boolean> leavers =
+        stages.scanSpans("leavers", Boolean.class, parts, changes.storedRows(), LayeredTable.EMPTY,
+            (part, _) -> {
+              HashSpan span = HashSpan.part(part, parts);
+              return new SendLeavers(changes.within(span), span, entities);
+            },
+            _ -> List.of());
+    return new PublishStages.Sent(
+        stages.receive("last-members", Boolean.class, List.of(new PublishStages.Sent(leavers, entities)),
+            shard -> new LastMembers(table.within(entities.span(shard)), entities, shard)),
+        entities);
+  }
+
+  /** Sends each record to every entity that it has left, so that the latest step sorts first. */
+  record SendLeavers(PublishedChanges changes, HashSpan span, ShardRange entities) implements Work<Boolean> {
+    @Override
+    public Boolean run(TaskContext context) {
+      RowSender out = new RowSender(context, entities.end());
+      for (int step = 0; step < changes.steps().size(); step++) {
+        int rank = Integer.reverseBytes(~step);
+        new PublishedChanges(List.of(changes.steps().get(step)), LayeredTable.EMPTY)
+            .forEach(context.files(), span,
+                change -> {
+                  if (change.before() != null && change.entityDiffers()) {
+                    ByteWriter value = new ByteWriter(32);
+                    value.writeInt(rank);
+                    change.id().write(value);
+                    out.send(entities, new KeyedRow(change.before().key(), ByteSlice.of(value)));
+                  }
+                });
+      }
+      return true;
+    }
+  }
+
+  @Override
+  public Boolean run(TaskContext context) {
+    RowSender out = new RowSender(context, entities.end());
+    RowCursor stored = table.read(context.files(), entities.span(shard));
+    try (RowSorter sorter = new RowSorter(context)) {
+      RowCursor leavers = sorter.addInput(0, entities.first() + shard).sorted();
+      for (KeyedRow latest; (latest = leavers.peek()) != null; ) {
+        stored.skipTo(latest);
+        KeyedRow first = stored.takeAt(latest);
+        if (first == null || EntityEntries.isSuccessor(first.value())) {
+          sendFormer(leavers, latest, out);
+          if (first != null) {
+            out.send(entities, first);
+          }
+        }
+        leavers.forEachAt(latest, _ -> {});
+      }
+    }
+    return true;
+  }
+
+  private void sendFormer(RowCursor leavers, KeyedRow latest, RowSender out) {
+    LastingId id = LastingId.ofKey(latest.key());
+    int rank = latest.value().reader().readInt();
+    leavers.forEachAt(
+        latest,
+        row -> {
+          ByteReader in = row.value().reader();
+          if (in.readInt() == rank) {
+            out.send(entities, EntityEntries.former(id, ByteSlice.read(in)));
+          }
+        });
+  }
+}
