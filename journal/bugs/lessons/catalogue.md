@@ -27,4 +27,6 @@ Entries:
 [upgrade-exports-unchanged-marc-as-changed](../upgrade-exports-unchanged-marc-as-changed.md),
 [full-disks-make-publish-count-all-as-edited](../full-disks-make-publish-count-all-as-edited.md),
 [id-retired-by-0-6-leads-to-the-other-book](../id-retired-by-0-6-leads-to-the-other-book.md),
-[replaced-entities-still-fail-backups](../replaced-entities-still-fail-backups.md).
+[replaced-entities-still-fail-backups](../replaced-entities-still-fail-backups.md),
+[merged-table-holds-an-entitys-ids](../merged-table-holds-an-entitys-ids.md),
+[parquet-changes-do-not-fit-an-earlier-export](../parquet-changes-do-not-fit-an-earlier-export.md).

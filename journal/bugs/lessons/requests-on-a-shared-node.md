@@ -45,4 +45,5 @@ Entries:
 [one-source-pushes-out-remembered-answers](../one-source-pushes-out-remembered-answers.md),
 [one-library-fills-the-disks](../one-library-fills-the-disks.md),
 [unread-answer-keeps-its-turn](../unread-answer-keeps-its-turn.md),
-[zstd-windows-pass-the-nodes-memory](../zstd-windows-pass-the-nodes-memory.md).
+[zstd-windows-pass-the-nodes-memory](../zstd-windows-pass-the-nodes-memory.md),
+[one-wide-export-stops-all-loads](../one-wide-export-stops-all-loads.md).

@@ -1,5 +1,4 @@
 package org.evenmatch.catalogue;
-import org.jspecify.annotations.Nullable;
 
 import java.util.Arrays;
 import java.util.List;
@@ -13,6 +12,7 @@ import org.evenmatch.dataset.segment.StoredFiles;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSink;
 import org.evenmatch.files.FileSource;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A small file that lists the files of some tables. A {@link Catalogue} refers only to these.
@@ -68,7 +68,7 @@ public sealed interface CatalogueFile {
       LayeredTable entities,
       List<EntitySize> largest,
       List<FileRef> index,
- @Nullable Boolean hasLastMembers)
+      @Nullable Boolean hasLastMembers)
       implements CatalogueFile {
     @Override
     public List<FileRef> files() {

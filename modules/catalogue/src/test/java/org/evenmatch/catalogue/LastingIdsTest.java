@@ -1,5 +1,4 @@
 package org.evenmatch.catalogue;
-import org.evenmatch.catalogue.publish.PublishFlow;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -18,7 +17,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.evenmatch.base.KnownIssue;
+import org.evenmatch.catalogue.publish.PublishFlow;
 import org.evenmatch.catalogue.table.HashSpan;
 import org.evenmatch.catalogue.table.KeyedRow;
 import org.evenmatch.catalogue.table.SortedTable;
@@ -198,7 +197,10 @@ class LastingIdsTest {
     assertThat(flow.fallback("the disks are full")).isEmpty();
   }
 
-  /** Makes a row the only one of its key in the latest table of entities, which becomes one of format 6. */
+  /**
+   * Makes a row the only one of its key in the latest table of entities, which becomes one of
+   * format 6.
+   */
   private static void overlay(TestCatalogue real, KeyedRow row) {
     List<FileRef> saved = new ArrayList<>();
     SortedTableWriter writer =
@@ -216,8 +218,17 @@ class LastingIdsTest {
             .save(real.files);
     Catalogue now = real.catalogue;
     Catalogue.Kept latest = now.editions().getFirst();
-    CatalogueFile.Edition edition = CatalogueFile.read(real.files, latest.file(), CatalogueFile.Edition.class);
-    FileRef older = new CatalogueFile.Edition(edition.jobFile(), edition.records(), edition.entities(), edition.largest(), edition.index(), null).save(real.files);
+    CatalogueFile.Edition edition =
+        CatalogueFile.read(real.files, latest.file(), CatalogueFile.Edition.class);
+    FileRef older =
+        new CatalogueFile.Edition(
+                edition.jobFile(),
+                edition.records(),
+                edition.entities(),
+                edition.largest(),
+                edition.index(),
+                null)
+            .save(real.files);
     real.listed.put(older, edition.files());
     real.catalogue =
         new Catalogue(

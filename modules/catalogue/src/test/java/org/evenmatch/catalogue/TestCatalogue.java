@@ -87,7 +87,10 @@ final class TestCatalogue {
     PublishFlow.Previous previous =
         catalogue.editions().stream()
             .findFirst()
-            .map(kept -> new PublishFlow.Previous(kept, snapshots.get(kept.job().id()), true, true, catalogue.publications()))
+            .map(
+                kept ->
+                    new PublishFlow.Previous(
+                        kept, snapshots.get(kept.job().id()), true, true, catalogue.publications()))
             .orElse(null);
     // The issues pass the lengths of one and two bytes.
     int issue = 60 * (snapshots.size() + 1);

@@ -44,7 +44,8 @@ final class PairsCommand implements Callable<Integer> {
     output.format();
     try (Client client = connection.client();
         JobRead read = new JobRead(client, job)) {
-      ApiCall chosen = read.get("pairs").with("min_score", minScore).with("record", records).orAsForm();
+      ApiCall chosen =
+          read.get("pairs").with("min_score", minScore).with("record", records).orAsForm();
       output.write(
           records.isEmpty()
               ? read.export("pairs", minScore, output.format())

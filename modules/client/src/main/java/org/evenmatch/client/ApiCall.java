@@ -20,7 +20,12 @@ import org.jspecify.annotations.Nullable;
  * @param takesForm whether its route also takes the parameters as a form
  */
 public record ApiCall(
-    String method, String path, List<String> query, @Nullable Body body, String key, boolean takesForm) {
+    String method,
+    String path,
+    List<String> query,
+    @Nullable Body body,
+    String key,
+    boolean takesForm) {
   private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_.-]*");
   private static final Pattern KEY = Pattern.compile("[A-Za-z0-9_.-]{1,128}");
 

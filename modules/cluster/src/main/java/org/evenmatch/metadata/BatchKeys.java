@@ -1,5 +1,4 @@
 package org.evenmatch.metadata;
-import org.jspecify.annotations.Nullable;
 
 import static org.evenmatch.metadata.RequestKind.BATCH;
 import static org.evenmatch.metadata.RequestKind.REFUSED_BATCH;
@@ -7,6 +6,7 @@ import static org.evenmatch.metadata.RequestKind.REFUSED_BATCH;
 import java.util.Optional;
 import org.evenmatch.base.Failure;
 import org.evenmatch.metadata.DatasetTable.Upload;
+import org.jspecify.annotations.Nullable;
 
 /** What became of uploads' keys. A refusal binds a key only for the same files and options. */
 public final class BatchKeys {
@@ -16,7 +16,8 @@ public final class BatchKeys {
     return Optional.ofNullable(state.requests().answer(BATCH, request(upload)));
   }
 
-  static void save(ClusterState state, Upload upload, @Nullable String source, BatchReceipt receipt) {
+  static void save(
+      ClusterState state, Upload upload, @Nullable String source, BatchReceipt receipt) {
     state.requests().rememberFor(source, BATCH, request(upload), receipt);
   }
 

@@ -1,20 +1,20 @@
 package org.evenmatch.metadata;
-import java.util.function.Predicate;
-import java.util.Objects;
-import java.util.HashMap;
-import java.util.ArrayDeque;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.Wire;
 import org.evenmatch.dataset.index.StrongHash;
@@ -148,7 +148,8 @@ public final class RequestTable {
   }
 
   /** The same for a change of one source. Changes without a source count as those of one more. */
-  public <T> void rememberFor(@Nullable String source, RequestKind<T> kind, String request, T answer) {
+  public <T> void rememberFor(
+      @Nullable String source, RequestKind<T> kind, String request, T answer) {
     int owner = Hashing.xxh3_64().hashCharsToInt(Objects.toString(source, ""));
     add(kind, stored(kind, request, answer, notesOwners ? owner : null));
   }
@@ -158,7 +159,8 @@ public final class RequestTable {
     notesOwners = format >= 7;
   }
 
-  private static <T> Stored stored(RequestKind<T> kind, String request, T answer, @Nullable Integer owner) {
+  private static <T> Stored stored(
+      RequestKind<T> kind, String request, T answer, @Nullable Integer owner) {
     Key key = Key.of(kind, request);
     return new Stored(key.scope(), key.hash(), Wire.encode(answer), owner);
   }
@@ -195,7 +197,8 @@ public final class RequestTable {
   void trim(LongSupplier allowed) {
     long limit = bytes() <= LEAST_BYTES ? LEAST_BYTES : Math.max(LEAST_BYTES, allowed.getAsLong());
     while (bytes() > limit) {
-      History largest = Collections.max(kinds.values(), Comparator.comparingLong(each -> each.bytes));
+      History largest =
+          Collections.max(kinds.values(), Comparator.comparingLong(each -> each.bytes));
       largest.forgetOne(share -> share.bytes > largest.bytes / 2);
     }
   }

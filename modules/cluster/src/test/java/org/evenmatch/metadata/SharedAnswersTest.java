@@ -2,7 +2,7 @@ package org.evenmatch.metadata;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.evenmatch.base.KnownIssue;
+import org.evenmatch.base.Wire;
 import org.junit.jupiter.api.Test;
 
 final class SharedAnswersTest {
@@ -18,7 +18,6 @@ final class SharedAnswersTest {
 
     assertThat(table.answer(kind, "books/quiet")).as("the other's answer").isNotNull();
   }
-
 
   @Test
   void theOldestGoFirstInLogsOfFormat6() {

@@ -144,7 +144,7 @@ public final class MemoryBudget {
         if (others > 0 && others + most > quota(use).limit) {
           return false;
         }
-        set(most, grow(most));
+        set(most, grow(Math.min(most, attainable(use))));
         return true;
       }
     }
@@ -190,6 +190,11 @@ public final class MemoryBudget {
   /** Whether a request waits that could go on sooner if this use gave memory back. */
   public synchronized boolean isAwaited(MemoryUse use) {
     return line.stream().anyMatch(next -> next.use == use || owed[next.use.ordinal()] > 0);
+  }
+
+  /** Whether a request of a use waits although that use is within its limit. */
+  public synchronized boolean lacksRoom(MemoryUse use) {
+    return owed[use.ordinal()] > 0;
   }
 
   /** Whether a request waits in the line of a use, of which this thread has reserved some. */

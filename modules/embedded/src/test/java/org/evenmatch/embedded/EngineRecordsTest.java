@@ -14,7 +14,6 @@ import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.evenmatch.base.KnownIssue;
 import org.evenmatch.format.ReadOptions;
 import org.evenmatch.format.output.OutputFormat;
 import org.jspecify.annotations.Nullable;
@@ -177,7 +176,6 @@ class EngineRecordsTest {
   }
 
   @Test
-  @KnownIssue(value = "a table's row holds all its members' ids in memory", failsAt = "the table")
   void anEntitysIdsNeedNotFitInMemory() throws IOException {
     String prefix = "x".repeat(1000);
     load(
@@ -190,6 +188,35 @@ class EngineRecordsTest {
     Throwable refusal = catchThrowable(() -> merged("csv"));
     assertThat(String.valueOf(refusal)).as("the table").doesNotContain("merged record of entity");
     assertThat(refusal).isNull();
+  }
+
+  @Test
+  void aRowThatIsWrittenInPiecesIsLikeAnyOther() throws IOException {
+    String prefix = "x".repeat(1000);
+    String chains =
+        IntStream.range(10_000, 14_000)
+            .filter(id -> id != 12_000)
+            .mapToObj(
+                id -> "{\"id\":\"%s%d\",\"title\":[%d,%d]}\n".formatted(prefix, id, id, id + 1))
+            .collect(Collectors.joining());
+    load("a.jsonl", chains + "{\"id\":1,\"title\":\"Kim\"}\n{\"id\":2,\"title\":\"Kim\"}", "s");
+    String first = "s:" + prefix + 10_000;
+    String members =
+        IntStream.range(10_000, 12_000)
+            .mapToObj(id -> "\"s:" + prefix + id + "\"")
+            .collect(Collectors.joining(",", "[", "]"));
+
+    assertThat(merged("jsonl").lines())
+        .hasSize(3)
+        .contains(
+            "{\"entity_id\":\"%s\",\"members\":%s,\"title\":[\"10000\",\"10001\"]}"
+                .formatted(first, members));
+    assertThat(merged("csv").replace("\"\"", "\"").lines())
+        .hasSize(4)
+        .startsWith("entity_id,members,title")
+        .contains(
+            "s:1,\"[\"s:1\",\"s:2\"]\",Kim",
+            "%s,\"%s\",\"[\"10000\",\"10001\"]\"".formatted(first, members));
   }
 
   private static long count(String text, String part) {

@@ -1,13 +1,13 @@
 package org.evenmatch.format;
-import com.github.luben.zstd.ZstdOutputStream;
-import java.io.OutputStream;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.github.luben.zstd.ZstdOutputStream;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -86,25 +86,32 @@ class AnnouncedMemoryTest {
     long writing =
         peak(
             () -> {
-              RowWriter rows = TableFormat.PARQUET.openWithFields(List.of("id"), columns, OutputStream.nullOutputStream());
+              RowWriter rows =
+                  TableFormat.PARQUET.openWithFields(
+                      List.of("id"), columns, OutputStream.nullOutputStream());
               Column none = Column.missing(1);
-              for (int row = 0; row < 24_000; row++) {
+              for (int row = 0; row < 30_000; row++) {
                 rows.text("r" + row);
                 for (int field = 0; field < width; field++) {
-                  rows.field(field == row % width ? Column.of(List.of(List.of(row + "x".repeat(70)))) : none, 0);
+                  rows.field(
+                      field == row % width
+                          ? Column.of(List.of(List.of(row + "x".repeat(8000))))
+                          : none,
+                      0);
                 }
                 rows.endRow();
               }
               rows.finish();
             });
-    System.out.println("PEAK " + (writing >> 20));
-    assertThat(writing).isBetween(1L << 20, 1000L << 20);
+    // The footer of usual row groups would take it to 184 MiB. Without the open group it is 113.
+    assertThat(writing).isBetween(125L << 20, 160L << 20);
   }
 
   @Test
   void marcTextAnnouncesARecordOfManySubfields() throws IOException {
     int subfields = 100_000;
-    String text = "=LDR  00000nam a2200000 a 4500\n=001  1\n=245  10$aT\n=505  00" + "$ax".repeat(subfields);
+    String text =
+        "=LDR  00000nam a2200000 a 4500\n=001  1\n=245  10$aT\n=505  00" + "$ax".repeat(subfields);
 
     assertThat(peak(() -> read("a.mrk", (text + "\n\n").getBytes(StandardCharsets.UTF_8))))
         .isGreaterThan(32L * subfields);

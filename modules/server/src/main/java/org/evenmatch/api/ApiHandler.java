@@ -1,5 +1,4 @@
 package org.evenmatch.api;
-import org.evenmatch.membership.Cluster;
 
 import java.io.IOException;
 import java.io.InputStream;
@@ -35,8 +34,8 @@ import org.eclipse.jetty.util.thread.Scheduler;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.MemoryUse;
 import org.evenmatch.base.Waits;
+import org.evenmatch.membership.Cluster;
 import org.evenmatch.membership.ClusterIds;
-import org.evenmatch.metadata.Metadata;
 import org.evenmatch.rpc.TlsRpc;
 import org.evenmatch.runtime.TaskMemory;
 import org.evenmatch.security.Role;

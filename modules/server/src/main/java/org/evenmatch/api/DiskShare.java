@@ -39,7 +39,12 @@ final class DiskShare extends ProxyInputStream {
   /** Fails as a broken connection does, so that no reader takes it for a bad record. */
   static void requireRoom(long held, List<Cluster.Peer> nodes, int copies) throws IOException {
     // A node that a new leader has not heard from yet has no figure.
-    double each = nodes.stream().mapToLong(Cluster.Peer::freeBytes).filter(free -> free > 0).average().orElse(Double.POSITIVE_INFINITY);
+    double each =
+        nodes.stream()
+            .mapToLong(Cluster.Peer::freeBytes)
+            .filter(free -> free > 0)
+            .average()
+            .orElse(Double.POSITIVE_INFINITY);
     long room = (long) (each * nodes.size() / copies);
     if (held > room) {
       throw new IOException(

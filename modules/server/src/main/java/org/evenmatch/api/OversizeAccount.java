@@ -20,6 +20,7 @@ final class OversizeAccount implements WorkingMemory.Account, AutoCloseable {
 
   private MemoryBudget.@Nullable Reservation reservation;
   private long reserved;
+  private long granted;
 
   /** Outlasts a close, so that an answer that is written again asks for enough at once. */
   private long wanted;
@@ -42,6 +43,14 @@ final class OversizeAccount implements WorkingMemory.Account, AutoCloseable {
       reserve(announced + bytes, purpose);
     }
     announced += bytes;
+    // A reservation leaves room for others to start, unless the request really needs that room.
+    if (reservation != null && announced > granted) {
+      granted = reservation.grow(announced);
+    }
+  }
+
+  synchronized boolean isHeld() {
+    return reservation != null;
   }
 
   private void reserve(long bytes, String purpose) {
@@ -70,6 +79,7 @@ final class OversizeAccount implements WorkingMemory.Account, AutoCloseable {
     }
     reservation = null;
     reserved = 0;
+    granted = 0;
     announced = 0;
   }
 }

@@ -292,14 +292,20 @@ final class RunningRequest implements AutoCloseable {
   /** Whether it has waited long for its caller since then, and another waits for what it holds. */
   synchronized boolean holdsOthersUp(long sinceNanos) {
     return isLongAgo(sinceNanos)
-        && (isAwaited() || scarceTurns.stream().anyMatch(Semaphore::hasQueuedThreads) || (share != null && budget().isAwaited(share.use())));
+        && (isAwaited()
+            || scarceTurns.stream().anyMatch(Semaphore::hasQueuedThreads)
+            || (share != null && budget().isAwaited(share.use())));
   }
 
   /**
    * Whether it has waited long for its caller in all, and another waits for its oversize memory.
    */
   boolean slowsOthers(long waitedNanos) {
-    return waitedNanos > LONGEST_STALL.toNanos() && budget().isHeldUpBy(thread, MemoryUse.OVERSIZE);
+    return waitedNanos > LONGEST_STALL.toNanos()
+        && oversize.isHeld()
+        && (budget().isHeldUpBy(thread, MemoryUse.OVERSIZE)
+            || budget().lacksRoom(MemoryUse.EXPORT)
+            || budget().lacksRoom(MemoryUse.LOAD));
   }
 
   private synchronized boolean isAwaited() {

@@ -1,6 +1,4 @@
 package org.evenmatch.api;
-import org.evenmatch.metadata.batch.SourceHolding;
-import org.evenmatch.membership.Cluster;
 
 import java.io.IOException;
 import java.io.InputStream;
@@ -14,10 +12,12 @@ import org.eclipse.jetty.http.HttpFields;
 import org.eclipse.jetty.server.Request;
 import org.evenmatch.base.Failure;
 import org.evenmatch.dataset.NameRules;
+import org.evenmatch.membership.Cluster;
 import org.evenmatch.metadata.CredentialTable;
 import org.evenmatch.metadata.Metadata;
 import org.evenmatch.metadata.StagedBatch;
 import org.evenmatch.metadata.batch.FindStagedBatch;
+import org.evenmatch.metadata.batch.SourceHolding;
 import org.evenmatch.metadata.reference.DroppedButPublished;
 import org.evenmatch.rpc.TlsRpc;
 import org.evenmatch.security.Credentials;
@@ -74,11 +74,15 @@ final class SourceCaller {
       throws IOException {
     SourceRights.requireOpen(route, source);
     String dataset = variables.get("dataset");
-    SourceHolding.Answer holding = dataset == null ? null : metadata.query(new SourceHolding(source));
+    SourceHolding.Answer holding =
+        dataset == null ? null : metadata.query(new SourceHolding(source));
     ApiRequest admitted =
         new ApiRequest(
             withOwnKey(request),
-untilRevoked(holding != null && route.changes() ? new DiskShare(body, holding.bytes(), cluster) : body),
+            untilRevoked(
+                holding != null && route.changes()
+                    ? new DiskShare(body, holding.bytes(), cluster)
+                    : body),
             running,
             route,
             withOwnUpload(variables),
@@ -90,7 +94,9 @@ untilRevoked(holding != null && route.changes() ? new DiskShare(body, holding.by
           dataset + " has been dropped, and is closed to sources until an operator loads it again");
     }
     if (holding != null && !route.changes() && !holding.datasets().contains(dataset)) {
-      throw Failure.notFound("%s has loaded nothing into %s, and reads only the data sets that it has a part in".formatted(source, dataset));
+      throw Failure.notFound(
+          "%s has loaded nothing into %s, and reads only the data sets that it has a part in"
+              .formatted(source, dataset));
     }
     return admitted;
   }

@@ -48,7 +48,11 @@ public final class Entities {
    * @param toRank if not null, the run only finds the largest entities of this stored set
    * @param replacesLost true if earlier entities for this limit were lost
    */
-  record Request(double minScore, @Nullable Double asked, @Nullable FileRef toRank, @Nullable Boolean replacesLost) {
+  record Request(
+      double minScore,
+      @Nullable Double asked,
+      @Nullable FileRef toRank,
+      @Nullable Boolean replacesLost) {
     Request(double minScore, @Nullable Double asked, @Nullable FileRef toRank) {
       this(minScore, asked, toRank, null);
     }
@@ -68,7 +72,8 @@ public final class Entities {
   private record Key(String job, @Nullable Double minScore) {}
 
   /** {@code files} reads the set, and has it replaced if it turns out to be lost. */
-  private record Opened(String key, RunInfo run, EntitySet set, FileSource files, boolean replacesLost) {}
+  private record Opened(
+      String key, RunInfo run, EntitySet set, FileSource files, boolean replacesLost) {}
 
   private final RunClient runs;
   private final FileSource files;
@@ -252,7 +257,8 @@ public final class Entities {
       startFromEarlier(job, request);
     }
     RunInfo run = runs.runChild(key(job, lowest), KIND, jobId, Wire.encode(request));
-    boolean replacesLost = Boolean.TRUE.equals(Wire.decode(run.input(), Request.class).replacesLost);
+    boolean replacesLost =
+        Boolean.TRUE.equals(Wire.decode(run.input(), Request.class).replacesLost);
     FileSource own = filesOf(run);
     FileRef directory = Wire.decode(CommittedJobs.result(run), FileRef.class);
     return new Opened(key(job, lowest), run, EntitySet.read(own, directory), own, replacesLost);
@@ -350,7 +356,8 @@ public final class Entities {
   private boolean isCurrent(Opened opened) {
     RunInfo run = opened.run;
     try {
-      return Arrays.equals(runs.info(run.id()).result(), run.result()) && run.id().equals(runs.idOf(opened.key));
+      return Arrays.equals(runs.info(run.id()).result(), run.result())
+          && run.id().equals(runs.idOf(opened.key));
     } catch (Failure failure) {
       if (failure.kind() != Failure.Kind.NOT_FOUND) {
         throw failure;

@@ -1416,7 +1416,7 @@ components:
       content: {text/csv: {}, text/tab-separated-values: {}, application/jsonl: {}, application/json: {}, application/vnd.apache.parquet: {}, application/marc: {}, application/marcxml+xml: {}}
     Error:
       description: |
-        400 bad input, 403 not with the read-only certificate, 404 no such thing, 405 another method,
+        400 bad input, 403 not with this certificate, or a revoked or suspended one, 404 no such thing, 405 another method,
         409 overtaken or not committed yet, 410 the job failed or was cancelled, 413, 414 and 431 too large
         a body, URL or head, 421 a node or a position of another cluster, 500 damaged data or a fault, 503 unavailable or
         refused for now.

@@ -1,6 +1,4 @@
 package org.evenmatch.api;
-import org.evenmatch.base.WorkingMemory;
-import java.util.concurrent.TimeUnit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,6 +10,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -20,14 +19,18 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.commons.io.function.Uncheck;
+import org.evenmatch.base.MemoryBudget;
 import org.evenmatch.base.MemoryUse;
 import org.evenmatch.base.Parallel;
 import org.evenmatch.base.Waits;
+import org.evenmatch.base.WorkingMemory;
 import org.evenmatch.client.ApiCall;
 import org.evenmatch.client.Client;
+import org.evenmatch.runtime.MemoryPlan;
 import org.evenmatch.security.Credentials;
 import org.evenmatch.security.Role;
 import org.junit.jupiter.api.Test;
@@ -270,7 +273,10 @@ class RunningRequestTest extends RouteFixture {
         Route.get(
             "/v1/x",
             request ->
-                new Download("text/csv", ResumedStream.from(null,
+                new Download(
+                    "text/csv",
+                    ResumedStream.from(
+                        null,
                         out -> {
                           request.takeShare(MemoryUse.EXPORT);
                           try (WorkingMemory held = new WorkingMemory("a wide table")) {
@@ -293,6 +299,20 @@ class RunningRequestTest extends RouteFixture {
     }
 
     assertThat(reserved.availablePermits()).isPositive();
+  }
+
+  @Test
+  void modestOversizeMemoryLeavesRoomForALoad() {
+    MemoryBudget budget = MemoryPlan.of(270 << 20, 4).nodeBudget(1);
+    try (var _ = budget.tryReserve(MemoryUse.EXPORT, Duration.ZERO);
+        OversizeAccount account =
+            new OversizeAccount(
+                new RequestMemory(270 << 20, budget, folder),
+                bytes -> budget.reserve(MemoryUse.OVERSIZE, bytes, Runnable::run))) {
+      account.add(30 << 20, "a wide table");
+
+      assertThat(budget.tryReserve(MemoryUse.LOAD, Duration.ZERO)).isNotNull();
+    }
   }
 
   private Download table(ApiRequest request) {

@@ -168,7 +168,6 @@ record ChooseEntities(
           .orElse(null);
     }
 
-
     /** Takes all rows of a key, and says whether any of their values passes a test. */
     private static boolean takeAny(RowCursor cursor, KeyedRow key, Predicate<ByteSlice> test) {
       boolean any = false;

@@ -68,13 +68,7 @@ public final class MergedExport implements PartedExport {
         try (ParallelRows rows =
             new ParallelRows(
                 table, threads, out, to -> table.openWithFields(own.subList(0, 1), columns, to))) {
-          read(
-              first,
-              end,
-              page ->
-                  rows.add(
-                      ParallelRows.PAGE_ROWS,
-                      to -> TableMerger.writePage(page, 1 + columns.size(), to)));
+          read(first, end, TableMerger.pageWriter(1 + columns.size(), rows));
           rows.finish();
         }
       }

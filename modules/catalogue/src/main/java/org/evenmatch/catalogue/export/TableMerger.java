@@ -1,5 +1,6 @@
 package org.evenmatch.catalogue.export;
 
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -10,7 +11,13 @@ import java.util.stream.IntStream;
 import org.evenmatch.base.ByteReader;
 import org.evenmatch.base.ByteWriter;
 import org.evenmatch.catalogue.table.ByteSlice;
+import org.evenmatch.catalogue.table.KeyedRow;
+import org.evenmatch.catalogue.table.RowCursor;
+import org.evenmatch.catalogue.table.RowSorter;
+import org.evenmatch.format.output.OutputFormat;
+import org.evenmatch.format.output.ParallelRows;
 import org.evenmatch.format.output.RowWriter;
+import org.evenmatch.format.output.TableFormat;
 import org.evenmatch.record.Column;
 import org.evenmatch.record.ColumnBuilder;
 import org.evenmatch.record.RecordChunk;
@@ -20,23 +27,32 @@ import org.jspecify.annotations.Nullable;
 /**
  * Merges the fields of records: each field comes whole from the first member that has it. A page is
  * one {@link Column} that holds the cells of some rows, one row after another.
+ *
+ * <p>A row with too many members for memory is preceded by pages of a single cell: first its
+ * entity's id, and then its members.
  */
 final class TableMerger extends EntityMerger {
   private static final List<String> OWN_COLUMNS =
       List.of("entity_id", "members", "deleted", "successor");
   private static final int HEAP_BYTES_PER_MEMBER = 96;
 
-  /** The most that the members' ids in one row may take. */
+  /** More ids are sorted on disk, except for Parquet, which needs a row whole. */
+  private static final int SPILL_BYTES = 8 << 20;
+
+  /** The most that the members' ids in one row of Parquet may take. */
   private static final int MOST_MEBIBYTES = 64;
 
   private final long heap = Runtime.getRuntime().maxMemory();
   private final byte[] @Nullable [] cells;
   private final List<ByteSlice> ids = new ArrayList<>();
   private final ColumnBuilder page = new ColumnBuilder();
+  private final boolean wholeRows;
   private long idBytes;
+  private @Nullable RowSorter spilled;
 
   TableMerger(TaskContext context, MergePlan plan, Consumer<ByteSlice> frames) {
     super(context, plan, frames);
+    wholeRows = OutputFormat.named(plan.format()) == TableFormat.PARQUET;
     cells = new byte[plan.fields().size()][];
   }
 
@@ -45,11 +61,33 @@ final class TableMerger extends EntityMerger {
     return deletions ? OWN_COLUMNS : OWN_COLUMNS.subList(0, 2);
   }
 
-  /** Writes the rows of a page, which have so many cells each. */
-  static void writePage(byte[] page, int columns, RowWriter rows) {
-    Column cells = Column.readFrom(new ByteReader(page));
+  /** Writes the rows of pages, which have so many cells each. */
+  static MergedPages.Reader pageWriter(int columns, ParallelRows rows) {
+    return new MergedPages.Reader() {
+      private boolean begun;
+
+      @Override
+      public void accept(byte[] page) throws IOException {
+        Column cells = Column.readFrom(new ByteReader(page));
+        if (cells.rows() == 1) {
+          rows.addPiece(
+              begun ? to -> to.partOfList(cells, 0) : to -> ByteSlice.of(cells, 0).write(to),
+              false);
+        } else if (begun) {
+          rows.addPiece(to -> writeRows(cells, columns, true, to), true);
+        } else {
+          rows.add(ParallelRows.PAGE_ROWS, to -> writeRows(cells, columns, false, to));
+        }
+        begun = cells.rows() == 1;
+      }
+    };
+  }
+
+  private static void writeRows(Column cells, int columns, boolean begun, RowWriter rows) {
     for (int first = 0; first < cells.rows(); first += columns) {
-      ByteSlice.of(cells, cells.rowStarts()[first]).write(rows);
+      if (first > 0 || !begun) {
+        ByteSlice.of(cells, cells.rowStarts()[first]).write(rows);
+      }
       rows.list(cells, first + 1);
       for (int cell = first + 2; cell < first + columns; cell++) {
         rows.field(cells, cell);
@@ -99,6 +137,9 @@ final class TableMerger extends EntityMerger {
   void add(ByteSlice id, ByteSlice content) {
     ids.add(id);
     idBytes += id.length();
+    if (spilled != null || (!wholeRows && heapBytes() > SPILL_BYTES)) {
+      spill();
+    }
     for (ByteReader in = content.reader(); in.hasMore(); ) {
       int field = in.readVarInt();
       if (cells[field] == null) {
@@ -109,14 +150,25 @@ final class TableMerger extends EntityMerger {
     }
   }
 
+  private void spill() {
+    if (spilled == null) {
+      spilled = new RowSorter(context);
+    }
+    for (ByteSlice id : ids) {
+      spilled.add(new KeyedRow(ByteSlice.EMPTY, id));
+    }
+    ids.clear();
+    idBytes = 0;
+  }
+
   @Override
   @Nullable String tooLarge(ByteSlice entity) {
     if (idBytes > MOST_MEBIBYTES << 20) {
-      return "the merged record of entity %s would take over %d MiB; split the entity with overrides or stricter rules"
+      return "the merged record of entity %s would take over %d MiB in Parquet; take another format"
           .formatted(entity, MOST_MEBIBYTES);
     }
     if (heapBytes() > heap / 2) {
-      return "the merged record of entity %s does not fit in half of a heap of %d MiB; give more memory, or split the entity"
+      return "the merged record of entity %s does not fit in half of a heap of %d MiB; give more memory, or take another format than Parquet"
           .formatted(entity, heap >> 20);
     }
     return null;
@@ -129,7 +181,26 @@ final class TableMerger extends EntityMerger {
 
   @Override
   void write(String entity) {
+    if (spilled != null) {
+      try (RowSorter sorter = spilled) {
+        spilled = null;
+        beginRow(entity, sorter.sorted());
+      }
+    }
     writeRow(entity, null, null);
+  }
+
+  private void beginRow(String entity, RowCursor members) {
+    endPage();
+    writeCell(entity);
+    endPage();
+    for (KeyedRow member; (member = members.take()) != null; ) {
+      member.value().write(page);
+      if (page.byteSize() >= MergedPages.PAGE_BYTES || members.peek() == null) {
+        page.endRow();
+        endPage();
+      }
+    }
   }
 
   @Override

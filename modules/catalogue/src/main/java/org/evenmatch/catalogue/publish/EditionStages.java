@@ -1,6 +1,4 @@
 package org.evenmatch.catalogue.publish;
-import org.jspecify.annotations.Nullable;
-import org.evenmatch.catalogue.PublicationInfo;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -12,6 +10,7 @@ import org.evenmatch.base.Failure;
 import org.evenmatch.catalogue.CatalogueFile;
 import org.evenmatch.catalogue.ChangeCounts;
 import org.evenmatch.catalogue.PreparedEdition;
+import org.evenmatch.catalogue.PublicationInfo;
 import org.evenmatch.catalogue.index.IndexStages;
 import org.evenmatch.catalogue.table.LayeredTable;
 import org.evenmatch.catalogue.table.ShardRange;
@@ -21,6 +20,7 @@ import org.evenmatch.files.FileRef;
 import org.evenmatch.task.Flow;
 import org.evenmatch.task.FlowContext;
 import org.evenmatch.task.Stage;
+import org.jspecify.annotations.Nullable;
 
 /** The last stages of a {@link PublishFlow}, which assign the ids and save the tables. */
 final class EditionStages {
@@ -35,7 +35,12 @@ final class EditionStages {
   /** The publications to take {@link LastMembers} from, or null if that is left for later. */
   private final @Nullable List<PublicationInfo> history;
 
-  EditionStages(FlowContext flow, PublishStages stages, TouchedEntities touched, EntitySet set, @Nullable List<PublicationInfo> history) {
+  EditionStages(
+      FlowContext flow,
+      PublishStages stages,
+      TouchedEntities touched,
+      EntitySet set,
+      @Nullable List<PublicationInfo> history) {
     this.history = history;
     this.flow = flow;
     this.stages = stages;
@@ -114,16 +119,18 @@ final class EditionStages {
                     TableUpdate.of(touched.records(), targets.records(), shard, foldsRecords)));
     List<PublishStages.Sent> rows = new ArrayList<>(from(assigned, targets.entities()));
     if (history != null && !history.isEmpty()) {
-      rows.add(LastMembers.send(flow.files(), stages, history, touched.entities(), targets.entities()));
+      rows.add(
+          LastMembers.send(flow.files(), stages, history, touched.entities(), targets.entities()));
     }
     Stage<SaveEntityTable.Census> entities =
         stages.receive(
             "save-entities",
             SaveEntityTable.Census.class,
-rows,
+            rows,
             shard ->
                 new SaveEntityTable(
-                    TableUpdate.of(touched.entities(), targets.entities(), shard, foldsEntities), rows.size()));
+                    TableUpdate.of(touched.entities(), targets.entities(), shard, foldsEntities),
+                    rows.size()));
     return () -> {
       List<SaveEntityTable.Census> census =
           entities.await().stream().map(Stage.Accepted::summary).toList();
@@ -148,7 +155,8 @@ rows,
               .sorted(SaveEntityTable.LARGEST_FIRST)
               .limit(SaveEntityTable.LARGEST)
               .toList(),
-          index.finish(), history != null);
+          index.finish(),
+          history != null);
     };
   }
 

@@ -28,32 +28,50 @@ import org.evenmatch.task.Work;
  */
 record LastMembers(LayeredTable table, ShardRange entities, int shard) implements Work<Boolean> {
   /** Runs the stages that send those rows to the shards of the table. */
-  static PublishStages.Sent send(FileSource files, PublishStages stages, List<PublicationInfo> history, LayeredTable table, ShardRange entities) {
+  static PublishStages.Sent send(
+      FileSource files,
+      PublishStages stages,
+      List<PublicationInfo> history,
+      LayeredTable table,
+      ShardRange entities) {
     PublishedChanges changes =
-        new PublishedChanges(history.stream().map(each -> PublishedChanges.Step.of(files, each)).toList(), LayeredTable.EMPTY);
+        new PublishedChanges(
+            history.stream().map(each -> PublishedChanges.Step.of(files, each)).toList(),
+            LayeredTable.EMPTY);
     int parts = stages.shards(changes.storedRows());
     Stage<Boolean> leavers =
-        stages.scanSpans("leavers", Boolean.class, parts, changes.storedRows(), LayeredTable.EMPTY,
+        stages.scanSpans(
+            "leavers",
+            Boolean.class,
+            parts,
+            changes.storedRows(),
+            LayeredTable.EMPTY,
             (part, _) -> {
               HashSpan span = HashSpan.part(part, parts);
               return new SendLeavers(changes.within(span), span, entities);
             },
             _ -> List.of());
     return new PublishStages.Sent(
-        stages.receive("last-members", Boolean.class, List.of(new PublishStages.Sent(leavers, entities)),
+        stages.receive(
+            "last-members",
+            Boolean.class,
+            List.of(new PublishStages.Sent(leavers, entities)),
             shard -> new LastMembers(table.within(entities.span(shard)), entities, shard)),
         entities);
   }
 
   /** Sends each record to every entity that it has left, so that the latest step sorts first. */
-  record SendLeavers(PublishedChanges changes, HashSpan span, ShardRange entities) implements Work<Boolean> {
+  record SendLeavers(PublishedChanges changes, HashSpan span, ShardRange entities)
+      implements Work<Boolean> {
     @Override
     public Boolean run(TaskContext context) {
       RowSender out = new RowSender(context, entities.end());
       for (int step = 0; step < changes.steps().size(); step++) {
         int rank = Integer.reverseBytes(~step);
         new PublishedChanges(List.of(changes.steps().get(step)), LayeredTable.EMPTY)
-            .forEach(context.files(), span,
+            .forEach(
+                context.files(),
+                span,
                 change -> {
                   if (change.before() != null && change.entityDiffers()) {
                     ByteWriter value = new ByteWriter(32);

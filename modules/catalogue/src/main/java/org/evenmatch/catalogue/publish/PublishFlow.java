@@ -1,5 +1,4 @@
 package org.evenmatch.catalogue.publish;
-import org.evenmatch.catalogue.PublicationInfo;
 
 import java.util.List;
 import java.util.Map;
@@ -8,6 +7,7 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.evenmatch.catalogue.Catalogue;
+import org.evenmatch.catalogue.PublicationInfo;
 import org.evenmatch.catalogue.PublishedEntities;
 import org.evenmatch.catalogue.PublishedKeys;
 import org.evenmatch.catalogue.index.IndexStages;
@@ -49,12 +49,17 @@ public record PublishFlow(
    * A publication's edition, with the snapshot of its job. Only the tables of ids are
    * indispensable.
    *
-   * @param hasRecords whether the snapshot's files can be read. If not, every record that may have been edited counts as edited.
+   * @param hasRecords whether the snapshot's files can be read. If not, every record that may have
+   *     been edited counts as edited.
    * @param hasIndex the same for the search index
    * @param history the kept publications, if the edition lacks the last members of retired ids
    */
   public record Previous(
-      Catalogue.Kept edition, Snapshot snapshot, boolean hasRecords, boolean hasIndex, @Nullable List<PublicationInfo> history) {
+      Catalogue.Kept edition,
+      Snapshot snapshot,
+      boolean hasRecords,
+      boolean hasIndex,
+      @Nullable List<PublicationInfo> history) {
     public Previous(Catalogue.Kept edition, Snapshot snapshot) {
       this(edition, snapshot, true, true, null);
     }

@@ -1,5 +1,4 @@
 package org.evenmatch.catalogue.publish;
-import org.evenmatch.task.PrefixedFlowContext;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -14,6 +13,7 @@ import org.evenmatch.dataset.diff.SnapshotDiff;
 import org.evenmatch.dataset.read.SnapshotParts;
 import org.evenmatch.record.FieldNames;
 import org.evenmatch.task.FlowContext;
+import org.evenmatch.task.PrefixedFlowContext;
 import org.evenmatch.task.Stage;
 import org.evenmatch.task.Task;
 import org.jspecify.annotations.Nullable;
@@ -47,7 +47,9 @@ record TouchedEntities(
       }
       List<SnapshotParts.Placed> came =
           SnapshotParts.plan(
-              new PrefixedFlowContext(flow, "content"), SnapshotDiff.mayDiffer(previous.snapshot(), snapshot), snapshot.fields());
+              new PrefixedFlowContext(flow, "content"),
+              SnapshotDiff.mayDiffer(previous.snapshot(), snapshot),
+              snapshot.fields());
       return new Versions(
           List.of(), came, came.stream().mapToLong(each -> each.part().rows()).sum());
     }

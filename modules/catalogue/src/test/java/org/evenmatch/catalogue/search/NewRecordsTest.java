@@ -8,9 +8,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicLong;
 import org.evenmatch.base.MemoryBudget;
-import org.evenmatch.base.MemoryPlan;
 import org.evenmatch.base.WorkingMemory;
 import org.evenmatch.format.ReadOptions;
+import org.evenmatch.runtime.MemoryPlan;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 

@@ -1,5 +1,4 @@
 package org.evenmatch.execution.coordinator;
-import org.evenmatch.metadata.run.ReplaceChild;
 
 import java.time.Duration;
 import java.time.InstantSource;
@@ -17,6 +16,7 @@ import org.evenmatch.metadata.run.FindRun;
 import org.evenmatch.metadata.run.GetRun;
 import org.evenmatch.metadata.run.GetRunFigures;
 import org.evenmatch.metadata.run.ListRuns;
+import org.evenmatch.metadata.run.ReplaceChild;
 import org.evenmatch.metadata.run.StartIfFew;
 import org.evenmatch.metadata.run.StartOnce;
 import org.evenmatch.metadata.run.StartRun;
@@ -87,7 +87,9 @@ public final class RunClient {
         .submit(new StartRun(requestKey, kind, parent, true, inputRuns, input, now()));
   }
 
-  /** Starts a child run again in the place of one whose files are lost, unless another caller has. */
+  /**
+   * Starts a child run again in the place of one whose files are lost, unless another caller has.
+   */
   public void replaceChild(String id, byte[] input) {
     cluster.metadata().submit(new ReplaceChild(id, input, now()));
   }

@@ -62,12 +62,10 @@ final class LibraryShare {
       }
     }
     for (String each : table.stored()) {
-      for (BatchList.Entry entry : table.batches(each).all()) {
-        if (source.equals(entry.batch().source())) {
-          datasets.add(each);
-          names.addAll(entry.batch().fields());
-          bytes += bytes(entry.batch()) + flawBytes(entry);
-        }
+      for (BatchList.Entry entry : table.batches(each).allOf(source)) {
+        datasets.add(each);
+        names.addAll(entry.batch().fields());
+        bytes += bytes(entry.batch()) + flawBytes(entry);
       }
     }
     for (String name : names) {

@@ -15,7 +15,9 @@ public record ReplaceChild(String id, byte[] input, long time) implements Comman
     if (lost == null || !new DropRun(id).apply(state)) {
       return false;
     }
-    var _ = new StartRun(lost.requestKey, lost.info.kind(), lost.info.pin(), true, input, time).apply(state);
+    var _ =
+        new StartRun(lost.requestKey, lost.info.kind(), lost.info.pin(), true, input, time)
+            .apply(state);
     return true;
   }
 

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.util.List;
 import java.util.Map;
-import org.evenmatch.base.KnownIssue;
 import org.evenmatch.dataset.Batch;
 import org.evenmatch.metadata.BatchFingerprint;
 import org.evenmatch.metadata.ClusterState;
@@ -22,7 +21,6 @@ class LibraryDisksTest {
   void oneHugeFieldNameIsOverALibrarysShare() {
     new ChangeCredentials("add", "lib1", "1", false).apply(state);
     assertThat(refusal(Map.of("x".repeat(1 << 20), 1L))).hasMessageContaining("a library's limit");
-
   }
 
   private Throwable refusal(Map<String, Long> fieldBytes) {

@@ -3,6 +3,7 @@ package org.evenmatch.format.input;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
+import org.evenmatch.base.WorkingMemory;
 
 /**
  * The bytes of one Zstandard frame, by the lengths of RFC 8878. The decoder reads ahead, and so
@@ -89,7 +90,6 @@ final class ZstdFrame extends InputStream {
     left -= count;
     return count;
   }
-
 
   @Override
   public void close() {

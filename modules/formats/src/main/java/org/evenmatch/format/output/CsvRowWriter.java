@@ -41,6 +41,7 @@ final class CsvRowWriter implements RowWriter {
   private final CharArrayWriter jsonText = new CharArrayWriter();
   private @Nullable JsonGenerator json;
   private int column;
+  private boolean inList;
 
   CsvRowWriter(List<String> columns, TableFormat format, OutputStream out) {
     forSpreadsheet = format == TableFormat.SPREADSHEET;
@@ -84,14 +85,21 @@ final class CsvRowWriter implements RowWriter {
 
   @Override
   public void list(Column values, int number) {
+    list(values, number, true);
+  }
+
+  private void list(Column values, int number, boolean ends) {
     // Each new generator takes its buffers from a pool, over which threads would fight.
     if (json == null) {
       json = JsonMapper.shared().writer().withRootValueSeparator("").createGenerator(jsonText);
     }
-    boolean quoted = values.count(number) > 0;
-    append(quoted ? "\"" : "");
-    jsonText.reset();
-    json.writeStartArray();
+    boolean quoted = inList || !ends || values.count(number) > 0;
+    if (!inList) {
+      append(quoted ? "\"" : "");
+      jsonText.reset();
+      json.writeStartArray();
+    }
+    inList = !ends;
     for (int value = values.rowStarts()[number]; value < values.rowStarts()[number + 1]; value++) {
       json.writeString(values.text(value));
       if (jsonText.size() >= BUFFER_BYTES) {
@@ -99,11 +107,19 @@ final class CsvRowWriter implements RowWriter {
         drain();
       }
     }
+    if (!ends) {
+      return;
+    }
     json.writeEndArray();
     moveJson(json);
     if (quoted) {
       buffer.writeByte('"');
     }
+  }
+
+  @Override
+  public void partOfList(Column values, int number) {
+    list(values, number, false);
   }
 
   /** Each piece starts with a bracket or a comma, so no formula spans two. */

@@ -22,6 +22,7 @@ final class JsonRowWriter implements RowWriter {
   private final NumberTexts numbers = new NumberTexts();
   private final boolean inArray;
   private int column;
+  private boolean inList;
   private boolean started;
 
   JsonRowWriter(List<String> columns, boolean inArray, OutputStream out) {
@@ -48,11 +49,22 @@ final class JsonRowWriter implements RowWriter {
 
   @Override
   public void list(Column values, int row) {
-    name().writeStartArray();
+    partOfList(values, row);
+    json.writeEndArray();
+    inList = false;
+  }
+
+  @Override
+  public void partOfList(Column values, int row) {
+    if (inList) {
+      drain(false);
+    } else {
+      name().writeStartArray();
+      inList = true;
+    }
     for (int value = values.rowStarts()[row]; value < values.rowStarts()[row + 1]; value++) {
       json.writeUTF8String(values.bytes(), values.start(value), values.length(value));
     }
-    json.writeEndArray();
   }
 
   @Override

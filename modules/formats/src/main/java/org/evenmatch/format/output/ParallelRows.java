@@ -13,6 +13,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import org.evenmatch.base.ComputeThreads;
 import org.evenmatch.base.Waits;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Formats a table's rows on several threads, and gives the bytes that one {@link RowWriter} would.
@@ -34,6 +35,9 @@ public final class ParallelRows implements AutoCloseable {
   private final ArrayDeque<Future<byte[]>> pages = new ArrayDeque<>();
   private final List<Consumer<RowWriter>> runs = new ArrayList<>();
   private int rows;
+  private final ByteArrayOutputStream pieceBytes = new ByteArrayOutputStream();
+  private @Nullable RowWriter pieceWriter;
+  private int headerLeft;
 
   /** Starts the table, as {@code open} does. */
   public ParallelRows(
@@ -59,6 +63,28 @@ public final class ParallelRows implements AutoCloseable {
     if (rows >= PAGE_ROWS || runs.size() == PAGE_RUNS) {
       endPage(atOnce - 1);
     }
+  }
+
+  /** Writes a piece of a run that may end inside a row. No other run may come before its last. */
+  public void addPiece(Consumer<RowWriter> piece, boolean last) throws IOException {
+    if (atOnce == 1) {
+      piece.accept(table);
+      return;
+    }
+    if (pieceWriter == null) {
+      endPage(0);
+      headerLeft = headerBytes;
+      pieceWriter = open.apply(pieceBytes);
+    }
+    piece.accept(pieceWriter);
+    if (last) {
+      pieceWriter.finish();
+      pieceWriter = null;
+    }
+    int skipped = Math.min(headerLeft, pieceBytes.size());
+    headerLeft -= skipped;
+    out.write(pieceBytes.toByteArray(), skipped, pieceBytes.size() - skipped);
+    pieceBytes.reset();
   }
 
   /** Completes the table and flushes the stream, which stays open. */

@@ -21,6 +21,11 @@ public interface RowWriter {
   /** Like {@link #field}, but any number of values is a list. */
   void list(Column values, int row);
 
+  /** Writes the next values of a list that {@link #list} will end. Parquet needs whole lists. */
+  default void partOfList(Column values, int row) {
+    throw new UnsupportedOperationException();
+  }
+
   void number(double value);
 
   void endRow();

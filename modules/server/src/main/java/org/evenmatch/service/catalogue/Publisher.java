@@ -1,8 +1,4 @@
 package org.evenmatch.service.catalogue;
-import java.util.stream.Collectors;
-import org.evenmatch.dataset.diff.SnapshotDiff;
-import org.evenmatch.catalogue.PublishedChanges;
-import org.evenmatch.store.ReplicaReport;
 
 import java.time.InstantSource;
 import java.util.Arrays;
@@ -13,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.Wire;
@@ -20,11 +17,13 @@ import org.evenmatch.catalogue.Catalogue;
 import org.evenmatch.catalogue.ChangeCounts;
 import org.evenmatch.catalogue.PreparedEdition;
 import org.evenmatch.catalogue.PublicationInfo;
+import org.evenmatch.catalogue.PublishedChanges;
 import org.evenmatch.catalogue.PublishedEntities;
 import org.evenmatch.catalogue.PublishedJob;
 import org.evenmatch.catalogue.PublishedKeys;
 import org.evenmatch.catalogue.publish.PublishFlow;
 import org.evenmatch.dataset.Snapshot;
+import org.evenmatch.dataset.diff.SnapshotDiff;
 import org.evenmatch.execution.coordinator.RunClient;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.match.StoredResult;
@@ -38,6 +37,7 @@ import org.evenmatch.service.CommittedJobs;
 import org.evenmatch.service.Entities;
 import org.evenmatch.service.load.Caller;
 import org.evenmatch.store.FileStore;
+import org.evenmatch.store.ReplicaReport;
 import org.evenmatch.task.Flow;
 import org.jspecify.annotations.Nullable;
 
@@ -51,7 +51,11 @@ public final class Publisher {
 
   /** The last three are null before format 7; see {@link PublishFlow.Previous}. */
   record Request(
-      FileRef entities, Catalogue.@Nullable Kept previous, @Nullable Boolean lostIndex, @Nullable Boolean lostRecords, @Nullable List<PublicationInfo> history) {}
+      FileRef entities,
+      Catalogue.@Nullable Kept previous,
+      @Nullable Boolean lostIndex,
+      @Nullable Boolean lostRecords,
+      @Nullable List<PublicationInfo> history) {}
 
   private final Cluster cluster;
   private final FileStore store;
@@ -95,8 +99,9 @@ public final class Publisher {
             : new PublishFlow.Previous(
                 previous,
                 metadata.query(new PinnedSnapshot(StoredCatalogue.pin(run.dataset(), previous))),
-!Boolean.TRUE.equals(request.lostRecords()),
-                !Boolean.TRUE.equals(request.lostIndex()), request.history()));
+                !Boolean.TRUE.equals(request.lostRecords()),
+                !Boolean.TRUE.equals(request.lostIndex()),
+                request.history()));
   }
 
   /**
@@ -229,17 +234,26 @@ public final class Publisher {
         "%s %s with %s in %s after %s%s"
             .formatted(
                 KIND,
-job, directory.name(), cluster.id(),
+                job,
+                directory.name(),
+                cluster.id(),
                 previous == null ? "none " + catalogue.lastNumber() : catalogue.latest().number(),
                 lostIndex ? " without its index" : "");
     runKeys.add(key);
     Request request = new Request(directory, previous, lostIndex, false, history);
     RunInfo run = runs.runChild(key, KIND, job, Wire.encode(request));
     // Doing without the records changes the counts, so nothing but a proven loss may lead there.
-    if (run.error() != null && previous != null && anyDestroyed(comparedFiles(StoredCatalogue.pin(catalogue.dataset(), previous), job))) {
+    if (run.error() != null
+        && previous != null
+        && anyDestroyed(comparedFiles(StoredCatalogue.pin(catalogue.dataset(), previous), job))) {
       String without = key + " without its records";
       runKeys.add(without);
-      run = runs.runChild(without, KIND, job, Wire.encode(new Request(directory, previous, true, true, history)));
+      run =
+          runs.runChild(
+              without,
+              KIND,
+              job,
+              Wire.encode(new Request(directory, previous, true, true, history)));
     }
     return Wire.decode(CommittedJobs.result(run), PreparedEdition.class);
   }
@@ -252,7 +266,10 @@ job, directory.name(), cluster.id(),
   /** The files of a pinned snapshot that comparing it with another may read. */
   private List<FileRef> comparedFiles(String pin, String other) {
     Metadata metadata = cluster.metadata();
-    return SnapshotDiff.mayDiffer(metadata.query(new PinnedSnapshot(other)), metadata.query(new PinnedSnapshot(pin))).batches().stream()
+    return SnapshotDiff.mayDiffer(
+            metadata.query(new PinnedSnapshot(other)), metadata.query(new PinnedSnapshot(pin)))
+        .batches()
+        .stream()
         .flatMap(batch -> batch.files().stream())
         .distinct()
         .toList();
@@ -266,7 +283,8 @@ job, directory.name(), cluster.id(),
             .filter(fault -> fault.problem() == ReplicaReport.Problem.UNREACHABLE)
             .map(ReplicaReport.Fault::file)
             .collect(Collectors.toSet());
-    return report.files().stream().anyMatch(file -> file.holders().isEmpty() && !away.contains(file.name()));
+    return report.files().stream()
+        .anyMatch(file -> file.holders().isEmpty() && !away.contains(file.name()));
   }
 
   private boolean anyLost(List<FileRef> files) {
