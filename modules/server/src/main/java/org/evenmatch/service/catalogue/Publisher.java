@@ -223,7 +223,7 @@ public final class Publisher {
     // The run would keep most of the index unread, and so not notice a loss.
     boolean lostIndex =
         previous != null && anyLost(PublishedEntities.open(store, previous).index());
-    FileRef directory = entities.directory(job, this::anyLost);
+    FileRef directory = entities.directory(job, this::anyDestroyed);
     List<PublicationInfo> history =
         previous == null || PublishedEntities.open(store, previous).hasLastMembers()
             ? null
