@@ -25,3 +25,4 @@ and a number of an unknown type passed for a plain one. Each such case now has a
 - [Training makes the MARC preset merge look-alikes (open)](../training-undoes-the-presets-guards.md)
 - [Without labels, `train` takes households for matches (open)](../households-pass-for-matches.md)
 - [The Python client called lost data `not_now`](../python-calls-lost-data-not-now.md)
+- [`Engine.add` dropped a timestamp's microseconds](../library-add-drops-microseconds.md)

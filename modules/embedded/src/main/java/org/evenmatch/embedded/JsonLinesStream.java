@@ -3,7 +3,12 @@ package org.evenmatch.embedded;
 import java.io.ByteArrayInputStream;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
+import java.sql.Timestamp;
+import java.time.Instant;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeFormatterBuilder;
 import java.util.Iterator;
+import java.util.Locale;
 import java.util.Map;
 import java.util.regex.Pattern;
 import org.evenmatch.base.Failure;
@@ -14,7 +19,10 @@ import org.evenmatch.format.chunk.TypedNumbers;
 import org.evenmatch.record.FieldNames;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.json.JsonWriteFeature;
+import tools.jackson.databind.SerializationContext;
+import tools.jackson.databind.ValueSerializer;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.module.SimpleModule;
 import tools.jackson.databind.ser.std.ToStringSerializer;
@@ -26,11 +34,25 @@ final class JsonLinesStream extends InputStream {
       Json.builder()
           .disable(JsonWriteFeature.WRITE_NAN_AS_STRINGS)
           .addModule(
-              new SimpleModule().addSerializer(java.sql.Date.class, ToStringSerializer.instance))
+              new SimpleModule()
+                  .addSerializer(java.sql.Date.class, ToStringSerializer.instance)
+                  .addSerializer(Timestamp.class, new TimestampSerializer()))
           .build();
 
   /** Half a surrogate pair. An escape shows it to the reader, where UTF-8 would make it a '?'. */
   private static final Pattern HALF = Pattern.compile("\\p{Cs}");
+
+  /** Like any other {@code Date}, but with the digits after the milliseconds. */
+  private static final class TimestampSerializer extends ValueSerializer<Timestamp> {
+    private static final DateTimeFormatter MILLIS =
+        new DateTimeFormatterBuilder().appendInstant(3).toFormatter(Locale.ROOT);
+
+    @Override
+    public void serialize(Timestamp time, JsonGenerator out, SerializationContext context) {
+      Instant instant = time.toInstant();
+      out.writeString(instant.getNano() == 0 ? MILLIS.format(instant) : instant.toString());
+    }
+  }
 
   private final Iterator<? extends Map<String, ?>> records;
   private long count;

@@ -348,6 +348,16 @@ class EngineTest {
   }
 
   @Test
+  void aTimestampFromJdbcKeepsItsMicroseconds() throws IOException {
+    List<Map<String, ?>> rows = new ArrayList<>();
+    for (String time : List.of("2004-01-01 00:00:00.000001", "2004-01-01 00:00:00.000002")) {
+      rows.add(Map.of("id", rows.size(), "k", java.sql.Timestamp.valueOf(time), "v", 1));
+    }
+    engine.add(null, rows);
+    assertThat(pairs(engine.run(JOB))).isEmpty();
+  }
+
+  @Test
   void aConstantIsStoredInLowerCase() throws IOException {
     engine.add(
         null, List.of(Map.of("id", 1, "k", TableFormat.CSV, "v", 1), Map.of("id", 2, "k", "csv")));
