@@ -1,5 +1,6 @@
 package org.evenmatch.schedule;
 
+import org.evenmatch.base.Failure;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -56,7 +57,7 @@ final class DiskStall {
     mayRecover = false;
     if (stalledNanos >= LIMIT.toNanos()
         && scheduler.workers.all().stream().noneMatch(other -> maySucceed(other, now))) {
-      run.fail(verdict(refusal));
+      run.fail(Failure.Kind.DISK_FULL, verdict(refusal));
     }
   }
 

@@ -43,7 +43,7 @@ public final class RunSchedule {
 
   private boolean logDue;
 
-  private @Nullable String failure;
+  private @Nullable Failure failure;
   private @Nullable String obstacle;
 
   RunSchedule(Scheduler scheduler, RunKey key) {
@@ -178,7 +178,7 @@ public final class RunSchedule {
   }
 
   /** Why the run cannot succeed, or null. */
-  public @Nullable String failure() {
+  public @Nullable Failure failure() {
     return failure;
   }
 
@@ -322,7 +322,7 @@ public final class RunSchedule {
         scheduler.listener.runChanged(key.id());
       }
     } else if (first.digest() != done.digest() || !Arrays.equals(first.summary(), done.summary())) {
-      fail(task + " gave a different output when " + worker.name + " made it again");
+      fail(Failure.Kind.INTERNAL, task + " gave a different output when " + worker.name + " made it again");
       return;
     }
     task.stage.hasPartitions |= done.digest() != 0;
@@ -347,7 +347,7 @@ public final class RunSchedule {
       task.stage.finished++;
       hold(task, worker, winner.boot());
     } else if (own.digest() != winner.digest()) {
-      fail(task + " gave different outputs in two attempts");
+      fail(Failure.Kind.INTERNAL, task + " gave different outputs in two attempts");
     }
   }
 
@@ -367,14 +367,14 @@ public final class RunSchedule {
       return;
     }
     if (failed.kind() == Failure.Kind.BAD_INPUT) {
-      fail(failed.message());
+      fail(failed.kind(), failed.message());
     } else if (failed.kind() == Failure.Kind.NOT_NOW) {
       obstacle = failed.message();
     } else if (failed.kind() == Failure.Kind.DISK_FULL) {
       obstacle = failed.message();
       stall.refused(worker, worker.name + " reports: " + failed.message(), now);
     } else if (++task.faults >= MAX_FAULTS) {
-      fail("%s failed %d times: %s".formatted(task, task.faults, failed.message()));
+      fail(failed.outOfMemory() ? Failure.Kind.BAD_INPUT : failed.kind(), "%s failed %d times: %s".formatted(task, task.faults, failed.message()));
     }
     queues.rest(queues.of(worker), now);
   }
@@ -418,9 +418,9 @@ public final class RunSchedule {
   }
 
   /** Gives the run up. The first reason stays. */
-  public void fail(String why) {
+  public void fail(Failure.Kind kind, String why) {
     if (failure == null) {
-      failure = why;
+      failure = new Failure(kind, why);
       noteProgress();
       scheduler.listener.runChanged(key.id());
     }

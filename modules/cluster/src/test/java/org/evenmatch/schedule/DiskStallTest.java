@@ -17,7 +17,7 @@ class DiskStallTest {
     cluster.play(run, 10);
     fill(cluster.machines, "run");
     assertThat(cluster.play(run, FOREVER)).isBetween(70.0, 80.0);
-    assertThat(run.failure()).contains("does not fit", "45 of 200", "7 bytes are free");
+    assertThat(run.failure()).hasMessageContainingAll("does not fit", "45 of 200", "7 bytes are free");
   }
 
   @Test
@@ -51,7 +51,7 @@ class DiskStallTest {
     cluster.machines.forEach(machine -> machine.speed = 0.01);
     fill(cluster.machines, "run");
     assertThat(cluster.play(run, FOREVER)).isLessThan(600);
-    assertThat(run.failure()).contains("does not fit");
+    assertThat(run.failure()).hasMessageContainingAll("does not fit");
   }
 
   @Test
@@ -73,7 +73,7 @@ class DiskStallTest {
 
     cluster.submit("later", 500);
     assertThat(cluster.play(run, FOREVER)).isBetween(ended + 60, ended + 80);
-    assertThat(run.failure()).contains("does not fit");
+    assertThat(run.failure()).hasMessageContainingAll("does not fit");
   }
 
   @Test

@@ -79,6 +79,6 @@ class UnequalWorkersTest {
     cluster.machines.forEach(machine -> machine.outOfMemory = true);
     cluster.play(run, 100);
 
-    assertThat(run.failure()).isEqualTo("too little memory");
+    assertThat(run.failure()).hasMessage("too little memory");
   }
 }

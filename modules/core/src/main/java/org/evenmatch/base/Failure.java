@@ -70,6 +70,11 @@ public class Failure extends RuntimeException {
     return new Failure(Kind.NOT_NOW, "interrupted", cause);
   }
 
+  /** A failure's message, or the class and message of any other exception. */
+  public static String describe(Throwable cause) {
+    return cause instanceof Failure failure ? failure.getMessage() : cause.toString();
+  }
+
   public Kind kind() {
     return kind;
   }

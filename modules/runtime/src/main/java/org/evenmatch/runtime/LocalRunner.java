@@ -81,24 +81,58 @@ public record LocalRunner(
     return "w" + index;
   }
 
-  /** Runs a flow to its end, or its fallback after a failed check or a damaged file. */
+  /** Runs a flow to its end, or else its {@link Fallback}. */
   public Finished run(Flow flow, Listener listener) {
+    WatchedListener watched = new WatchedListener(listener);
+    String id = nextId();
     try {
-      return play(flow, listener);
-    } catch (Failure failure) {
-      if (failure.kind() != Failure.Kind.INTERNAL && failure.kind() != Failure.Kind.DAMAGED) {
-        throw failure;
-      }
-      return play(flow.fallback(failure.getMessage()).orElseThrow(() -> failure), listener);
+      return play(id, flow, watched);
+    } catch (RuntimeException e) {
+      Fallback fallback = Fallback.after(e).filter(_ -> !watched.stopped).orElseThrow(() -> e);
+      Flow full = flow.fallback(fallback.why()).orElseThrow(() -> e);
+      fallback.log(id);
+      return play(nextId(), full, listener);
     }
   }
 
-  private Finished play(Flow flow, Listener listener) {
-    try (LocalFlowContext context =
-        new LocalFlowContext(this, "local-" + RUNS.incrementAndGet(), listener)) {
+  private static String nextId() {
+    return "local-" + RUNS.incrementAndGet();
+  }
+
+  private Finished play(String id, Flow flow, Listener listener) {
+    try (LocalFlowContext context = new LocalFlowContext(this, id, listener)) {
       Flow.Commit commit = flow.run(context);
       Object result = Wire.decode(Wire.encode(commit.result()), commit.result().getClass());
       return context.finish(new Flow.Commit(result, commit.keep()));
+    }
+  }
+
+  /** Tells an exception by which the listener stops a run from a failure of the flow. */
+  private static final class WatchedListener implements Listener {
+    private final Listener listener;
+    volatile boolean stopped;
+
+    WatchedListener(Listener listener) {
+      this.listener = listener;
+    }
+
+    @Override
+    public void compared(long pairs) {
+      tell(() -> listener.compared(pairs));
+    }
+
+    @Override
+    public void advanced(String phase, double share) {
+      tell(() -> listener.advanced(phase, share));
+    }
+
+    private void tell(Runnable news) {
+      try {
+        news.run();
+      } catch (RuntimeException e) {
+        stopped = true;
+        throw e;
+      }
     }
   }
 }

@@ -1,5 +1,9 @@
 package org.evenmatch.runtime;
 
+import org.evenmatch.task.FlowContext;
+import org.evenmatch.task.Flow;
+import java.util.Optional;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -72,5 +76,50 @@ class LocalRunnerTest {
             });
 
     assertThatThrownBy(() -> runner.run(flow, _ -> {})).hasMessage("the cause");
+  }
+
+  @Test
+  void aFallbackHidesNoInternalError() {
+    for (RuntimeException bug :
+        List.of(new IllegalStateException("a bug"), new Failure(Failure.Kind.INTERNAL, "a bug"))) {
+      assertThat(runner.run(new FailingFlow(bug), _ -> {}).commit().result()).asString().endsWith("a bug");
+      assertThat(HiddenErrors.take()).singleElement().asString().endsWith("a bug");
+    }
+  }
+
+  @Test
+  void aLostFileOrALimitIsNoInternalError() {
+    for (Failure failure : List.of(Failure.damaged("gone"), Failure.badInput("too large"))) {
+      assertThat(runner.run(new FailingFlow(failure), _ -> {}).commit().result())
+          .isEqualTo(failure.getMessage());
+    }
+    assertThat(HiddenErrors.take()).isEmpty();
+  }
+
+  @Test
+  void aRunThatIsStoppedDoesNotStartAgain() {
+    Failure interrupted = Failure.notNow("interrupted");
+    assertThatThrownBy(() -> runner.run(new FailingFlow(interrupted), _ -> {})).isSameAs(interrupted);
+
+    RuntimeException stop = new IllegalStateException("stop");
+    Flow flow = new FailingFlow(ShuffleFlow.of(THREADS, 100, (_, _) -> {}));
+    assertThatThrownBy(() -> runner.run(flow, _ -> { throw stop; })).isSameAs(stop);
+  }
+
+  /** Its fallback commits the reason. */
+  private record FailingFlow(Flow first) implements Flow {
+    FailingFlow(RuntimeException failure) {
+      this(_ -> { throw failure; });
+    }
+
+    @Override
+    public Commit run(FlowContext context) {
+      return first.run(context);
+    }
+
+    @Override
+    public Optional<Flow> fallback(String why) {
+      return Optional.of(_ -> new Commit(why, List.of()));
+    }
   }
 }

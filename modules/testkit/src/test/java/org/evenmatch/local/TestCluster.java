@@ -1,5 +1,7 @@
 package org.evenmatch.local;
 
+import java.nio.charset.StandardCharsets;
+import org.evenmatch.runtime.HiddenErrors;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -106,7 +108,9 @@ public final class TestCluster implements AutoCloseable {
         process.destroyForcibly();
         throw new AssertionError(List.of(arguments) + " hangs: " + Files.readString(err));
       }
-      return new Result(process.exitValue(), Files.readString(out), Files.readString(err));
+      String said = Files.readString(err);
+      HiddenErrors.search(said);
+      return new Result(process.exitValue(), Files.readString(out), said);
     } catch (IOException | InterruptedException e) {
       throw new AssertionError(e);
     }
@@ -181,6 +185,7 @@ public final class TestCluster implements AutoCloseable {
   /** Kills the nodes and deletes their folders. */
   public void wipe(String... names) {
     kill(Stream.of(names).filter(name -> node(name).process().isPresent()).toArray(String[]::new));
+    Stream.of(names).map(this::node).forEach(TestCluster::searchLog);
     Stream.of(names).forEach(name -> system("rm", "-rf", dir.resolve(name).toString()));
   }
 
@@ -281,6 +286,18 @@ public final class TestCluster implements AutoCloseable {
       List<LocalNode> nodes = open().nodes();
       nodes.forEach(node -> node.process().ifPresent(ProcessHandle::destroyForcibly));
       nodes.forEach(LocalNode::stop);
+      nodes.forEach(TestCluster::searchLog);
+    }
+  }
+
+  private static void searchLog(LocalNode node) {
+    try {
+      if (Files.isRegularFile(node.log())) {
+        // A kill can cut a letter in two.
+        HiddenErrors.search(new String(Files.readAllBytes(node.log()), StandardCharsets.UTF_8));
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 }

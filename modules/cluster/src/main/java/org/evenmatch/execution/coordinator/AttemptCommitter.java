@@ -42,15 +42,15 @@ record AttemptCommitter(Coordinator leader, RunDriver driver, RunSchedule schedu
       switch (failure.kind()) {
         // The term, this epoch or the run is over. The driver's thread deals with each.
         case NOT_NOW, JOB_ENDED, NOT_FOUND -> {}
-        case BAD_INPUT, METADATA_FULL, DISK_FULL, DAMAGED, INTERNAL -> fail(failure.getMessage());
+        case BAD_INPUT, METADATA_FULL, DISK_FULL, DAMAGED, INTERNAL -> fail(failure.kind(), failure.getMessage());
       }
     } catch (RuntimeException | Error e) {
-      fail(e.toString());
+      fail(Failure.Kind.INTERNAL, e.toString());
     }
   }
 
-  private void fail(String why) {
-    leader.dispatcher.change(_ -> schedule.fail("its results could not be logged: " + why));
+  private void fail(Failure.Kind kind, String why) {
+    leader.dispatcher.change(_ -> schedule.fail(kind, "its results could not be logged: " + why));
   }
 
   private void noteRetry(String text) {

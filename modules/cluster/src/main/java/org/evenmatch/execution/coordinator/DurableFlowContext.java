@@ -344,9 +344,9 @@ final class DurableFlowContext implements FlowContext {
   }
 
   private void throwIfFailed() {
-    String failure = leader.dispatcher.call(_ -> schedule.failure());
+    Failure failure = leader.dispatcher.call(_ -> schedule.failure());
     if (failure != null) {
-      throw new Failure(Failure.Kind.JOB_ENDED, failure);
+      throw new Failure(Failure.Kind.JOB_ENDED, failure.getMessage(), failure);
     }
   }
 

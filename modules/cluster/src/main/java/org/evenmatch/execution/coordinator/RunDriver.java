@@ -1,5 +1,6 @@
 package org.evenmatch.execution.coordinator;
 
+import org.evenmatch.runtime.Fallback;
 import java.util.List;
 import java.util.function.Supplier;
 import org.evenmatch.base.Failure;
@@ -169,23 +170,19 @@ final class RunDriver {
   }
 
   private boolean fallBack(DurableFlowContext failed, RuntimeException cause) {
-    boolean passes = cause instanceof Failure failure && failure.kind() == Failure.Kind.NOT_NOW;
-    if (passes || !failed.fallBack(describe(cause))) {
+    Fallback fallback = Fallback.after(cause).orElse(null);
+    if (fallback == null || !failed.fallBack(fallback.why())) {
       return false;
     }
-    LOG.warn("{} starts again in full", id, cause);
+    fallback.log(id);
     return true;
-  }
-
-  private static String describe(Throwable cause) {
-    return cause instanceof Failure failure ? failure.getMessage() : cause.toString();
   }
 
   private void abort(Throwable cause) {
     if (!(cause instanceof Failure)) {
       LOG.error("{} failed", id, cause);
     }
-    String why = describe(cause);
+    String why = Failure.describe(cause);
     try {
       patiently(() -> log(new AbortRun(id, why, stats.all(), leader.leadership.now())), () -> {});
       LOG.warn("the run fails: {}", why);
