@@ -69,7 +69,8 @@ final class LeadershipTransfer {
     contacts.entrySet().stream()
         .filter(its -> its.getKey().voter())
         .forEach(its -> voters.put(its.getKey(), its.getValue()));
-    if (voters.isEmpty() || (most(voters, Contact.PROMPT) && most(contacts, Contact.PROMPT))) {
+    boolean reachesMost = most(voters, Contact.PROMPT) && most(contacts, Contact.PROMPT);
+    if (voters.isEmpty() || (reachesMost && !countsSeveralAsDown(contacts))) {
       fitAt = now;
     }
     if (now - fitAt < HeartbeatRequest.period(contacts.size()).toNanos() * PERIODS_OF_DOUBT) {
@@ -94,11 +95,31 @@ final class LeadershipTransfer {
     comparedAt = now;
     return betterPlaced(
         following.stream().filter(voter -> !lost.contains(voter.name())).toList(),
-        contacts.keySet());
+        contacts.keySet(),
+        reachesMost ? 1 : Math.min(SAMPLE, contacts.size()) / 4);
   }
 
-  /** The others may really be dead or far away, and then a change of leader would gain nothing. */
-  private Optional<Voter> betterPlaced(List<Voter> successors, Set<Peer> members) {
+  /**
+   * The leader never counts itself as down. If the dead links are its own, one fault has then cost
+   * several nodes, and the cluster may not survive a second.
+   */
+  private static boolean countsSeveralAsDown(Map<Peer, Contact> contacts) {
+    return contacts.entrySet().stream()
+            .filter(
+                its ->
+                    its.getValue() == Contact.LOST
+                        && !its.getKey().up()
+                        && its.getKey().member().stores())
+            .count()
+        > 1;
+  }
+
+  /**
+   * The others may really be dead or far away, and then a change of leader would gain nothing.
+   *
+   * @param margin a successor must reach over so many members more than the leader
+   */
+  private Optional<Voter> betterPlaced(List<Voter> successors, Set<Peer> members, int margin) {
     List<String> addresses =
         members.stream()
             .sorted(
@@ -114,8 +135,7 @@ final class LeadershipTransfer {
             address -> reach.apply(address, sample));
     int own = reached.getOrDefault(self, addresses.size());
     return successors.stream()
-        .filter(
-            successor -> reached.getOrDefault(successor.address(), 0) > own + addresses.size() / 4)
+        .filter(successor -> reached.getOrDefault(successor.address(), 0) > own + margin)
         .max(Comparator.comparing(successor -> reached.getOrDefault(successor.address(), 0)));
   }
 

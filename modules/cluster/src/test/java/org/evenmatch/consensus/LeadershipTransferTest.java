@@ -18,7 +18,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** A cluster is written as one letter a node: Prompt, Slow or Lost. Five vote; the first leads. */
+/**
+ * A cluster is written as one letter a node: Prompt, Slow, Lost, or lost and counted as Down. Five
+ * vote; the first leads.
+ */
 final class LeadershipTransferTest {
   private static final List<Voter> FOLLOWING =
       IntStream.range(1, 5).mapToObj(i -> new Voter(i + ".id", i + ":1")).toList();
@@ -54,6 +57,19 @@ final class LeadershipTransferTest {
     assertThat(successor(cluster, 12)).contains("3");
   }
 
+  @ParameterizedTest
+  @CsvSource({"PDPPD", "PDPPDPPPP"})
+  void aLeaderGivesWayIfOnlyItHasLostTwoNodes(String cluster) {
+    IntStream.range(0, 5).forEach(i -> reached.put(i + ":1", cluster.length() - 2));
+    assertThat(successor(cluster, 2)).as("both are dead").isEmpty();
+
+    reached.put("2:1", cluster.length() - 1);
+    assertThat(successor(cluster, 12)).as("the leader would be down in place of one").isEmpty();
+
+    reached.put("3:1", cluster.length());
+    assertThat(successor(cluster, 22)).contains("3");
+  }
+
   @Test
   void aLargeClusterIsJudgedByTheSameFewMembers() {
     for (int second = 0; second < 100; second++) {
@@ -67,8 +83,9 @@ final class LeadershipTransferTest {
     for (int i = 0; i < cluster.length(); i++) {
       Member member = new Member("id" + i, "" + i, i + ":1", "", 1, 1);
       contacts.put(
-          new Peer(member, "boot", true, i < 5, false, 0),
-          Map.of('P', Contact.PROMPT, 'S', Contact.SLOW, 'L', Contact.LOST).get(cluster.charAt(i)));
+          new Peer(member, "boot", cluster.charAt(i) != 'D', i < 5, false, 0),
+          Map.of('P', Contact.PROMPT, 'S', Contact.SLOW, 'L', Contact.LOST, 'D', Contact.LOST)
+              .get(cluster.charAt(i)));
     }
     return transfer
         .successor(contacts, FOLLOWING, Duration.ofSeconds(second).toNanos())
