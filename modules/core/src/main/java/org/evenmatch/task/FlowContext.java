@@ -18,7 +18,12 @@ public interface FlowContext {
    */
   record Worker(String id, String name, int threads, long memory, long memoryAlone) {
     public Worker(String id, String name, int threads, long memory) {
-      this(id, name, threads, memory, memory);
+      this(id, name, threads, memory, memory * threads);
+    }
+
+    /** What the tasks of all its threads may use together. */
+    public long memoryOfThreads() {
+      return Math.min(memory * threads, memoryAlone);
     }
   }
 

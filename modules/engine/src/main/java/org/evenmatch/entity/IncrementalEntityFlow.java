@@ -151,7 +151,7 @@ public record IncrementalEntityFlow(EntityFlow full, Earlier earlier, Limits lim
     long bytes = IdFilter.ID_BYTES * dirty;
     return dirty <= limits.dirty() * records
         && bytes * workers.size() <= EXCHANGED_BYTES * records
-        && workers.stream().allMatch(worker -> bytes <= worker.memory() * worker.threads() / 4);
+        && workers.stream().allMatch(worker -> bytes <= worker.memoryOfThreads() / 4);
   }
 
   private Stage<Long> sendTouched(

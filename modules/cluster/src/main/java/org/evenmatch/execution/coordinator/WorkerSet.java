@@ -8,6 +8,7 @@ import org.evenmatch.execution.worker.Worker;
 import org.evenmatch.membership.Cluster;
 import org.evenmatch.membership.GatewaySelector;
 import org.evenmatch.metadata.Member;
+import org.evenmatch.runtime.MemoryPlan;
 import org.evenmatch.schedule.Scheduler;
 import org.evenmatch.task.FlowContext;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * The nodes that compute, out of all members.
  *
  * @param nodes every member, as the scheduler sees it
+ * @param workers flows cut their tasks for these. None claims more memory than the storage nodes
+ *     have, which must end the run if all compute nodes leave.
  * @param shortage what the cluster lacks to run anything, or null
  */
 record WorkerSet(
@@ -44,6 +47,10 @@ record WorkerSet(
     boolean othersCompute =
         peers.stream().anyMatch(p -> p.up() && !p.draining() && !spared.test(p));
 
+    List<MemoryPlan> heirs =
+        threads(peers, Member.Role.COMPUTE) > 0 ? storagePlans(peers) : List.of();
+    long mostMemory = heirs.stream().mapToLong(MemoryPlan::task).min().orElse(Long.MAX_VALUE);
+    long mostAlone = heirs.stream().mapToLong(MemoryPlan::tasks).min().orElse(Long.MAX_VALUE);
     for (Cluster.Peer peer : peers) {
       Member member = peer.member();
       boolean computes = !peer.draining() && !(spared.test(peer) && othersCompute);
@@ -62,8 +69,8 @@ record WorkerSet(
                 member.id(),
                 member.name(),
                 member.threads(),
-                Worker.memoryPlan(member).task(),
-                Worker.memoryPlan(member).tasks()));
+                Math.min(Worker.memoryPlan(member).task(), mostMemory),
+                Math.min(Worker.memoryPlan(member).tasks(), mostAlone)));
       }
     }
     List<Cluster.Peer> storage = Cluster.Peer.storage(peers);
@@ -74,6 +81,13 @@ record WorkerSet(
             : "%d live nodes to keep copies on; %d of %d are ready"
                 .formatted(tolerate + 1, ready, storage.size());
     return new WorkerSet(nodes, List.copyOf(workers), shortage);
+  }
+
+  private static List<MemoryPlan> storagePlans(List<Cluster.Peer> peers) {
+    return Cluster.Peer.storage(peers).stream()
+        .filter(peer -> peer.up() && !peer.draining())
+        .map(peer -> Worker.memoryPlan(peer.member()))
+        .toList();
   }
 
   private static int threads(List<Cluster.Peer> peers, Member.Role role) {

@@ -2,10 +2,12 @@ package org.evenmatch.execution.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.evenmatch.membership.Cluster.Peer;
 import org.evenmatch.metadata.Member;
+import org.evenmatch.task.FlowContext;
 import org.junit.jupiter.api.Test;
 
 class WorkerSetTest {
@@ -27,6 +29,20 @@ class WorkerSetTest {
     assertThat(workerSet(8, 100, _ -> true).workers())
         .hasSize(100)
         .allMatch(worker -> Integer.parseInt(worker.id()) >= 8);
+  }
+
+  @Test
+  void tasksAreCutToFitTheStorageNodesThatWouldInheritThem() {
+    Peer storage = peer("0", 1, 128 << 20, Member.Role.STORAGE);
+    Peer compute = peer("1", 11, 20L << 30, Member.Role.COMPUTE);
+    FlowContext.Worker heir = WorkerSet.of(List.of(storage), "0", 0).workers().getFirst();
+
+    assertThat(WorkerSet.of(List.of(storage, compute), "0", 0).workers())
+        .containsExactly(new FlowContext.Worker("1", "1", 11, heir.memory(), heir.memoryAlone()));
+  }
+
+  private static Peer peer(String id, int threads, long heap, Member.Role role) {
+    return new Peer(new Member(id, id, "", "", threads, heap, role), "boot", true, false, false, 0);
   }
 
   @Test

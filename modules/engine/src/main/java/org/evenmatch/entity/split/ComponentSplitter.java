@@ -183,7 +183,7 @@ public final class ComponentSplitter {
             Long.class,
             () ->
                 flow.workers().stream()
-                    .mapToLong(worker -> worker.memory() * worker.threads())
+                    .mapToLong(FlowContext.Worker::memoryOfThreads)
                     .min()
                     .orElseThrow());
 
