@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
  * that a task also waits for Parquet readers. These wait only for chunks, and a waiting task never
  * delays the floor for chunks.
  *
+ * <p>A holder may {@linkplain Reservation#park park} and wait for more. Others may be waiting for
+ * its bytes, so it goes before all of them, and is sized to what the other parked holders leave.
+ *
  * <p><b>No starvation.</b> Each use is served in order of arrival. The bytes of a request that
  * lacks room are kept from all younger requests, except those within their use's floor, for which
  * the invariant has made room. So a waiting task does not stop the chunks that free its memory.
@@ -69,10 +72,13 @@ public final class MemoryBudget {
   private final long[] held = new long[USES.length];
   private final long[] asked = new long[USES.length];
 
+  /** The part of the held bytes whose holders are parked. */
+  private final long[] parked = new long[USES.length];
+
   /** The bytes of the requests that lack room, as {@link #grant} last found them. */
   private final long[] owed = new long[USES.length];
 
-  /** The waiting requests, oldest first. */
+  /** The waiting requests: those of parked holders, and then the others, each oldest first. */
   private final List<Reservation> line = new ArrayList<>();
 
   /** The reservations that have been asked for, and not closed. */
@@ -97,10 +103,11 @@ public final class MemoryBudget {
   /** Bytes that are held until it is closed. */
   public final class Reservation implements AutoCloseable {
     private final MemoryUse use;
-    private final CountDownLatch granted = new CountDownLatch(1);
+    private volatile CountDownLatch granted = new CountDownLatch(1);
     private final Thread owner = Thread.currentThread();
     private long wanted;
     private long bytes;
+    private boolean isParked;
 
     private Reservation(MemoryUse use, long wanted) {
       this.use = use;
@@ -149,6 +156,30 @@ public final class MemoryBudget {
       }
     }
 
+    /**
+     * Keeps its bytes, but no longer counts against its use's limit. The holder must fill no more
+     * until {@link #resume} returns, and meanwhile may wait for other holders of its use.
+     */
+    public void park() {
+      synchronized (MemoryBudget.this) {
+        set(0, bytes);
+        setParked(true);
+        grant();
+      }
+    }
+
+    /** Waits for so many bytes in all, or for all that waiting can bring it. */
+    public void resume(long most, Consumer<Runnable> waiting) {
+      CountDownLatch next = new CountDownLatch(1);
+      synchronized (MemoryBudget.this) {
+        line.add((int) line.stream().filter(other -> other.isParked).count(), this);
+        granted = next;
+        wanted = most;
+        grant();
+      }
+      awaitOrClose(this, waiting);
+    }
+
     /** Gives back its bytes, or its place in the line. */
     @Override
     public void close() {
@@ -157,9 +188,15 @@ public final class MemoryBudget {
         if (line.remove(this)) {
           wanted = 0;
         }
+        setParked(false);
         set(0, 0);
         grant();
       }
+    }
+
+    private void setParked(boolean now) {
+      parked[use.ordinal()] += (now ? bytes : 0) - (isParked ? bytes : 0);
+      isParked = now;
     }
 
     private void set(long newWanted, long newBytes) {
@@ -219,11 +256,15 @@ public final class MemoryBudget {
    */
   public Reservation reserve(MemoryUse use, long bytes, Consumer<Runnable> waiting) {
     Reservation request = enqueue(use, bytes);
+    awaitOrClose(request, waiting);
+    return request;
+  }
+
+  private static void awaitOrClose(Reservation request, Consumer<Runnable> waiting) {
     try {
       if (request.granted.getCount() > 0) {
         waiting.accept(() -> await(request, Long.MAX_VALUE));
       }
-      return request;
     } catch (RuntimeException | Error e) {
       request.close();
       throw e;
@@ -284,7 +325,7 @@ public final class MemoryBudget {
         continue;
       }
       Quota quota = quota(next.use);
-      long size = Math.min(next.wanted, attainable(next.use));
+      long size = Math.max(0, Math.min(next.wanted - next.bytes, attainable(next)));
       boolean withinFloor = held[use] + size <= quota.floor;
       if (asked[use] > 0 && asked[use] + next.wanted > quota.limit) {
         blockedUses |= 1 << use;
@@ -295,10 +336,24 @@ public final class MemoryBudget {
         line.remove(place--);
         asked[use] += next.wanted;
         held[use] += size;
-        next.bytes = size;
+        next.setParked(false);
+        next.bytes += size;
         next.granted.countDown();
       }
     }
+  }
+
+  /** What a request can get by waiting, beyond the bytes that it has. */
+  private long attainable(Reservation request) {
+    if (!request.isParked) {
+      return attainable(request.use);
+    }
+    long bytes = attainable(request.use) - parked[request.use.ordinal()];
+    // Parquet readers end only if the parked tasks leave room for their chunks.
+    long besideReaders = bytes - held[MemoryUse.PARQUET.ordinal()];
+    boolean stopsReaders =
+        request.use == MemoryUse.TASK && besideReaders < quota(MemoryUse.CHUNK).floor;
+    return stopsReaders ? besideReaders : bytes;
   }
 
   /** What a use can get by waiting. An older request of an earlier use may be waiting for it. */

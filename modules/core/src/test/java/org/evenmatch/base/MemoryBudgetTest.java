@@ -2,6 +2,7 @@ package org.evenmatch.base;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.fail;
 import static org.evenmatch.base.MemoryUse.CACHE;
 import static org.evenmatch.base.MemoryUse.CHUNK;
 import static org.evenmatch.base.MemoryUse.EXPORT;
@@ -112,6 +113,33 @@ class MemoryBudgetTest {
   }
 
   @Test
+  void parkedTasksKeepTheirBytesAndGoBeforeThoseWhoWaitForThem() {
+    Deque<Reservation> tasks = hold(TASK, 9);
+    CompletableFuture<Reservation> reader = waitFor(PARQUET, 70);
+    tasks.forEach(Reservation::park);
+    assertThat(budget.held(TASK)).isEqualTo(90);
+
+    tasks.pop().close();
+    tasks.element().resume(90, Runnable::run);
+    assertThat(budget.held(TASK)).isEqualTo(90);
+
+    tasks.forEach(Reservation::close);
+    reader.join().close();
+    assertThat(total()).isZero();
+  }
+
+  @Test
+  void aParkedTaskDoesNotWaitForAReaderThatLacksRoomForAChunk() {
+    hold(PARQUET, 4);
+    Deque<Reservation> tasks = hold(TASK, 5);
+    tasks.forEach(Reservation::park);
+
+    tasks.element().resume(90, _ -> fail("the reader's chunk waits for the tasks"));
+
+    assertThat(total()).isEqualTo(90);
+  }
+
+  @Test
   void aCacheGivesWayToAWaitingRequest() {
     Reservation cache = budget.open(CACHE);
     assertThat(cache.resize(0, 50)).isEqualTo(30);
@@ -182,6 +210,11 @@ class MemoryBudgetTest {
         held.push(budget.reserve(use, large ? 1 + random.nextInt(100) : 10, Runnable::run));
         assertThat(total()).isLessThanOrEqualTo(100);
         LockSupport.parkNanos(1000);
+      }
+      while (uses.getLast() == TASK && random.nextBoolean()) {
+        held.element().park();
+        held.element().resume(1 + random.nextInt(100), Runnable::run);
+        assertThat(total()).isLessThanOrEqualTo(100);
       }
       held.forEach(Reservation::close);
     }

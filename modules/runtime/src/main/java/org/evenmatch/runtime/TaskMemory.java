@@ -22,15 +22,15 @@ public final class TaskMemory {
   private final Supplier<HeapReserve> reserves;
 
   /**
-   * The shares of enlarged tasks. A task keeps these while it waits to be the only one, when no
-   * reservation covers what it has filled. So that memory stays bounded.
+   * The shares of enlarged tasks. A task keeps these while it waits to be the only one, so the
+   * waiting tasks leave that one some room.
    */
   private final Semaphore enlargements;
 
   /**
    * One for each share, held from a task's beginning to its end. A task that waits for more memory
-   * gives back its reservation, but not what it has filled. Without its place, a new task would
-   * fill that share again, and so on for each of the node's threads.
+   * keeps its bytes, but does not count against the tasks' limit. Without its place, a new task
+   * would begin, and so on until the waiting tasks held the whole budget.
    */
   private final Semaphore places;
 
@@ -71,7 +71,7 @@ public final class TaskMemory {
         takeAll(bytes, waiting);
         return;
       }
-      giveBack();
+      park();
       waiting.accept(
           () -> {
             Waits.acquire(enlargements, (int) shares);
@@ -91,10 +91,10 @@ public final class TaskMemory {
      */
     public void takeAll(long bytes, Consumer<Runnable> waiting) {
       if (!hasAll()) {
-        giveBack();
+        park();
         take(Math.min(Math.max(bytes, quota.limit()), budget.capacity()), waiting);
       } else if (reservation != null && bytes > asked) {
-        // It has filled what it has, so it cannot give that up and wait again.
+        // No other task runs, so waiting would bring it nothing.
         reservation.grow(bytes);
         asked = bytes;
       }
@@ -112,7 +112,10 @@ public final class TaskMemory {
     }
 
     public void end() {
-      giveBack();
+      if (reservation != null) {
+        reservation.close();
+        reservation = null;
+      }
       enlargements.release(enlargedShares);
       enlargedShares = 0;
       places.release(hasPlace ? 1 : 0);
@@ -130,16 +133,19 @@ public final class TaskMemory {
       }
     }
 
-    /** Two tasks that kept their shares while they waited for more would wait for ever. */
-    private void giveBack() {
+    /** Two tasks that counted against the limit while they waited for more would wait for ever. */
+    private void park() {
       if (reservation != null) {
-        reservation.close();
-        reservation = null;
+        reservation.park();
       }
     }
 
     private void take(long bytes, Consumer<Runnable> waiting) {
-      reservation = budget.reserve(MemoryUse.TASK, bytes, waiting);
+      if (reservation == null) {
+        reservation = budget.reserve(MemoryUse.TASK, bytes, waiting);
+      } else {
+        reservation.resume(bytes, waiting);
+      }
       asked = bytes;
       watched = reserves.get();
     }

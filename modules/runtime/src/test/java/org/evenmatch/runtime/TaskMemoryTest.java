@@ -18,7 +18,6 @@ import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
-import org.evenmatch.base.KnownIssue;
 import org.evenmatch.base.MemoryBudget;
 import org.evenmatch.base.MemoryUse;
 import org.junit.jupiter.api.Test;
@@ -130,9 +129,6 @@ class TaskMemoryTest {
   }
 
   @Test
-  @KnownIssue(
-      value = "what a task has filled is not reserved while it waits for more",
-      failsAt = "reserved")
   void aWaitingTaskStillCounts() {
     TaskMemory memory = new TaskMemory(budget);
     TaskMemory.Lease running = memory.lease();
