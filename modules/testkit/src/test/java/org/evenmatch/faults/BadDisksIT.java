@@ -1,7 +1,6 @@
 package org.evenmatch.faults;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assumptions.assumeThat;
 import static org.evenmatch.faults.Harness.run;
 
 import java.io.IOException;
@@ -12,10 +11,8 @@ import tools.jackson.databind.JsonNode;
 class BadDisksIT {
   @Test
   void jobsAndCompactionGoOnBesideDeadAndStalledDisks() throws IOException, InterruptedException {
-    String tools = "unshare --net --mount nft list ruleset && losetup --find && mkfs.ext4 -V";
-    assumeThat(new ProcessBuilder("sh", "-c", tools).start().waitFor())
-        .as("namespaces and loop devices")
-        .isZero();
+    Harness.assumeLoopDevices();
+
     JsonNode summary =
         run("--seconds=0", "--episodes=4", "--records=9000", "--faults=dead_disk,stalled_disk");
     assertThat(summary.at("/faults/dead_disk").asInt()).isEqualTo(2);

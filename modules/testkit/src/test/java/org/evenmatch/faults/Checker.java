@@ -43,7 +43,7 @@ final class Checker {
     }
     ops.stream()
         .filter(op -> op.job.isEmpty() && op.kind != Op.Kind.UNDO && !op.missesEntity())
-        .filter(op -> !op.revertsTooLate())
+        .filter(op -> !op.isRefusedRevert())
         .forEach(this::checkRefusal);
     ops.stream()
         .filter(op -> op.kind == Op.Kind.UNDO)

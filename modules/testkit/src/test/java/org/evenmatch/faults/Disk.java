@@ -57,10 +57,12 @@ final class Disk {
     }
   }
 
-  /** Forgets all that is only in the page cache, if this kind can. The node must be dead. */
-  void losePower() throws IOException, InterruptedException {
+  /**
+   * Forgets all that is only in the page cache. The node must be dead. False if this kind cannot.
+   */
+  boolean losePower() throws IOException, InterruptedException {
     if (kind != Kind.EXT4) {
-      return;
+      return false;
     }
     Path copy = image().resolveSibling("copy");
     FileTime written;
@@ -73,6 +75,7 @@ final class Disk {
     Commands.tool("umount", "--lazy", root);
     Commands.tool("mv", copy, image());
     mountImage();
+    return true;
   }
 
   /** Aborts the file system. Returns whether a write then failed. */

@@ -23,7 +23,8 @@ class FailingRelaysIT {
             "--zones=3",
             "--compute=2",
             "--records=9000",
-            "--faults=kill,pause");
+            "--faults=kill,pause",
+            "--require=kill,pause,zone");
     assertThat(summary.get("jobs_under_faults").asInt()).isPositive();
     assertThat(summary.at("/faults/zone").asInt()).isEqualTo(1);
     assertThat(summary.at("/faults/churn").asInt()).isPositive();

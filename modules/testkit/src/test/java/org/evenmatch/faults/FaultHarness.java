@@ -39,6 +39,14 @@ public final class FaultHarness implements Callable<Integer> {
       description = "Go on until there were this many episodes of faults.")
   private int episodes;
 
+  @Option(
+      names = "--require",
+      split = ",",
+      description =
+          "Add episodes until each of these faults has had its effect, or fail. Also takes"
+              + " restart_all, too_few, storm and zone.")
+  private List<String> required = List.of();
+
   @Option(names = "--nodes", description = "Default: 5.")
   private int nodes = 5;
 
@@ -122,6 +130,7 @@ public final class FaultHarness implements Callable<Integer> {
     if (backups && (recoveries || cluster != null)) {
       throw new IllegalArgumentException("--backups excludes --recoveries and --cluster");
     }
+    required.forEach(Nemesis::requireKnown);
     folder = Files.createDirectories(folder).toAbsolutePath();
     Path file = folder.resolve("history.jsonl");
     if (recheck) {
@@ -145,6 +154,7 @@ public final class FaultHarness implements Callable<Integer> {
       testbed.create();
       drive(commands, history, scratch, Optional.of(testbed));
       testbed.checkCopies();
+      testbed.checkLogs();
       List<Violation> violations = Checker.check(history);
       if (collect && violations.isEmpty()) {
         testbed.checkCollection(new Http(connection));
@@ -198,7 +208,7 @@ public final class FaultHarness implements Callable<Integer> {
               history,
               possible,
               Duration.ofSeconds(halfCutSeconds))
-          .run(History.now() + 1000L * seconds, episodes, recoveries);
+          .run(History.now() + 1000L * seconds, episodes, recoveries, required);
       spot.finish();
     }
     History.say("the faults must stop now; reading everything again");

@@ -1,6 +1,8 @@
 package org.evenmatch.faults;
 
 import java.util.Locale;
+import java.util.Optional;
+import java.util.stream.Stream;
 
 /** What can happen to one machine. */
 enum FaultKind {
@@ -56,5 +58,9 @@ enum FaultKind {
 
   String label() {
     return name().toLowerCase(Locale.ROOT);
+  }
+
+  static Optional<FaultKind> named(String label) {
+    return Stream.of(values()).filter(kind -> kind.label().equals(label)).findAny();
   }
 }

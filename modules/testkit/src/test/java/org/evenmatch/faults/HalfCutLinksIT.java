@@ -1,7 +1,6 @@
 package org.evenmatch.faults;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assumptions.assumeThat;
 import static org.evenmatch.faults.Harness.run;
 
 import java.io.IOException;
@@ -12,15 +11,15 @@ import tools.jackson.databind.JsonNode;
 class HalfCutLinksIT {
   @Test
   void jobsCommitBehindHalfCutLinks() throws IOException, InterruptedException {
-    assumeThat(new ProcessBuilder("sh", "-c", "unshare --net nft list ruleset").start().waitFor())
-        .as("network namespaces")
-        .isZero();
+    Harness.assumeNamespaces();
+
     JsonNode summary =
         run(
             "--seconds=0",
             "--episodes=4",
             "--records=9000",
-            "--faults=port_cut,raft_cut,large_packets");
+            "--faults=port_cut,raft_cut,large_packets",
+            "--require=port_cut,raft_cut,large_packets");
     assertThat(summary.get("faults").size()).isEqualTo(3);
   }
 }

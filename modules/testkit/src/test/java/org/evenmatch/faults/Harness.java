@@ -1,6 +1,7 @@
 package org.evenmatch.faults;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assumptions.assumeThat;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -22,7 +23,8 @@ final class Harness {
       throws IOException, InterruptedException {
     Path folder = Files.createTempDirectory(Path.of("target"), "faults-");
     List<String> command =
-        new ArrayList<>(List.of("bin/fault-test", "--dir=" + folder, "--seed=1", "--runners=1"));
+        new ArrayList<>(
+            List.of("bin/fault-test", "--dir=" + folder, "--seed=1", "--runners=1", "--collect"));
     command.addAll(List.of(options));
     ProcessBuilder builder = new ProcessBuilder(command).redirectErrorStream(true);
     builder.environment().putAll(environment);
@@ -30,5 +32,20 @@ final class Harness {
     process.getInputStream().transferTo(System.out);
     assertThat(process.waitFor()).as("the exit code of the run in %s", folder).isZero();
     return History.JSON.readTree(folder.resolve("summary.json"));
+  }
+
+  /** Skips the test on a machine that cannot cut links. */
+  static void assumeNamespaces() throws IOException, InterruptedException {
+    assume("unshare --net --mount nft list ruleset");
+  }
+
+  static void assumeLoopDevices() throws IOException, InterruptedException {
+    assumeNamespaces();
+    assume("losetup --find && mkfs.ext4 -V");
+  }
+
+  /** Skips the test unless a shell command succeeds. */
+  static void assume(String command) throws IOException, InterruptedException {
+    assumeThat(new ProcessBuilder("sh", "-c", command).start().waitFor()).as(command).isZero();
   }
 }

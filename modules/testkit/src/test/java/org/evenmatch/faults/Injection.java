@@ -16,6 +16,7 @@ final class Injection {
   private Delay delay;
   private boolean landed;
   private boolean lostIdentity;
+  private boolean lostPower;
 
   /** The others are the machines that a network fault separates the victim from. */
   Injection(FaultKind kind, Machine victim, List<Machine> others, SplittableRandom random) {
@@ -86,7 +87,7 @@ final class Injection {
     switch (kind) {
       case KILL, DEAD_DISK -> {
         victim.kill();
-        victim.disk.losePower();
+        lostPower = victim.disk.losePower();
         victim.start();
       }
       case PAUSE -> victim.resume();
@@ -116,6 +117,11 @@ final class Injection {
       case STALLED_DISK -> landed = victim.disk.thaw();
     }
     return landed;
+  }
+
+  /** Whether the victim came back without what it had not synced. */
+  boolean lostPower() {
+    return lostPower;
   }
 
   private void replaceDisk() throws IOException, InterruptedException {

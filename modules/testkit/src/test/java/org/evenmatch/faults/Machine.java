@@ -2,6 +2,7 @@ package org.evenmatch.faults;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -166,6 +167,10 @@ final class Machine {
     wipe();
     Commands.tool("cp", "-a", backup, data);
     disk.sync();
+  }
+
+  String log() throws IOException {
+    return new String(Files.readAllBytes(log), StandardCharsets.UTF_8);
   }
 
   byte[] identity() throws IOException {

@@ -24,6 +24,11 @@ final class Nemesis {
   private static final List<String> PHASES = List.of("analysis", "plan", "match", "commit");
   private static final Duration STALL = Duration.ofMinutes(2);
 
+  private static final String STORM = "storm";
+
+  /** A fault misses if its victim happens to have no file to damage, or no packet to lose. */
+  private static final int TRIES = 5;
+
   private enum Episode {
     /** One or two machines fail, together or one after the other. */
     SOME,
@@ -32,7 +37,18 @@ final class Nemesis {
     /** Three or more machines fail, but keep their disks. */
     TOO_FEW,
     /** All machines of one zone fail, and may lose their disks. */
-    ZONE
+    ZONE;
+
+    String label() {
+      return name().toLowerCase(Locale.ROOT);
+    }
+
+    /** The history lists each of these as one fault. */
+    static Optional<Episode> named(String label) {
+      return Stream.of(RESTART_ALL, TOO_FEW, ZONE)
+          .filter(each -> each.label().equals(label))
+          .findAny();
+    }
   }
 
   private record Begun(Injection injection, String phase, long start) {}
@@ -65,8 +81,19 @@ final class Nemesis {
     seeds = new SplittableRandom(~history.setup.seed());
   }
 
-  /** Stops early if the cluster does not heal. */
-  void run(long until, int leastEpisodes, boolean recoveries)
+  static void requireKnown(String label) {
+    if (!label.equals(STORM)
+        && Episode.named(label).isEmpty()
+        && FaultKind.named(label).isEmpty()) {
+      throw new IllegalArgumentException("there is no fault or episode " + label);
+    }
+  }
+
+  /**
+   * Plays the seed's episodes, and then the required faults that those did not bring. Stops early
+   * if the cluster does not heal.
+   */
+  void run(long until, int leastEpisodes, boolean recoveries, List<String> required)
       throws IOException, InterruptedException {
     Optional<Machine> leader = testbed.awaitHealed(http);
     int whole = 0;
@@ -80,9 +107,46 @@ final class Nemesis {
       } else {
         play(whole++, leader.get());
       }
-      testbed.awaitScrubbed();
-      leader = testbed.awaitHealed(http);
-      History.say(leader.map(machine -> "healed; " + machine.name + " leads").orElse("not healed"));
+      leader = heal();
+    }
+    for (String label : required) {
+      for (int tries = 0; leader.isPresent() && !landed(label) && tries < TRIES; tries++) {
+        supply(label, required, leader.get());
+        leader = heal();
+      }
+      if (!landed(label)) {
+        history.add(new Violation(Rule.FAULT_MISSED, label + " never had its effect"));
+      }
+    }
+  }
+
+  private Optional<Machine> heal() throws IOException, InterruptedException {
+    testbed.awaitScrubbed();
+    Optional<Machine> leader = testbed.awaitHealed(http);
+    History.say(leader.map(machine -> "healed; " + machine.name + " leads").orElse("not healed"));
+    return leader;
+  }
+
+  private boolean landed(String label) {
+    return history.faults.stream().anyMatch(fault -> fault.landed() && fault.kind().equals(label));
+  }
+
+  /** Plays a required fault, and beside it a second missing one if the episode has room. */
+  private void supply(String label, List<String> required, Machine leader)
+      throws IOException, InterruptedException {
+    FaultKind kind = FaultKind.named(label).orElse(null);
+    if (label.equals(STORM)) {
+      storm(seeds.split());
+    } else if (kind == null) {
+      play(Episode.named(label).orElseThrow(), leader, seeds.split());
+    } else if (kind.partial()) {
+      partial.play(kind, leader);
+    } else if (kinds.contains(kind)) {
+      Stream<FaultKind> missing =
+          kinds.stream()
+              .filter(other -> required.contains(other.label()) && !landed(other.label()));
+      List<FaultKind> pair = Stream.concat(Stream.of(kind), missing).distinct().limit(2).toList();
+      play(Episode.SOME, pair, leader, seeds.split());
     }
   }
 
@@ -97,6 +161,12 @@ final class Nemesis {
 
   private void play(Episode episode, Machine leader, SplittableRandom random)
       throws IOException, InterruptedException {
+    play(episode, List.of(), leader, random);
+  }
+
+  /** The kinds of an episode of {@code SOME} are drawn, unless they are given. */
+  private void play(Episode episode, List<FaultKind> given, Machine leader, SplittableRandom random)
+      throws IOException, InterruptedException {
     List<Machine> order = new ArrayList<>(testbed.machines);
     Collections.shuffle(order, random);
     order.getLast().backUp();
@@ -107,7 +177,7 @@ final class Nemesis {
     if (random.nextInt(5) < 3) {
       Collections.swap(order, order.indexOf(leader), random.nextInt(4) == 0 ? 1 : 0);
     }
-    List<Injection> injections = choose(episode, order, random);
+    List<Injection> injections = choose(episode, given, order, random);
     for (Injection injection : injections) {
       if (injection.kind == FaultKind.ROLL_BACK && !injection.victim.hasBackup()) {
         injection.victim.backUp();
@@ -160,6 +230,16 @@ final class Nemesis {
     for (Begun fault : begun) {
       Injection injection = fault.injection();
       boolean landed = injection.end();
+      if (injection.lostPower()) {
+        history.add(
+            new Fault(
+                "power_cut",
+                injection.victim.name,
+                fault.phase(),
+                fault.start(),
+                History.now(),
+                landed));
+      }
       faults.add(
           new Fault(
               injection.kind.label(),
@@ -177,7 +257,7 @@ final class Nemesis {
           faults.stream().map(f -> f.kind() + " " + f.target()).collect(Collectors.joining(", "));
       history.add(
           new Fault(
-              episode.name().toLowerCase(Locale.ROOT),
+              episode.label(),
               targets,
               phase,
               faults.getFirst().start(),
@@ -281,10 +361,11 @@ final class Nemesis {
     return Stream.of(wanted).filter(kind -> testbed.confined || !kind.needsConfinement()).toList();
   }
 
-  private List<Injection> choose(Episode episode, List<Machine> order, SplittableRandom random) {
+  private List<Injection> choose(
+      Episode episode, List<FaultKind> given, List<Machine> order, SplittableRandom random) {
     List<FaultKind> chosen =
         switch (episode) {
-          case SOME -> random.nextInt(5) == 0 ? List.of(draw()) : twoKinds(random);
+          case SOME -> given.isEmpty() ? someKinds(random) : given;
           case RESTART_ALL -> {
             int wiped = random.nextInt(3);
             yield IntStream.range(0, order.size())
@@ -323,7 +404,10 @@ final class Nemesis {
     return injections;
   }
 
-  private List<FaultKind> twoKinds(SplittableRandom random) {
+  private List<FaultKind> someKinds(SplittableRandom random) {
+    if (random.nextInt(5) == 0) {
+      return List.of(draw());
+    }
     FaultKind first = draw();
     return List.of(first, random.nextInt(3) == 0 ? first : draw());
   }

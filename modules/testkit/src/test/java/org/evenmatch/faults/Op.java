@@ -137,6 +137,18 @@ final class Op {
     return kind == Kind.REVERT && exit == 2 && message.contains("only the latest publication");
   }
 
+  /** A revert without a number that met another revert. */
+  boolean revertsARevert() {
+    return kind == Kind.REVERT
+        && exit == 2
+        && about.isEmpty()
+        && message.contains("has taken back");
+  }
+
+  boolean isRefusedRevert() {
+    return revertsTooLate() || revertsARevert();
+  }
+
   boolean missesEntity() {
     return kind == Kind.ENTITY && exit == 2;
   }

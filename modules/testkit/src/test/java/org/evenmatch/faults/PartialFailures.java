@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import org.evenmatch.faults.Violation.Rule;
 
@@ -50,7 +51,18 @@ final class PartialFailures {
   /** Plays the cases in turn. */
   void play(Machine leader) throws IOException, InterruptedException {
     Collections.rotate(cases, 1);
-    Case next = cases.getFirst();
+    play(cases.getFirst(), leader);
+  }
+
+  /** Plays a case of this kind, if the run and this machine allow it. */
+  void play(FaultKind kind, Machine leader) throws IOException, InterruptedException {
+    Optional<Case> wanted = cases.stream().filter(each -> each.kind == kind).findFirst();
+    if (wanted.isPresent()) {
+      play(wanted.get(), leader);
+    }
+  }
+
+  private void play(Case next, Machine leader) throws IOException, InterruptedException {
     List<Machine> others = new ArrayList<>(testbed.machines);
     others.remove(leader);
     Machine voter = Catalog.pick(others.stream().filter(machine -> machine.votes).toList(), random);

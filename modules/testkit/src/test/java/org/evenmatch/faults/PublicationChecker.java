@@ -60,6 +60,7 @@ final class PublicationChecker {
       return;
     }
     ops.stream().filter(Op::revertsTooLate).forEach(this::checkCameLate);
+    ops.stream().filter(Op::revertsARevert).forEach(this::checkMetARevert);
     long latestStart = 0;
     for (int at = 0; at < publications.size(); at++) {
       Op op = publications.get(at);
@@ -72,7 +73,9 @@ final class PublicationChecker {
         checkPairing(op, at == 0 ? Map.of() : tables.get(at - 1), tables.get(at));
       } else if (at < 2 || !tables.get(at).equals(tables.get(at - 2))) {
         report(Rule.WRONG_PUBLICATION, op + " did not bring back the earlier ids");
-      } else if (!op.about.equals(numbers.get(at - 1))) {
+      } else if (op.about.isEmpty() && publications.get(at - 1).kind == Op.Kind.REVERT) {
+        report(Rule.WRONG_PUBLICATION, op + " took back a revert without naming it");
+      } else if (!op.about.isEmpty() && !op.about.equals(numbers.get(at - 1))) {
         report(Rule.WRONG_PUBLICATION, op + " took back another publication than " + op.about);
       }
     }
@@ -91,6 +94,19 @@ final class PublicationChecker {
     if (next == 0 || next == numbers.size() || publications.get(next).start > revert.end) {
       report(Rule.WRONG_PUBLICATION, revert + " was refused, though it named the latest");
     }
+  }
+
+  /** Some revert must have been the latest publication while this one was under way. */
+  private void checkMetARevert(Op refused) {
+    for (Op change : publications.reversed()) {
+      if (change.kind == Op.Kind.REVERT && change.start <= refused.end) {
+        return;
+      }
+      if (change.end < refused.start) {
+        break;
+      }
+    }
+    report(Rule.WRONG_PUBLICATION, refused + " was refused, though the latest was no revert");
   }
 
   /** The last table that was read, with the changes since a publication taken back. */

@@ -44,6 +44,28 @@ class PublicationCheckerTest {
     assertThat(broken("", 1, 2)).containsOnly(Rule.WRONG_PUBLICATION);
   }
 
+  @Test
+  void aRevertWithoutANumberMayBeRefusedOnlyAfterARevert() {
+    refuseSecondRevert();
+    add(Op.Kind.REVERT, "", "{\"publication\": 3}");
+    refuseSecondRevert();
+    assertThat(broken("", 1, 2, 3)).containsExactly(Rule.WRONG_PUBLICATION);
+  }
+
+  @Test
+  void findsARevertOfARevertThatItDidNotName() {
+    add(Op.Kind.REVERT, "", "{\"publication\": 3}");
+    add(Op.Kind.REVERT, "3", "{\"publication\": 4}");
+    add(Op.Kind.REVERT, "", "{\"publication\": 5}");
+    assertThat(broken("", 1, 2, 3, 4, 5)).containsExactly(Rule.WRONG_PUBLICATION);
+  }
+
+  private void refuseSecondRevert() {
+    Op op = add(Op.Kind.REVERT, "", "");
+    op.exit = 2;
+    op.message = "has taken back";
+  }
+
   private void refuseRevert(String named) {
     Op op = add(Op.Kind.REVERT, named, "");
     op.exit = 2;
@@ -83,7 +105,9 @@ class PublicationCheckerTest {
             .map(row -> row.getKey() + "," + row.getValue())
             .collect(Collectors.joining("\n", "header\n", "")));
     add(Op.Kind.CHANGES, "1", "header\n" + changesSinceFirst);
-    add(Op.Kind.CHANGES, "2", "header\n");
+    for (int number = 2; number <= listed.length; number++) {
+      add(Op.Kind.CHANGES, "" + number, "header\n");
+    }
     add(
         Op.Kind.PUBLICATIONS,
         "",

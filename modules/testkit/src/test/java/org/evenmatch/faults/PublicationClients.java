@@ -41,6 +41,7 @@ final class PublicationClients {
   private final List<String> numbers = new CopyOnWriteArrayList<>();
   private final CopyOnWriteArrayList<String> entityIds = new CopyOnWriteArrayList<>();
   private volatile long stoppedAt = Long.MAX_VALUE;
+  private volatile boolean stuck;
   private int night;
 
   /** Starts the clients. Their data set's name does not start as those of the other clients do. */
@@ -66,12 +67,33 @@ final class PublicationClients {
     while (!clients.isEmpty()) {
       clients.remove().get();
     }
+    if (!stuck) {
+      start(this::revertTwice).get();
+    }
     if (!numbers.isEmpty()) {
       start(this::readAll).get();
     }
   }
 
+  /** Gives every run a revert without a number, and the refusal of one. */
+  private void revertTwice(SplittableRandom random) throws InterruptedException {
+    do {
+      publish(runNight(random), random);
+    } while (numbers.size() < 2);
+    revert("", random);
+    revert("", random);
+  }
+
   private void publishNight(SplittableRandom random) throws InterruptedException {
+    String job = runNight(random);
+    if (random.nextInt(4) == 0) {
+      clients.add(start(this::revert));
+    }
+    publish(job, random);
+  }
+
+  /** Returns the path of the next night's job, once that has ended. */
+  private String runNight(SplittableRandom random) throws InterruptedException {
     PublishedNights.Night next = nights.night(night);
     String load = root + "batches?format=csv&source=s&replace=true&max_shrink=100";
     change(Op.Kind.PREPARE, night, load, next.records(), random);
@@ -87,9 +109,10 @@ final class PublicationClients {
           }
           return state;
         });
-    if (random.nextInt(4) == 0) {
-      clients.add(start(this::revert));
-    }
+    return job;
+  }
+
+  private void publish(String job, SplittableRandom random) throws InterruptedException {
     numbers.add(
         change(Op.Kind.PUBLISH, night++, job + "/publish", "", random).answered("publication"));
     if (random.nextBoolean()) {
@@ -100,25 +123,36 @@ final class PublicationClients {
   private void revert(SplittableRandom random) throws InterruptedException {
     if (numbers.size() >= 2) {
       Thread.sleep(random.nextInt(300));
-      Op op;
-      do {
-        Op list =
-            insist(
-                () ->
-                    get(
-                        Op.Kind.PREPARE,
-                        Catalog.pick(http.addresses, random),
-                        root + "publications"));
-        String latest =
-            History.JSON.readTree(list.answer).findValuesAsString("publication").getLast();
-        op = outcome(sending(Op.Kind.REVERT, 0, root + "revert?publication=" + latest, "", random));
-        op.about = latest;
-        if (op.revertsTooLate()) {
-          history.add(op);
+      if (random.nextInt(3) == 0) {
+        revert("", random);
+      } else {
+        boolean done = false;
+        while (!done) {
+          done = revert(latest(random), random);
         }
-      } while (op.revertsTooLate());
-      numbers.add(record(op).answered("publication"));
+      }
     }
+  }
+
+  /** The number may be empty. Returns false after a refusal, which the checker judges. */
+  private boolean revert(String number, SplittableRandom random) throws InterruptedException {
+    String path = root + "revert" + (number.isEmpty() ? "" : "?publication=" + number);
+    Op op = outcome(sending(Op.Kind.REVERT, 0, path, "", random));
+    op.about = number;
+    if (op.isRefusedRevert()) {
+      history.add(op);
+      return false;
+    }
+    numbers.add(record(op).answered("publication"));
+    return true;
+  }
+
+  private String latest(SplittableRandom random) throws InterruptedException {
+    Op list =
+        insist(
+            () ->
+                get(Op.Kind.PREPARE, Catalog.pick(http.addresses, random), root + "publications"));
+    return History.JSON.readTree(list.answer).findValuesAsString("publication").getLast();
   }
 
   private void read(String address, SplittableRandom random) {
@@ -228,6 +262,7 @@ final class PublicationClients {
               try {
                 step.take(random);
               } catch (CancellationException e) {
+                stuck = true;
                 history.add(new Violation(Rule.STUCK, "publishing ended at " + e.getMessage()));
               }
               return null;

@@ -34,9 +34,11 @@ final class SpotMachines {
     churn.get();
   }
 
-  /** Takes a fifth of them at a time, and every third time all. */
+  /** Takes a fifth of them at a time, and every third time all. Even a short run has one round. */
   private boolean churn() throws IOException, InterruptedException {
-    for (int round = 1; !machines.isEmpty() && pause(random.nextInt(8000, 15_000)); round++) {
+    for (int round = 1;
+        !machines.isEmpty() && (pause(random.nextInt(8000, 15_000)) || round == 1);
+        round++) {
       Collections.shuffle(machines, random);
       List<Machine> taken =
           round % 3 == 0 ? machines : machines.subList(0, Math.ceilDiv(machines.size(), 5));

@@ -23,6 +23,8 @@ record Summary(
     long overrides,
     long publishedJobs,
     long reverts,
+    long revertsWithoutNumber,
+    long refusedReverts,
     long catalogueReads,
     long mergedBatches,
     long checkedReads,
@@ -81,6 +83,8 @@ record Summary(
         count(ops, op -> op.kind == Op.Kind.OVERRIDE && op.ok()),
         count(ops, op -> op.kind == Op.Kind.PUBLISH && op.ok()),
         count(ops, op -> op.kind == Op.Kind.REVERT && op.ok()),
+        count(ops, op -> op.kind == Op.Kind.REVERT && op.ok() && op.about.isEmpty()),
+        count(ops, Op::isRefusedRevert),
         count(ops, op -> op.readsPublication() && op.ok()),
         ops.stream()
             .filter(op -> op.kind == Op.Kind.MERGED)

@@ -227,6 +227,17 @@ final class Testbed {
     }
   }
 
+  /** A run that starts again in full gives the right answer, so only the logs show its bug. */
+  void checkLogs() throws IOException {
+    for (Machine machine : all()) {
+      machine
+          .log()
+          .lines()
+          .filter(line -> line.contains("(INTERNAL_ERROR)"))
+          .forEach(line -> history.add(new Violation(Rule.HIDDEN_ERROR, line)));
+    }
+  }
+
   /** Drops every job and data set, and expects the nodes' disks to empty. */
   void checkCollection(Http http) throws IOException, InterruptedException {
     for (JsonNode job : json("jobs", "--json").path("jobs")) {

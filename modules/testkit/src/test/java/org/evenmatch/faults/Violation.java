@@ -25,7 +25,10 @@ record Violation(Rule rule, String evidence) {
     STUCK,
     NODE_DIED,
     BAD_COPIES,
-    NOT_COLLECTED
+    NOT_COLLECTED,
+    HIDDEN_ERROR,
+    /** The run proves less than it was asked to. */
+    FAULT_MISSED
   }
 
   @Override
