@@ -1,11 +1,11 @@
 package org.evenmatch.schedule;
 
-import org.evenmatch.base.Failure;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.evenmatch.base.Failure;
 import org.evenmatch.metadata.AcceptedAttempt;
 import org.jspecify.annotations.Nullable;
 

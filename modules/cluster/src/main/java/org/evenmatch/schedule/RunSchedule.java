@@ -322,7 +322,9 @@ public final class RunSchedule {
         scheduler.listener.runChanged(key.id());
       }
     } else if (first.digest() != done.digest() || !Arrays.equals(first.summary(), done.summary())) {
-      fail(Failure.Kind.INTERNAL, task + " gave a different output when " + worker.name + " made it again");
+      fail(
+          Failure.Kind.INTERNAL,
+          task + " gave a different output when " + worker.name + " made it again");
       return;
     }
     task.stage.hasPartitions |= done.digest() != 0;
@@ -374,7 +376,9 @@ public final class RunSchedule {
       obstacle = failed.message();
       stall.refused(worker, worker.name + " reports: " + failed.message(), now);
     } else if (++task.faults >= MAX_FAULTS) {
-      fail(failed.outOfMemory() ? Failure.Kind.BAD_INPUT : failed.kind(), "%s failed %d times: %s".formatted(task, task.faults, failed.message()));
+      fail(
+          failed.outOfMemory() ? Failure.Kind.BAD_INPUT : failed.kind(),
+          "%s failed %d times: %s".formatted(task, task.faults, failed.message()));
     }
     queues.rest(queues.of(worker), now);
   }

@@ -17,7 +17,8 @@ class DiskStallTest {
     cluster.play(run, 10);
     fill(cluster.machines, "run");
     assertThat(cluster.play(run, FOREVER)).isBetween(70.0, 80.0);
-    assertThat(run.failure()).hasMessageContainingAll("does not fit", "45 of 200", "7 bytes are free");
+    assertThat(run.failure())
+        .hasMessageContainingAll("does not fit", "45 of 200", "7 bytes are free");
   }
 
   @Test

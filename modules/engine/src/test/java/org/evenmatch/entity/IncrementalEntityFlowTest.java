@@ -128,13 +128,31 @@ class IncrementalEntityFlowTest {
   void aRecordThatComesAgainWithoutItsSourceStillBelongsToIt() {
     EntityRules rules = new EntityRules(Double.NEGATIVE_INFINITY, true);
     Book kept = Book.of("s", "a", book("", 1, 1).values());
+    Book other = Book.of("t", "c", book("", 2, 1).values());
     Night first =
-        run(new Books(List.of(kept, Book.of("s", "b", kept.values())), rules, 1), null, null);
+        run(
+            new Books(List.of(kept, Book.of("s", "b", other.values()), other), rules, 1),
+            null,
+            null);
+    Night second = run(new Books(List.of(kept, book("s:b", 1, 1), other), rules, 1), first, first);
 
-    assertThat(
-            set(run(new Books(List.of(kept, book("s:b", 1, 1)), rules, 1), first, first))
-                .entities())
-        .isEqualTo(2);
+    assertThat(Books.rows(files, set(first)))
+        .isEqualTo(Map.of("s:a", "s:a", "s:b", "s:b", "t:c", "s:b"));
+    assertThat(Books.rows(files, set(second)))
+        .isEqualTo(Map.of("s:a", "s:a", "s:b", "s:b", "t:c", "t:c"));
+  }
+
+  @Test
+  void unchangedRecordsPartWhenTheSourceThatTheirIdsNameComes() {
+    EntityRules rules = new EntityRules(Double.NEGATIVE_INFINITY, true);
+    Book a = book("s:a", 1, 1);
+    Book b = book("s:b", 1, 1);
+    Book unrelated = Book.of("s", "c", book("", 2, 1).values());
+    Night first = run(new Books(List.of(a, b), rules, 1), null, null);
+    Night second = run(new Books(List.of(a, b, unrelated), rules, 1), first, first);
+
+    assertThat(Books.rows(files, set(first))).containsEntry("s:b", "s:a");
+    assertThat(Books.rows(files, set(second))).containsEntry("s:b", "s:b");
   }
 
   @ParameterizedTest

@@ -110,10 +110,17 @@ class ChangeRoundTest {
         .isEqualTo(nights.last.findings());
   }
 
+  /** Few is one version in 200. A change makes up to two, and about 72% of the ids are live. */
   @ParameterizedTest
-  @CsvSource({"LARGE, 2", "WIDE_AND_LARGE, 2", "LARGE, 60"})
-  void thePartnersOfFewChangesTravelWhole(Shape shape, int changes) {
-    Nights nights = new Nights(shape, new Random(changes), 1500);
+  @CsvSource({
+    "LARGE, 2, 1500",
+    "WIDE_AND_LARGE, 2, 1500",
+    "LARGE, 3, 1800",
+    "WIDE_AND_LARGE, 3, 1800",
+    "LARGE, 60, 1500"
+  })
+  void thePartnersOfFewChangesTravelWhole(Shape shape, int changes, int ids) {
+    Nights nights = new Nights(shape, new Random(changes), ids);
     LocalFlows flows = new LocalFlows(3, files);
     nights.first(flows, keys -> keys);
 
@@ -126,7 +133,7 @@ class ChangeRoundTest {
           .isEqualTo(nights.pairsOfOwnVersions(nights.live, before).pairs);
       assertThat(pass.gone().byScore())
           .isEqualTo(nights.pairsOfOwnVersions(before, nights.live).scores.byScore());
-      assertThat(nights.layout.keysFirst()).isEqualTo(changes > 2);
+      assertThat(nights.layout.keysFirst()).isEqualTo(changes > 3);
     }
   }
 

@@ -285,9 +285,10 @@ class MatchFlowTest {
     assertThat(found.pairsAtMost()).isEqualTo(1200 * 80);
   }
 
-  @Test
-  void slicesOfPackedListsShareSubBlocks() {
-    int size = 400;
+  /** An even load limits a sub-block to about a sixth of this block, whatever its bytes. */
+  @ParameterizedTest
+  @CsvSource({"400000, 800", "200000, 400"})
+  void slicesOfPackedListsShareSubBlocks(int memory, int size) {
     Snapshot snapshot =
         snapshot(
             Map.of(
@@ -299,16 +300,16 @@ class MatchFlowTest {
         "{dataset: d, blocking: [[key]], compare: [%s{field: parts, levels: [{token_overlap: 1, weight: 1}]}]}"
             .formatted("{field: key, levels: [{exact: true, weight: 0}]}, ".repeat(11));
     Object result =
-        new LocalFlows(1, 200_000, files).run(new MatchFlow(job, snapshot)).commit().result();
+        new LocalFlows(1, memory, files).run(new MatchFlow(job, snapshot)).commit().result();
     Manifest manifest = Manifest.read(files, ((MatchResult) result).manifest(), JobFile.parse(job));
 
     assertThat(read(job, manifest.sources(), 1, null)).hasSize(size / 2).contains("6 7 1.0");
     for (String id : List.of("0", "201", "399")) {
       assertThat(read(job, indexed(job, snapshot, manifest, id), 0, List.of(id))).hasSize(size - 1);
     }
-    // Their text alone would fill seventeen or more.
+    // Their text alone would fill eight or more.
     assertThat(manifest.index().splits().getFirst().runs().getFirst().slices())
-        .hasSizeBetween(2, 10);
+        .hasSizeBetween(2, 5);
   }
 
   @Test

@@ -3,7 +3,6 @@ package org.evenmatch.runtime;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
-import org.evenmatch.base.Failure;
 import org.evenmatch.base.MemoryBudget;
 import org.evenmatch.base.MemoryBudget.Quota;
 import org.evenmatch.base.MemoryUse;

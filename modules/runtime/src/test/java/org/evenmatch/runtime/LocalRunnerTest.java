@@ -1,19 +1,19 @@
 package org.evenmatch.runtime;
 
-import org.evenmatch.task.FlowContext;
-import org.evenmatch.task.Flow;
-import java.util.Optional;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Phaser;
 import java.util.concurrent.Semaphore;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.Waits;
 import org.evenmatch.files.MemoryFiles;
 import org.evenmatch.partition.PartitionStore;
+import org.evenmatch.task.Flow;
+import org.evenmatch.task.FlowContext;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -82,7 +82,9 @@ class LocalRunnerTest {
   void aFallbackHidesNoInternalError() {
     for (RuntimeException bug :
         List.of(new IllegalStateException("a bug"), new Failure(Failure.Kind.INTERNAL, "a bug"))) {
-      assertThat(runner.run(new FailingFlow(bug), _ -> {}).commit().result()).asString().endsWith("a bug");
+      assertThat(runner.run(new FailingFlow(bug), _ -> {}).commit().result())
+          .asString()
+          .endsWith("a bug");
       assertThat(HiddenErrors.take()).singleElement().asString().endsWith("a bug");
     }
   }
@@ -99,17 +101,28 @@ class LocalRunnerTest {
   @Test
   void aRunThatIsStoppedDoesNotStartAgain() {
     Failure interrupted = Failure.notNow("interrupted");
-    assertThatThrownBy(() -> runner.run(new FailingFlow(interrupted), _ -> {})).isSameAs(interrupted);
+    assertThatThrownBy(() -> runner.run(new FailingFlow(interrupted), _ -> {}))
+        .isSameAs(interrupted);
 
     RuntimeException stop = new IllegalStateException("stop");
     Flow flow = new FailingFlow(ShuffleFlow.of(THREADS, 100, (_, _) -> {}));
-    assertThatThrownBy(() -> runner.run(flow, _ -> { throw stop; })).isSameAs(stop);
+    assertThatThrownBy(
+            () ->
+                runner.run(
+                    flow,
+                    _ -> {
+                      throw stop;
+                    }))
+        .isSameAs(stop);
   }
 
   /** Its fallback commits the reason. */
   private record FailingFlow(Flow first) implements Flow {
     FailingFlow(RuntimeException failure) {
-      this(_ -> { throw failure; });
+      this(
+          _ -> {
+            throw failure;
+          });
     }
 
     @Override

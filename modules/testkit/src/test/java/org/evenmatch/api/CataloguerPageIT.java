@@ -43,7 +43,7 @@ class CataloguerPageIT {
   @BeforeAll
   static void publishTwoNights() throws IOException {
     browser = opened(new Browser());
-    cluster = opened(TestCluster.start(folder, 1));
+    cluster = opened(TestCluster.start(folder, 3));
     client = opened(cluster.connect("cluster.yaml"));
     proxy = opened(new PageProxy(client, 0));
     Files.writeString(

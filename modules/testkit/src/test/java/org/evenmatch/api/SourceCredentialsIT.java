@@ -44,7 +44,7 @@ class SourceCredentialsIT {
 
   @BeforeAll
   static void start() {
-    cluster = TestCluster.start(folder, 1);
+    cluster = TestCluster.start(folder, 3);
     file = add("lib");
     client = cluster.connect("cluster.yaml");
     library = cluster.connect(file);

@@ -1,11 +1,10 @@
 package org.evenmatch.local;
 
-import java.nio.charset.StandardCharsets;
-import org.evenmatch.runtime.HiddenErrors;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -25,6 +24,7 @@ import org.evenmatch.membership.Threads;
 import org.evenmatch.metadata.Metadata;
 import org.evenmatch.node.AdminClient;
 import org.evenmatch.rpc.FreePorts;
+import org.evenmatch.runtime.HiddenErrors;
 import org.evenmatch.security.Credentials;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;

@@ -102,7 +102,8 @@ final class SimFlow {
       world.count("rewind");
       finishWith(rewind.get());
     } else if (schedule.failure() != null) {
-      finishWith(new AbortRun(key.id(), schedule.failure().getMessage(), RunFigures.NONE, world.now));
+      finishWith(
+          new AbortRun(key.id(), schedule.failure().getMessage(), RunFigures.NONE, world.now));
     }
     while (!waiting
         && !leader.upNodes().isEmpty()

@@ -42,7 +42,8 @@ record AttemptCommitter(Coordinator leader, RunDriver driver, RunSchedule schedu
       switch (failure.kind()) {
         // The term, this epoch or the run is over. The driver's thread deals with each.
         case NOT_NOW, JOB_ENDED, NOT_FOUND -> {}
-        case BAD_INPUT, METADATA_FULL, DISK_FULL, DAMAGED, INTERNAL -> fail(failure.kind(), failure.getMessage());
+        case BAD_INPUT, METADATA_FULL, DISK_FULL, DAMAGED, INTERNAL ->
+            fail(failure.kind(), failure.getMessage());
       }
     } catch (RuntimeException | Error e) {
       fail(Failure.Kind.INTERNAL, e.toString());

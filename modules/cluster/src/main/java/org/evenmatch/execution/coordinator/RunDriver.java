@@ -1,6 +1,5 @@
 package org.evenmatch.execution.coordinator;
 
-import org.evenmatch.runtime.Fallback;
 import java.util.List;
 import java.util.function.Supplier;
 import org.evenmatch.base.Failure;
@@ -9,6 +8,7 @@ import org.evenmatch.membership.Retry;
 import org.evenmatch.metadata.Command;
 import org.evenmatch.metadata.RunInfo;
 import org.evenmatch.metadata.run.AbortRun;
+import org.evenmatch.runtime.Fallback;
 import org.evenmatch.schedule.Assignments;
 import org.evenmatch.schedule.RunKey;
 import org.evenmatch.schedule.RunSchedule;

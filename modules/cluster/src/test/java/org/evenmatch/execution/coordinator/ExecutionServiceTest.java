@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -34,8 +35,10 @@ import org.evenmatch.metadata.RunInfo;
 import org.evenmatch.metadata.batch.BeginUpload;
 import org.evenmatch.metadata.legacy.CommitBatch;
 import org.evenmatch.metadata.run.RewindRun;
+import org.evenmatch.runtime.HiddenErrors;
 import org.evenmatch.runtime.ShuffleFlow;
 import org.evenmatch.task.Flow;
+import org.evenmatch.task.FlowContext;
 import org.evenmatch.task.Task;
 import org.evenmatch.task.WorkerFigures;
 import org.junit.jupiter.api.AfterEach;
@@ -257,6 +260,50 @@ class ExecutionServiceTest {
     assertThat(failed.error()).contains("the hash stage ran out of memory", "--memory");
     ShuffleFlow next = ShuffleFlow.of(4, 100, (_, _) -> {});
     assertCommits(nodes.submit(next), next);
+  }
+
+  @Test
+  void aFallbackTellsATasksBugFromItsLostFileAndItsLackOfMemory() {
+    nodes = new TestNodes(folder, 3, 0, ROOMY);
+    assertThat(
+            errorsHiddenBy(
+                () -> {
+                  throw new IllegalStateException("a bug");
+                }))
+        .singleElement()
+        .asString()
+        .endsWith("a bug");
+    assertThat(
+            errorsHiddenBy(
+                () -> {
+                  throw Failure.damaged("gone");
+                }))
+        .isEmpty();
+    assertThat(
+            errorsHiddenBy(
+                () -> {
+                  throw new OutOfMemoryError("pretended");
+                }))
+        .isEmpty();
+  }
+
+  private List<String> errorsHiddenBy(Runnable failure) {
+    ShuffleFlow full = ShuffleFlow.of(4, 100, (_, _) -> {});
+    ShuffleFlow failing = ShuffleFlow.of(1, 100, (_, _) -> failure.run());
+    Flow flow =
+        new Flow() {
+          @Override
+          public Commit run(FlowContext context) {
+            return failing.run(context);
+          }
+
+          @Override
+          public Optional<Flow> fallback(String why) {
+            return Optional.of(full);
+          }
+        };
+    assertCommits(nodes.submit(flow), full);
+    return HiddenErrors.take();
   }
 
   @Test

@@ -24,7 +24,7 @@ import org.junit.jupiter.api.Test;
 class ParentsTest extends NightsFixture {
   private static final int RECORDS = 2000;
   private static final int GIANT = 6000;
-  private static final int NIGHTS = Integer.getInteger("nights.count", 90);
+  private static final int NIGHTS = Integer.getInteger("nights.count", 365);
   private static final String JOB =
       "{dataset: d, fields: {k: {from: v, normalize: [fold]}}, blocking: [[k]], threshold: 1,"
           + " compare: [{field: id, levels: [{jaro_winkler: 0.8, weight: 2}]}]}";
@@ -141,18 +141,30 @@ class ParentsTest extends NightsFixture {
   }
 
   @Test
-  void manyNightsWithSevenKeptJobsStayFlat() throws IOException {
+  void aYearOfASmallDataSetStaysFlat() throws IOException {
+    // A full job takes 16 kB here, and the manifest and counts of each later one up to 5 kB.
+    keepSevenJobsForAYear(2, 7 * 6000);
+  }
+
+  @Test
+  void aYearWithSevenKeptJobsStaysFlat() throws IOException {
     // Enough pairs to outweigh the manifests.
     change(IntStream.range(RECORDS, 6 * RECORDS));
     drop(first);
     first = run(JOB);
+    keepSevenJobsForAYear(12, 0);
+  }
+
+  /** The jobs may take three times the bytes of a full one, and so many more. */
+  private void keepSevenJobsForAYear(int changes, long fixedBytes) throws IOException {
     long fullBytes = jobFiles().stream().mapToLong(FileRef::size).sum();
     Deque<String> kept = new ArrayDeque<>(List.of(first));
 
+    int[] mostFiles = new int[2];
     int[] mostState = new int[2];
     int full = 0;
     for (int night = 0; night < NIGHTS; night++) {
-      full += afterChanging(12).parent() == null ? 1 : 0;
+      full += afterChanging(changes).parent() == null ? 1 : 0;
       kept.add(cluster.read(state -> state.runs().all().getLast().pin()));
       if (kept.size() > 7) {
         drop(kept.remove());
@@ -163,11 +175,14 @@ class ParentsTest extends NightsFixture {
       assertThat(entityFiles()).hasSizeLessThanOrEqualTo(3 * 7);
       assertThat(jobFiles()).allMatch(file -> number(FileNames.owner(file.name())) > oldest);
       int half = 2 * night / NIGHTS;
+      mostFiles[half] = Math.max(mostFiles[half], jobFiles().size());
       mostState[half] = Math.max(mostState[half], cluster.read(s -> Wire.encode(s.runs()).length));
-      assertThat(jobFiles().stream().mapToLong(FileRef::size).sum()).isLessThan(3 * fullBytes);
+      assertThat(jobFiles().stream().mapToLong(FileRef::size).sum())
+          .isLessThan(3 * fullBytes + fixedBytes);
     }
     assertThat(full).isEqualTo(NIGHTS / limits.layers());
 
+    assertThat(mostFiles[1]).isLessThanOrEqualTo(mostFiles[0] * 11 / 10);
     assertThat(mostState[1]).isLessThanOrEqualTo(mostState[0] * 11 / 10);
     assertThat(answers(kept.getLast())).isEqualTo(expected(kept.getLast()));
     kept.forEach(this::drop);

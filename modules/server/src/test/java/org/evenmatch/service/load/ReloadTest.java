@@ -70,7 +70,8 @@ class ReloadTest extends DatasetsFixture {
       assertThat(batch.bytes()).isLessThan(first * 5 / 4);
       assertThat(batch.parts().size()).isLessThan(12);
     }
-    assertThat(written).isLessThan(365 * first / 10);
+    // Most of that is the index's patch, which each dump writes again.
+    assertThat(written).isLessThan(365 * first / 12);
     assertThat(current()).isEqualTo(records);
     eventually(() -> collect() < 20);
   }
