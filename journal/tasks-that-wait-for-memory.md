@@ -35,4 +35,4 @@ These are single runs on four cores of a busy machine. The three changes were no
 | The preset | 132 MiB; 13.5 s | 132 MiB; 11.6 s |
 
 `TaskMemoryTest` and `ResultWriterTest` each have a case that fails without its change.
-The waiting tasks' memory is now bounded, but it is still not reserved. A task that runs alone and fills all tasks' memory can meet a share for each other place. A task's size also remains an estimate.
+That bounded the waiting tasks' memory, and [a later fix](bugs/waiting-tasks-hold-unreserved-memory.md) reserved it. A task's size remains an estimate.

@@ -1,0 +1,17 @@
+# A leader that was cut off from two nodes let one more fault stop all writes
+
+**Found by** the fault harness, in its first run with `--require`.
+
+**How it showed.** Of five nodes, the leader lost its links to two, and a fourth had a full disk. No job committed in 120 s: "a file needs 3 copies and can have only 2".
+Only two nodes were faulty, and the other three could all reach each other.
+
+**Cause.** The leader never counts itself as down, so it counted the two others. It gave way only if it lacked *most* voters or members, and it still had three of five.
+
+**Fix.** A leader that has lost two storage nodes compares its reach with that of the voters. It hands over to one that reaches at least two members more, which then counts the old leader as down.
+All probe the same members, so the lead cannot go round. If the two are really dead, nobody reaches them and nothing changes.
+
+**Tests.** `LeadershipTransferTest.aLeaderGivesWayIfOnlyItHasLostTwoNodes` failed without the fix. `CutLinksIT` plays the episode.
+
+**Cost.** While two storage nodes are dead, each voter opens up to 16 bare connections every 10 s.
+
+**Limit.** The comparison probes 16 members, the voters first. In a larger cluster, a leader that has lost only others keeps the lead.

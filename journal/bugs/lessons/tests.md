@@ -1,0 +1,10 @@
+# A test must fail when what it claims did not happen
+
+A fallback, a fault that was never drawn and a loose limit all leave a test green. Make the test demand the event itself.
+
+Entries:
+[ci-ran-few-of-the-faults](../ci-ran-few-of-the-faults.md),
+[full-job-hides-internal-errors](../full-job-hides-internal-errors.md),
+[job-cut-for-compute-nodes-fails-on-storage-nodes](../job-cut-for-compute-nodes-fails-on-storage-nodes.md),
+[leader-cut-from-two-nodes-stops-writes](../leader-cut-from-two-nodes-stops-writes.md),
+[waiting-tasks-hold-unreserved-memory](../waiting-tasks-hold-unreserved-memory.md).
