@@ -10,6 +10,8 @@ Only two nodes were faulty, and the other three could all reach each other.
 **Fix.** A leader that has lost two storage nodes compares its reach with that of the voters. It hands over to one that reaches at least two members more, which then counts the old leader as down.
 All probe the same members, so the lead cannot go round. If the two are really dead, nobody reaches them and nothing changes.
 
+**What failed.** The first version chose the node with the full disk every time, and that node never took the lead. A voter that was chosen in vain now goes last.
+
 **Tests.** `LeadershipTransferTest.aLeaderGivesWayIfOnlyItHasLostTwoNodes` failed without the fix. `CutLinksIT` plays the episode.
 
 **Cost.** While two storage nodes are dead, each voter opens up to 16 bare connections every 10 s.

@@ -48,6 +48,10 @@ final class LeadershipTransfer {
 
   private final String self;
   private final BiFunction<String, Sample, Integer> reach;
+
+  /** How often each voter was chosen in vain in this term. One with a full disk cannot stand. */
+  private final Map<Voter, Integer> offers = new HashMap<>();
+
   private long fitAt;
   private long comparedAt;
 
@@ -134,9 +138,14 @@ final class LeadershipTransfer {
             Stream.concat(Stream.of(self), successors.stream().map(Voter::address)).toList(),
             address -> reach.apply(address, sample));
     int own = reached.getOrDefault(self, addresses.size());
-    return successors.stream()
-        .filter(successor -> reached.getOrDefault(successor.address(), 0) > own + margin)
-        .max(Comparator.comparing(successor -> reached.getOrDefault(successor.address(), 0)));
+    Optional<Voter> best =
+        successors.stream()
+            .filter(successor -> reached.getOrDefault(successor.address(), 0) > own + margin)
+            .min(
+                Comparator.comparing((Voter successor) -> offers.getOrDefault(successor, 0))
+                    .thenComparing(successor -> -reached.getOrDefault(successor.address(), 0)));
+    best.ifPresent(successor -> offers.merge(successor, 1, Integer::sum));
+    return best;
   }
 
   static Optional<Voter> anyOf(List<Voter> voters) {

@@ -71,6 +71,13 @@ final class LeadershipTransferTest {
   }
 
   @Test
+  void aVoterThatCouldNotTakeTheLeadMakesWayForAnother() {
+    IntStream.range(0, 5).forEach(i -> reached.put(i + ":1", i == 0 ? 3 : 5));
+    assertThat(List.of(successor("PDPPD", 2).orElseThrow(), successor("PDPPD", 12).orElseThrow()))
+        .containsExactlyInAnyOrder("2", "3");
+  }
+
+  @Test
   void aLargeClusterIsJudgedByTheSameFewMembers() {
     for (int second = 0; second < 100; second++) {
       assertThat(successor("PPPPP" + "L".repeat(995), second)).isEmpty();
