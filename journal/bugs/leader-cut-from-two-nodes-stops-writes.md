@@ -11,8 +11,10 @@ Only two nodes were faulty, and the other three could all reach each other.
 All probe the same members, so the lead cannot go round. If the two are really dead, nobody reaches them and nothing changes.
 
 **What failed.** The first version chose the node with the full disk every time, and that node never took the lead. A voter that was chosen in vain now goes last.
+The next run passed, but its log showed that the new leader had counted the same two nodes as down: it judged one link 50 ms before the other. Jobs committed slowly, probably on space that the full disk had freed.
+That can happen with any leader. `LinkJudge` now lets a member take the place of several that are out only for their links to it.
 
-**Tests.** `LeadershipTransferTest.aLeaderGivesWayIfOnlyItHasLostTwoNodes` failed without the fix. `CutLinksIT` plays the episode.
+**Tests.** `LeadershipTransferTest.aLeaderGivesWayIfOnlyItHasLostTwoNodes` and `FailureDetectorTest.theMemberAtBothDeadLinksIsOutThoughOneWasJudgedFirst` failed without the fix. `CutLinksIT` plays the episode.
 
 **Cost.** While two storage nodes are dead, each voter opens up to 16 bare connections every 10 s.
 

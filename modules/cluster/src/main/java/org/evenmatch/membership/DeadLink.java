@@ -28,11 +28,9 @@ record DeadLink<E extends DeadLink.End>(E from, E to, long age, boolean probed) 
    * compute node never condemns a storage node, whose copies would then have to be healed.
    */
   static <E extends End> E worst(List<DeadLink<E>> links, long timeout) {
-    Map<E, Set<E>> others = new HashMap<>();
+    Map<E, Set<E>> others = otherEnds(links);
     List<E> ends = new ArrayList<>();
     for (DeadLink<E> link : links) {
-      others.computeIfAbsent(link.from, _ -> new HashSet<>()).add(link.to);
-      others.computeIfAbsent(link.to, _ -> new HashSet<>()).add(link.from);
       if (link.age >= timeout && (link.joinsStorageNodes() || !link.from.stores())) {
         ends.addFirst(link.from);
       }
@@ -43,5 +41,15 @@ record DeadLink<E extends DeadLink.End>(E from, E to, long age, boolean probed) 
     ends.removeIf(End::leads);
     return Collections.max(
         ends, Comparator.comparingInt(end -> others.getOrDefault(end, Set.of()).size()));
+  }
+
+  /** For each member, those from which it is cut off. */
+  static <E extends End> Map<E, Set<E>> otherEnds(List<DeadLink<E>> links) {
+    Map<E, Set<E>> others = new HashMap<>();
+    for (DeadLink<E> link : links) {
+      others.computeIfAbsent(link.from, _ -> new HashSet<>()).add(link.to);
+      others.computeIfAbsent(link.to, _ -> new HashSet<>()).add(link.from);
+    }
+    return others;
   }
 }

@@ -3,8 +3,10 @@ package org.evenmatch.membership;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.evenmatch.membership.FailureDetector.Entry;
 import org.slf4j.Logger;
@@ -36,6 +38,7 @@ final class LinkJudge {
                             || (link.to().equals(entry) && link.from().up()));
       }
     }
+    blameCommonEnd(entries, links, timeout);
     // The leader's own probes can only count against the other end.
     links.removeIf(
         link ->
@@ -67,6 +70,43 @@ final class LinkJudge {
         .filter(entry -> entry.excluded && entry.alive() && entry.stores())
         .limit(Math.max(0, -spare))
         .forEach(entry -> entry.excluded = false);
+  }
+
+  /**
+   * Links are judged as they become known, so several members may be out for their links to the
+   * same one. That one then takes their place.
+   */
+  private static void blameCommonEnd(
+      Collection<Entry> entries, List<DeadLink<Entry>> links, long timeout) {
+    Map<Entry, Set<Entry>> cutFrom = DeadLink.otherEnds(links);
+    Map<Entry, Set<Entry>> surelyCutFrom =
+        DeadLink.otherEnds(
+            links.stream()
+                .filter(link -> link.age() >= timeout && link.joinsStorageNodes())
+                .filter(link -> link.from().steady(timeout) && link.to().steady(timeout))
+                .toList());
+    for (Entry common : entries) {
+      if (!common.up() || common.leads() || !surelyCutFrom.containsKey(common)) {
+        continue;
+      }
+      Set<Entry> cleared = new HashSet<>();
+      for (Entry out : surelyCutFrom.getOrDefault(common, Set.of())) {
+        if (out.excluded
+            && out.diskFault.isEmpty()
+            && cutFrom.getOrDefault(out, Set.of()).stream()
+                .noneMatch(end -> cleared.contains(end) || (end.up() && !end.equals(common)))) {
+          cleared.add(out);
+        }
+      }
+      if (cleared.size() > 1) {
+        LOG.warn(
+            "node {} counts as down in place of {}, with which it cannot exchange data",
+            common,
+            cleared);
+        common.excluded = true;
+        cleared.forEach(entry -> entry.excluded = false);
+      }
+    }
   }
 
   /** The members' reports and this node's failing probes, unless the fault is probably its own. */

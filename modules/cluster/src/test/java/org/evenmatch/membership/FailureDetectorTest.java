@@ -3,6 +3,7 @@ package org.evenmatch.membership;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.evenmatch.membership.SimulatedMembers.FOREVER;
 
+import java.util.List;
 import java.util.stream.IntStream;
 import org.evenmatch.base.KnownIssue;
 import org.evenmatch.membership.Address.Reach;
@@ -206,6 +207,28 @@ final class FailureDetectorTest {
     cluster.node(5).unreachedSince.clear();
     assertThat(cluster.timeUntil(() -> cluster.up(5))).isLessThan(1100);
     assertThat(cluster.everDown).containsExactly(5);
+  }
+
+  @Test
+  void theMemberAtBothDeadLinksIsOutThoughOneWasJudgedFirst() {
+    SimulatedMembers cluster = calm(5);
+    for (int other : List.of(1, 4)) {
+      cluster.cut(other, 3);
+      cluster.run(10_000);
+    }
+    assertThat(cluster.down()).containsExactly(3);
+  }
+
+  @Test
+  void threeMembersThatAreCutFromEachOtherDoNotTakeTurns() {
+    SimulatedMembers cluster = calm(7);
+    cluster.cut(1, 3);
+    cluster.cut(2, 3);
+    cluster.cut(1, 2);
+    cluster.run(10_000);
+    List<Integer> down = cluster.down();
+    assertThat(down).hasSize(2);
+    assertThat(cluster.timeUntil(() -> !cluster.down().equals(down))).isEqualTo(60_000);
   }
 
   @Test
