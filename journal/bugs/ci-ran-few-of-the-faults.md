@@ -20,4 +20,4 @@
 | `MatchFlowTest`, slices | An even load allows 70 members in a sub-block, so slices of 46 cannot be joined. The eased limit of 10 also passed without any joining. | The first limit of 5, for two inputs that can be joined |
 | `ChangeRoundTest`, few changes | Three changes made 6 versions among 1,073 records, and "few" is one in 200. | Three changes among 1,800 ids, beside the case of two |
 | `ReloadTest`, a year | The year writes 7.7% a night. With one patch that grows by 0.4% of the index a night, the best moment to renew it still costs 9% of the index, which is most of this source. | 8.3% in place of 10%. The first 5% would need an index with several patches. |
-| `ParentsTest`, seven jobs | A full job of 2,000 records takes 16 kB, and each later job's manifest and counts up to 5 kB. Seven reached 5.4 full jobs, or 85 kB. | Both sizes play 365 nights with the old bound on files. The small one may take 42 kB more. |
+| `ParentsTest`, seven jobs | A full job of 2,000 records takes 16 kB, and each later job's manifest and counts up to 5 kB. Seven reached 5.4 full jobs, or 85 kB. | Both sizes play 365 nights. The small one has its first bound on files, and may take 42 kB more. The large one may have 480 files: over 900 nights its peaks lay between 332 and 431, without a trend. |

@@ -143,7 +143,8 @@ class ParentsTest extends NightsFixture {
   @Test
   void aYearOfASmallDataSetStaysFlat() throws IOException {
     // A full job takes 16 kB here, and the manifest and counts of each later one up to 5 kB.
-    keepSevenJobsForAYear(2, 7 * 6000);
+    int[] mostFiles = keepSevenJobsForAYear(2, 7 * 6000);
+    assertThat(mostFiles[1]).isLessThanOrEqualTo(mostFiles[0] * 11 / 10);
   }
 
   @Test
@@ -152,11 +153,16 @@ class ParentsTest extends NightsFixture {
     change(IntStream.range(RECORDS, 6 * RECORDS));
     drop(first);
     first = run(JOB);
-    keepSevenJobsForAYear(12, 0);
+    // A layer keeps 2 or 12 files, by chance, so the peaks differ by over a tenth.
+    assertThat(IntStream.of(keepSevenJobsForAYear(12, 0)))
+        .allMatch(most -> most < 16 * limits.layers());
   }
 
-  /** The jobs may take three times the bytes of a full one, and so many more. */
-  private void keepSevenJobsForAYear(int changes, long fixedBytes) throws IOException {
+  /**
+   * The jobs may take three times the bytes of a full one, and so many more. Returns the most files
+   * in each half of the year.
+   */
+  private int[] keepSevenJobsForAYear(int changes, long fixedBytes) throws IOException {
     long fullBytes = jobFiles().stream().mapToLong(FileRef::size).sum();
     Deque<String> kept = new ArrayDeque<>(List.of(first));
 
@@ -182,12 +188,12 @@ class ParentsTest extends NightsFixture {
     }
     assertThat(full).isEqualTo(NIGHTS / limits.layers());
 
-    assertThat(mostFiles[1]).isLessThanOrEqualTo(mostFiles[0] * 11 / 10);
     assertThat(mostState[1]).isLessThanOrEqualTo(mostState[0] * 11 / 10);
     assertThat(answers(kept.getLast())).isEqualTo(expected(kept.getLast()));
     kept.forEach(this::drop);
     assertThat(jobFiles()).isEmpty();
     assertThat(entityFiles()).isEmpty();
+    return mostFiles;
   }
 
   private List<String> entityFiles() {
