@@ -143,7 +143,7 @@ final class LeadershipTransfer {
             .filter(successor -> reached.getOrDefault(successor.address(), 0) > own + margin)
             .min(
                 Comparator.comparing((Voter successor) -> offers.getOrDefault(successor, 0))
-                    .thenComparing(successor -> -reached.getOrDefault(successor.address(), 0)));
+                    .thenComparingInt(successor -> -reached.getOrDefault(successor.address(), 0)));
     best.ifPresent(successor -> offers.merge(successor, 1, Integer::sum));
     return best;
   }

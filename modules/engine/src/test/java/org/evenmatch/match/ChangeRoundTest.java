@@ -110,17 +110,11 @@ class ChangeRoundTest {
         .isEqualTo(nights.last.findings());
   }
 
-  /** Few is one version in 200. A change makes up to two, and about 72% of the ids are live. */
+  /** Few is one version in 200, and a change makes up to two. */
   @ParameterizedTest
-  @CsvSource({
-    "LARGE, 2, 1500",
-    "WIDE_AND_LARGE, 2, 1500",
-    "LARGE, 3, 1800",
-    "WIDE_AND_LARGE, 3, 1800",
-    "LARGE, 60, 1500"
-  })
-  void thePartnersOfFewChangesTravelWhole(Shape shape, int changes, int ids) {
-    Nights nights = new Nights(shape, new Random(changes), ids);
+  @CsvSource({"LARGE, 2", "WIDE_AND_LARGE, 2", "LARGE, 3", "WIDE_AND_LARGE, 3", "LARGE, 60"})
+  void thePartnersOfFewChangesTravelWhole(Shape shape, int changes) {
+    Nights nights = new Nights(shape, new Random(changes), changes == 3 ? 1800 : 1500);
     LocalFlows flows = new LocalFlows(3, files);
     nights.first(flows, keys -> keys);
 
