@@ -110,10 +110,11 @@ class ChangeRoundTest {
         .isEqualTo(nights.last.findings());
   }
 
+  /** Few is one version in 200, and a change makes up to two. */
   @ParameterizedTest
-  @CsvSource({"LARGE, 2", "WIDE_AND_LARGE, 2", "LARGE, 60"})
+  @CsvSource({"LARGE, 2", "WIDE_AND_LARGE, 2", "LARGE, 3", "WIDE_AND_LARGE, 3", "LARGE, 60"})
   void thePartnersOfFewChangesTravelWhole(Shape shape, int changes) {
-    Nights nights = new Nights(shape, new Random(changes), 1500);
+    Nights nights = new Nights(shape, new Random(changes), changes == 3 ? 1800 : 1500);
     LocalFlows flows = new LocalFlows(3, files);
     nights.first(flows, keys -> keys);
 
@@ -126,7 +127,7 @@ class ChangeRoundTest {
           .isEqualTo(nights.pairsOfOwnVersions(nights.live, before).pairs);
       assertThat(pass.gone().byScore())
           .isEqualTo(nights.pairsOfOwnVersions(before, nights.live).scores.byScore());
-      assertThat(nights.layout.keysFirst()).isEqualTo(changes > 2);
+      assertThat(nights.layout.keysFirst()).isEqualTo(changes > 3);
     }
   }
 
