@@ -8,6 +8,7 @@ import org.evenmatch.membership.Retry;
 import org.evenmatch.metadata.Command;
 import org.evenmatch.metadata.RunInfo;
 import org.evenmatch.metadata.run.AbortRun;
+import org.evenmatch.runtime.Fallback;
 import org.evenmatch.schedule.Assignments;
 import org.evenmatch.schedule.RunKey;
 import org.evenmatch.schedule.RunSchedule;
@@ -169,23 +170,19 @@ final class RunDriver {
   }
 
   private boolean fallBack(DurableFlowContext failed, RuntimeException cause) {
-    boolean passes = cause instanceof Failure failure && failure.kind() == Failure.Kind.NOT_NOW;
-    if (passes || !failed.fallBack(describe(cause))) {
+    Fallback fallback = Fallback.after(cause).orElse(null);
+    if (fallback == null || !failed.fallBack(fallback.why())) {
       return false;
     }
-    LOG.warn("{} starts again in full", id, cause);
+    fallback.log(id);
     return true;
-  }
-
-  private static String describe(Throwable cause) {
-    return cause instanceof Failure failure ? failure.getMessage() : cause.toString();
   }
 
   private void abort(Throwable cause) {
     if (!(cause instanceof Failure)) {
       LOG.error("{} failed", id, cause);
     }
-    String why = describe(cause);
+    String why = Failure.describe(cause);
     try {
       patiently(() -> log(new AbortRun(id, why, stats.all(), leader.leadership.now())), () -> {});
       LOG.warn("the run fails: {}", why);

@@ -24,7 +24,7 @@ import org.junit.jupiter.api.Test;
 class ParentsTest extends NightsFixture {
   private static final int RECORDS = 2000;
   private static final int GIANT = 6000;
-  private static final int NIGHTS = Integer.getInteger("nights.count", 90);
+  private static final int NIGHTS = Integer.getInteger("nights.count", 365);
   private static final String JOB =
       "{dataset: d, fields: {k: {from: v, normalize: [fold]}}, blocking: [[k]], threshold: 1,"
           + " compare: [{field: id, levels: [{jaro_winkler: 0.8, weight: 2}]}]}";
@@ -141,18 +141,36 @@ class ParentsTest extends NightsFixture {
   }
 
   @Test
-  void manyNightsWithSevenKeptJobsStayFlat() throws IOException {
+  void aYearOfASmallDataSetStaysFlat() throws IOException {
+    // A full job takes 16 kB here, and the manifest and counts of each later one up to 5 kB.
+    int[] mostFiles = keepSevenJobsForAYear(2, 7 * 6000);
+    assertThat(mostFiles[1]).isLessThanOrEqualTo(mostFiles[0] * 11 / 10);
+  }
+
+  @Test
+  void aYearWithSevenKeptJobsStaysFlat() throws IOException {
     // Enough pairs to outweigh the manifests.
     change(IntStream.range(RECORDS, 6 * RECORDS));
     drop(first);
     first = run(JOB);
+    // A layer keeps 2 or 12 files, by chance, so the peaks differ by over a tenth.
+    assertThat(IntStream.of(keepSevenJobsForAYear(12, 0)))
+        .allMatch(most -> most < 16 * limits.layers());
+  }
+
+  /**
+   * The jobs may take three times the bytes of a full one, and so many more. Returns the most files
+   * in each half of the year.
+   */
+  private int[] keepSevenJobsForAYear(int changes, long fixedBytes) throws IOException {
     long fullBytes = jobFiles().stream().mapToLong(FileRef::size).sum();
     Deque<String> kept = new ArrayDeque<>(List.of(first));
 
+    int[] mostFiles = new int[2];
     int[] mostState = new int[2];
     int full = 0;
     for (int night = 0; night < NIGHTS; night++) {
-      full += afterChanging(12).parent() == null ? 1 : 0;
+      full += afterChanging(changes).parent() == null ? 1 : 0;
       kept.add(cluster.read(state -> state.runs().all().getLast().pin()));
       if (kept.size() > 7) {
         drop(kept.remove());
@@ -163,8 +181,10 @@ class ParentsTest extends NightsFixture {
       assertThat(entityFiles()).hasSizeLessThanOrEqualTo(3 * 7);
       assertThat(jobFiles()).allMatch(file -> number(FileNames.owner(file.name())) > oldest);
       int half = 2 * night / NIGHTS;
+      mostFiles[half] = Math.max(mostFiles[half], jobFiles().size());
       mostState[half] = Math.max(mostState[half], cluster.read(s -> Wire.encode(s.runs()).length));
-      assertThat(jobFiles().stream().mapToLong(FileRef::size).sum()).isLessThan(3 * fullBytes);
+      assertThat(jobFiles().stream().mapToLong(FileRef::size).sum())
+          .isLessThan(3 * fullBytes + fixedBytes);
     }
     assertThat(full).isEqualTo(NIGHTS / limits.layers());
 
@@ -173,6 +193,7 @@ class ParentsTest extends NightsFixture {
     kept.forEach(this::drop);
     assertThat(jobFiles()).isEmpty();
     assertThat(entityFiles()).isEmpty();
+    return mostFiles;
   }
 
   private List<String> entityFiles() {
