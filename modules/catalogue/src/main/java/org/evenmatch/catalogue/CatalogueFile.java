@@ -12,6 +12,7 @@ import org.evenmatch.dataset.segment.StoredFiles;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSink;
 import org.evenmatch.files.FileSource;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A small file that lists the files of some tables. A {@link Catalogue} refers only to these.
@@ -59,13 +60,15 @@ public sealed interface CatalogueFile {
    * @param entities {@link EntityEntries} under each lasting id
    * @param largest the largest entities, largest first
    * @param index the files of the search index
+   * @param hasLastMembers true once the ids that were retired before format 7 have theirs too
    */
   record Edition(
       String jobFile,
       LayeredTable records,
       LayeredTable entities,
       List<EntitySize> largest,
-      List<FileRef> index)
+      List<FileRef> index,
+      @Nullable Boolean hasLastMembers)
       implements CatalogueFile {
     @Override
     public List<FileRef> files() {

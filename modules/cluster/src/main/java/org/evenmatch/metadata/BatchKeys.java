@@ -6,6 +6,7 @@ import static org.evenmatch.metadata.RequestKind.REFUSED_BATCH;
 import java.util.Optional;
 import org.evenmatch.base.Failure;
 import org.evenmatch.metadata.DatasetTable.Upload;
+import org.jspecify.annotations.Nullable;
 
 /** What became of uploads' keys. A refusal binds a key only for the same files and options. */
 public final class BatchKeys {
@@ -15,8 +16,9 @@ public final class BatchKeys {
     return Optional.ofNullable(state.requests().answer(BATCH, request(upload)));
   }
 
-  static void save(ClusterState state, Upload upload, BatchReceipt receipt) {
-    state.requests().remember(BATCH, request(upload), receipt);
+  static void save(
+      ClusterState state, Upload upload, @Nullable String source, BatchReceipt receipt) {
+    state.requests().rememberFor(source, BATCH, request(upload), receipt);
   }
 
   public static void refuse(

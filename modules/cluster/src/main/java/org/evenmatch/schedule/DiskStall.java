@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.evenmatch.base.Failure;
 import org.evenmatch.metadata.AcceptedAttempt;
 import org.jspecify.annotations.Nullable;
 
@@ -56,7 +57,7 @@ final class DiskStall {
     mayRecover = false;
     if (stalledNanos >= LIMIT.toNanos()
         && scheduler.workers.all().stream().noneMatch(other -> maySucceed(other, now))) {
-      run.fail(verdict(refusal));
+      run.fail(Failure.Kind.DISK_FULL, verdict(refusal));
     }
   }
 

@@ -13,6 +13,7 @@ import org.evenmatch.dataset.diff.SnapshotDiff;
 import org.evenmatch.dataset.read.SnapshotParts;
 import org.evenmatch.record.FieldNames;
 import org.evenmatch.task.FlowContext;
+import org.evenmatch.task.PrefixedFlowContext;
 import org.evenmatch.task.Stage;
 import org.evenmatch.task.Task;
 import org.jspecify.annotations.Nullable;
@@ -46,7 +47,9 @@ record TouchedEntities(
       }
       List<SnapshotParts.Placed> came =
           SnapshotParts.plan(
-              flow, SnapshotDiff.mayDiffer(previous.snapshot(), snapshot), snapshot.fields());
+              new PrefixedFlowContext(flow, "content"),
+              SnapshotDiff.mayDiffer(previous.snapshot(), snapshot),
+              snapshot.fields());
       return new Versions(
           List.of(), came, came.stream().mapToLong(each -> each.part().rows()).sum());
     }
