@@ -135,7 +135,7 @@ final class Checkpoints {
                   retention.compactions(),
                   retention.held().releases(),
                   position,
-                  RaftSnapshot.file(Voters.NONE, position.encodeWith(state)).join());
+                  RaftSnapshot.file(Voters.NONE, () -> position.encodeWith(state)));
             });
     int copies = term.read(state -> state.files().locations().requiredCopies());
     // The last holders come first, because an old log may not know of newer members.
@@ -256,7 +256,7 @@ final class Checkpoints {
 
   private <T> Optional<T> stored(Class<T> type) {
     try {
-      return Optional.of(RaftSnapshot.readInParts(file).state().decode(type));
+      return Optional.of(RaftSnapshot.read(file).state().decode(type));
     } catch (IOException | RuntimeException e) {
       LOG.debug("no readable checkpoint: {}", e.toString());
       return Optional.empty();

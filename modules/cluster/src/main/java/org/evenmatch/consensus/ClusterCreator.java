@@ -1,4 +1,5 @@
 package org.evenmatch.consensus;
+import org.evenmatch.base.FrameParts;
 
 import java.time.Duration;
 import java.util.Collection;
@@ -31,7 +32,7 @@ record ClusterCreator(Rpc rpc, DataFolder folder) {
         Voters.of(sealed.stream().map(node -> Voter.fresh(node.name(), node.address())).toList());
     ClusterState state = ClusterState.tolerating(request.tolerate());
     state.begin(Ancestry.NONE.reaching(new Ancestry.Position(starter.generation(), 0)));
-    starter.start(hello, voters, sealed, () -> Wire.encode(state));
+    starter.start(hello, voters, sealed, () -> FrameParts.of(state));
   }
 
   private List<RaftNodeReport> firstVoters(List<String> addresses, int tolerate) {

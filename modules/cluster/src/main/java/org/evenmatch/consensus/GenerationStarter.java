@@ -1,4 +1,5 @@
 package org.evenmatch.consensus;
+import org.evenmatch.base.FrameParts;
 
 import java.nio.ByteBuffer;
 import java.util.Collection;
@@ -32,8 +33,8 @@ record GenerationStarter(Rpc rpc, long generation) {
 
   /** Starts the sealed ones among the voters on a first snapshot. It fails without a majority. */
   void start(
-      Hello hello, Voters voters, Collection<RaftNodeReport> sealed, Supplier<byte[]> state) {
-    ByteBuffer snapshot = ByteBuffer.wrap(new RaftSnapshot(voters, state.get()).toFile());
+      Hello hello, Voters voters, Collection<RaftNodeReport> sealed, Supplier<FrameParts> state) {
+    ByteBuffer snapshot = ByteBuffer.wrap(RaftSnapshot.file(voters, state));
     List<Voter> present =
         voters.all().filter(voter -> sealed.stream().anyMatch(node -> node.is(voter))).toList();
     Map<Voter, RaftNodeReport> started =

@@ -1,4 +1,5 @@
 package org.evenmatch.consensus;
+import org.evenmatch.base.FrameParts;
 
 import java.time.Duration;
 import java.time.Instant;
@@ -243,12 +244,12 @@ final class GroupBootstrap {
   }
 
   /** The decoded state must be garbage before this node's server loads it, as two may not fit. */
-  private static byte[] begin(byte[] encoded, Ancestry ancestry, boolean restored) {
+  private static FrameParts begin(byte[] encoded, Ancestry ancestry, boolean restored) {
     ClusterState state = Wire.decode(encoded, ClusterState.class);
     state.resume(ancestry, Instant.now().getEpochSecond());
     if (restored) {
       state.noteGoingBack();
     }
-    return Wire.compress(state);
+    return FrameParts.of(state);
   }
 }

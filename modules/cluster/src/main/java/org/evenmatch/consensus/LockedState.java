@@ -1,4 +1,6 @@
 package org.evenmatch.consensus;
+import org.evenmatch.base.FrameParts;
+import java.util.function.Supplier;
 
 import java.time.InstantSource;
 import java.util.ArrayList;
@@ -111,10 +113,18 @@ final class LockedState {
     return Wire.compress(present());
   }
 
+  void restore(byte[] encoded) {
+    restore(() -> Wire.decode(encoded, ClusterState.class));
+  }
+
+  void restore(FrameParts encoded) {
+    restore(() -> encoded.decode(ClusterState.class));
+  }
+
   /** The old state goes first, as two may not fit the heap. If this fails, none is left. */
-  synchronized void restore(byte[] encoded) {
+  private synchronized void restore(Supplier<ClusterState> decoder) {
     release();
-    state = Wire.decode(encoded, ClusterState.class);
+    state = decoder.get();
     note(state);
   }
 

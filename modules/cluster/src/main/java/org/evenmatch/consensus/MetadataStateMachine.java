@@ -141,7 +141,7 @@ final class MetadataStateMachine extends BaseStateMachine {
   public long takeSnapshot() throws IOException {
     TermIndex last = getLastAppliedTermIndex();
     Path file = snapshots.getSnapshotFile(last.getTerm(), last.getIndex()).toPath();
-    StoredLog.save(file, RaftSnapshot.file(voters, state.read(FrameParts::of)).join());
+    StoredLog.save(file, new RaftSnapshot(voters, state.<FrameParts>read(FrameParts::of))::writeTo);
     FileInfo stored = new FileInfo(file, MD5FileUtil.readStoredMd5ForFile(file.toFile()));
     snapshots.updateLatestSnapshot(new SingleFileSnapshotInfo(stored, last));
     nanosSinceSnapshot.set(0);

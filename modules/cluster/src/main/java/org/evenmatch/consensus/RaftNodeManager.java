@@ -1,4 +1,5 @@
 package org.evenmatch.consensus;
+import org.evenmatch.base.FrameParts;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -143,7 +144,7 @@ final class RaftNodeManager implements AutoCloseable {
         BOOTSTRAP,
         (request, body) -> {
           // The bytes must be garbage before the server loads them again.
-          Queue<byte[]> snapshot = new ArrayDeque<>(List.of(body.readAllBytes()));
+          Queue<FrameParts> snapshot = new ArrayDeque<>(List.of(FrameParts.read(body, Long.MAX_VALUE)));
           return change(request.hello(), () -> bootstrap(request, snapshot::remove));
         });
   }
@@ -307,7 +308,7 @@ final class RaftNodeManager implements AutoCloseable {
     stop();
   }
 
-  private void bootstrap(Bootstrap request, Supplier<byte[]> snapshot) throws IOException {
+  private void bootstrap(Bootstrap request, Supplier<FrameParts> snapshot) throws IOException {
     if (request.log().generation() != promised || replica != null || logs.contains(request.log())) {
       throw Failure.notNow(setup.name() + " has promised itself to another start");
     }

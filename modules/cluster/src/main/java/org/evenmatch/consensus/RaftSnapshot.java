@@ -1,4 +1,9 @@
 package org.evenmatch.consensus;
+import java.util.function.Supplier;
+import java.util.List;
+import tools.jackson.core.exc.JacksonIOException;
+import java.io.UncheckedIOException;
+import java.io.OutputStream;
 
 import java.io.IOException;
 import java.io.InputStream;
@@ -16,24 +21,19 @@ import tools.jackson.databind.annotation.JsonDeserialize;
  * <p>The frame holds CBOR {@code {format, voters, state}}. {@code state} is a byte string with the
  * tables as CBOR, from format 5 on in a zstd frame of its own.
  */
-record RaftSnapshot(int format, Voters voters, byte[] state) {
-  record InParts(
-      int format,
-      Voters voters,
-      @JsonDeserialize(using = CompressedState.Parts.class) FrameParts state) {}
-
-  RaftSnapshot(Voters voters, byte[] state) {
+record RaftSnapshot(
+    int format, Voters voters, @JsonDeserialize(using = CompressedState.Parts.class) FrameParts state) {
+  RaftSnapshot(Voters voters, FrameParts state) {
     this(Hello.FORMAT, voters, state);
   }
 
-  static RaftSnapshot read(Path file) throws IOException {
-    InParts parts = readInParts(file);
-    return new RaftSnapshot(parts.format, parts.voters, parts.state.join());
+  RaftSnapshot(Voters voters, byte[] state) {
+    this(voters, new FrameParts(List.of(state)));
   }
 
-  static InParts readInParts(Path file) throws IOException {
+  static RaftSnapshot read(Path file) throws IOException {
     try (InputStream frame = Files.newInputStream(file)) {
-      InParts snapshot = Wire.decompress(frame, InParts.class);
+      RaftSnapshot snapshot = Wire.decompress(frame, RaftSnapshot.class);
       if (!Hello.reads(snapshot.format)) {
         throw new IOException(file + " has the unknown format version " + snapshot.format);
       }
@@ -43,12 +43,23 @@ record RaftSnapshot(int format, Voters voters, byte[] state) {
     }
   }
 
+  /** The file's bytes. The state is garbage before they are joined, unless the caller keeps it. */
+  static byte[] file(Voters voters, Supplier<FrameParts> state) {
+    return FrameParts.of(new RaftSnapshot(voters, state.get())).join();
+  }
+
   byte[] toFile() {
     return Wire.compress(this);
   }
 
-  /** The same file, made with two copies of the state on the heap instead of four. */
-  static FrameParts file(Voters voters, FrameParts state) {
-    return FrameParts.of(new InParts(Hello.FORMAT, voters, state));
+  /** Streams the file, so that the heap holds the state only once. */
+  void writeTo(OutputStream file) throws IOException {
+    try {
+      FrameParts.compress(out -> Wire.write(this, out), file);
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    } catch (JacksonIOException e) {
+      throw e.getCause();
+    }
   }
 }

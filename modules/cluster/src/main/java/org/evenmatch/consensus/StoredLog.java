@@ -1,4 +1,5 @@
 package org.evenmatch.consensus;
+import org.evenmatch.base.FrameParts;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -67,6 +68,11 @@ final class StoredLog {
   /** Makes the first log of a generation, which is one snapshot, whole or not at all. */
   static void create(Path parent, LogName name, String cluster, byte[] snapshot)
       throws IOException {
+    create(parent, name, cluster, new FrameParts(List.of(snapshot)));
+  }
+
+  static void create(Path parent, LogName name, String cluster, FrameParts snapshot)
+      throws IOException {
     Path partial = parent.resolve("partial");
     delete(partial);
     Path root = partial.resolve(name.group(cluster).toString());
@@ -80,14 +86,14 @@ final class StoredLog {
             .build()) {
       storage.initialize();
     }
-    save(root.resolve("sm").resolve(SimpleStateMachineStorage.getSnapshotFileName(1, 1)), snapshot);
+    save(root.resolve("sm").resolve(SimpleStateMachineStorage.getSnapshotFileName(1, 1)), snapshot::writeTo);
     SyncedFiles.sync(root);
     SyncedFiles.sync(partial);
     SyncedFiles.rename(partial, parent.resolve(name.folder()));
   }
 
   /** Writes a snapshot, with the digest that Ratis needs to send it to a follower. */
-  static void save(Path file, byte[] snapshot) throws IOException {
+  static void save(Path file, SyncedFiles.Content snapshot) throws IOException {
     SyncedFiles.write(file, snapshot);
     MD5FileUtil.saveMD5File(file.toFile(), MD5FileUtil.computeMd5ForFile(file.toFile()));
   }

@@ -1,4 +1,5 @@
 package org.evenmatch.consensus;
+import org.evenmatch.base.FrameParts;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
@@ -70,9 +71,9 @@ class StateSizeTest {
       apply(start(i));
     }
     byte[] plain = state.read(Wire::encode);
-    Path file = Files.write(dir.resolve("old"), new RaftSnapshot(4, Voters.NONE, plain).toFile());
+    Path file = Files.write(dir.resolve("old"), new RaftSnapshot(4, Voters.NONE, new FrameParts(List.of(plain))).toFile());
 
-    byte[] read = RaftSnapshot.read(file).state();
+    byte[] read = RaftSnapshot.read(file).state().join();
 
     assertThat(read.length).isLessThan(plain.length / 10);
     assertThat(state.encode().length).isLessThan(plain.length / 10);

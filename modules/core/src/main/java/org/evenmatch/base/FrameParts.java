@@ -53,13 +53,18 @@ public record FrameParts(List<byte[]> parts) {
             super.write(bytes, offset, length);
           }
         };
-    try (ZstdOutputStream out = new ZstdOutputStream(last, 1)) {
+    compress(content, last);
+    parts.add(last.toByteArray());
+    return new FrameParts(parts);
+  }
+
+  /** Streams the frame instead, and closes the stream. */
+  public static void compress(Consumer<OutputStream> content, OutputStream frame) {
+    try (ZstdOutputStream out = new ZstdOutputStream(frame, 1)) {
       content.accept(out.setChecksum(true));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    parts.add(last.toByteArray());
-    return new FrameParts(parts);
   }
 
   /** Compresses content unless it is a frame already. The heap holds it only once meanwhile. */
@@ -109,6 +114,10 @@ public record FrameParts(List<byte[]> parts) {
     ByteBuffer whole = ByteBuffer.allocate(Math.toIntExact(bytes()));
     parts.forEach(whole::put);
     return whole.array();
+  }
+
+  public void writeTo(OutputStream out) throws IOException {
+    frame().transferTo(out);
   }
 
   /** The plain content. */

@@ -1,4 +1,6 @@
 package org.evenmatch.base;
+import java.io.ByteArrayInputStream;
+import java.io.OutputStream;
 
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -16,6 +18,11 @@ import java.util.Set;
 public final class SyncedFiles {
   public static final Set<PosixFilePermission> PRIVATE_FILE =
       Set.of(PosixFilePermission.OWNER_READ, PosixFilePermission.OWNER_WRITE);
+
+  /** A file's bytes. */
+  public interface Content {
+    void writeTo(OutputStream out) throws IOException;
+  }
 
   private SyncedFiles() {}
 
@@ -53,10 +60,17 @@ public final class SyncedFiles {
 
   /** Replaces a file by a private one, whole or not at all. */
   public static void write(Path file, byte[] content) throws IOException {
+    write(file, out -> new ByteArrayInputStream(content).transferTo(out));
+  }
+
+  /** The same for content that is too large to hold in one piece. */
+  public static void write(Path file, Content content) throws IOException {
     Path partial = file.resolveSibling("partial-" + file.getFileName());
     Files.deleteIfExists(partial);
     openPrivate(partial).close();
-    Files.write(partial, content);
+    try (OutputStream out = Files.newOutputStream(partial)) {
+      content.writeTo(out);
+    }
     sync(partial);
     rename(partial, file);
   }

@@ -70,7 +70,7 @@ final class ReplayIT {
           }
         });
     assertThat(entries).hasSizeGreaterThan(20);
-    byte[] first = RaftSnapshot.read(file(raft, "snapshot.1_1")).state();
+    byte[] first = RaftSnapshot.read(file(raft, "snapshot.1_1")).state().join();
     LockedState steady = new LockedState();
     steady.restore(first);
     List<LockedState> restored = new ArrayList<>();
