@@ -17,3 +17,5 @@ The inode alone would refuse every disk that is put back, which must rejoin by i
 **Still open.** A copy of a disk image keeps the inode, and a backup from before format 7 has no note. Both have the same bytes as an original whose seeds were changed.
 
 A test of the fix found that the folder left behind by `--moved` could take the membership back. The moved copy now draws a new node id, and so replaces it.
+
+Two rules for folders without a note were weighed, and not built. Refusing seeds that the log lacks would stop an ordinary upgrade with DNS names or retired seeds, and most nodes have no log. File times show only some copies, and cannot tell a drill from a disk that was put back.

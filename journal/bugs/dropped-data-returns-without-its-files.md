@@ -15,4 +15,6 @@
 This fix made checkpoints common where they had been rare, and a trial at the metadata's limit showed their price. With 17 MB that do not compress, on a node of 384 MiB, only the first checkpoint fitted the heap.
 A checkpoint or snapshot is now built from parts, and a node streams a checkpoint to its disk. The same trial then saved four of four. It has no test of its own, as it needs a small heap.
 
+An independent test found that a drop freed nothing in a cluster with fewer live nodes than copies. The files now go once every live node has the checkpoint (`CheckpointsTest.droppedFilesGoOnceEveryNodeThatIsLeftHasIt`).
+
 **Still open.** If the state has outgrown the reserved room on disks without a free block, the checkpoint needs the room that only the drop can give. Waiting would leave the operator no way out, so dropped files then go first (`FreeDroppedFiles`), and the checkpoint stays due. `CheckpointsTest.anOlderLogFindsWhatWasDroppedOnFullDisks` shows that gap.

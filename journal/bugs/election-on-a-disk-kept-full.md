@@ -1,9 +1,13 @@
 # No leader is elected while another program takes every freed byte
 
-Open. `benchmarks/full-disks.sh` showed it. Nothing is lost, and the election succeeds once that program stops.
+`benchmarks/full-disks.sh` showed it. Nothing is lost, and the election succeeds once that program stops.
 
-**Cause.** Ratis stores a vote in a new file and renames it. A voter frees its ballast for that, and the other program takes it first.
+**Cause.** Ratis stores a vote in a new file and renames it. A voter frees its ballast for that, and the other program takes it first. A second ballast [was tried](../full-disks.md) and lost the same race.
 
-**Not fixed.** A second ballast [was tried](../full-disks.md) and lost the same race. Votes, snapshots and new logs would all have to reuse files.
+**Fix.** No server ever starts on an old log, so nothing reads that file again. On a full disk, the vote now stays in memory.
 
-**Test.** `FollowerTest.votesOnADiskThatHasNoBlockForANewFile` is expected to fail.
+**Test.** `FollowerTest.votesOnADiskThatHasNoBlockForANewFile`.
+
+**Cost.** One more patched class of Ratis.
+
+**Still open.** Each term begins a new segment, and a voter has one spare. A restarted voter needs a new log, with its folders. So a second election, or a restart, still waits for room (`FollowerTest.followsANewTermWithoutASpareSegment`).

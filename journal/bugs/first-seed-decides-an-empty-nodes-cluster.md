@@ -14,6 +14,8 @@
 
 A majority of the seeds does not decide, as such rules bred the bugs of [earlier releases](lessons/membership.md).
 
-**The second fix.** If only the copy's seed answered, the node still joined the copy. That was thought to look the same as a cluster with dead seeds, but a restored folder knows that it was restored.
-Such a seed now names the newcomer's seeds that are neither its own seeds nor members that it has seen up. The node waits while one of those is silent (`SeedCheck`). Clusters that were never restored take new nodes as before.
-`JoiningTest.anEmptyNodeJoinsNoCopyWhileItsOtherSeedsAreDown` shows it.
+**The second fix.** If only the copy's seed answered, the node still joined the copy. That was thought to look the same as a cluster with dead seeds, but a restored cluster knows where its members ran before.
+Its state now keeps those addresses, and an empty node waits while one of them is a silent seed (`SeedCheck`). `JoiningTest` and `RestoreIT.aCopysNewMemberTakesNoEmptyNodeOfTheOriginal` show it.
+
+The first version had each restored folder doubt every address that it had not seen up. An independent test broke that in both directions: a node that joined the copy later doubted nothing, and a restart made the copy doubt its own dead member.
+The copy knows no address that the original took after the backup, and a copy that 0.6.0 restored knows none.

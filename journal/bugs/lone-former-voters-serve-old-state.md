@@ -19,3 +19,8 @@ The guarantees have them start in the first world, so they start in the second. 
 Waiting for all five would make one dead machine stop the cluster, and would still not stop three voters that never went down. `HistoryIT.formerVoterThatKnowsNoOtherMemberGivesNoOldAnswer` shows it.
 
 **Left by choice.** One node that was cut off together with the old voters lets them start. To rule that out, all but F members would have to answer, and 1,000 machines would then seldom restart by themselves.
+
+**Weighed again.** Counting silent seeds that the log does not know as missed members would stop a cluster with two retired seeds and one dead voter. A client that remembers what it saw would protect only itself, and not the first client after the rollback. Neither was built.
+Members now [remember each change](rolled-back-voters-go-on-beside-informed-members.md), so what is left needs every such member to be silent.
+
+A recovered pair with four dead members must wait too: its logs are those of a pair that took the four in later and was rolled back. `RecoveredIdIT.aRecoveredPairWaitsForMembersThatItMayHaveTakenInSince` plays that second history.

@@ -11,3 +11,5 @@
 **Test.** `ComputeMembersTest.aReplacedComputeNodeHasLostItsName`.
 
 **Cost.** None. Once the successor has been silent long enough to be forgotten, the name is free for any node.
+
+An independent test found that the first fix missed the usual case, in which the old node is forgotten before its successor has booted. A compute node with a used folder now exits once the holder of its name proves alive (`MembershipTrackerTest`). One with a new folder still waits.

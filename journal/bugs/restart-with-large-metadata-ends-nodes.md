@@ -13,3 +13,5 @@
 **Cost.** Measuring the state compresses it too. Metadata that shrinks by less than half reaches the limit sooner; 37,000 batches shrank to an eighth.
 
 A weight of four alone would have done, but refuses jobs that 0.6.0 took. A checkpoint still takes several copies, and was not tried with such a state.
+
+The same trial later ended a node in two runs of two, in a snapshot and in the start of a generation. Both still held several copies of the compressed state. They now stream it to and from the disk.

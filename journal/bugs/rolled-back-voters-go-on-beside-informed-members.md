@@ -13,3 +13,5 @@
 **Cost.** The file `seen` in format 7, and one more small synced write every 2 s while the cluster changes. A node that misses a forced recovery needs `--discard` whenever it has heard of any change that the recovery lacks.
 
 A change of the last few seconds before a member's death may be unknown to it.
+
+An independent test found that this fix let a late compute node stop voters that had gone on, at a dry run of `cluster recover`. A search now disowns a log only for a rival that has a log, and never under a leader (`HistoryIT.aLateWitnessWithoutALogStopsNoVoter`).

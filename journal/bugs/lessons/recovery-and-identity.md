@@ -6,6 +6,7 @@ A rule of the form "anything but these ends the protection" breaks with each new
 
 Entries:
 [read-ends-the-way-back-from-a-recovery](../read-ends-the-way-back-from-a-recovery.md),
+[choosing-another-log-is-refused](../choosing-another-log-is-refused.md),
 [recovery-deletes-files-of-the-lost-history](../recovery-deletes-files-of-the-lost-history.md),
 [checkpoints-ignore-zones](../checkpoints-ignore-zones.md),
 [dropped-data-returns-without-its-files](../dropped-data-returns-without-its-files.md),
@@ -25,6 +26,7 @@ Entries:
 [replaced-node-ousts-its-successor](../replaced-node-ousts-its-successor.md),
 [replaced-compute-node-takes-its-name-back](../replaced-compute-node-takes-its-name-back.md),
 [left-folders-hide-moved-voters](../left-folders-hide-moved-voters.md),
+[moved-node-forgets-its-drain](../moved-node-forgets-its-drain.md),
 [first-seed-decides-an-empty-nodes-cluster](../first-seed-decides-an-empty-nodes-cluster.md).
 
 ## Stopping, going back and reporting

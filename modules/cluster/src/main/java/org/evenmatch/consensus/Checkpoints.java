@@ -148,7 +148,10 @@ final class Checkpoints {
     Sent sent = send(taken.position(), taken.file(), order, policy);
     List<String> holders = sent.holders();
     if (!policy.isDurable(holders)) {
-      if (sent.metFullDisk() && term.read(state -> state.files().held().hasDropped())) {
+      // A new leader may not have heard from the voters that elected it yet.
+      boolean allHaveIt = !holders.isEmpty() && holders.size() == order.stream().filter(Checkpoints::takes).count()
+ && 2 * order.stream().filter(it -> it.voter() && it.up()).count() > order.stream().filter(Peer::voter).count();
+      if ((sent.metFullDisk() || allHaveIt) && term.read(state -> state.files().held().hasDropped())) {
         Threads.get(term.propose(new FreeDroppedFiles(taken.releases())));
       }
       throw Failure.notNow("too few nodes took a checkpoint, so garbage is kept for now");
@@ -166,7 +169,7 @@ final class Checkpoints {
       boolean wanted =
           withoutVote < policy.copies()
               || (!policy.isDurable(holders) && policy.helps(id, holders));
-      if (peer.up() && !peer.draining() && wanted) {
+      if (takes(peer) && wanted) {
         try {
           if (send(peer, position, bytes)) {
             holders.add(id);
@@ -179,6 +182,10 @@ final class Checkpoints {
       }
     }
     return new Sent(holders, metFullDisk);
+  }
+
+  private static boolean takes(Peer peer) {
+    return peer.up() && !peer.draining();
   }
 
   private boolean send(Peer peer, Checkpoint position, byte[] bytes) {

@@ -196,7 +196,7 @@ final class GroupBootstrap {
         folder.hello(),
         quorum.successors(),
         quorum.reports(),
-        () -> begin(latest, ancestry, quorum.restored()));
+        () -> begin(latest, ancestry, quorum.restored(), all.addresses()));
     witnesses.clear();
     roll = Optional.empty();
     return Arrays.equals(latest, logged) ? Outcome.FROM_LOG : Outcome.FROM_CHECKPOINT;
@@ -244,11 +244,12 @@ final class GroupBootstrap {
   }
 
   /** The decoded state must be garbage before this node's server loads it, as two may not fit. */
-  private static FrameParts begin(byte[] encoded, Ancestry ancestry, boolean restored) {
+  private static FrameParts begin(byte[] encoded, Ancestry ancestry, boolean restored, List<String> reached) {
     ClusterState state = Wire.decode(encoded, ClusterState.class);
     state.resume(ancestry, Instant.now().getEpochSecond());
     if (restored) {
       state.noteGoingBack();
+      state.members().noteRestore(reached);
     }
     return FrameParts.of(state);
   }

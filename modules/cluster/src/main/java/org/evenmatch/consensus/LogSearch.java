@@ -188,7 +188,10 @@ final class LogSearch {
           // Not by name, which a folder that was moved or replaced shares with its successor.
           answers.putIfAbsent(answer.report().address(), answer);
         } else {
-          folder.ancestry().meet(answer.ancestry());
+          // Only another log can take the place of this node's, and a search stops no leader.
+          if (answer.report().bestLog().isPresent() && answers.values().stream().noneMatch(it -> it.report().led())) {
+            folder.ancestry().meet(answer.ancestry());
+          }
           rivals.add(answer.report().name());
         }
       }

@@ -68,6 +68,7 @@ public final class DataFolder implements AutoCloseable {
   private volatile String cluster = "";
   private volatile String node = Ids.next();
   private volatile Restored restored = Restored.NEVER;
+  private volatile String movedFrom = "";
   private volatile boolean stores = true;
   private int format = Hello.FORMAT;
 
@@ -345,6 +346,16 @@ public final class DataFolder implements AutoCloseable {
   /** Takes a new node id, because the old one was given up or left behind. */
   synchronized void renew() {
     save(cluster, Ids.next(), restored);
+    movedFrom = "";
+  }
+
+  /** The node's id before its folder was copied here, or nothing. */
+  String movedFrom() {
+    return movedFrom;
+  }
+
+  void movedFrom(String former) {
+    movedFrom = former;
   }
 
   /** The usable space, or 0 if the disk does not answer. */

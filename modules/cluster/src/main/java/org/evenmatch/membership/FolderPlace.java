@@ -21,9 +21,12 @@ import org.slf4j.LoggerFactory;
  *
  * @param lock the inode and the time of creation of the folder's lock, which no copy keeps
  * @param cluster the id that the folder had at that start
+ * @param move the latest change of the node's id by a move
  */
 public record FolderPlace(
-    String lock, String address, List<String> seeds, @Nullable String cluster) {
+    String lock, String address, List<String> seeds, @Nullable String cluster, @Nullable Move move) {
+  record Move(String from, String to) {}
+
   private static final Logger LOG = LoggerFactory.getLogger(FolderPlace.class);
 
   /**
@@ -36,15 +39,21 @@ public record FolderPlace(
       Path lock = folder.path().resolve("lock");
       String key =
           Files.getAttribute(lock, "unix:ino") + " " + Files.getAttribute(lock, "creationTime");
-      FolderPlace now = new FolderPlace(key, address, seeds, folder.hello().cluster());
+      String cluster = folder.hello().cluster();
       Optional<FolderPlace> last = read(folder);
-      if (!moved && !folder.hello().cluster().isEmpty()) {
-        last.ifPresent(it -> now.requireNoStrayCopy(it, folder));
+      if (!moved && !cluster.isEmpty()) {
+        FolderPlace here = new FolderPlace(key, address, seeds, cluster, null);
+        last.ifPresent(it -> here.requireNoStrayCopy(it, folder));
       }
+      Move move = last.map(FolderPlace::move).filter(it -> it.to.equals(folder.nodeId())).orElse(null);
       if (last.filter(it -> !it.lock.equals(key) && !it.address.equals(address)).isPresent()) {
         // It replaces the folder that it was copied from, which may still start.
+        String former = folder.nodeId();
         folder.renew();
+        move = new Move(former, folder.nodeId());
       }
+      folder.movedFrom(move == null ? "" : move.from);
+      FolderPlace now = new FolderPlace(key, address, seeds, cluster, move);
       if (!last.equals(Optional.of(now))) {
         SyncedFiles.write(file(folder), Wire.encode(now));
       }

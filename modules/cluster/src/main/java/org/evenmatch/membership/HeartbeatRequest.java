@@ -1,4 +1,5 @@
 package org.evenmatch.membership;
+import java.util.List;
 
 import java.time.Duration;
 import java.util.Map;
@@ -10,6 +11,8 @@ import org.evenmatch.rpc.Operation;
 /**
  * A node's heartbeat. The leader holds its answer for about one period, or until the view changes.
  *
+ * @param movedFrom the id that its folder had before it was copied here, or nothing
+ * @param returning whether its folder had joined before this start
  * @param serving whether the node's services have started
  * @param holdsLog whether it has a Raft log on its disk
  * @param draining whether it was when it last heard, as the cluster forgets silent compute nodes
@@ -23,6 +26,8 @@ import org.evenmatch.rpc.Operation;
 public record HeartbeatRequest(
     Hello hello,
     Member member,
+    String movedFrom,
+    boolean returning,
     String boot,
     boolean serving,
     boolean holdsLog,
@@ -53,6 +58,7 @@ public record HeartbeatRequest(
    *
    * @param lastChange the index of the latest change that this leader has confirmed, or 0
    * @param whole whether the difference is from the empty view, not from the node's
+   * @param formerAddresses those from before a restore; they come only with a whole view
    * @param difference empty if the node's view is current
    */
   public record Answer(
@@ -61,6 +67,7 @@ public record HeartbeatRequest(
       int tolerate,
       long lastChange,
       boolean whole,
+      List<String> formerAddresses,
       byte[] difference)
       implements Packed {}
 }

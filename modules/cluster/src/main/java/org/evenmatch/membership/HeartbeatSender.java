@@ -36,6 +36,7 @@ public final class HeartbeatSender implements AutoCloseable {
   private final LeaderClient link;
   private final DataFolder folder;
   private final Member settings;
+  private final boolean returning;
   private final List<String> seeds;
   private final SeedBackoff seedTurns;
   private final BooleanSupplier holdsLog;
@@ -71,6 +72,7 @@ public final class HeartbeatSender implements AutoCloseable {
     this.link = link;
     this.folder = folder;
     this.settings = settings;
+    returning = !folder.hello().cluster().isEmpty();
     this.seeds = seeds;
     this.holdsLog = holdsLog;
     link.setAddresses(settings.address(), seeds);
@@ -157,6 +159,8 @@ public final class HeartbeatSender implements AutoCloseable {
     return new HeartbeatRequest(
         folder.hello(),
         member(),
+        folder.movedFrom(),
+        returning,
         boot,
         serving,
         holdsLog.getAsBoolean(),
@@ -215,7 +219,10 @@ public final class HeartbeatSender implements AutoCloseable {
       view = joined.isDone() && next.peer(folder.nodeId()).isEmpty() ? view : next;
       List<String> gateways = GatewaySelector.of(folder.nodeId(), view.peers());
       link.reroute(route -> route.among(gateways));
-      link.noteMembers(view.peers());
+      if (answer.whole()) {
+        link.seedCheck().noteFormer(answer.formerAddresses());
+      }
+      link.seedCheck().noteMembers(view.peers());
     }
     tolerate = answer.tolerate();
     answeredAt = System.nanoTime();

@@ -123,12 +123,11 @@ public final class LeaderClient {
   void setAddresses(String own, List<String> seedAddresses) {
     self = own;
     seeds = seedAddresses;
-    seedCheck.noteOwn(seedAddresses);
+    seedCheck.noteSeeds(seedAddresses);
   }
 
-  void noteMembers(List<Cluster.Peer> peers) {
-    seedCheck.noteOwn(
-        peers.stream().filter(Cluster.Peer::up).map(it -> it.member().address()).toList());
+  SeedCheck seedCheck() {
+    return seedCheck;
   }
 
   /** The members that last asked here for a leader. No log may have their present addresses. */

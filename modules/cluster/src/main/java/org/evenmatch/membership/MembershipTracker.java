@@ -47,6 +47,7 @@ public final class MembershipTracker implements AutoCloseable {
   private final Supplier<Set<String>> voterNames;
   private final BiFunction<Address, Integer, Address.Reach> prober;
   private final int tolerate;
+  private final List<String> formerAddresses;
   private final FailureDetector detector;
   private final LinkedHashMap<Long, MemberView> recent = new LinkedHashMap<>();
 
@@ -80,6 +81,7 @@ public final class MembershipTracker implements AutoCloseable {
     this.link = link;
     this.voterNames = voterNames;
     this.tolerate = leadership.read(state -> state.members().tolerate());
+    formerAddresses = leadership.read(state -> state.members().formerAddresses());
     int gateways = GatewaySelector.among(inherited.peers()).size();
     int callers = gateways > 0 ? gateways : leadership.read(state -> state.members().all().size());
     detector =
@@ -126,14 +128,14 @@ public final class MembershipTracker implements AutoCloseable {
       return hold(heartbeat);
     }
     return CompletableFuture.supplyAsync(
-            () -> admit(member, heartbeat.boot(), heartbeat.draining()), Thread::startVirtualThread)
+            () -> admit(heartbeat), Thread::startVirtualThread)
         .thenCompose(
             standing ->
                 standing == MemberTable.Standing.MEMBER
                     ? hold(heartbeat)
                     : CompletableFuture.completedFuture(
                         new HeartbeatRequest.Answer(
-                            standing, self, tolerate, 0, false, new byte[0])));
+                            standing, self, tolerate, 0, false, List.of(), new byte[0])));
   }
 
   private CompletableFuture<HeartbeatRequest.Answer> hold(HeartbeatRequest heartbeat) {
@@ -152,7 +154,8 @@ public final class MembershipTracker implements AutoCloseable {
         : CompletableFuture.completedFuture(answer(heartbeat.view()));
   }
 
-  private MemberTable.Standing admit(Member member, String boot, boolean draining) {
+  private MemberTable.Standing admit(HeartbeatRequest heartbeat) {
+    Member member = heartbeat.member();
     if (leadership.read(state -> state.members().find(member.id())).equals(Optional.of(member))) {
       return MemberTable.Standing.MEMBER;
     }
@@ -168,6 +171,10 @@ public final class MembershipTracker implements AutoCloseable {
             .filter(other -> !other.address().equals(member.address()))
             .filter(other -> detector.running(other.id()));
     if (holder.isPresent()) {
+      // The table has forgotten a replaced compute node, which must not wait for its chance.
+      if (heartbeat.returning() && !member.stores() && provesAlive(holder.get(), heartbeat.boot())) {
+        return MemberTable.Standing.NAME_LOST;
+      }
       throw Failure.notNow(
           "the name " + member.name() + " is in use by the node at " + holder.get().address());
     }
@@ -177,20 +184,29 @@ public final class MembershipTracker implements AutoCloseable {
             .filter(other -> !other.address().equals(member.address()))
             .filter(other -> detector.running(other.id()));
     if (original.isPresent()) {
-      throw refuseCopy(original.get(), boot);
+      throw refuseCopy(original.get(), heartbeat.boot());
     }
     claims.remove(member.id());
     boolean forgotten = leadership.read(state -> state.members().known(member.id()).isEmpty());
+    String former = heartbeat.movedFrom();
+    if (forgotten && leadership.read(state -> state.members().wasRemoved(former))) {
+      return MemberTable.Standing.REMOVED;
+    }
+    boolean draining = heartbeat.draining() || leadership.read(state -> state.members().draining(former));
     return Threads.get(leadership.propose(new AdmitMember(member, forgotten && draining)));
   }
 
   /** A node that has just moved also counts as running at its old address, but is silent there. */
-  private Failure refuseCopy(Member original, String boot) {
+  private boolean provesAlive(Member original, String boot) {
     int heard =
         claims
             .computeIfAbsent(original.id(), _ -> new ConcurrentHashMap<>())
             .computeIfAbsent(boot, _ -> 0);
-    return heard < HEARTBEATS_OF_AN_ORIGINAL
+    return heard >= HEARTBEATS_OF_AN_ORIGINAL;
+  }
+
+  private Failure refuseCopy(Member original, String boot) {
+    return !provesAlive(original, boot)
         ? Failure.notNow(
             "waiting to see whether the data folder has moved, or is a copy of that of %s at %s"
                 .formatted(original.name(), original.address()))
@@ -206,7 +222,7 @@ public final class MembershipTracker implements AutoCloseable {
     PublishedView current = published;
     if (current.view().digest() == theirs) {
       return new HeartbeatRequest.Answer(
-          MemberTable.Standing.MEMBER, self, tolerate, leadership.lastChange(), false, new byte[0]);
+          MemberTable.Standing.MEMBER, self, tolerate, leadership.lastChange(), false, List.of(), new byte[0]);
     }
     MemberView base;
     synchronized (recent) {
@@ -217,7 +233,7 @@ public final class MembershipTracker implements AutoCloseable {
         self,
         tolerate,
         leadership.lastChange(),
-        base.peers().isEmpty(),
+        base.peers().isEmpty(), base.peers().isEmpty() ? formerAddresses : List.of(),
         current.since(base));
   }
 

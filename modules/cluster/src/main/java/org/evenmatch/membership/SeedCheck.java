@@ -1,4 +1,5 @@
 package org.evenmatch.membership;
+import java.util.HashSet;
 
 import java.time.Duration;
 import java.util.Collection;
@@ -18,10 +19,8 @@ import org.evenmatch.rpc.Rpc;
 final class SeedCheck {
   record Question(List<String> seeds) {}
 
-  /**
-   * If the node's folder was restored, {@code unknown} are the seeds that may be its original's.
-   */
-  record Answer(Hello hello, List<String> unknown) {}
+  /** In a restored cluster, {@code former} are the seeds that may be its original's. */
+  record Answer(Hello hello, List<String> former) {}
 
   private static final Operation<Question, Answer> ASK =
       new Operation<>("seeds.compare", Question.class, Answer.class);
@@ -30,31 +29,31 @@ final class SeedCheck {
   private static final Duration ANSWER = Duration.ofSeconds(5);
 
   private final Rpc rpc;
-  private final DataFolder folder;
-  private final Set<String> own = ConcurrentHashMap.newKeySet();
+  private volatile List<String> ownSeeds = List.of();
+  private volatile Set<String> former = Set.of();
 
   SeedCheck(Rpc rpc, DataFolder folder) {
     this.rpc = rpc;
-    this.folder = folder;
-    rpc.serve(
-        ASK,
-        question ->
-            new Answer(
-                folder.hello(),
-                question.seeds().stream()
-                    .filter(seed -> isRestored() && !own.contains(seed))
-                    .toList()));
+    rpc.serve(ASK, question -> new Answer(folder.hello(),
+        question.seeds().stream().filter(seed -> former.contains(seed) && !ownSeeds.contains(seed)).toList()));
   }
 
-  /** Notes addresses that are this cluster's since the restore. Its log's need not be. */
-  void noteOwn(Collection<String> addresses) {
-    if (isRestored()) {
-      own.addAll(addresses);
+  void noteSeeds(List<String> addresses) {
+    ownSeeds = addresses;
+  }
+
+  /** Notes the addresses that this cluster's members had before a restore. */
+  void noteFormer(List<String> addresses) {
+    former = Set.copyOf(addresses);
+  }
+
+  /** An address at which a member is up is not the original's. */
+  void noteMembers(List<Cluster.Peer> peers) {
+    if (!former.isEmpty()) {
+      Set<String> left = new HashSet<>(former);
+      peers.stream().filter(Cluster.Peer::up).forEach(peer -> left.remove(peer.member().address()));
+      former = left;
     }
-  }
-
-  private boolean isRestored() {
-    return !folder.restored().from().isEmpty();
   }
 
   /** Throws NOT_NOW if any of the seeds belongs to another cluster, or may be its original's. */
@@ -74,8 +73,7 @@ final class SeedCheck {
         answers.values().stream().filter(it -> it.hello().equals(cluster)).toList();
     for (String seed : question.seeds()) {
       if (!answers.containsKey(seed)
-          && !members.isEmpty()
-          && members.stream().allMatch(it -> it.unknown().contains(seed))) {
+          && members.stream().anyMatch(it -> it.former().contains(seed))) {
         throw refusal(
             cluster,
             seed

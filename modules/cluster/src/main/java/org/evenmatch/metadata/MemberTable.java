@@ -53,6 +53,11 @@ public final class MemberTable {
   @JsonInclude(JsonInclude.Include.NON_EMPTY)
   private final List<Member> expired = new ArrayList<>();
 
+  /** The members' addresses before the last restore, at which the original may still run. */
+  @JsonProperty
+  @JsonInclude(JsonInclude.Include.NON_EMPTY)
+  private final TreeSet<String> formerAddresses = new TreeSet<>();
+
   @JsonProperty private int tolerate;
   @JsonProperty private long version;
   @JsonProperty private Ancestry ancestry = Ancestry.NONE;
@@ -101,6 +106,10 @@ public final class MemberTable {
     return find(id).or(() -> expired.stream().filter(it -> it.id().equals(id)).findAny());
   }
 
+  public boolean wasRemoved(String id) {
+    return departed.get(id) == Standing.REMOVED;
+  }
+
   public boolean draining(String id) {
     return draining.contains(id);
   }
@@ -124,6 +133,17 @@ public final class MemberTable {
     return lostHistories;
   }
 
+  public List<String> formerAddresses() {
+    return List.copyOf(formerAddresses);
+  }
+
+  /** Notes a restore, whose nodes are known to run at these addresses. */
+  public void noteRestore(Collection<String> own) {
+    formerAddresses.clear();
+    Stream.concat(storage().stream(), expired.stream()).map(Member::address).forEach(formerAddresses::add);
+    own.forEach(formerAddresses::remove);
+  }
+
   void descend(Ancestry next) {
     ancestry = next;
   }
@@ -141,6 +161,7 @@ public final class MemberTable {
       named(member.name()).filter(old -> !old.id().equals(member.id())).ifPresent(this::replace);
       expired.removeIf(it -> it.id().equals(member.id()));
       members.put(member.id(), member);
+      formerAddresses.remove(member.address());
       version++;
     }
     return standing;

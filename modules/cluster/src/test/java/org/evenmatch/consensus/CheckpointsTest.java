@@ -140,6 +140,18 @@ final class CheckpointsTest {
         .isNotEmpty();
   }
 
+  @Test
+  void droppedFilesGoOnceEveryNodeThatIsLeftHasIt() {
+    holdADroppedFile();
+    compact();
+    peers.subList(1, 6).clear();
+
+    assertThatThrownBy(() -> save(1)).hasMessageContaining("too few");
+
+    assertThat(file(0)).exists();
+    assertThat(cluster.query(new FindFiles(List.of("dropped"))).held()).isEmpty();
+  }
+
   private void holdADroppedFile() {
     cluster.submit(new ReleaseBatches(List.of()));
     cluster.read(

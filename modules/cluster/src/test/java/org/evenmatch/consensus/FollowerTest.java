@@ -1,5 +1,6 @@
 package org.evenmatch.consensus;
 
+import org.evenmatch.base.KnownIssue;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 
@@ -109,6 +110,20 @@ final class FollowerTest extends LoneFollower {
     Files.createSymbolicLink(current.resolve("raft-meta.tmp"), Path.of("/dev/full"));
 
     assertThatNoException().as("the vote").isThrownBy(() -> elects(2));
+  }
+
+  @Test
+  @KnownIssue(
+      value = "a term needs a new segment, whose room another program may keep taking",
+      failsAt = "the entry")
+  void followsANewTermWithoutASpareSegment() throws IOException {
+    Threads.get(send(5, "first"));
+    Path current = follower.division().getRaftStorage().getStorageDir().getCurrentDir().toPath();
+    Files.createSymbolicLink(current.resolve("log_inprogress_3"), Path.of("/dev/full"));
+
+    assertThat(send(6, List.of(entry("first").setTerm(5), entry("new")), 0))
+        .as("the entry")
+        .succeedsWithin(Duration.ofSeconds(10));
   }
 
   private boolean serverLockIsFree() {

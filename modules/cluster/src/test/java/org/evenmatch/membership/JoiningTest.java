@@ -63,7 +63,7 @@ final class JoiningTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"copy:1", "copy:1 copy:2 empty:1", "original:1 dead:1"})
+  @ValueSource(strings = {"copy:1 new:1", "copy:1 copy:2 empty:1", "original:1 dead:1"})
   @Timeout(60)
   void anEmptyNodeJoinsAlthoughSeedsOfThatClusterAreDown(String seeds, @TempDir Path dir) {
     assertThat(refusal(dir, seeds.split(" "))).isEmpty();
@@ -84,6 +84,7 @@ final class JoiningTest {
       }
       LeaderClient drill = new LeaderClient(network.node("copy:1"), copy);
       drill.setAddresses("copy:1", List.of("copy:1", "copy:2"));
+      drill.seedCheck().noteFormer(List.of("original:1", "dead:1", "copy:2"));
       drill.learn(new LeaderRef(1, 1, "copy:1"));
       LeaderClient node = new LeaderClient(network.node("empty:1"), empty);
       node.setAddresses("empty:1", List.of(seeds));

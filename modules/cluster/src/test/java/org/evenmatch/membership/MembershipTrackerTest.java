@@ -1,4 +1,5 @@
 package org.evenmatch.membership;
+import org.evenmatch.metadata.member.DrainMember;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -167,10 +168,43 @@ final class MembershipTrackerTest {
 
     answer(
         new HeartbeatRequest(
-            HELLO, spot, "boot", true, false, true, 1, "", Map.of(), "", true, true, 0));
+            HELLO, spot, "", false, "boot", true, false, true, 1, "", Map.of(), "", true, true, 0));
 
     boolean draining = cluster.read(state -> state.members().draining("spot"));
     assertThat(draining).isTrue();
+  }
+
+  @Test
+  void aMoveEndsNeitherADrainNorARemoval() {
+    Member old = new Member("old", "x", "x:1", "", 1, 1);
+    log.submit(new AdmitMember(old));
+    log.submit(new DrainMember("old", true));
+
+    assertThat(onReturn(old.renamed("new", "x"), "old")).isEqualTo(MemberTable.Standing.MEMBER);
+    boolean draining = cluster.read(state -> state.members().draining("new"));
+    assertThat(draining).isTrue();
+
+    log.submit(new RemoveMember("new"));
+    assertThat(onReturn(old.renamed("newer", "x"), "new")).isEqualTo(MemberTable.Standing.REMOVED);
+  }
+
+  @Test
+  void aForgottenComputeNodeGivesUpItsNameOnceItsSuccessorProvesAlive() {
+    Member old = new Member("old", "x", "old:1", "", 1, 1, Member.Role.COMPUTE);
+    Member successor = new Member("new", "x", "new:1", "", 1, 1, Member.Role.COMPUTE);
+    onReturn(successor, "");
+    assertThatThrownBy(() -> onReturn(old, "")).hasMessageContaining("in use");
+
+    onReturn(successor, "");
+    onReturn(successor, "");
+
+    assertThat(onReturn(old, "")).isEqualTo(MemberTable.Standing.NAME_LOST);
+    assertThatThrownBy(() -> answer(heartbeat(old.renamed("empty", "x"), HELLO, 0)))
+        .hasMessageContaining("in use");
+  }
+
+  private MemberTable.Standing onReturn(Member member, String from) {
+    return answer(new HeartbeatRequest(HELLO, member, from, true, "boot", true, false, false, 1, "", Map.of(), "", true, true, 0)).standing();
   }
 
   @Test
@@ -190,6 +224,6 @@ final class MembershipTrackerTest {
 
   private static HeartbeatRequest heartbeat(Member member, Hello hello, long view) {
     return new HeartbeatRequest(
-        hello, member, "boot", true, false, false, 1, "", Map.of(), "", true, false, view);
+        hello, member, "", false, "boot", true, false, false, 1, "", Map.of(), "", true, false, view);
   }
 }

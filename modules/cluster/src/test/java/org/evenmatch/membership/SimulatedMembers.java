@@ -164,6 +164,8 @@ final class SimulatedMembers {
     return new HeartbeatRequest(
         Hello.of("c"),
         members.get(index),
+        "",
+        false,
         "" + index,
         true,
         false,

@@ -1,4 +1,7 @@
 package org.evenmatch.consensus;
+import org.evenmatch.node.AdminClient;
+import org.evenmatch.membership.DataFolder;
+import java.util.Objects;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -71,9 +74,8 @@ final class HistoryIT extends LiveClusterFixture {
     assertThat(has(0, "late")).as("the later data set").isTrue();
   }
 
-  /** No vote has moved and nothing has restarted since the log was copied. */
-  @Test
-  void rolledBackVoterWaitsIfAMemberHasSeenALaterChange() throws IOException {
+  /** No vote has moved and nothing has restarted since the log was copied. Returns the id. */
+  private String rollBackTheVoter() throws IOException {
     create(0);
     join(1);
     metadata(0).submit(Mark.of("early"));
@@ -87,6 +89,27 @@ final class HistoryIT extends LiveClusterFixture {
     Files.deleteIfExists(data(0).resolve("seen"));
     StoredLog.delete(log);
     Files.move(folder.resolve("log"), log);
+    return old;
+  }
+
+  @Test
+  void aLateWitnessWithoutALogStopsNoVoter() throws IOException {
+    rollBackTheVoter();
+    Files.delete(data(1).resolve("seen"));
+    start(1, 0);
+    metadata(0).submit(Mark.of("since"));
+    start(2);
+    await("its refusal", () -> node(2).trouble().contains("lacks what this node has seen"));
+
+    assertThat(admin(0, 2).recover(true).needed()).isFalse();
+
+    DataFolder voter = Objects.requireNonNull(running.get(0)).data();
+    assertThat(voter.disowns(voter.ancestry().get().last().generation())).isFalse();
+  }
+
+  @Test
+  void rolledBackVoterWaitsIfAMemberHasSeenALaterChange() throws IOException {
+    String old = rollBackTheVoter();
 
     start(1, 0);
 
@@ -207,6 +230,25 @@ final class HistoryIT extends LiveClusterFixture {
     }
     start(0, 1);
     admin(0, 1).recover(false);
+
+    assertThat(has(0, "late")).isTrue();
+  }
+
+  @Test
+  void theLogsOfVotersThatWereOffGiveARecoveryASecondTry() throws IOException {
+    create(1);
+    stop(0);
+    metadata(1).submit(Mark.of("late"));
+    stopAll();
+    start(0);
+    String recovered = recover(0);
+    stopAll();
+    for (Path log : logs(data(0).resolve("raft"))) {
+      StoredLog.delete(log);
+    }
+
+    start(0, 1, 2);
+    recover(new AdminClient(keys, recovered, seeds, List.of()));
 
     assertThat(has(0, "late")).isTrue();
   }

@@ -45,6 +45,26 @@ final class RestoreIT extends LiveClusterFixture {
   }
 
   @Test
+  void aCopysNewMemberTakesNoEmptyNodeOfTheOriginal() throws IOException {
+    create(0);
+    stopAll();
+    copy(data(0), data(COPY));
+    restore(COPY);
+    seeds = List.of(address(COPY));
+    join(COPY, 1);
+
+    seeds = List.of(address(0), address(1));
+    start(2);
+    await("its decision", () -> node(2).joined().isDone() || node(2).trouble().contains("restored from"));
+    assertThat(node(2).id()).isEmpty();
+
+    // This silent seed never was the original's.
+    seeds = List.of(address(1), address(4));
+    start(3);
+    assertThat(node(3).joined()).succeedsWithin(TIMEOUT);
+  }
+
+  @Test
   void aRestoreAllowsOneMoveOnly() throws IOException {
     create(0);
     stopAll();

@@ -85,6 +85,8 @@
  * <p>From format 7 on, a drop holds its files for a checkpoint, unless {@code free-dropped-files}
  * frees them. A pending restore lists the files that {@code restore-abandon} has freed.
  *
+ * <p>The members of format 7 also have their addresses from before a restore.
+ *
  * <p>A named reference's files and snapshot are listed under {@code @NAME}.
  */
 @NullMarked
