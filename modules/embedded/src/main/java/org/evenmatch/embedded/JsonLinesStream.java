@@ -50,7 +50,7 @@ final class JsonLinesStream extends InputStream {
     @Override
     public void serialize(Timestamp time, JsonGenerator out, SerializationContext context) {
       Instant instant = time.toInstant();
-      out.writeString(instant.getNano() == 0 ? MILLIS.format(instant) : instant.toString());
+      out.writeString(time.getNanos() == 0 ? MILLIS.format(instant) : instant.toString());
     }
   }
 
