@@ -4,6 +4,7 @@ A fallback, a fault that was never drawn and a loose limit all leave a test gree
 
 Entries:
 [ci-ran-few-of-the-faults](../ci-ran-few-of-the-faults.md),
+[commit-loops-on-a-struck-copy](../commit-loops-on-a-struck-copy.md),
 [full-job-hides-internal-errors](../full-job-hides-internal-errors.md),
 [job-cut-for-compute-nodes-fails-on-storage-nodes](../job-cut-for-compute-nodes-fails-on-storage-nodes.md),
 [leader-cut-from-two-nodes-stops-writes](../leader-cut-from-two-nodes-stops-writes.md),

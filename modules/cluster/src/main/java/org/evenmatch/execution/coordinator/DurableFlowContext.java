@@ -230,7 +230,13 @@ final class DurableFlowContext implements FlowContext {
     driver.reachedLogEnd();
     phase("commit");
     Set<String> own = unadopted.stream().map(FileRef::name).collect(Collectors.toSet());
-    List<FileRef> kept = needing(commit.keep(), () -> storing(() -> restore(commit.keep())));
+    List<FileRef> kept =
+        needing(
+            commit.keep(),
+            () -> {
+              requireHolders(commit.keep(), own);
+              return storing(() -> restore(commit.keep()));
+            });
     CommitRun command =
         new CommitRun(
             key.id(),
@@ -242,6 +248,25 @@ final class DurableFlowContext implements FlowContext {
             driver.stats.all(),
             leader.leadership.now());
     driver.log(leader.leadership.read(command::abridged));
+  }
+
+  /** A damaged last copy stays on its disk and passes a glance, but the log will not keep it. */
+  private void requireHolders(List<FileRef> kept, Set<String> unlogged) {
+    Optional<String> gone =
+        leader.leadership.read(
+            state ->
+                kept.stream()
+                    .map(FileRef::name)
+                    .filter(
+                        name -> !unlogged.contains(name) && state.files().holders(name).isEmpty())
+                    .findFirst());
+    if (gone.isPresent()) {
+      throw outOfReach(gone.get());
+    }
+  }
+
+  private static DamagedFile outOfReach(String file) {
+    return new DamagedFile(file, "no intact copy of file " + file + " is within reach");
   }
 
   /**
@@ -306,7 +331,7 @@ final class DurableFlowContext implements FlowContext {
       Optional<String> file =
           leader.leadership.read(state -> lost.findOfInputRun(state, up, System.nanoTime()));
       if (file.isPresent()) {
-        throw Failure.damaged("no intact copy of file " + file.get() + " is within reach");
+        throw outOfReach(file.get());
       }
     }
   }
