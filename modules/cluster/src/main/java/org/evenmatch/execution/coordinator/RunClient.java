@@ -16,6 +16,7 @@ import org.evenmatch.metadata.run.FindRun;
 import org.evenmatch.metadata.run.GetRun;
 import org.evenmatch.metadata.run.GetRunFigures;
 import org.evenmatch.metadata.run.ListRuns;
+import org.evenmatch.metadata.run.ReplaceChild;
 import org.evenmatch.metadata.run.StartIfFew;
 import org.evenmatch.metadata.run.StartOnce;
 import org.evenmatch.metadata.run.StartRun;
@@ -84,6 +85,13 @@ public final class RunClient {
     return cluster
         .metadata()
         .submit(new StartRun(requestKey, kind, parent, true, inputRuns, input, now()));
+  }
+
+  /**
+   * Starts a child run again in the place of one whose files are lost, unless another caller has.
+   */
+  public void replaceChild(String id, byte[] input) {
+    cluster.metadata().submit(new ReplaceChild(id, input, now()));
   }
 
   /** The run that a key started, if there is one. */
