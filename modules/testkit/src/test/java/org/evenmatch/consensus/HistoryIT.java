@@ -84,6 +84,7 @@ final class HistoryIT extends LiveClusterFixture {
     await("a later heartbeat", () -> node(1).peers().size() == 3);
     String old = node(0).id();
     stopAll();
+    Files.deleteIfExists(data(0).resolve("seen"));
     StoredLog.delete(log);
     Files.move(folder.resolve("log"), log);
 
@@ -122,6 +123,24 @@ final class HistoryIT extends LiveClusterFixture {
     start(0, COPY + 1);
 
     assertThat(has(COPY + 1, "kept")).isTrue();
+  }
+
+  @Test
+  void aReplacedFolderDoesNotHideTheVoterOfItsName() throws IOException {
+    create(1);
+    String cluster = node(0).id();
+    stop(2);
+    join(COPY + 2);
+    await(
+        "the vote to move",
+        () -> node(COPY + 2).replica().filter(RaftReplica::upToDate).isPresent());
+    metadata(0).submit(Mark.of("late"));
+    stopAll();
+
+    start(2, 0, 1, COPY + 2);
+
+    assertThat(recover(2, 0, 1, COPY + 2)).isEqualTo(cluster);
+    assertThat(has(COPY + 2, "late")).isTrue();
   }
 
   @Test
