@@ -143,7 +143,7 @@ class ChangeRoundTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"5, 6", "5, 200", "40, 30", "40, 200"})
+  @CsvSource({"5, 6", "5, 200", "40, 30", "40, 200", "100, 100", "300, 100"})
   void workersGetEqualShares(int workers, int changes) {
     Nights nights = new Nights(Shape.PLAIN, new Random(workers + changes), 6000);
     LocalFlows flows = new LocalFlows(workers, files);
