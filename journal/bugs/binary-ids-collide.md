@@ -12,4 +12,4 @@
 
 **Cost.** Such a file is refused even if no two of its ids are equal.
 
-**What I rejected.** Another spelling would change the ids that are stored. So in different row groups or files, the two are still one id, as 7 and `"7"` are.
+**What I rejected.** Another spelling would change the ids that are stored. So in different row groups or files, the two are still one id, which is a known issue (`norDoThoseOfTwoRowGroups`).

@@ -1,13 +1,11 @@
-# One doubtful word in a note refused a whole MARC file
+# One doubtful word in a note refuses a whole MARC file (kept so)
 
 **Found by** an independent test of the fixes for readers.
 
-**How it showed.** Latin-1 `Réserve` in a note, under a leader that says MARC-8, refused a file that 0.6.0 had taken.
+**How it shows.** Latin-1 `Réserve` in a note, under a leader that says MARC-8, refuses a file that 0.6.0 took.
 
-**Cause.** An earlier fix counted guesses in unused fields like those in titles, although no fault there may make a record unreadable.
+**Cause.** The bytes read both ways, and no other record tells which is meant.
 
-**Fix.** The leader decides. Unless the file's other records bear it out, the load counts those originals as lossy, and names `--encoding`.
+**What failed.** I let the leader decide, and counted the record as lossy. The original then had `Přez` for `Pérez`, with only a warning, so I took that back. The refusal names `--encoding`, with which the text is right.
 
-**Test.** `WholeOriginalsTest.aSubjectThatReadsBothWaysIsCountedAndRefusesNothing`, which replaces a test of the refusal.
-
-**Cost.** If the leader is wrong, the original has the wrong letters until it is loaded with `--encoding`. A record that also lost bytes is counted twice.
+**Test.** `WholeOriginalsTest.aSubjectThatReadsBothWaysNeedsItsEncoding`.

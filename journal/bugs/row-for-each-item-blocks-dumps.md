@@ -1,13 +1,11 @@
-# Parquet with a row for each item blocked withdrawals
+# Parquet with a row for each item blocks withdrawals (kept so)
 
 **Found by** a reading of the fixes for dumps by an independent test.
 
-**How it showed.** Each new record with eight items was a new flaw.
+**How it shows.** Each new record with eight items is a new flaw, since the habit of a run names its id.
 
-**Cause.** The habit of a run named its id.
+**What failed.** I made all runs one habit, except those of 0, of -1 and of a dictionary's first entry. An independent test then lost 721 of 10,000 records: zeros in delta-coded ids repeat whichever id came before them. Such a file equals one with a record of many items, so I took the change back.
 
-**Fix.** All runs are one habit, except those that a hole leaves: of 0, of -1, or a later run of a row group's first id, which starts its dictionary.
+**Test.** `ParquetReaderTest.aRunOfOneIdExcusesNoRunOfAnother`.
 
-**Test.** `ParquetReaderTest.aRowForEachItemIsOneHabitThatExcusesNoHole`.
-
-**Cost.** In such a source, a hole that repeats any other id is excused.
+**Cost.** Such a source must send one row for each record, which loses nothing, as only the last is kept.

@@ -10,4 +10,4 @@
 
 **Test.** `WholeOriginalsTest`.
 
-**Cost.** A small MARC-8 file whose only accents read both ways needed `--encoding marc8`. That [refused too much](doubtful-note-refuses-its-file.md).
+**Cost.** A small MARC-8 file whose only accents read both ways needs `--encoding marc8`.

@@ -77,6 +77,10 @@ public final class DumpGaps {
     harvest.add(page);
   }
 
+  void endedInZeros(Reject place) {
+    damage(message(place));
+  }
+
   void endedOpen(String file) {
     damage(
         NameRules.shorten(file, LONGEST_TEXT)

@@ -242,6 +242,13 @@ public final class LoadSink implements RecordSink {
   }
 
   @Override
+  public void endedInZeros(Reject place) {
+    if (gaps != null) {
+      gaps.endedInZeros(place);
+    }
+  }
+
+  @Override
   public void endedOpen(String file) {
     if (gaps != null) {
       gaps.endedOpen(file);

@@ -50,7 +50,7 @@ public final class RoundedIds {
               .toList();
       if (anyLive.test(exact) && (!byChance || anyLive.test(List.of(prefix + id)))) {
         return ("all long ids have only zeros after 15 digits, and %s is what a spreadsheet makes of another id that is stored;"
-                + " export the ids again as text, or if they are right, load the records as JSON Lines")
+                + " export the ids again as text, or if they are right, send them as JSON Lines")
             .formatted(id);
       }
     }

@@ -1,8 +1,5 @@
 package org.evenmatch.format;
 
-import java.nio.ByteBuffer;
-import org.apache.commons.codec.digest.DigestUtils;
-
 /**
  * A sign of damage that a reader met. Damage can join one record's start to a later one's end and
  * leave a sound structure, so even a record that loads may stand for others.
@@ -18,15 +15,6 @@ public record Flaw(Reject place, long hash, Kind kind) {
     HABIT,
     /** Not at all: it shows a habit, but has no room to hide a record this time. */
     HARMLESS
-  }
-
-  /** A habit is the same wherever its cause is. */
-  public static Flaw habit(Reject place) {
-    return new Flaw(place, hashOf(place.cause()), Kind.HABIT);
-  }
-
-  public static long hashOf(String content) {
-    return ByteBuffer.wrap(DigestUtils.sha256(content)).getLong();
   }
 
   /** The same, if so many more lines, rows or records came before it. */

@@ -8,16 +8,14 @@ public final class Marc8Evidence {
   public enum Verdict {
     MARC8,
     UNCLEAR,
-    /** Unclear, but only in fields that matching does not use, so it never refuses its file. */
-    UNCLEAR_NOTES,
     /** One sign of Latin-1, which may also be a cataloguer's misplaced mark. */
     UNLIKELY,
     OTHER
   }
 
   /** The records with special characters, by their verdicts. */
-  public record Counts(long clear, long unclear, long unclearNotes, long unlikely, long rejected) {
-    public static final Counts NONE = new Counts(0, 0, 0, 0, 0);
+  public record Counts(long clear, long unclear, long unlikely, long rejected) {
+    public static final Counts NONE = new Counts(0, 0, 0, 0);
 
     /** As {@link ReaderState#after}. */
     @Nullable Counts after(Counts assumed, Counts reached) {
@@ -27,7 +25,6 @@ public final class Marc8Evidence {
       return new Counts(
           clear + reached.clear - assumed.clear,
           unclear + reached.unclear - assumed.unclear,
-          unclearNotes + reached.unclearNotes - assumed.unclearNotes,
           unlikely + reached.unlikely - assumed.unlikely,
           rejected + reached.rejected - assumed.rejected);
     }
@@ -48,20 +45,18 @@ public final class Marc8Evidence {
 
   private long clear;
   private long unclear;
-  private long unclearNotes;
   private long unlikely;
   private long rejected;
 
   public Marc8Evidence(Counts before) {
     clear = before.clear;
     unclear = before.unclear;
-    unclearNotes = before.unclearNotes;
     unlikely = before.unlikely;
     rejected = before.rejected;
   }
 
   public Counts counts() {
-    return new Counts(clear, unclear, unclearNotes, unlikely, rejected);
+    return new Counts(clear, unclear, unlikely, rejected);
   }
 
   /** Counts a record, and tells whether to read it as MARC-8 for now. */
@@ -70,8 +65,6 @@ public final class Marc8Evidence {
       clear++;
     } else if (verdict == Verdict.UNCLEAR) {
       unclear++;
-    } else if (verdict == Verdict.UNCLEAR_NOTES) {
-      unclearNotes++;
     } else if (verdict == Verdict.UNLIKELY && clear >= CLEAR_TO_WAIT) {
       unlikely++;
     } else {
@@ -84,11 +77,6 @@ public final class Marc8Evidence {
   /** The admitted records that need the others to vouch for them. */
   public long guesses() {
     return unclear + unlikely;
-  }
-
-  /** The records with unclear notes, unless enough others vouch for them. */
-  public long doubtfulNotes() {
-    return clear * UNCLEAR_FOR_EACH_CLEAR >= unclear + unclearNotes ? 0 : unclearNotes;
   }
 
   public boolean bearsOutGuesses() {

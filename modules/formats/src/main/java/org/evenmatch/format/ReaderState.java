@@ -48,10 +48,8 @@ public record ReaderState(
    * What binary MARC has shown of its encoding.
    *
    * @param firstGuess the position of the first record that others must vouch for
-   * @param firstNotes the id of the first record with unclear notes
    */
-  public record Marc(
-      Marc8Evidence.Counts tally, @Nullable String firstGuess, @Nullable String firstNotes) {}
+  public record Marc(Marc8Evidence.Counts tally, @Nullable String firstGuess) {}
 
   /**
    * This state after a piece that was read from an older one, or null if the piece might have read
@@ -81,11 +79,7 @@ public record ReaderState(
         return null;
       }
       String guess = sum.firstGuess == null ? null : Reject.shifted(sum.firstGuess, shift);
-      sum =
-          new Marc(
-              tally,
-              marc.firstGuess != null ? marc.firstGuess : guess,
-              marc.firstNotes != null ? marc.firstNotes : sum.firstNotes);
+      sum = new Marc(tally, marc.firstGuess != null ? marc.firstGuess : guess);
     }
     return new ReaderState(
         reached.count + shift,

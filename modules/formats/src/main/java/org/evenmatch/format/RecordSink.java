@@ -93,6 +93,9 @@ public interface RecordSink {
   /** Hears that the file ends inside a record, and so was probably cut short. */
   default void endedInside(Reject reject) {}
 
+  /** Hears that an archive ends in zeros, which may stand in the place of files. */
+  default void endedInZeros(Reject place) {}
+
   /** Hears that nothing ends a plain file's last record. Some are written so, and others cut. */
   default void endedOpen(String file) {}
 

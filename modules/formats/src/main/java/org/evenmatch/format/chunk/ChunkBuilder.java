@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 import org.evenmatch.base.ByteWriter;
 import org.evenmatch.base.Failure;
 import org.evenmatch.format.BadRecord;
+import org.evenmatch.format.Format;
 import org.evenmatch.format.InputLimits;
 import org.evenmatch.format.Piece;
 import org.evenmatch.format.ReadOptions;
@@ -86,7 +87,8 @@ public final class ChunkBuilder {
   private boolean emitted;
   private boolean sized;
   private boolean fromTable;
-  private @Nullable DecodedIds decodedIds;
+  private boolean fromParquet;
+  private long rowsBefore;
 
   public ChunkBuilder(String fileName, ReadOptions options, RecordSink sink, ReaderState state) {
     this.fileName = fileName;
@@ -104,7 +106,8 @@ public final class ChunkBuilder {
   /** Starts a piece, whose records get the fields that its folders name. */
   public static ChunkBuilder of(Piece piece, RecordSink sink) {
     ChunkBuilder records = new ChunkBuilder(piece.file(), piece.options(), sink, piece.state());
-
+    records.fromParquet = piece.format() == Format.PARQUET;
+    records.rowsBefore = piece.state().count();
     if (!piece.format().isMarc()) {
       records.folderFields.addAll(piece.file());
     }
@@ -130,14 +133,6 @@ public final class ChunkBuilder {
   public LongIds watchLongIds() {
     fromTable = true;
     return longIds;
-  }
-
-  /** Starts to watch for what a hole does to the ids of Parquet, after so many rows. */
-  public DecodedIds watchDecodedIds(long rowsBefore) {
-    if (decodedIds == null) {
-      decodedIds = new DecodedIds(faults, rowsBefore);
-    }
-    return decodedIds;
   }
 
   /** States the type of a column, in case that a folder's name supplies it. */
@@ -460,8 +455,9 @@ public final class ChunkBuilder {
   }
 
   private void pass(RecordChunk chunk) {
-    if (decodedIds != null) {
-      decodedIds.check(chunk.ids());
+    if (fromParquet) {
+      faults.checkDecoded(chunk.ids(), rowsBefore);
+      rowsBefore += chunk.rows();
     }
     sink.accept(chunk);
   }

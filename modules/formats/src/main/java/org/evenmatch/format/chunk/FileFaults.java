@@ -2,20 +2,29 @@ package org.evenmatch.format.chunk;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.nio.ByteBuffer;
 import java.util.HashSet;
 import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.apache.commons.codec.digest.DigestUtils;
 import org.evenmatch.format.BadRecord;
 import org.evenmatch.format.Flaw;
 import org.evenmatch.format.RecordSink;
 import org.evenmatch.format.Reject;
 import org.evenmatch.format.RejectedRecord;
+import org.evenmatch.record.Column;
 import org.jspecify.annotations.Nullable;
 
 /** Tells a sink of one file's rejects and flaws, and of the signs that the file was cut short. */
 public final class FileFaults {
+  /** An export may repeat a record a few times. */
+  private static final int LONG_RUN = 8;
+
+  /** The integers whose bytes are all 0x00 or all 0xFF. */
+  private static final Pattern FILLED_NUMBER = Pattern.compile("([^:]*:)?(0|-1)");
+
   private static final Pattern FILLED_TEXT = Pattern.compile("\\xFF{3}|\\x{FFFF}");
   private static final Pattern VALUE_END = Pattern.compile("[\\n\"\\x1E\\x1F\\[\\]]");
   private static final Pattern UNUSUAL = Pattern.compile("[^\\s!-~]");
@@ -42,7 +51,7 @@ public final class FileFaults {
         id == null
             ? cause.content()
             : id + cause.reason() + unusualValues(Objects.toString(cause.content(), ""));
-    Long hash = content == null ? null : Flaw.hashOf(content);
+    Long hash = content == null ? null : hash(content);
     release();
     justRejected = new RejectedRecord(new Reject(fileName, position, cause.reason()), id, hash);
     held = justRejected;
@@ -79,8 +88,7 @@ public final class FileFaults {
 
   /** Reports a {@link Flaw}, which is the same wherever the content is. */
   public void flaw(String position, String cause, String content) {
-    sink.flawed(
-        new Flaw(new Reject(fileName, position, cause), Flaw.hashOf(content), Flaw.Kind.SINGLE));
+    sink.flawed(new Flaw(new Reject(fileName, position, cause), hash(content), Flaw.Kind.SINGLE));
   }
 
   /**
@@ -102,14 +110,13 @@ public final class FileFaults {
   public void habit(String position, String cause) {
 
     if (habits.size() < MOST_HABITS ? habits.add(cause) : !habits.contains(cause)) {
-      sink.flawed(Flaw.habit(new Reject(fileName, position, cause)));
+      sink.flawed(new Flaw(new Reject(fileName, position, cause), hash(cause), Flaw.Kind.HABIT));
     }
   }
 
   /** Reports the sign of a {@link #habit} that hides no record here. */
   public void harmless(String position, String cause) {
-    sink.flawed(
-        new Flaw(new Reject(fileName, position, cause), Flaw.hashOf(cause), Flaw.Kind.HARMLESS));
+    sink.flawed(new Flaw(new Reject(fileName, position, cause), hash(cause), Flaw.Kind.HARMLESS));
   }
 
   /** Whether it is a control character other than white space, an escape or a separator. */
@@ -140,8 +147,35 @@ public final class FileFaults {
         .forEach(c -> habit(position, "a value has the control character " + c));
   }
 
+  /**
+   * Reports the ids that a hole leaves in a Parquet page without a checksum, where any bytes
+   * decode.
+   *
+   * @param before the rows of the file before these
+   */
+  void checkDecoded(Column ids, long before) {
+    byte[] bytes = ids.bytes();
+    for (int row = 0, run = 0; row < ids.rows(); row++) {
+      run = row > 0 && ids.compare(row, ids, row - 1) == 0 ? run + 1 : 1;
+      if (run == LONG_RUN || (run == 2 && FILLED_NUMBER.matcher(ids.text(row)).matches())) {
+        habit("row " + (before + row + 1), "the id " + ids.text(row) + " fills a run of rows");
+      }
+      boolean noText = false;
+      for (int at = ids.start(row), end = at + ids.length(row); at < end; at++) {
+        noText |= isNoText(bytes[at]);
+      }
+      if (noText) {
+        noText("row " + (before + row + 1), ids.text(row));
+      }
+    }
+  }
+
   public static boolean isFilled(CharSequence text) {
     return FILLED_TEXT.matcher(text).find();
+  }
+
+  private static long hash(String content) {
+    return ByteBuffer.wrap(DigestUtils.sha256(content)).getLong();
   }
 
   void recordKept() {

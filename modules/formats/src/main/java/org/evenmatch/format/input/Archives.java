@@ -15,7 +15,6 @@ import org.apache.commons.compress.archivers.tar.TarArchiveInputStream;
 import org.apache.commons.io.function.IOConsumer;
 import org.apache.commons.io.input.BoundedInputStream;
 import org.evenmatch.base.Failure;
-import org.evenmatch.format.Flaw;
 import org.evenmatch.format.InputLimits;
 import org.evenmatch.format.RecordSink;
 import org.evenmatch.format.Reject;
@@ -136,12 +135,11 @@ public final class Archives {
     if (archive.isPlain()
         && padding > 0
         && (padding >= TAR_RECORD || bytes.getCount() % TAR_RECORD != 0)) {
-      sink.flawed(
-          Flaw.habit(
-              new Reject(
-                  archive.fileName(),
-                  "byte " + end,
-                  "more zero bytes follow the last file than tar usually writes; if that is meant, pack the archive with gzip")));
+      sink.endedInZeros(
+          new Reject(
+              archive.fileName(),
+              "byte " + end,
+              "more zero bytes follow the last file than tar writes by default; write it without -b, or pack it with gzip"));
     }
   }
 
@@ -184,7 +182,7 @@ public final class Archives {
       }
       if (WriterMarks.isCommit(name)) {
         member.readAll(() -> marks.readCommit(name, member.bytes()));
-      } else if (InputFolders.isNote(name, member.head())) {
+      } else if (InputFolders.isMarkdown(name, member.head())) {
         member.readAll(() -> {});
       } else {
         found = true;

@@ -30,11 +30,7 @@ public final class InputFolders {
 
   /** What Hadoop, Spark and their like leave beside a table's files. */
   private static final Pattern MARKERS =
-      Pattern.compile(
-          "_(SUCCESS|DONE|READY|COMPLETED?|FINISHED|(?i:(common_)?metadata|manifest)|(started|committed)_\\w+)");
-
-  /** Markdown and other markers, whose names a file of records may have too. */
-  private static final Pattern MAY_BE_NOTE = Pattern.compile("(?s).*\\.md|(.*/)?_[A-Z_]+");
+      Pattern.compile("_([A-Z_]+|(common_)?metadata|manifest|(started|committed)_\\w+)");
 
   private static final Set<String> HIDDEN_FOLDERS =
       Set.of("__MACOSX", "_spark_metadata", "_temporary", "_delta_log");
@@ -112,7 +108,7 @@ public final class InputFolders {
     return entries.stream()
         .filter(file -> !Files.isDirectory(file))
         .filter(file -> holdsRecords(folder.relativize(file).toString()))
-        .filter(file -> !isNote(file))
+        .filter(file -> !isMarkdown(file))
         .toList();
   }
 
@@ -167,17 +163,16 @@ public final class InputFolders {
   /**
    * Whether a file with this start, each byte as a character, is a note under a name of its own.
    */
-  static boolean isNote(String name, String head) {
-    return MAY_BE_NOTE.matcher(name).matches()
-        && (name.endsWith(".md") ? MARKDOWN.matcher(head).lookingAt() : head.isBlank());
+  static boolean isMarkdown(String name, String head) {
+    return name.endsWith(".md") && MARKDOWN.matcher(head).lookingAt();
   }
 
-  private static boolean isNote(Path file) {
-    if (!MAY_BE_NOTE.matcher(file.toString()).matches() || !Files.isRegularFile(file)) {
+  private static boolean isMarkdown(Path file) {
+    if (!file.toString().endsWith(".md") || !Files.isRegularFile(file)) {
       return false;
     }
     try (InputStream in = new BufferedInputStream(Files.newInputStream(file))) {
-      return isNote(file.toString(), UnpackedInput.head(in));
+      return isMarkdown(file.toString(), UnpackedInput.head(in));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -10,7 +10,6 @@ import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.evenmatch.base.Failure;
-import org.evenmatch.format.Format;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -26,9 +25,6 @@ final class WriterMarks {
   /** Databricks marks the start and the commit of each write. */
   private static final Pattern WRITE = Pattern.compile("(?s)(.*/)?_(started|committed)_(\\w+)");
 
-  /** The name under which rsync receives a file. */
-  private static final Pattern ARRIVING = Pattern.compile("(?s)(.*/|)\\.([^/]+)\\.\\p{Alnum}{6}");
-
   private final String folder;
 
   // Hashes, as an archive may have any number of long names.
@@ -36,7 +32,6 @@ final class WriterMarks {
   private final LongSet committed = new LongOpenHashSet();
   private final LongSet present = new LongOpenHashSet();
   private final LongSet removed = new LongOpenHashSet();
-  private final LongSet arriving = new LongOpenHashSet();
 
   WriterMarks(String folder) {
     this.folder = folder;
@@ -57,10 +52,6 @@ final class WriterMarks {
     if (write.matches()) {
       (write.group(2).equals("started") ? started : committed)
           .add(hash(write.group(1) + write.group(3)));
-    }
-    Matcher hidden = ARRIVING.matcher(relativePath);
-    if (hidden.matches() && Format.find(hidden.group(2)).isPresent()) {
-      arriving.add(hash(hidden.group(1) + hidden.group(2)));
     }
     present.add(hash(relativePath));
   }
@@ -98,11 +89,6 @@ final class WriterMarks {
     if (!committed.containsAll(started)) {
       throw Failure.badInput(
           folder + " holds a _started file without its _committed, so its writer has not finished");
-    }
-    if (!present.containsAll(arriving)) {
-      throw Failure.badInput(
-          folder
-              + " holds a file only under a hidden name such as .books.csv.Xa81Qz, so rsync has not finished; if that is a leftover, delete it");
     }
     if (removed.longStream().anyMatch(present::contains)) {
       throw Failure.badInput(

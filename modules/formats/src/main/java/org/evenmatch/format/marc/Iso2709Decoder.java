@@ -178,7 +178,7 @@ final class Iso2709Decoder {
 
   /**
    * Judges a record whose used fields are ASCII. Where its bytes leave a doubt, its leader decides,
-   * and it counts as lossy unless the file's other records bear that out.
+   * and the file's other records must bear that out.
    */
   private boolean othersShowMarc8(byte[] bytes, Iso2709Layout layout, MarcRecord ascii) {
     if (Marc8Fields.hasEscapes(bytes, layout)) {
@@ -194,7 +194,7 @@ final class Iso2709Decoder {
     return verdict == null
         ? labelled
         : (verdict == Verdict.MARC8 || (labelled && verdict == Verdict.UNCLEAR))
-            && tally.admits(verdict == Verdict.UNCLEAR ? Verdict.UNCLEAR_NOTES : verdict);
+            && tally.admits(verdict);
   }
 
   /**

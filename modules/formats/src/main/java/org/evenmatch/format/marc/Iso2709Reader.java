@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
-import java.util.Objects;
 import java.util.stream.IntStream;
 import org.evenmatch.base.ByteSearch;
 import org.evenmatch.base.Failure;
@@ -17,7 +16,6 @@ import org.evenmatch.format.chunk.ChunkBuilder;
 import org.evenmatch.format.chunk.FileFaults;
 import org.evenmatch.format.input.ZeroBlocks;
 import org.evenmatch.record.KnownRecords;
-import org.evenmatch.record.LossyOriginals;
 import org.jspecify.annotations.Nullable;
 import org.marc4j.Constants;
 
@@ -44,7 +42,6 @@ public final class Iso2709Reader {
   private long fileEnd = Long.MAX_VALUE;
   private long count;
   private @Nullable String firstGuess;
-  private @Nullable String firstNotes;
 
   public Iso2709Reader(Piece piece, ChunkBuilder records, MarcRecords marc) {
     this.records = records;
@@ -52,7 +49,6 @@ public final class Iso2709Reader {
     ReaderState.Marc before = piece.state().marc();
     tally = new Marc8Evidence(before == null ? Marc8Evidence.Counts.NONE : before.tally());
     firstGuess = before == null ? null : before.firstGuess();
-    firstNotes = before == null ? null : before.firstNotes();
     count = piece.state().count();
     bufferOffset = piece.offset();
     usedTags = marc.tags();
@@ -152,7 +148,7 @@ public final class Iso2709Reader {
     if (cut || skipping) {
       records.faults().endsUnterminated();
     }
-    return records.state(count, null, new ReaderState.Marc(tally.counts(), firstGuess, firstNotes));
+    return records.state(count, null, new ReaderState.Marc(tally.counts(), firstGuess));
   }
 
   private void flush() {
@@ -167,9 +163,6 @@ public final class Iso2709Reader {
       throw records.unreadable(
           firstGuess,
           "the text is not UTF-8, and reads differently as Latin-1 or Latin-2 and as MARC-8; add --encoding latin1, --encoding latin2 or --encoding marc8");
-    }
-    if (firstNotes != null && tally.doubtfulNotes() > 0) {
-      records.sink().lost(new LossyOriginals(tally.doubtfulNotes(), firstNotes));
     }
   }
 
@@ -204,10 +197,6 @@ public final class Iso2709Reader {
         end = layout.end();
         long guesses = tally.guesses();
         MarcRecord record = decode(layout);
-        if (firstNotes == null && tally.counts().unclearNotes() > 0) {
-          firstNotes =
-              Objects.requireNonNullElse(records.storedId(marc.idOf(record)), "one without an id");
-        }
         marc.add(record);
         if (!sound || record.isLossy()) {
           noteFlaw(start, layout, record);

@@ -40,9 +40,7 @@ final class UnchangedRecords {
   /**
    * The evidence that a digest may include. Its place here is XORed into the digest's last byte.
    */
-  private static final @Nullable Verdict[] VERDICTS = {
-    null, Verdict.MARC8, Verdict.UNCLEAR, Verdict.UNCLEAR_NOTES
-  };
+  private static final @Nullable Verdict[] VERDICTS = {null, Verdict.MARC8, Verdict.UNCLEAR};
 
   private static final int LAST = KnownRecords.DIGEST_BYTES - 1;
 
@@ -110,8 +108,7 @@ final class UnchangedRecords {
 
   /** Returns false if the record must be parsed after all, for a message that names its place. */
   private boolean pass(Known record) {
-    if ((record.verdict() == Verdict.UNCLEAR && tally.guesses() == 0)
-        || (record.verdict() == Verdict.UNCLEAR_NOTES && tally.counts().unclearNotes() == 0)) {
+    if (record.verdict() == Verdict.UNCLEAR && tally.guesses() == 0) {
       return false;
     }
     if (!marc.addUnparsed(record.id(), with(record.digest(), record.verdict()))) {
@@ -135,9 +132,7 @@ final class UnchangedRecords {
       Verdict verdict =
           after.clear() > before.clear()
               ? Verdict.MARC8
-              : after.unclear() > before.unclear()
-                  ? Verdict.UNCLEAR
-                  : after.unclearNotes() > before.unclearNotes() ? Verdict.UNCLEAR_NOTES : null;
+              : after.unclear() > before.unclear() ? Verdict.UNCLEAR : null;
       marc.addDigest(with(digest, verdict));
     }
   }

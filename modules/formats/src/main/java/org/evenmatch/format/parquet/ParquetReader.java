@@ -14,7 +14,6 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.stream.IntStream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.MemoryBudget;
 import org.evenmatch.base.WorkingMemory;
@@ -23,7 +22,6 @@ import org.evenmatch.format.InputLimits;
 import org.evenmatch.format.ReaderState;
 import org.evenmatch.format.chunk.ChunkBuilder;
 import org.evenmatch.format.chunk.ChunkBuilder.Field;
-import org.evenmatch.format.chunk.DecodedIds;
 import org.evenmatch.record.Column;
 import org.evenmatch.record.RecordChunk;
 import org.jspecify.annotations.Nullable;
@@ -68,8 +66,6 @@ final class ParquetReader {
     try {
       findFields(file);
       file.frame().types().forEach(records::typeFolder);
-      DecodedIds ids = records.watchDecodedIds(rowsRead);
-      IntStream.range(first, end).mapToLong(file::rows).forEach(ids::expectGroup);
       boolean rangeIsId = range != null && records.field(range.name()).equals(records.id());
       if (!fields.contains(records.id()) && !rangeIsId && !records.sink().numbersRows()) {
         throw new BadRecord(

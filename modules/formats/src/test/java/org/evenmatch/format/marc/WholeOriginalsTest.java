@@ -15,7 +15,6 @@ import java.util.stream.IntStream;
 import org.evenmatch.format.Loaded;
 import org.evenmatch.format.MarcSamples;
 import org.evenmatch.format.whole.WholeRecords;
-import org.evenmatch.record.LossyOriginals;
 import org.evenmatch.record.RecordChunk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -101,11 +100,8 @@ class WholeOriginalsTest {
   }
 
   @Test
-  void aSubjectThatReadsBothWaysIsCountedAndRefusesNothing() throws IOException {
-    assertThat(loadBinary(' ', "245 10$aA history", "650  0$aPérez").lossy)
-        .isEqualTo(new LossyOriginals(1, "s:1"));
-    assertThat(loadBinary(' ', "245 10$aA history", "650  0$aPâerez").lossy).isNull();
-    assertThatThrownBy(() -> binary(' ', "245 10$aPérez"))
+  void aSubjectThatReadsBothWaysNeedsItsEncoding() {
+    assertThatThrownBy(() -> binary(' ', "245 10$aA history", "650  0$aPérez"))
         .hasMessageContaining("--encoding latin1");
   }
 
@@ -131,16 +127,12 @@ class WholeOriginalsTest {
 
   /** Each character is a byte, and a tilde stands for a dollar sign. */
   private static List<String> binary(char coding, String... fields) throws IOException {
-    return lastFields(loadBinary(coding, fields));
-  }
-
-  private static Loaded loadBinary(char coding, String... fields) throws IOException {
     Record record = book("1", fields);
     ByteArrayOutputStream out = new ByteArrayOutputStream();
     new MarcStreamWriter(out, "ISO8859_1").write(record);
     byte[] bytes = out.toString(ISO_8859_1).replace('~', '$').getBytes(ISO_8859_1);
     bytes[9] = (byte) coding;
-    return Loaded.withRejects("a.mrc", bytes, "source", "s");
+    return lastFields(Loaded.withRejects("a.mrc", bytes, "source", "s"));
   }
 
   private static Loaded xml(String fields) throws IOException {

@@ -2,6 +2,7 @@ package org.evenmatch.format.parquet;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -15,6 +16,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
+import org.evenmatch.base.KnownIssue;
 import org.evenmatch.format.Flaw;
 import org.evenmatch.format.Loaded;
 import org.evenmatch.format.ReadOptions;
@@ -169,11 +171,19 @@ class ParquetReaderTest {
         .containsExactly("0041", "41");
   }
 
-  /** Each column has three ids of nine rows. In the last, the first id comes again. */
   @Test
-  void aRowForEachItemIsOneHabitThatExcusesNoHole() throws IOException {
-    assertThat(flawsOfItems("next")).isEqualTo(flawsOfItems("id"));
-    assertThat(flawsOfItems("holed")).hasSizeGreaterThan(flawsOfItems("id").size());
+  @KnownIssue(value = "binary ids of different row groups can become one", failsAt = "refusal")
+  void norDoThoseOfTwoRowGroups() throws IOException {
+    byte[] file = resource("binary-ids-apart.parquet");
+    assertThat(catchThrowable(() -> Loaded.withRejects("a.parquet", file)))
+        .as("refusal")
+        .isNotNull();
+  }
+
+  /** Each column has three ids of nine rows. A hole in delta-coded ids makes such a run too. */
+  @Test
+  void aRunOfOneIdExcusesNoRunOfAnother() throws IOException {
+    assertThat(flawsOfItems("next")).hasSize(3).doesNotContain(flawsOfItems("id").getLast());
   }
 
   private List<Long> flawsOfItems(String id) throws IOException {

@@ -61,7 +61,7 @@ final class BatchCounter {
     return new CurrentBatches(
         staged.upload().dataset(),
         batch.source(),
-        batch.replaces() ? null : batch.ids(),
+        batch.replaces() || staged.unread() != null ? null : batch.ids(),
         needed || readsStoredRecords(staged) ? Integer.MAX_VALUE : CHEAP_BATCHES);
   }
 

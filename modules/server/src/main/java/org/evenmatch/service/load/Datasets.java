@@ -1,5 +1,6 @@
 package org.evenmatch.service.load;
 
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -185,6 +186,11 @@ public final class Datasets {
                   all.set(0, chunk.rows());
                   first.add(chunk.ids());
                   sink.accept(new RecordChunk(chunk.ids(), Map.of(), all));
+                }
+
+                @Override
+                public LongSet doubtedIds() {
+                  return sink.doubtedIds();
                 }
 
                 @Override

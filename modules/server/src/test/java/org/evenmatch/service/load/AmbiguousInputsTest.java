@@ -76,6 +76,22 @@ class AmbiguousInputsTest extends DatasetsFixture {
   }
 
   @Test
+  void norIsARoundedIdDeleted() throws IOException {
+    load("s", false, "991234567890123000,Emma\n");
+    load("s", false, "991234567890123456,Dune\n");
+    ReadOptions options = ReadOptions.DEFAULT.withSource("s");
+    assertThatThrownBy(
+            () -> datasets.delete("d", caller("x"), options, csv("id\n991234567890123000\n")))
+        .hasMessageContaining("spreadsheet");
+    assertThat(
+            datasets.delete("d", caller("y"), options, csv("id\n991234567890123456\n")).removed())
+        .isOne();
+    assertThat(
+            datasets.delete("d", caller("z"), options, csv("id\n991234567890123000\n")).removed())
+        .isOne();
+  }
+
+  @Test
   void norDoesOneThatWasRoundedUp() throws IOException {
     load("s", false, "991234567890124000,Emma\n991234567890123789,Dune\n");
     assertThatThrownBy(() -> load("s", false, "991234567890124000,Dune\n"))

@@ -215,6 +215,14 @@ class HoledDumpsTest extends NightsFixture {
   }
 
   @Test
+  void aTarsLargeBlocksExcuseNoZeroedTail() throws IOException {
+    String sound = tar(200, 32 << 10);
+    dump("a.tar", sound);
+    assertThatThrownBy(() -> dump("a.tar", holed(sound, 188 << 10, sound.length(), "\0")))
+        .hasMessageContainingAll("gzip", "lacks: 188, ");
+  }
+
+  @Test
   void aWritersPaddingExcusesNoLongerRun() throws IOException {
     String sound =
         Arrays.stream(sample("a.mrc", RECORDS).split("(?<=\u001D)", 0))
