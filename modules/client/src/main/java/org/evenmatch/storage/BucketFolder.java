@@ -26,6 +26,7 @@ public final class BucketFolder implements AutoCloseable {
   /** Lets the clean-up wait for the writes that are under way. */
   private final ReadWriteLock writing = new ReentrantReadWriteLock();
 
+  private boolean marked;
   private boolean ended;
 
   /** Refuses a folder that holds anything. */
@@ -40,9 +41,10 @@ public final class BucketFolder implements AutoCloseable {
       if (store.listWith("", List.of(claim)).size() > 1) {
         throw notEmpty();
       }
+      marked = true;
       store.write(MARK, _ -> {});
     } catch (IOException | Failure e) {
-      store.delete(claim);
+      close();
       throw e;
     }
   }
@@ -83,7 +85,9 @@ public final class BucketFolder implements AutoCloseable {
           store.delete(name);
         }
         store.delete(claim);
-        store.delete(MARK);
+        if (marked) {
+          store.delete(MARK);
+        }
       }
     } finally {
       writing.writeLock().unlock();

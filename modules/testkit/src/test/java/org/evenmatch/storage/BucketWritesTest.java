@@ -51,6 +51,20 @@ final class BucketWritesTest {
   }
 
   @Test
+  void aMarkThatWasStoredDespiteAnErrorGoesAgain() {
+    bucket.fault =
+        request -> {
+          boolean isMark = request.startsWith("PUT") && request.contains("_temporary");
+          if (isMark) {
+            bucket.put("out/_temporary", "");
+          }
+          return isMark ? 403 : 0;
+        };
+    assertThatThrownBy(() -> new BucketFolder(bucket.store("out")));
+    assertThat(bucket.objects).isEmpty();
+  }
+
+  @Test
   @Timeout(value = 100, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
   void anUploadThatTheStoreStopsReadingEnds() {
     bucket.readsNoUploads = true;
