@@ -12,4 +12,6 @@
 
 **Not taken.** A refusal would let one source's bad date stop the job, where the others have no dates. Naming every empty field would give dozens of warnings under the MARC preset.
 
+**What failed.** The count first took every step by itself. An independent test of the fix pooled two fields of one format each, and got a warning for dates that were all read. A record now counts only if the used field is missing.
+
 **Cost.** A job with dates does not build on a result of 0.6.0, which lacks the count.

@@ -123,4 +123,9 @@ public record JobSpec(
   public List<String> dateFormats(String field) {
     return DatePattern.formatsOf(List.of(field), fields);
   }
+
+  /** The used fields that pass through a {@code date} step. */
+  public List<String> dateFields() {
+    return usedFields().stream().filter(field -> !dateFormats(field).isEmpty()).toList();
+  }
 }

@@ -1,6 +1,7 @@
 package org.evenmatch.job;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import org.evenmatch.record.Column;
 import org.jspecify.annotations.Nullable;
@@ -62,7 +63,14 @@ public final class PreparedChunk {
   public int undatedRows() {
     var _ = compared();
     var _ = keyCount();
-    return fields.undated().cardinality();
+    BitSet dropped = fields.undated();
+    if (dropped.isEmpty()) {
+      return 0;
+    }
+    // Another step of the field may have read the date.
+    List<Column> days = preparer.job().dateFields().stream().map(this::field).toList();
+    return (int)
+        dropped.stream().filter(row -> days.stream().anyMatch(day -> day.count(row) == 0)).count();
   }
 
   /** Visits a row's keys without holding them, and not in the order of {@link #keys}. */

@@ -3,7 +3,6 @@ package org.evenmatch.match;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.stream.Collectors;
 import org.evenmatch.job.Comparison;
 import org.evenmatch.job.Implications;
 import org.evenmatch.job.JobSpec;
@@ -48,12 +47,10 @@ public final class Warnings {
       warnings.add(
           String.format(
               Locale.ROOT,
-              "In %,d of %,d records, a date in %s fits none of the formats %s, so it counts as missing.",
+              "In %,d of %,d records, a date in '%s' fits none of the formats %s, so it counts as missing.",
               found.undated(),
               found.records(),
-              job.usedFields().stream()
-                  .filter(field -> !job.dateFormats(field).isEmpty())
-                  .collect(Collectors.joining("' or '", "'", "'")),
+              String.join("' or '", job.dateFields()),
               job.dateFormats()));
     }
     if (found.olderMarc() != null) {

@@ -131,6 +131,18 @@ class WarningsTest {
         .startsWith("In 2 of 4 records, a date in 'day'");
   }
 
+  @Test
+  void aDateThatAnotherStepReadsIsNotNamed() {
+    String yaml =
+        """
+        {dataset: d, blocking: [[day]], fields: {day: {from: [x, y]},
+         x: {from: born, normalize: [{date: dd/MM/yyyy}]},
+         y: {from: born, normalize: [{date: yyyy-MM-dd}]}}}""";
+    Snapshot snapshot = new Snapshot(List.of(batch("a", "born", "1950-03-09")));
+    Object result = new LocalFlows(2, files).run(new MatchFlow(yaml, snapshot)).commit().result();
+    assertThat(Warnings.of(JobFile.parse(yaml), ((MatchResult) result).findings())).isEmpty();
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aLaterJobCountsTheUnfitDatesOfUnchangedRecordsToo(boolean olderRelease) {
