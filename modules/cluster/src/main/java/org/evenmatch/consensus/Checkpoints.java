@@ -149,9 +149,13 @@ final class Checkpoints {
     List<String> holders = sent.holders();
     if (!policy.isDurable(holders)) {
       // A new leader may not have heard from the voters that elected it yet.
-      boolean allHaveIt = !holders.isEmpty() && holders.size() == order.stream().filter(Checkpoints::takes).count()
- && 2 * order.stream().filter(it -> it.voter() && it.up()).count() > order.stream().filter(Peer::voter).count();
-      if ((sent.metFullDisk() || allHaveIt) && term.read(state -> state.files().held().hasDropped())) {
+      boolean allHaveIt =
+          !holders.isEmpty()
+              && holders.size() == order.stream().filter(Checkpoints::takes).count()
+              && 2 * order.stream().filter(it -> it.voter() && it.up()).count()
+                  > order.stream().filter(Peer::voter).count();
+      if ((sent.metFullDisk() || allHaveIt)
+          && term.read(state -> state.files().held().hasDropped())) {
         Threads.get(term.propose(new FreeDroppedFiles(taken.releases())));
       }
       throw Failure.notNow("too few nodes took a checkpoint, so garbage is kept for now");

@@ -1,5 +1,4 @@
 package org.evenmatch.consensus;
-import org.evenmatch.base.FrameParts;
 
 import java.time.Duration;
 import java.util.Collection;
@@ -7,7 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.evenmatch.base.Failure;
-import org.evenmatch.base.Wire;
+import org.evenmatch.base.FrameParts;
 import org.evenmatch.consensus.Voters.Voter;
 import org.evenmatch.membership.DataFolder;
 import org.evenmatch.membership.Hello;

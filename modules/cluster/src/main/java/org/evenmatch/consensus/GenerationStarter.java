@@ -1,5 +1,4 @@
 package org.evenmatch.consensus;
-import org.evenmatch.base.FrameParts;
 
 import java.nio.ByteBuffer;
 import java.util.Collection;
@@ -8,6 +7,7 @@ import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
 import org.evenmatch.base.Failure;
+import org.evenmatch.base.FrameParts;
 import org.evenmatch.consensus.Voters.Voter;
 import org.evenmatch.membership.Hello;
 import org.evenmatch.membership.Threads;

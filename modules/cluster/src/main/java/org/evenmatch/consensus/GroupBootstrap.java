@@ -1,5 +1,4 @@
 package org.evenmatch.consensus;
-import org.evenmatch.base.FrameParts;
 
 import java.time.Duration;
 import java.time.Instant;
@@ -12,6 +11,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import org.evenmatch.base.Failure;
+import org.evenmatch.base.FrameParts;
 import org.evenmatch.base.Wire;
 import org.evenmatch.membership.ClusterIds;
 import org.evenmatch.membership.DataFolder;
@@ -244,7 +244,8 @@ final class GroupBootstrap {
   }
 
   /** The decoded state must be garbage before this node's server loads it, as two may not fit. */
-  private static FrameParts begin(byte[] encoded, Ancestry ancestry, boolean restored, List<String> reached) {
+  private static FrameParts begin(
+      byte[] encoded, Ancestry ancestry, boolean restored, List<String> reached) {
     ClusterState state = Wire.decode(encoded, ClusterState.class);
     state.resume(ancestry, Instant.now().getEpochSecond());
     if (restored) {

@@ -1,13 +1,13 @@
 package org.evenmatch.consensus;
-import org.evenmatch.base.FrameParts;
-import java.util.function.Supplier;
 
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.evenmatch.base.Compression;
 import org.evenmatch.base.Failure;
+import org.evenmatch.base.FrameParts;
 import org.evenmatch.base.Wire;
 import org.evenmatch.membership.Hello;
 import org.evenmatch.metadata.ClusterState;

@@ -189,7 +189,8 @@ final class LogSearch {
           answers.putIfAbsent(answer.report().address(), answer);
         } else {
           // Only another log can take the place of this node's, and a search stops no leader.
-          if (answer.report().bestLog().isPresent() && answers.values().stream().noneMatch(it -> it.report().led())) {
+          if (answer.report().bestLog().isPresent()
+              && answers.values().stream().noneMatch(it -> it.report().led())) {
             folder.ancestry().meet(answer.ancestry());
           }
           rivals.add(answer.report().name());

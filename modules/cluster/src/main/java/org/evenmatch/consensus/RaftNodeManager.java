@@ -1,5 +1,4 @@
 package org.evenmatch.consensus;
-import org.evenmatch.base.FrameParts;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -23,6 +22,7 @@ import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import org.evenmatch.base.DiskSpace;
 import org.evenmatch.base.Failure;
+import org.evenmatch.base.FrameParts;
 import org.evenmatch.base.SyncedFiles;
 import org.evenmatch.membership.Address;
 import org.evenmatch.membership.DataFolder;
@@ -144,7 +144,8 @@ final class RaftNodeManager implements AutoCloseable {
         BOOTSTRAP,
         (request, body) -> {
           // The bytes must be garbage before the server loads them again.
-          Queue<FrameParts> snapshot = new ArrayDeque<>(List.of(FrameParts.read(body, Long.MAX_VALUE)));
+          Queue<FrameParts> snapshot =
+              new ArrayDeque<>(List.of(FrameParts.read(body, Long.MAX_VALUE)));
           return change(request.hello(), () -> bootstrap(request, snapshot::remove));
         });
   }

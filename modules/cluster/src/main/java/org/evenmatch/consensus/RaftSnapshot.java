@@ -1,18 +1,18 @@
 package org.evenmatch.consensus;
-import java.util.function.Supplier;
-import java.util.List;
-import tools.jackson.core.exc.JacksonIOException;
-import java.io.UncheckedIOException;
-import java.io.OutputStream;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.function.Supplier;
 import org.evenmatch.base.FrameParts;
 import org.evenmatch.base.Wire;
 import org.evenmatch.membership.Hello;
 import tools.jackson.core.JacksonException;
+import tools.jackson.core.exc.JacksonIOException;
 import tools.jackson.databind.annotation.JsonDeserialize;
 
 /**
@@ -22,7 +22,9 @@ import tools.jackson.databind.annotation.JsonDeserialize;
  * tables as CBOR, from format 5 on in a zstd frame of its own.
  */
 record RaftSnapshot(
-    int format, Voters voters, @JsonDeserialize(using = CompressedState.Parts.class) FrameParts state) {
+    int format,
+    Voters voters,
+    @JsonDeserialize(using = CompressedState.Parts.class) FrameParts state) {
   RaftSnapshot(Voters voters, FrameParts state) {
     this(Hello.FORMAT, voters, state);
   }

@@ -1,5 +1,4 @@
 package org.evenmatch.consensus;
-import org.evenmatch.base.FrameParts;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -18,6 +17,7 @@ import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
 import org.apache.ratis.util.FileUtils;
 import org.apache.ratis.util.MD5FileUtil;
 import org.apache.ratis.util.SizeInBytes;
+import org.evenmatch.base.FrameParts;
 import org.evenmatch.base.SyncedFiles;
 import org.evenmatch.consensus.LogSummary.Health;
 import org.jspecify.annotations.Nullable;
@@ -86,7 +86,9 @@ final class StoredLog {
             .build()) {
       storage.initialize();
     }
-    save(root.resolve("sm").resolve(SimpleStateMachineStorage.getSnapshotFileName(1, 1)), snapshot::writeTo);
+    save(
+        root.resolve("sm").resolve(SimpleStateMachineStorage.getSnapshotFileName(1, 1)),
+        snapshot::writeTo);
     SyncedFiles.sync(root);
     SyncedFiles.sync(partial);
     SyncedFiles.rename(partial, parent.resolve(name.folder()));

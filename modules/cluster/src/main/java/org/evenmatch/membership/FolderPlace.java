@@ -24,7 +24,11 @@ import org.slf4j.LoggerFactory;
  * @param move the latest change of the node's id by a move
  */
 public record FolderPlace(
-    String lock, String address, List<String> seeds, @Nullable String cluster, @Nullable Move move) {
+    String lock,
+    String address,
+    List<String> seeds,
+    @Nullable String cluster,
+    @Nullable Move move) {
   record Move(String from, String to) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(FolderPlace.class);
@@ -45,7 +49,8 @@ public record FolderPlace(
         FolderPlace here = new FolderPlace(key, address, seeds, cluster, null);
         last.ifPresent(it -> here.requireNoStrayCopy(it, folder));
       }
-      Move move = last.map(FolderPlace::move).filter(it -> it.to.equals(folder.nodeId())).orElse(null);
+      Move move =
+          last.map(FolderPlace::move).filter(it -> it.to.equals(folder.nodeId())).orElse(null);
       if (last.filter(it -> !it.lock.equals(key) && !it.address.equals(address)).isPresent()) {
         // It replaces the folder that it was copied from, which may still start.
         String former = folder.nodeId();

@@ -1,7 +1,7 @@
 package org.evenmatch.membership;
-import java.util.List;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import org.evenmatch.base.Packed;
 import org.evenmatch.metadata.Member;

@@ -127,8 +127,7 @@ public final class MembershipTracker implements AutoCloseable {
     if (view().peer(member.id()).filter(peer -> peer.member().equals(member)).isPresent()) {
       return hold(heartbeat);
     }
-    return CompletableFuture.supplyAsync(
-            () -> admit(heartbeat), Thread::startVirtualThread)
+    return CompletableFuture.supplyAsync(() -> admit(heartbeat), Thread::startVirtualThread)
         .thenCompose(
             standing ->
                 standing == MemberTable.Standing.MEMBER
@@ -172,7 +171,9 @@ public final class MembershipTracker implements AutoCloseable {
             .filter(other -> detector.running(other.id()));
     if (holder.isPresent()) {
       // The table has forgotten a replaced compute node, which must not wait for its chance.
-      if (heartbeat.returning() && !member.stores() && provesAlive(holder.get(), heartbeat.boot())) {
+      if (heartbeat.returning()
+          && !member.stores()
+          && provesAlive(holder.get(), heartbeat.boot())) {
         return MemberTable.Standing.NAME_LOST;
       }
       throw Failure.notNow(
@@ -192,7 +193,8 @@ public final class MembershipTracker implements AutoCloseable {
     if (forgotten && leadership.read(state -> state.members().wasRemoved(former))) {
       return MemberTable.Standing.REMOVED;
     }
-    boolean draining = heartbeat.draining() || leadership.read(state -> state.members().draining(former));
+    boolean draining =
+        heartbeat.draining() || leadership.read(state -> state.members().draining(former));
     return Threads.get(leadership.propose(new AdmitMember(member, forgotten && draining)));
   }
 
@@ -222,7 +224,13 @@ public final class MembershipTracker implements AutoCloseable {
     PublishedView current = published;
     if (current.view().digest() == theirs) {
       return new HeartbeatRequest.Answer(
-          MemberTable.Standing.MEMBER, self, tolerate, leadership.lastChange(), false, List.of(), new byte[0]);
+          MemberTable.Standing.MEMBER,
+          self,
+          tolerate,
+          leadership.lastChange(),
+          false,
+          List.of(),
+          new byte[0]);
     }
     MemberView base;
     synchronized (recent) {
@@ -233,7 +241,8 @@ public final class MembershipTracker implements AutoCloseable {
         self,
         tolerate,
         leadership.lastChange(),
-        base.peers().isEmpty(), base.peers().isEmpty() ? formerAddresses : List.of(),
+        base.peers().isEmpty(),
+        base.peers().isEmpty() ? formerAddresses : List.of(),
         current.since(base));
   }
 

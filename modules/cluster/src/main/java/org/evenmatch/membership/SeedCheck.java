@@ -1,12 +1,10 @@
 package org.evenmatch.membership;
-import java.util.HashSet;
 
 import java.time.Duration;
-import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import org.evenmatch.base.Failure;
 import org.evenmatch.rpc.Operation;
 import org.evenmatch.rpc.Rpc;
@@ -34,8 +32,14 @@ final class SeedCheck {
 
   SeedCheck(Rpc rpc, DataFolder folder) {
     this.rpc = rpc;
-    rpc.serve(ASK, question -> new Answer(folder.hello(),
-        question.seeds().stream().filter(seed -> former.contains(seed) && !ownSeeds.contains(seed)).toList()));
+    rpc.serve(
+        ASK,
+        question ->
+            new Answer(
+                folder.hello(),
+                question.seeds().stream()
+                    .filter(seed -> former.contains(seed) && !ownSeeds.contains(seed))
+                    .toList()));
   }
 
   void noteSeeds(List<String> addresses) {

@@ -140,7 +140,9 @@ public final class MemberTable {
   /** Notes a restore, whose nodes are known to run at these addresses. */
   public void noteRestore(Collection<String> own) {
     formerAddresses.clear();
-    Stream.concat(storage().stream(), expired.stream()).map(Member::address).forEach(formerAddresses::add);
+    Stream.concat(storage().stream(), expired.stream())
+        .map(Member::address)
+        .forEach(formerAddresses::add);
     own.forEach(formerAddresses::remove);
   }
 

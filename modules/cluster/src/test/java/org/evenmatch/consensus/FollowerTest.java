@@ -1,6 +1,5 @@
 package org.evenmatch.consensus;
 
-import org.evenmatch.base.KnownIssue;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 
@@ -15,6 +14,7 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.raftlog.RaftLogBase;
+import org.evenmatch.base.KnownIssue;
 import org.evenmatch.membership.Threads;
 import org.junit.jupiter.api.Test;
 

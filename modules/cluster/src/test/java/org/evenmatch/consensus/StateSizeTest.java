@@ -1,5 +1,4 @@
 package org.evenmatch.consensus;
-import org.evenmatch.base.FrameParts;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
@@ -15,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.evenmatch.base.FrameParts;
 import org.evenmatch.base.Wire;
 import org.evenmatch.dataset.Batch;
 import org.evenmatch.dataset.Snapshot;
@@ -71,7 +71,10 @@ class StateSizeTest {
       apply(start(i));
     }
     byte[] plain = state.read(Wire::encode);
-    Path file = Files.write(dir.resolve("old"), new RaftSnapshot(4, Voters.NONE, new FrameParts(List.of(plain))).toFile());
+    Path file =
+        Files.write(
+            dir.resolve("old"),
+            new RaftSnapshot(4, Voters.NONE, new FrameParts(List.of(plain))).toFile());
 
     byte[] read = RaftSnapshot.read(file).state().join();
 

@@ -1,5 +1,4 @@
 package org.evenmatch.membership;
-import org.evenmatch.metadata.member.DrainMember;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -19,6 +18,7 @@ import org.evenmatch.metadata.MemberTable;
 import org.evenmatch.metadata.Metadata;
 import org.evenmatch.metadata.legacy.RemoveMember;
 import org.evenmatch.metadata.member.AdmitMember;
+import org.evenmatch.metadata.member.DrainMember;
 import org.evenmatch.rpc.LoopbackRpc;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -204,7 +204,11 @@ final class MembershipTrackerTest {
   }
 
   private MemberTable.Standing onReturn(Member member, String from) {
-    return answer(new HeartbeatRequest(HELLO, member, from, true, "boot", true, false, false, 1, "", Map.of(), "", true, true, 0)).standing();
+    return answer(
+            new HeartbeatRequest(
+                HELLO, member, from, true, "boot", true, false, false, 1, "", Map.of(), "", true,
+                true, 0))
+        .standing();
   }
 
   @Test
@@ -224,6 +228,7 @@ final class MembershipTrackerTest {
 
   private static HeartbeatRequest heartbeat(Member member, Hello hello, long view) {
     return new HeartbeatRequest(
-        hello, member, "", false, "boot", true, false, false, 1, "", Map.of(), "", true, false, view);
+        hello, member, "", false, "boot", true, false, false, 1, "", Map.of(), "", true, false,
+        view);
   }
 }

@@ -1,8 +1,8 @@
 package org.evenmatch.base;
-import java.io.ByteArrayInputStream;
-import java.io.OutputStream;
 
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;

@@ -157,7 +157,8 @@ public final class AdminRecovery {
   private Optional<String> objection() {
     Ancestry recovered = report.ancestryOf(report.meant());
     if (recovered.forced() < ClusterIds.since(report.meant()) || !report.anyLog()) {
-      // The recovery is unfinished or has no log left, and will choose among the late nodes' logs too.
+      // The recovery is unfinished or has no log left, and will choose among the late nodes' logs
+      // too.
       return Optional.empty();
     }
     List<NodeStatus> late = report.late();

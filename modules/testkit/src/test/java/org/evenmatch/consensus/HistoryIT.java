@@ -1,7 +1,4 @@
 package org.evenmatch.consensus;
-import org.evenmatch.node.AdminClient;
-import org.evenmatch.membership.DataFolder;
-import java.util.Objects;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,12 +8,15 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.evenmatch.base.KnownIssue;
+import org.evenmatch.membership.DataFolder;
 import org.evenmatch.membership.Threads;
 import org.evenmatch.metadata.Mark;
+import org.evenmatch.node.AdminClient;
 import org.junit.jupiter.api.Test;
 
 /** Old logs meet the cluster that has gone on without them. */

@@ -55,7 +55,9 @@ final class RestoreIT extends LiveClusterFixture {
 
     seeds = List.of(address(0), address(1));
     start(2);
-    await("its decision", () -> node(2).joined().isDone() || node(2).trouble().contains("restored from"));
+    await(
+        "its decision",
+        () -> node(2).joined().isDone() || node(2).trouble().contains("restored from"));
     assertThat(node(2).id()).isEmpty();
 
     // This silent seed never was the original's.

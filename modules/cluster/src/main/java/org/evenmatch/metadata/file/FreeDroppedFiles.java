@@ -5,7 +5,8 @@ import org.evenmatch.metadata.Command;
 
 /**
  * Lets the files of what was dropped go before their checkpoint, because full disks have refused
- * it, or too few nodes are left for its copies. A drop is the operator's only way to make room, and nobody wants these files any more.
+ * it, or too few nodes are left for its copies. A drop is the operator's only way to make room, and
+ * nobody wants these files any more.
  */
 public record FreeDroppedFiles(long releases) implements Command<Boolean> {
   @Override
