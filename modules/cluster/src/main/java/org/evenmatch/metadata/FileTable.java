@@ -169,8 +169,18 @@ public final class FileTable {
     end(owner, references.releaseWriter(namesOf(owner)));
   }
 
+  /** The same for a dropped run. Its own files, and all that become garbage, are held. */
+  public void releaseDropped(String owner) {
+    List<FileRef> kept = keptBy(owner).stream().flatMap(name -> find(name).stream()).toList();
+    release(owner);
+    retention.holdDropped(
+        kept.stream()
+            .filter(it -> !lives(it.name()) || FileNames.owner(it.name()).equals(owner))
+            .toList());
+  }
+
   /** Keeps these files on the disks until a checkpoint knows of their drop. */
-  public void holdDropped(List<String> names) {
+  void holdDropped(List<String> names) {
     retention.holdDropped(names.stream().flatMap(name -> find(name).stream()).toList());
   }
 

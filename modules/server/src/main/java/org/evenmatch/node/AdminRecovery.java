@@ -156,7 +156,10 @@ public final class AdminRecovery {
    */
   private Optional<String> objection() {
     Ancestry recovered = report.ancestryOf(report.meant());
-    if (recovered.forced() < ClusterIds.since(report.meant()) || !report.anyLog()) {
+    if (report.late().isEmpty()) {
+      return Optional.empty();
+    }
+    if (recovered.forced() < ClusterIds.since(report.meant()) || !hasRecoveredLog()) {
       // The recovery is unfinished or has no log left, and will choose among the late nodes' logs
       // too.
       return Optional.empty();
@@ -170,6 +173,14 @@ public final class AdminRecovery {
     List<NodeStatus> ahead =
         late.stream().filter(node -> verdicts.getOrDefault(node, true)).toList();
     return ahead.isEmpty() ? Optional.empty() : Optional.of(names(ahead) + AHEAD);
+  }
+
+  private boolean hasRecoveredLog() {
+    long since = ClusterIds.since(report.meant());
+    return report.answers().entrySet().stream()
+        .anyMatch(
+            node ->
+                node.getValue().holdsLog() && admin.logEnd(node.getKey()).generation() >= since);
   }
 
   /** A node without a log knows of later loads and results only by their files. */

@@ -242,10 +242,12 @@ final class HistoryIT extends LiveClusterFixture {
     stopAll();
     start(0);
     String recovered = recover(0);
+    Path kept = data(0).resolve("raft/superseded");
+    await("the log to be set aside", () -> Files.exists(kept) && !logs(kept).isEmpty());
     stopAll();
-    for (Path log : logs(data(0).resolve("raft"))) {
-      StoredLog.delete(log);
-    }
+    StoredLog.delete(logs(data(0).resolve("raft")).getFirst());
+    Path older = logs(kept).getFirst();
+    Files.move(older, kept.resolveSibling(older.getFileName()));
 
     start(0, 1, 2);
     recover(new AdminClient(keys, recovered, seeds, List.of()));

@@ -40,10 +40,11 @@ public record DropRun(String id) implements Command<Boolean> {
         if (other.id().equals(dropped) || dropped.equals(other.parent())) {
           state.runs().remove(other.id());
           // No checkpoint is taken meanwhile, and only readers' runs can be dropped.
-          if (!state.recoveryMayBeUndone()) {
-            state.files().holdDropped(state.files().keptBy(other.id()));
+          if (state.recoveryMayBeUndone()) {
+            state.files().release(other.id());
+          } else {
+            state.files().releaseDropped(other.id());
           }
-          state.files().release(other.id());
           state.datasets().unpin(other.id());
         }
       }
