@@ -183,7 +183,7 @@ class KeysTest extends DatasetsFixture {
   }
 
   private void useKeysOfEachKind(int count) {
-    Batch empty = new Batch(null, false, List.of(), List.of(), null, 0, Map.of(), 0, 0, 0);
+    Batch empty = new Batch("s", false, List.of(), List.of(), null, 0, Map.of(), 0, 0, 0);
     cluster.read(
         state -> {
           for (int i = 0; i < count; i++) {
