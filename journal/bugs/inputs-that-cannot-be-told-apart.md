@@ -12,4 +12,12 @@
 
 An undecodable byte in an unused MARC field has no known meaning, and exports are UTF-8. Rejecting its record would lose a whole book for it, as with one of 139 in a real government file. The load counts it, and a dump takes it for a flaw.
 
-Batches from before 0.6.0 lack facts in the same way: the ids behind their hashes, and their readers. [Older batches](../older-batches.md) has the attempts, and `OlderIndexesTest`, `OlderDeletionsTest` and `OlderReadersTest` show what is left. A dump of the source ends each.
+Batches from before 0.6.0 lack facts in the same way: the ids behind their hashes, and their readers. [Older batches](../older-batches.md) has the attempts, and `OlderDeletionsTest` and `OlderReadersTest` show what is left. A dump of the source ends each.
+
+Three safe defaults were built, and taken out again:
+
+| attempt | result |
+| --- | --- |
+| A merge moves no deletion past a batch of another source. | No crafted id revives a record. But batches with and without a source that alternate are never merged (`CompactionTest`), and nothing in a batch's entry tells an old deletion from a new one. |
+| A batch with the fields of two MARC readers counts as the older one's. | Every sound batch of 0.5.0 lists just those fields, so the preset would refuse them all. |
+| An undecodable byte in an unused field rejects its record. | The whole book is lost for one letter of a note (`MarcOriginalTest`). Spelling the byte out, as `\xE2`, was not tried; the text would still be wrong. |

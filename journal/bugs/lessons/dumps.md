@@ -51,4 +51,5 @@ Entries:
 [doubtful-note-refuses-its-file](../doubtful-note-refuses-its-file.md),
 [partition-ignores-its-stated-type](../partition-ignores-its-stated-type.md),
 [refused-listing-lets-names-become-sources](../refused-listing-lets-names-become-sources.md),
+[crafted-id-replaces-an-unchecked-row](../crafted-id-replaces-an-unchecked-row.md),
 [first-fixes-for-dumps-had-gaps](../first-fixes-for-dumps-had-gaps.md).

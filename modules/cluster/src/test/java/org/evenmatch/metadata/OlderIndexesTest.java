@@ -8,7 +8,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
-import org.evenmatch.base.KnownIssue;
 import org.evenmatch.dataset.Batch;
 import org.evenmatch.dataset.TestSnapshots;
 import org.evenmatch.dataset.TestSnapshots.Row;
@@ -64,16 +63,6 @@ class OlderIndexesTest {
 
     assertThat(fixture.read(fixture.current())).containsOnlyKeys(OLD, CRAFTED, "s:z");
     assertThat(fixture.read(fixture.of(job))).containsOnlyKeys(CRAFTED, "s:z");
-  }
-
-  @Test
-  @KnownIssue(
-      value = "a crafted id replaces a record whose index has no checks yet",
-      failsAt = "live records")
-  void anOlderRecordStaysBeforeItsIndexIsRewritten() {
-    loadOlder("s", true, List.of(new Row(OLD, "old"), new Row("s:z", "z")));
-    fixture.load("s", false, List.of(new Row(CRAFTED, "new")));
-    assertThat(fixture.read(fixture.current())).as("live records").containsKey(OLD);
   }
 
   @Test

@@ -27,6 +27,7 @@ public record CurrentBatches(
    *
    * @param changedAt the position of the latest change that concerns them
    * @param live the records of the source or data set, if the log knows them
+   * @param lacksChecks whether the index of any of the batches does
    */
   public record Answer(
       long position,
@@ -35,7 +36,8 @@ public record CurrentBatches(
       boolean sourceExists,
       @Nullable Long live,
       @Nullable Snapshot batches,
-      @Nullable LastDump lastDump) {}
+      @Nullable LastDump lastDump,
+      boolean lacksChecks) {}
 
   /**
    * The source's dump, unless it was merged.
@@ -61,7 +63,8 @@ public record CurrentBatches(
         source == null || entries.stream().anyMatch(entry -> entry.batch().source() != null),
         source == null ? new LiveCounts(entries).total() : LiveCounts.of(source, entries),
         wanted.size() > most ? null : DatasetTable.withHolders(wanted, state.files()),
-        source == null || ids != null ? null : lastDump(entries));
+        source == null || ids != null ? null : lastDump(entries),
+        wanted.stream().anyMatch(Batch::lacksChecks));
   }
 
   private static @Nullable LastDump lastDump(List<BatchList.Entry> entries) {

@@ -11,6 +11,7 @@ import org.evenmatch.dataset.Snapshot;
 import org.evenmatch.dataset.write.BatchEffect;
 import org.evenmatch.dataset.write.EffectCounter;
 import org.evenmatch.dataset.write.SourcePrefixes;
+import org.evenmatch.dataset.write.UncheckedRows;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSource;
 import org.evenmatch.io.RoundedIds;
@@ -113,6 +114,10 @@ final class BatchCounter {
               new EffectCounter(files, Objects.requireNonNull(before.batches()), batch);
           refusal = DamageCheck.refusal(staged, unread, before.lastDump(), counter);
         }
+        if (refusal == null && before.lacksChecks() && mistakesOlderRow(staged)) {
+          refusal =
+              "an id has the hash of another that a release before 0.5.0 stored, and would replace it; nothing was changed. Repeat this once the data set has been compacted";
+        }
       } catch (Failure failure) {
         CurrentBatches.Answer now = metadata.query(query);
         if (!fileNames(now).equals(fileNames(before))) {
@@ -157,6 +162,13 @@ final class BatchCounter {
         checkPrefixes(dataset, batch, before);
       }
     }
+  }
+
+  private boolean mistakesOlderRow(StagedBatch staged) {
+    Batch batch = staged.batch();
+    return Objects.requireNonNull(metadata.query(query(staged, true)).batches()).batches().stream()
+        .filter(old -> old.lacksChecks() && (!batch.replaces() || old.source() == null))
+        .anyMatch(old -> UncheckedRows.mistakes(files, old, batch));
   }
 
   /** A record's start may have been stored while its continuation was read. */

@@ -18,13 +18,22 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import org.evenmatch.dataset.Batch;
 import org.evenmatch.dataset.TestSnapshots;
 import org.evenmatch.files.FileRef;
+import org.evenmatch.files.FileSink;
 import org.evenmatch.files.MemoryFiles;
 import org.evenmatch.format.ReadOptions;
 import org.evenmatch.membership.FakeCluster;
+import org.evenmatch.metadata.BatchInfo;
 import org.evenmatch.metadata.BatchReceipt;
 import org.evenmatch.metadata.CurrentSnapshot;
+import org.evenmatch.metadata.DatasetTable.Upload;
+import org.evenmatch.metadata.StagedBatch;
+import org.evenmatch.metadata.UploadIds;
+import org.evenmatch.metadata.batch.BeginUpload;
+import org.evenmatch.metadata.batch.ConfirmBatch;
 import org.evenmatch.rpc.LoopbackRpc;
 import org.evenmatch.rpc.Rpc;
 import org.evenmatch.runtime.MemoryPlan;
@@ -68,6 +77,19 @@ abstract class DatasetsFixture {
         replace ? Replacement.upTo(100) : null,
         csv("id,v\n" + rows),
         null);
+  }
+
+  /** Confirms a batch as an older release did. */
+  void storeOlder(Function<FileSink, Batch> writer) {
+    Upload upload = new Upload(UploadIds.of(datasets.position(), "old"), "d", "old", "a");
+    Batch batch = writer.apply(files.sink(upload.id()));
+    StagedBatch staged = new StagedBatch(upload, batch, false, 100, 1, 0, List.of());
+    BatchInfo info = new BatchInfo(0, List.of(), null, null);
+    // In one step, as the leader gives up an upload that no node works on.
+    synchronized (cluster) {
+      cluster.submit(new BeginUpload(upload, batch.source(), false));
+      cluster.submit(new ConfirmBatch(staged, null, info, 0, false));
+    }
   }
 
   /** A node that lets something happen between its first count and its confirmation. */

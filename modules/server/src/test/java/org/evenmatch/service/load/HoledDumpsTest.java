@@ -17,19 +17,12 @@ import java.util.stream.IntStream;
 import org.apache.commons.compress.archivers.tar.TarArchiveEntry;
 import org.apache.commons.compress.archivers.tar.TarArchiveOutputStream;
 import org.evenmatch.base.Failure;
-import org.evenmatch.dataset.Batch;
 import org.evenmatch.dataset.TestSnapshots;
 import org.evenmatch.dataset.TestSnapshots.Row;
 import org.evenmatch.format.Format;
 import org.evenmatch.format.MarcSamples;
 import org.evenmatch.format.ReadOptions;
-import org.evenmatch.metadata.BatchInfo;
 import org.evenmatch.metadata.BatchReceipt;
-import org.evenmatch.metadata.DatasetTable.Upload;
-import org.evenmatch.metadata.StagedBatch;
-import org.evenmatch.metadata.UploadIds;
-import org.evenmatch.metadata.batch.BeginUpload;
-import org.evenmatch.metadata.batch.ConfirmBatch;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -291,16 +284,8 @@ class HoledDumpsTest extends NightsFixture {
   }
 
   private void storeDumpOfAnOlderRelease() throws IOException {
-    Upload upload = new Upload(UploadIds.of(datasets.position(), "old"), "d", "old", "a");
     List<Row> rows = List.of(new Row("s:1", "v"), new Row("s:2", "v"), new Row("s:3", "v"));
-    Batch batch = TestSnapshots.batch(files.sink(upload.id()), scratch, "s", true, rows, 7);
-    StagedBatch staged = new StagedBatch(upload, batch, false, 100, 1, 0, List.of());
-    BatchInfo info = new BatchInfo(0, List.of(), null, null);
-    // In one step, as the leader gives up an upload that no node works on.
-    synchronized (cluster) {
-      cluster.submit(new BeginUpload(upload, "s", false));
-      cluster.submit(new ConfirmBatch(staged, null, info, 0, false));
-    }
+    storeOlder(sink -> TestSnapshots.batch(sink, scratch, "s", true, rows, 7));
   }
 
   private void assertRemovesNothing(String name, String sound, String damaged) throws IOException {
