@@ -8,4 +8,4 @@
 
 **What failed.** I read unusual markers unless they were blank, and refused hidden names of rsync's form. An independent test showed that both refuse ordinary input: a `_VERSION` that holds a time, and a Mac's `._books.csv.sha256`. Both were guesses from a name, and I took them back. Files that rsync has not begun leave no trace anyway, like the rest of a cut dump.
 
-**Test.** `ArchivesTest.recordsAreNoMarkerWhateverTheirName` is a known issue, and `markersAndHiddenFilesAreLeftOutWhateverTheyHold` guards the ordinary cases.
+**Test.** `ArchivesTest.recordsAreNoMarkerWhateverTheirName` and `rsyncsUnfinishedFolderIsRefused` are known issues, and `markersAndHiddenFilesAreLeftOutWhateverTheyHold` guards the ordinary cases.

@@ -3,6 +3,7 @@ package org.evenmatch.format.input;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.evenmatch.format.Loaded.records;
 
 import java.io.ByteArrayOutputStream;
@@ -325,6 +326,14 @@ class ArchivesTest {
   void recordsAreNoMarkerWhateverTheirName() throws IOException {
     byte[] archive = zip("_NEW", "id\n1\n", "a", "id\n2\n");
     assertThat(records("a.zip", archive, "format", "csv")).as("ids").containsExactly("1", "2");
+  }
+
+  @Test
+  @KnownIssue(value = "a folder that rsync is still writing counts as whole", failsAt = "refusal")
+  void rsyncsUnfinishedFolderIsRefused(@TempDir Path folder) throws IOException {
+    Files.writeString(folder.resolve("a.csv"), "id\n1\n");
+    Files.writeString(folder.resolve(".b.csv.Xa81Qz"), "id\n2\n");
+    assertThat(catchThrowable(() -> InputFolders.files(folder))).as("refusal").isNotNull();
   }
 
   @Test

@@ -32,7 +32,8 @@ final class DamageCheck {
       "quotes enclose lines that could be the rows of these ids; " + QuoteEvidence.REMEDY;
 
   private static final String UNTOLD =
-      ".\nNo earlier dump tells which flaws are usual for this source. If its exports always have these, repeat with --usual-flaws";
+      ".\nNo earlier dump tells which flaws are usual for this source. If its exports always have these, repeat with --usual-flaws;"
+          + " ids that were added after its last dump must still be deleted first";
 
   private DamageCheck() {}
 
