@@ -24,8 +24,8 @@ import org.evenmatch.metadata.file.FindFiles;
  */
 public final class AdminRecovery {
   public static final String RISKS =
-      "The risks, if too few voters answer for a safe start: the cluster lacks the loads and"
-          + " results that the missing voters alone confirmed."
+      "The risks, if too few voters answer for a safe start: loads and"
+          + " results that the missing voters alone confirmed are lost for good."
           + " It gets a new id, so users need the new connection file. If the"
           + " missing voters still run somewhere, they stay a cluster of their own.";
 
