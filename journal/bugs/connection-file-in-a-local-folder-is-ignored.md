@@ -6,7 +6,7 @@
 
 **Cause.** Only the file's folder was looked at.
 
-**Fix.** The file must name the local cluster: by its id or, without one, by an address.
+**Fix.** The file must name the local cluster: by its id or, without one, by an address. The first fix trusted the folder's own `cluster.yaml`, which an independent test then pointed elsewhere.
 
 **Test.** `ClusterOptionsTest`.
 

@@ -5,12 +5,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import org.evenmatch.base.Failure;
 import org.evenmatch.client.AddressCache;
 import org.evenmatch.client.ConnectionFile;
 import org.evenmatch.local.LocalCluster;
+import org.evenmatch.local.LocalNode;
 import org.evenmatch.membership.ClusterIds;
 import org.evenmatch.node.AdminClient;
 import org.jspecify.annotations.Nullable;
@@ -44,14 +44,20 @@ final class ClusterOptions {
   /** Another cluster's file may be kept in a local cluster's folder. */
   private boolean isNamedByFile(LocalCluster local) {
     Path own = local.connectionFile();
-    if (own.endsWith(Objects.requireNonNull(file().getFileName())) || Files.notExists(own)) {
+    if (Files.notExists(own)) {
       return true;
     }
+    List<String> addresses = local.nodes().stream().map(LocalNode::address).toList();
     ConnectionFile given = ConnectionFile.read(file());
     ConnectionFile ours = ConnectionFile.read(own);
-    return (given.cluster().isEmpty() || ours.cluster().isEmpty())
-        ? !Collections.disjoint(given.addresses(), ours.addresses())
-        : ClusterIds.related(given.cluster(), ours.cluster());
+    // The folder's own file may have been pointed elsewhere too.
+    boolean byId =
+        !given.cluster().isEmpty()
+            && !ours.cluster().isEmpty()
+            && !Collections.disjoint(ours.addresses(), addresses);
+    return byId
+        ? ClusterIds.related(given.cluster(), ours.cluster())
+        : !Collections.disjoint(given.addresses(), addresses);
   }
 
   LocalCluster requireLocal() throws IOException {

@@ -34,5 +34,11 @@ final class ClusterOptionsTest {
         CommandLine.populateCommand(new ClusterOptions(), "--cluster", dir + "/other.yaml");
 
     assertThat(options.local().isPresent()).isEqualTo(local);
+
+    own.of("bbbb", List.of("prod:7400")).write(dir.resolve("cluster.yaml"));
+    assertThat(
+            CommandLine.populateCommand(new ClusterOptions(), "--cluster", dir + "/cluster.yaml")
+                .local())
+        .isEmpty();
   }
 }
