@@ -1,18 +1,20 @@
-# An equal cluster refused the backup of a full one
+# An equal cluster refuses the backup of a full one (open)
 
 **Found by** an independent test of the operator's tools.
 
 **How it showed.** `backup` exited 0, and `restore` into nodes of the same size exited 2.
 
-**Cause.** A cluster refused additions only once it was over its limit, and a restore refused any state over that limit.
+**Cause.** A cluster refuses additions only once it is over its limit, and a restore refused any state over that limit.
 
-**Fix.** No command may take the state more than a sixteenth past the limit, and a restore takes an eighth more than the limit.
+**Fix.** None yet, so such a backup needs nodes with more memory. A decoded state shares its files' names, and its batches' lists have no spare room.
 
-**Test.** `StateSizeTest.aFullStateIsWithinWhatARestoreTakes` and `oneLargeCommandDoesNotTakeTheStateBeyondThat`.
+**Test.** `StateSizeTest.aFullStateIsWithinWhatARestoreTakes`, a known issue.
 
-**Cost.** Near the limit, a very large load is refused that used to be the last one taken.
+**Cost.** None.
 
-A first attempt only raised the limit, and was taken back when one node of two stopped answering. The checkpoint that follows a restore now [holds fewer copies of the state](dropped-data-returns-without-its-files.md), and the same backup was restored four times of four at 384 MiB.
+A higher limit for restores turned the refusal into a node without heap. The 32 MiB decoded to 57 MiB, beside some 45 MiB that a node of 384 MiB holds anyway. With the shared names, one restore passed, and in the next the node stopped answering. So the higher limit was taken back.
 
-**Still open.** The metadata's memory is not reserved (`UnreservedStateTest`). Those 38,250 batches leave 85 MB of a heap of 128 MiB in use, and `datasets` then runs out of heap, on the original as on the restored cluster.
-A reservation in the budget would not help there, by the plan's figures: the floors of the other uses leave it a small part of what the state takes. It was not built. The listing needs pages, or the smallest node more heap.
+A second attempt bounded how far an addition may pass the limit, let a restore take an eighth more, and made checkpoints hold fewer copies. Four restores of four then exited 0, but `datasets` ran out of heap after each. In an independent test, the restore or that listing left the node collecting garbage for good in seven runs of nine. It was taken back too.
+That test also suggested that batches which only remove records, and so pass the limit, can outgrow any fixed allowance.
+
+The root is that the metadata's memory is not reserved (`UnreservedStateTest`). Those 38,250 batches leave 85 MB of a heap of 128 MiB in use, and `datasets` fails on the original as well. The listing needs pages, and the smallest node more heap or a smaller state.

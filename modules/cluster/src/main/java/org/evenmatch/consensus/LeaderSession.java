@@ -227,7 +227,7 @@ final class LeaderSession implements Leadership {
     synchronized (this) {
       for (Proposal next; batch.size() < BATCH_COMMANDS && (next = queue.peek()) != null; ) {
         bytes += next.command().length;
-        if (bytes > BATCH_BYTES || (next.grows() && !limit.hasRoomFor(next.plainBytes()))) {
+        if (bytes > BATCH_BYTES || (next.grows() && !limit.hasRoom())) {
           break;
         }
         limit.admit(next.grows(), next.plainBytes());

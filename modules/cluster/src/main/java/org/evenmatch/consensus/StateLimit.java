@@ -66,7 +66,7 @@ public final class StateLimit {
 
   /** Counts a command of so many bytes. Throws METADATA_FULL if it adds to a state that is full. */
   void admit(boolean grows, int bytes) {
-    if (grows && !hasRoomFor(bytes)) {
+    if (grows && !hasRoom()) {
       if (size <= limit || mayHaveShrunk()) {
         measured = state.read(Census::of);
         size = state.read(StateLimit::size);
@@ -74,14 +74,13 @@ public final class StateLimit {
         measuredAt = System.nanoTime();
         loggedSince = 0;
       }
-      if (!hasRoomFor(bytes)) {
+      if (size > limit) {
         throw Refusals.full(
             String.format(
                 Locale.ROOT,
-                "%s %,d MiB, which is over the limit of %,d MiB, a quarter of the"
+                "takes %,d MiB, which is over the limit of %,d MiB, a quarter of the"
                     + " smallest node's heap; drop old jobs or data sets, or give the nodes more --memory",
-                size > limit ? "takes" : "would take",
-                Math.ceilDiv(size > limit ? size : size + bytes, 1 << 20),
+                Math.ceilDiv(size, 1 << 20),
                 limit >> 20));
       }
     }
@@ -89,9 +88,8 @@ public final class StateLimit {
   }
 
   /** Whether {@link #admit} would neither measure nor refuse. */
-  boolean hasRoomFor(int bytes) {
-    long step = limit / STEPS;
-    return size <= limit && loggedSince < step && size + loggedSince + bytes <= limit + step;
+  boolean hasRoom() {
+    return size <= limit && loggedSince < limit / STEPS;
   }
 
   private boolean mayHaveShrunk() {
@@ -118,18 +116,8 @@ public final class StateLimit {
             .sum();
   }
 
-  /** The size beyond which a cluster with these members adds nothing to its state. */
+  /** The most that the state of a cluster with these members may take. */
   public static long bytesFor(Collection<Member> members) {
     return Math.max(LEAST_BYTES, MemoryPlan.outsideBudget(Member.smallestHeap(members)));
-  }
-
-  /**
-   * The most that a restore takes, which is all that an equal cluster can reach. One step is for
-   * the commands that pass the limit, and another for what they and later commits leave beside
-   * them.
-   */
-  public static long restorableBytesFor(Collection<Member> members) {
-    long limit = bytesFor(members);
-    return limit + 2 * (limit / STEPS);
   }
 }

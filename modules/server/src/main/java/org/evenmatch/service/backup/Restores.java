@@ -86,8 +86,7 @@ public final class Restores {
   }
 
   private ClusterState decode(InputStream state) throws IOException {
-    long limit =
-        StateLimit.restorableBytesFor(cluster.peers().stream().map(Cluster.Peer::member).toList());
+    long limit = StateLimit.bytesFor(cluster.peers().stream().map(Cluster.Peer::member).toList());
     FrameParts frame = FrameParts.read(state, limit);
     try (InputStream plain = frame.open()) {
       if (frame.bytes() <= limit && IOUtils.skip(plain, limit + 1) <= limit) {
