@@ -135,7 +135,7 @@ final class Checkpoints {
                   retention.compactions(),
                   retention.held().releases(),
                   position,
-                  RaftSnapshot.file(Voters.NONE, position.encodeWith(state)).join());
+                  RaftSnapshot.file(Voters.NONE, () -> position.encodeWith(state)));
             });
     int copies = term.read(state -> state.files().locations().requiredCopies());
     // The last holders come first, because an old log may not know of newer members.
@@ -148,7 +148,14 @@ final class Checkpoints {
     Sent sent = send(taken.position(), taken.file(), order, policy);
     List<String> holders = sent.holders();
     if (!policy.isDurable(holders)) {
-      if (sent.metFullDisk() && term.read(state -> state.files().held().hasDropped())) {
+      // A new leader may not have heard from the voters that elected it yet.
+      boolean allHaveIt =
+          !holders.isEmpty()
+              && holders.size() == order.stream().filter(Checkpoints::takes).count()
+              && 2 * order.stream().filter(it -> it.voter() && it.up()).count()
+                  > order.stream().filter(Peer::voter).count();
+      if ((sent.metFullDisk() || allHaveIt)
+          && term.read(state -> state.files().held().hasDropped())) {
         Threads.get(term.propose(new FreeDroppedFiles(taken.releases())));
       }
       throw Failure.notNow("too few nodes took a checkpoint, so garbage is kept for now");
@@ -166,7 +173,7 @@ final class Checkpoints {
       boolean wanted =
           withoutVote < policy.copies()
               || (!policy.isDurable(holders) && policy.helps(id, holders));
-      if (peer.up() && !peer.draining() && wanted) {
+      if (takes(peer) && wanted) {
         try {
           if (send(peer, position, bytes)) {
             holders.add(id);
@@ -179,6 +186,10 @@ final class Checkpoints {
       }
     }
     return new Sent(holders, metFullDisk);
+  }
+
+  private static boolean takes(Peer peer) {
+    return peer.up() && !peer.draining();
   }
 
   private boolean send(Peer peer, Checkpoint position, byte[] bytes) {
@@ -256,7 +267,7 @@ final class Checkpoints {
 
   private <T> Optional<T> stored(Class<T> type) {
     try {
-      return Optional.of(RaftSnapshot.readInParts(file).state().decode(type));
+      return Optional.of(RaftSnapshot.read(file).state().decode(type));
     } catch (IOException | RuntimeException e) {
       LOG.debug("no readable checkpoint: {}", e.toString());
       return Optional.empty();

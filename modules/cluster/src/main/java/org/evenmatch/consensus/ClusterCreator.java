@@ -6,7 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.evenmatch.base.Failure;
-import org.evenmatch.base.Wire;
+import org.evenmatch.base.FrameParts;
 import org.evenmatch.consensus.Voters.Voter;
 import org.evenmatch.membership.DataFolder;
 import org.evenmatch.membership.Hello;
@@ -31,7 +31,7 @@ record ClusterCreator(Rpc rpc, DataFolder folder) {
         Voters.of(sealed.stream().map(node -> Voter.fresh(node.name(), node.address())).toList());
     ClusterState state = ClusterState.tolerating(request.tolerate());
     state.begin(Ancestry.NONE.reaching(new Ancestry.Position(starter.generation(), 0)));
-    starter.start(hello, voters, sealed, () -> Wire.encode(state));
+    starter.start(hello, voters, sealed, () -> FrameParts.of(state));
   }
 
   private List<RaftNodeReport> firstVoters(List<String> addresses, int tolerate) {

@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import org.evenmatch.base.Failure;
+import org.evenmatch.base.FrameParts;
 import org.evenmatch.base.Wire;
 import org.evenmatch.membership.ClusterIds;
 import org.evenmatch.membership.DataFolder;
@@ -195,7 +196,7 @@ final class GroupBootstrap {
         folder.hello(),
         quorum.successors(),
         quorum.reports(),
-        () -> begin(latest, ancestry, quorum.restored()));
+        () -> begin(latest, ancestry, quorum.restored(), all.addresses()));
     witnesses.clear();
     roll = Optional.empty();
     return Arrays.equals(latest, logged) ? Outcome.FROM_LOG : Outcome.FROM_CHECKPOINT;
@@ -243,12 +244,14 @@ final class GroupBootstrap {
   }
 
   /** The decoded state must be garbage before this node's server loads it, as two may not fit. */
-  private static byte[] begin(byte[] encoded, Ancestry ancestry, boolean restored) {
+  private static FrameParts begin(
+      byte[] encoded, Ancestry ancestry, boolean restored, List<String> reached) {
     ClusterState state = Wire.decode(encoded, ClusterState.class);
     state.resume(ancestry, Instant.now().getEpochSecond());
     if (restored) {
       state.noteGoingBack();
+      state.members().noteRestore(reached);
     }
-    return Wire.compress(state);
+    return FrameParts.of(state);
   }
 }

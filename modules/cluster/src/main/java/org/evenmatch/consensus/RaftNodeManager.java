@@ -22,6 +22,7 @@ import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import org.evenmatch.base.DiskSpace;
 import org.evenmatch.base.Failure;
+import org.evenmatch.base.FrameParts;
 import org.evenmatch.base.SyncedFiles;
 import org.evenmatch.membership.Address;
 import org.evenmatch.membership.DataFolder;
@@ -143,7 +144,8 @@ final class RaftNodeManager implements AutoCloseable {
         BOOTSTRAP,
         (request, body) -> {
           // The bytes must be garbage before the server loads them again.
-          Queue<byte[]> snapshot = new ArrayDeque<>(List.of(body.readAllBytes()));
+          Queue<FrameParts> snapshot =
+              new ArrayDeque<>(List.of(FrameParts.read(body, Long.MAX_VALUE)));
           return change(request.hello(), () -> bootstrap(request, snapshot::remove));
         });
   }
@@ -307,7 +309,7 @@ final class RaftNodeManager implements AutoCloseable {
     stop();
   }
 
-  private void bootstrap(Bootstrap request, Supplier<byte[]> snapshot) throws IOException {
+  private void bootstrap(Bootstrap request, Supplier<FrameParts> snapshot) throws IOException {
     if (request.log().generation() != promised || replica != null || logs.contains(request.log())) {
       throw Failure.notNow(setup.name() + " has promised itself to another start");
     }

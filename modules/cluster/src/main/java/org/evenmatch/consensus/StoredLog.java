@@ -17,6 +17,7 @@ import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
 import org.apache.ratis.util.FileUtils;
 import org.apache.ratis.util.MD5FileUtil;
 import org.apache.ratis.util.SizeInBytes;
+import org.evenmatch.base.FrameParts;
 import org.evenmatch.base.SyncedFiles;
 import org.evenmatch.consensus.LogSummary.Health;
 import org.jspecify.annotations.Nullable;
@@ -67,6 +68,11 @@ final class StoredLog {
   /** Makes the first log of a generation, which is one snapshot, whole or not at all. */
   static void create(Path parent, LogName name, String cluster, byte[] snapshot)
       throws IOException {
+    create(parent, name, cluster, new FrameParts(List.of(snapshot)));
+  }
+
+  static void create(Path parent, LogName name, String cluster, FrameParts snapshot)
+      throws IOException {
     Path partial = parent.resolve("partial");
     delete(partial);
     Path root = partial.resolve(name.group(cluster).toString());
@@ -80,14 +86,16 @@ final class StoredLog {
             .build()) {
       storage.initialize();
     }
-    save(root.resolve("sm").resolve(SimpleStateMachineStorage.getSnapshotFileName(1, 1)), snapshot);
+    save(
+        root.resolve("sm").resolve(SimpleStateMachineStorage.getSnapshotFileName(1, 1)),
+        snapshot::writeTo);
     SyncedFiles.sync(root);
     SyncedFiles.sync(partial);
     SyncedFiles.rename(partial, parent.resolve(name.folder()));
   }
 
   /** Writes a snapshot, with the digest that Ratis needs to send it to a follower. */
-  static void save(Path file, byte[] snapshot) throws IOException {
+  static void save(Path file, SyncedFiles.Content snapshot) throws IOException {
     SyncedFiles.write(file, snapshot);
     MD5FileUtil.saveMD5File(file.toFile(), MD5FileUtil.computeMd5ForFile(file.toFile()));
   }

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.evenmatch.base.FrameParts;
 import org.evenmatch.base.Wire;
 import org.evenmatch.dataset.Batch;
 import org.evenmatch.dataset.Snapshot;
@@ -70,9 +71,12 @@ class StateSizeTest {
       apply(start(i));
     }
     byte[] plain = state.read(Wire::encode);
-    Path file = Files.write(dir.resolve("old"), new RaftSnapshot(4, Voters.NONE, plain).toFile());
+    Path file =
+        Files.write(
+            dir.resolve("old"),
+            new RaftSnapshot(4, Voters.NONE, new FrameParts(List.of(plain))).toFile());
 
-    byte[] read = RaftSnapshot.read(file).state();
+    byte[] read = RaftSnapshot.read(file).state().join();
 
     assertThat(read.length).isLessThan(plain.length / 10);
     assertThat(state.encode().length).isLessThan(plain.length / 10);

@@ -24,8 +24,8 @@ import org.evenmatch.metadata.file.FindFiles;
  */
 public final class AdminRecovery {
   public static final String RISKS =
-      "The risks, if too few voters answer for a safe start: the cluster lacks the loads and"
-          + " results that the missing voters alone confirmed."
+      "The risks, if too few voters answer for a safe start: loads and"
+          + " results that the missing voters alone confirmed are lost for good."
           + " It gets a new id, so users need the new connection file. If the"
           + " missing voters still run somewhere, they stay a cluster of their own.";
 
@@ -156,8 +156,12 @@ public final class AdminRecovery {
    */
   private Optional<String> objection() {
     Ancestry recovered = report.ancestryOf(report.meant());
-    if (recovered.forced() < ClusterIds.since(report.meant())) {
-      // The recovery is unfinished, and will choose among the late nodes' logs too.
+    if (report.late().isEmpty()) {
+      return Optional.empty();
+    }
+    if (recovered.forced() < ClusterIds.since(report.meant()) || !hasRecoveredLog()) {
+      // The recovery is unfinished or has no log left, and will choose among the late nodes' logs
+      // too.
       return Optional.empty();
     }
     List<NodeStatus> late = report.late();
@@ -169,6 +173,14 @@ public final class AdminRecovery {
     List<NodeStatus> ahead =
         late.stream().filter(node -> verdicts.getOrDefault(node, true)).toList();
     return ahead.isEmpty() ? Optional.empty() : Optional.of(names(ahead) + AHEAD);
+  }
+
+  private boolean hasRecoveredLog() {
+    long since = ClusterIds.since(report.meant());
+    return report.answers().entrySet().stream()
+        .anyMatch(
+            node ->
+                node.getValue().holdsLog() && admin.logEnd(node.getKey()).generation() >= since);
   }
 
   /** A node without a log knows of later loads and results only by their files. */

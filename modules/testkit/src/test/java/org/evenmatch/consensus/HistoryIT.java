@@ -8,12 +8,15 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.evenmatch.base.KnownIssue;
+import org.evenmatch.membership.DataFolder;
 import org.evenmatch.membership.Threads;
 import org.evenmatch.metadata.Mark;
+import org.evenmatch.node.AdminClient;
 import org.junit.jupiter.api.Test;
 
 /** Old logs meet the cluster that has gone on without them. */
@@ -71,9 +74,8 @@ final class HistoryIT extends LiveClusterFixture {
     assertThat(has(0, "late")).as("the later data set").isTrue();
   }
 
-  /** No vote has moved and nothing has restarted since the log was copied. */
-  @Test
-  void rolledBackVoterWaitsIfAMemberHasSeenALaterChange() throws IOException {
+  /** No vote has moved and nothing has restarted since the log was copied. Returns the id. */
+  private String rollBackTheVoter() throws IOException {
     create(0);
     join(1);
     metadata(0).submit(Mark.of("early"));
@@ -87,6 +89,27 @@ final class HistoryIT extends LiveClusterFixture {
     Files.deleteIfExists(data(0).resolve("seen"));
     StoredLog.delete(log);
     Files.move(folder.resolve("log"), log);
+    return old;
+  }
+
+  @Test
+  void aLateWitnessWithoutALogStopsNoVoter() throws IOException {
+    rollBackTheVoter();
+    Files.delete(data(1).resolve("seen"));
+    start(1, 0);
+    metadata(0).submit(Mark.of("since"));
+    start(2);
+    await("its refusal", () -> node(2).trouble().contains("lacks what this node has seen"));
+
+    assertThat(admin(0, 2).recover(true).needed()).isFalse();
+
+    DataFolder voter = Objects.requireNonNull(running.get(0)).data();
+    assertThat(voter.disowns(voter.ancestry().get().last().generation())).isFalse();
+  }
+
+  @Test
+  void rolledBackVoterWaitsIfAMemberHasSeenALaterChange() throws IOException {
+    String old = rollBackTheVoter();
 
     start(1, 0);
 
@@ -207,6 +230,27 @@ final class HistoryIT extends LiveClusterFixture {
     }
     start(0, 1);
     admin(0, 1).recover(false);
+
+    assertThat(has(0, "late")).isTrue();
+  }
+
+  @Test
+  void theLogsOfVotersThatWereOffGiveARecoveryASecondTry() throws IOException {
+    create(1);
+    stop(0);
+    metadata(1).submit(Mark.of("late"));
+    stopAll();
+    start(0);
+    String recovered = recover(0);
+    Path kept = data(0).resolve("raft/superseded");
+    await("the log to be set aside", () -> Files.exists(kept) && !logs(kept).isEmpty());
+    stopAll();
+    StoredLog.delete(logs(data(0).resolve("raft")).getFirst());
+    Path older = logs(kept).getFirst();
+    Files.move(older, kept.resolveSibling(older.getFileName()));
+
+    start(0, 1, 2);
+    recover(new AdminClient(keys, recovered, seeds, List.of()));
 
     assertThat(has(0, "late")).isTrue();
   }
