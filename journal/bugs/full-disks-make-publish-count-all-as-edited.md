@@ -10,4 +10,4 @@
 
 **Test.** `LastingIdsTest`, `CatalogueChangesIT`.
 
-**Cost.** While all holders of such a file are down, `publish` waits until they return or are removed.
+**Cost.** While all holders of such a file are down, `publish` waits until they return, or empty nodes take their names. Nothing else tells a dead machine from a slow restart. A first guess was that `cluster remove` would do, but it refuses a node with last copies; its refusal now names the way.

@@ -11,3 +11,5 @@
 **Test.** `LastingIdsTest`. Its imitation of format 6 now also leaves out that note.
 
 **Cost.** That one `publish` reads all kept changes. An id whose retirement was trimmed keeps its first successor, as nothing stores its members any more.
+
+The first fix left out where removed records had last been, so an id whose members were all gone still led to the other book.

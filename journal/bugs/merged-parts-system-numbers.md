@@ -11,3 +11,5 @@
 **Test.** `MergedMarcTest`, `EngineRecordsTest`. One older case expected the parted `$9`, and now expects it with its number.
 
 **Cost.** An OCLC number with a date behind it is written beside its plain form. Unchanged entities get the new fields only with a full export.
+
+The first fix gave all qualifiers of a field to its `$a`, which was a guess. A field with several numbers is now kept whole.

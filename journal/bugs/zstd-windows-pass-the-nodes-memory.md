@@ -11,3 +11,5 @@
 **Test.** `AnnouncedMemoryTest`.
 
 **Cost.** A heap of under 256 MiB refuses the largest window with a named limit. The window lies beside the heap, so one of them can still take a small node past its `--memory`.
+
+The first fix announced the whole window at once, and so refused a piped file of 29 bytes. Now only the filled part counts.

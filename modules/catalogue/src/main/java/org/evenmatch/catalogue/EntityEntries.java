@@ -44,11 +44,15 @@ public final class EntityEntries {
   /** The entity that a record left when it was removed, and the issue of that publication. */
   public record Departure(ByteSlice record, LastingId entity, long issue) {
     /** No lasting id's key starts with a zero. */
-    static ByteSlice key(ByteSlice record) {
+    public static ByteSlice key(ByteSlice record) {
       ByteWriter key = new ByteWriter(32);
       key.writeByte(0);
       record.write(key);
       return ByteSlice.of(key);
+    }
+
+    public static boolean isKey(ByteSlice key) {
+      return key.reader().readByte() == 0;
     }
 
     static Departure of(ByteSlice record, ByteSlice value) {

@@ -18,6 +18,7 @@ import java.util.TreeSet;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.evenmatch.catalogue.publish.PublishFlow;
+import org.evenmatch.catalogue.table.ByteSlice;
 import org.evenmatch.catalogue.table.HashSpan;
 import org.evenmatch.catalogue.table.KeyedRow;
 import org.evenmatch.catalogue.table.SortedTable;
@@ -182,6 +183,31 @@ class LastingIdsTest {
     assertThat(real.latest().entity(ids.getFirst()).orElseThrow().id())
         .as("the successor")
         .isEqualTo(ids.getLast());
+  }
+
+  @Test
+  void anIdThatFormat6RetiredFollowsItsRemovedRecord() {
+    TestCatalogue real = new TestCatalogue(scratch, 1 << 20);
+    List<LastingId> ids = new ArrayList<>();
+    for (int group : List.of(1, 0, 1)) {
+      real.load("a", List.of(TestCatalogue.row("a:0", 0, 0), TestCatalogue.row("a:1", group, 0)));
+      real.publish(100);
+      ids.add(real.latest().entityOf("a:1").orElseThrow());
+    }
+    for (TestSnapshots.Row row :
+        List.of(TestCatalogue.row("a:2", 1, 0), new TestSnapshots.Row("a:1", null))) {
+      real.load("a", List.of(row));
+      real.publish(100);
+    }
+    overlay(
+        real,
+        new EntityEntries.Departure(ByteSlice.of("a:1"), ids.getLast(), 0)
+            .row()
+            .with(ByteSlice.EMPTY));
+
+    real.publish(100);
+
+    assertThat(real.latest().entity(ids.getFirst()).orElseThrow().id()).isEqualTo(ids.getLast());
   }
 
   /** Any failure may start a fallback, so none may count differently. */

@@ -7,6 +7,7 @@ import com.github.luben.zstd.ZstdOutputStream;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -17,6 +18,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.apache.commons.io.function.IORunnable;
 import org.evenmatch.base.WorkingMemory;
+import org.evenmatch.format.input.Packing;
 import org.evenmatch.format.output.FieldColumn;
 import org.evenmatch.format.output.RowWriter;
 import org.evenmatch.format.output.TableFormat;
@@ -47,15 +49,27 @@ class AnnouncedMemoryTest {
   }
 
   @Test
-  void zstandardAnnouncesALongWindowOnceForAllFrames() throws IOException {
+  void zstandardAnnouncesAsMuchOfALongWindowAsItFills() throws IOException {
+    assertThat(peakOfZstandard(100)).isZero();
+    assertThat(peakOfZstandard(20 << 20)).isEqualTo(20L << 20);
+    assertThat(peakOfZstandard(40 << 20)).isEqualTo(32L << 20);
+  }
+
+  /** For two frames of this length, with windows of 32 MiB. */
+  private static long peakOfZstandard(int length) throws IOException {
     ByteArrayOutputStream packed = new ByteArrayOutputStream();
-    for (String frame : List.of("id,title\n", "1,a\n")) {
+    for (int frame = 0; frame < 2; frame++) {
       try (ZstdOutputStream out = new ZstdOutputStream(packed).setLong(25)) {
-        out.write(frame.getBytes(StandardCharsets.UTF_8));
+        out.write(new byte[length]);
       }
     }
-
-    assertThat(peak(() -> read("a.csv.zst", packed.toByteArray()))).isBetween(32L << 20, 33L << 20);
+    return peak(
+        () -> {
+          try (InputStream in =
+              Packing.ZSTANDARD.unpack(new ByteArrayInputStream(packed.toByteArray()))) {
+            in.transferTo(OutputStream.nullOutputStream());
+          }
+        });
   }
 
   @Test

@@ -118,7 +118,7 @@ public final class Decommission {
             .collect(Collectors.joining(", "));
     return owners.isEmpty()
         ? ""
-        : "%s holds files that no running node has; start one of their holders, or give them up by dropping %s (cancel a running job first)"
+        : "%s holds files that no running node has; start one of their holders, or give them up by dropping %s (cancel a running job first). If the machine is gone for good, an empty node under its name gives up only those files"
             .formatted(name, owners);
   }
 

@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  * The numbers that systems have given to an entity's records. Each is written once, in an 035: in
  * $z if any member lists it as retired, and else in $a. One LCCN stays in the 010, which cannot be
  * repeated. An 035's other subfields, its <i>qualifiers</i>, stay with its numbers. If a number
- * does not name its system, they may, so such a field is kept once as it is.
+ * does not name its system, they may, so such a field is kept once as it is. So is one with several
+ * numbers, as nothing tells which a qualifier belongs to.
  */
 final class SystemNumbers {
   private static final String OCLC = "(OCoLC)";
@@ -96,26 +97,30 @@ final class SystemNumbers {
   private void addQualified(WholeField field, List<Subfield> subfields) {
     List<Subfield> named =
         subfields.stream().filter(each -> number("035", each).startsWith("(")).toList();
-    List<Subfield> rest = new ArrayList<>(subfields);
-    rest.removeAll(Set.copyOf(named));
-    boolean standsAlone = named.isEmpty() || rest.stream().anyMatch(SystemNumbers::isNumber);
-    for (Subfield each : named) {
-      note(each.code(), number("035", each));
-    }
-    if (standsAlone) {
-      addOther(field, rest);
+    named.forEach(each -> note(each.code(), number("035", each)));
+    if (named.isEmpty() || subfields.stream().filter(SystemNumbers::isNumber).count() > 1) {
+      addOther(field, subfields);
       return;
     }
-    // A field has one current number; a repeated $a begins another.
-    Subfield owner =
-        named.stream().filter(each -> each.code() == 'a').findFirst().orElse(named.getFirst());
-    for (Subfield each : subfields) {
-      if (each.code() == 'a') {
-        owner = each;
-      } else if (!isNumber(each)) {
-        qualify(number("035", owner), each);
-      }
+    String number = number("035", named.getFirst());
+    subfields.stream().filter(each -> !isNumber(each)).forEach(each -> qualify(number, each));
+  }
+
+  /** Cancels the retired numbers in a field that is kept whole, and notes them all as written. */
+  private WholeField upToDate(WholeField other, Set<String> written) {
+    if (other.number() != 35) {
+      return other;
     }
+    List<Subfield> subfields = new ArrayList<>();
+    for (Subfield each : other.subfields()) {
+      String number = number("035", each);
+      boolean named = number.startsWith("(");
+      if (named) {
+        written.add(number);
+      }
+      subfields.add(named && retired.contains(number) ? new Subfield('z', each.text()) : each);
+    }
+    return WholeField.of("035", other.indicators(), subfields);
   }
 
   private void qualify(String number, Subfield qualifier) {
@@ -192,7 +197,8 @@ final class SystemNumbers {
         break;
       }
     }
-    // An 010 cannot hold an 035's qualifiers.
+    List<WholeField> whole = others.values().stream().map(each -> upToDate(each, written)).toList();
+    // Those fields cannot take a number's other qualifiers.
     written.removeAll(qualifiers.keySet());
     for (String number : current) {
       if (!retired.contains(number) && !written.contains(number)) {
@@ -207,7 +213,7 @@ final class SystemNumbers {
         overflow.addOnce(identity(number), true, field('z', number));
       }
     }
-    for (WholeField other : others.values()) {
+    for (WholeField other : whole) {
       boolean has010 = !fields.isEmpty() && fields.getFirst().number() == 10;
       if (other.number() == 10 && !has010) {
         fields.addFirst(other);

@@ -7,6 +7,7 @@ import org.evenmatch.catalogue.EntityEntries;
 import org.evenmatch.catalogue.LastingId;
 import org.evenmatch.catalogue.PublicationInfo;
 import org.evenmatch.catalogue.PublishedChanges;
+import org.evenmatch.catalogue.RecordChange;
 import org.evenmatch.catalogue.table.ByteSlice;
 import org.evenmatch.catalogue.table.HashSpan;
 import org.evenmatch.catalogue.table.KeyedRow;
@@ -22,7 +23,8 @@ import org.evenmatch.task.Work;
 
 /**
  * Gives one shard's ids that were retired before format 7 their {@link EntityEntries#former} rows.
- * An id's last members are those that left it in the last publication in which any did.
+ * An id's last members are those that left it in the last publication in which any did. Each record
+ * that has stayed removed gets its {@link EntityEntries.Departure} too.
  *
  * @param table the shard's part of the published table of entities
  */
@@ -67,21 +69,31 @@ record LastMembers(LayeredTable table, ShardRange entities, int shard) implement
     public Boolean run(TaskContext context) {
       RowSender out = new RowSender(context, entities.end());
       for (int step = 0; step < changes.steps().size(); step++) {
-        int rank = Integer.reverseBytes(~step);
+        int place = step;
         new PublishedChanges(List.of(changes.steps().get(step)), LayeredTable.EMPTY)
-            .forEach(
-                context.files(),
-                span,
-                change -> {
-                  if (change.before() != null && change.entityDiffers()) {
-                    ByteWriter value = new ByteWriter(32);
-                    value.writeInt(rank);
-                    change.id().write(value);
-                    out.send(entities, new KeyedRow(change.before().key(), ByteSlice.of(value)));
-                  }
-                });
+            .forEach(context.files(), span, change -> send(change, place, out));
       }
       return true;
+    }
+
+    private void send(RecordChange change, int step, RowSender out) {
+      LastingId left = change.before();
+      if (left == null) {
+        send(new KeyedRow(EntityEntries.Departure.key(change.id()), ByteSlice.EMPTY), step, out);
+      } else if (change.entityDiffers()) {
+        send(new KeyedRow(left.key(), change.id()), step, out);
+        if (change.after() == null) {
+          // Issues only order departures, and the old ones are not kept.
+          send(new EntityEntries.Departure(change.id(), left, step).row(), step, out);
+        }
+      }
+    }
+
+    private void send(KeyedRow row, int step, RowSender out) {
+      ByteWriter value = new ByteWriter(32);
+      value.writeInt(Integer.reverseBytes(~step));
+      row.value().write(value);
+      out.send(entities, row.with(ByteSlice.of(value)));
     }
   }
 
@@ -94,7 +106,11 @@ record LastMembers(LayeredTable table, ShardRange entities, int shard) implement
       for (KeyedRow latest; (latest = leavers.peek()) != null; ) {
         stored.skipTo(latest);
         KeyedRow first = stored.takeAt(latest);
-        if (first == null || EntityEntries.isSuccessor(first.value())) {
+        if (EntityEntries.Departure.isKey(latest.key())) {
+          if (first == null) {
+            sendDeparture(latest, out);
+          }
+        } else if (first == null || EntityEntries.isSuccessor(first.value())) {
           sendFormer(leavers, latest, out);
           if (first != null) {
             out.send(entities, first);
@@ -104,6 +120,16 @@ record LastMembers(LayeredTable table, ShardRange entities, int shard) implement
       }
     }
     return true;
+  }
+
+  /** An empty value says that the record has come back. */
+  private void sendDeparture(KeyedRow latest, RowSender out) {
+    ByteReader in = latest.value().reader();
+    in.skip(Integer.BYTES);
+    ByteSlice value = ByteSlice.read(in);
+    if (!value.isEmpty()) {
+      out.send(entities, latest.with(value));
+    }
   }
 
   private void sendFormer(RowCursor leavers, KeyedRow latest, RowSender out) {

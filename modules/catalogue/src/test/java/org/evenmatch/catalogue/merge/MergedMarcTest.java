@@ -223,6 +223,16 @@ class MergedMarcTest {
   }
 
   @Test
+  void severalQualifiedNumbersStayInTheirField() {
+    assertThat(
+            merge(
+                member("a", "035   $z(A)3$9one$z(B)2$9two", "035   $9x$a(C)3$9y$a(D)4"),
+                member("b", "035   $a(B)2", "035   $z(D)4")))
+        .filteredOn(line -> !line.matches("00.*|.*\\(.\\)1"))
+        .containsExactly("035   $z(A)3$9one$z(B)2$9two", "035   $9x$a(C)3$9y$z(D)4");
+  }
+
+  @Test
   void aSubfieldWithMoreThanOneNumberIsKeptAsItIs() {
     assertThat(
             merge(

@@ -1,7 +1,5 @@
 package org.evenmatch.format.input;
 
-import com.github.luben.zstd.RecyclingBufferPool;
-import com.github.luben.zstd.ZstdInputStream;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -59,9 +57,7 @@ public enum Packing {
       }
       case BZIP2 -> new Streams(in, () -> new BZip2CompressorInputStream(kept));
       case XZ -> new XzDecoder(in);
-      case ZSTANDARD ->
-          new Streams(
-              in, () -> new ZstdInputStream(new ZstdFrame(in), RecyclingBufferPool.INSTANCE));
+      case ZSTANDARD -> new Streams(in, () -> new ZstdFrame(in).unpacked());
     };
   }
 

@@ -1,8 +1,11 @@
 package org.evenmatch.format.input;
 
+import com.github.luben.zstd.RecyclingBufferPool;
+import com.github.luben.zstd.ZstdInputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
+import org.apache.commons.io.input.ProxyInputStream;
 import org.evenmatch.base.WorkingMemory;
 
 /**
@@ -17,11 +20,8 @@ final class ZstdFrame extends InputStream {
   /** RFC 8878 asks writers to stay within this, and a request's share covers it. */
   private static final long USUAL_WINDOW = 8 << 20;
 
-  /** The decoder refuses a larger one. */
-  private static final long MOST_WINDOW = 128 << 20;
-
-  private final WorkingMemory memory = new WorkingMemory("unpacking this Zstandard file");
   private final InputStream in;
+  private long window;
   private long left;
   private boolean last;
   private int checksumBytes;
@@ -36,10 +36,7 @@ final class ZstdFrame extends InputStream {
       int dictionaryBytes = (1 << (flags & 3)) / 2;
       left = 5L + (oneSegment ? 0 : 1) + dictionaryBytes + sizeBytes;
       checksumBytes = flags & 4;
-      long window = oneSegment ? peek(5 + dictionaryBytes, sizeBytes) : window((int) peek(5, 1));
-      if (window > USUAL_WINDOW && window <= MOST_WINDOW) {
-        memory.need(window);
-      }
+      window = oneSegment ? peek(5 + dictionaryBytes, sizeBytes) : window((int) peek(5, 1));
     } else {
       // A frame to skip, or else the decoder refuses it.
       left = 8 + peek(4, 4);
@@ -91,8 +88,26 @@ final class ZstdFrame extends InputStream {
     return count;
   }
 
-  @Override
-  public void close() {
-    memory.close();
+  /** The frame's content. The decoder's window takes memory only as far as it is filled. */
+  InputStream unpacked() throws IOException {
+    return new ProxyInputStream(new ZstdInputStream(this, RecyclingBufferPool.INSTANCE)) {
+      private final WorkingMemory memory = new WorkingMemory("unpacking this Zstandard file");
+      private long filled;
+
+      @Override
+      protected void afterRead(int count) {
+        filled = Math.min(window, filled + Math.max(0, count));
+        if (filled > USUAL_WINDOW) {
+          memory.need(filled);
+        }
+      }
+
+      @Override
+      public void close() throws IOException {
+        try (memory) {
+          super.close();
+        }
+      }
+    };
   }
 }

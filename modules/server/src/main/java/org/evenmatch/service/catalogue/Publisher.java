@@ -227,7 +227,10 @@ public final class Publisher {
     List<PublicationInfo> history =
         previous == null || PublishedEntities.open(store, previous).hasLastMembers()
             ? null
-            : catalogue.publications().stream().filter(this::hasChanges).toList();
+            : catalogue.publications().reversed().stream()
+                .takeWhile(this::hasChanges)
+                .toList()
+                .reversed();
     // Retries and rivals share a run, and so does a second try with a higher limit.
     // A restored run is not shared, as a lost publication may have issued its ids.
     String key =
