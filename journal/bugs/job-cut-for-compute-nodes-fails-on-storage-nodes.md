@@ -12,4 +12,6 @@
 
 **Cost.** Beside small storage nodes, large compute nodes get smaller tasks, as they already did when they were fewer. That was not timed.
 
-**Passed over.** Cutting the job again after a task has run out costs nothing in a calm night, but a full heap can end a node first.
+**The mirror case.** An independent test of that fix let a small compute node come up after the job was cut for a large storage node, which then took no more tasks. No cap can foresee that.
+So a run now logs the task memory that it began with, at the cost of one log entry. If a task fits no worker, and the workers have less memory than the run was cut for, it starts again (`SmallerWorkersTest`).
+The cap stays, as starting again loses all work, and a full heap can end a node.

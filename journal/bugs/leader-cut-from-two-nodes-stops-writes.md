@@ -13,9 +13,10 @@ All probe the same members, so the lead cannot go round. If the two are really d
 **What failed.** The first version chose the node with the full disk every time, and that node never took the lead. A voter that was chosen in vain now goes last.
 The next run passed, but its log showed that the new leader had counted the same two nodes as down: it judged one link 50 ms before the other. Jobs committed slowly, probably on space that the full disk had freed.
 That can happen with any leader. `LinkJudge` now lets a member take the place of several that are out only for their links to it.
+An independent test then dropped only large packets on the two links, which bare connections pass. This comparison now demands an echo too.
 
 **Tests.** `LeadershipTransferTest.aLeaderGivesWayIfOnlyItHasLostTwoNodes` and `FailureDetectorTest.theMemberAtBothDeadLinksIsOutThoughOneWasJudgedFirst` failed without the fix. `CutLinksIT` plays the episode.
 
-**Cost.** While two storage nodes are dead, each voter opens up to 16 bare connections every 10 s.
+**Cost.** While two storage nodes are dead, each voter probes and echoes up to 16 members every 10 s.
 
 **Limit.** The comparison probes 16 members, the voters first. In a larger cluster, a leader that has lost only others keeps the lead.

@@ -97,7 +97,7 @@ final class LeaderLifecycle implements AutoCloseable {
                 .map(RaftReplica::term)
                 .orElse(0L));
     rpc.serve(VOTES, _ -> votes(activeTerm().replica()));
-    rpc.serve(LeadershipTransfer.REACH, LeadershipTransfer.Sample::reached);
+    rpc.serve(LeadershipTransfer.REACH, sample -> sample.reached(link::echo));
   }
 
   boolean leading() {

@@ -1,7 +1,7 @@
 package org.evenmatch.consensus;
 
 import java.time.Duration;
-import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BiFunction;
+import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 import org.evenmatch.consensus.Voters.Voter;
 import org.evenmatch.membership.Address;
@@ -26,13 +27,23 @@ import org.slf4j.LoggerFactory;
  * however slowly. Jobs need more: prompt calls both ways between the leader and the members.
  */
 final class LeadershipTransfer {
-  /** Addresses to probe. */
-  record Sample(List<String> addresses, int limitMillis) {
-    /** How many of them accept a connection from this node in time. */
-    int reached() {
-      Collection<Address.Reach> reaches =
-          Threads.askAll(addresses, address -> Address.parse(address).probe(limitMillis)).values();
-      return (int) reaches.stream().filter(Address.Reach.ACCEPTS::equals).count();
+  /**
+   * Addresses to probe.
+   *
+   * @param withEcho whether full packets must pass too, which a bare connection does not show
+   */
+  record Sample(List<String> addresses, int limitMillis, boolean withEcho) {
+    private static final Duration ECHO_LIMIT = Duration.ofSeconds(3);
+
+    /** How many of them this node reaches in time. */
+    int reached(BiPredicate<String, Duration> echo) {
+      Map<String, Boolean> answers =
+          Threads.askAll(
+              addresses,
+              address ->
+                  Address.parse(address).probe(limitMillis) == Address.Reach.ACCEPTS
+                      && (!withEcho || echo.test(address, ECHO_LIMIT)));
+      return Collections.frequency(answers.values(), true);
     }
   }
 
@@ -100,7 +111,7 @@ final class LeadershipTransfer {
     return betterPlaced(
         following.stream().filter(voter -> !lost.contains(voter.name())).toList(),
         contacts.keySet(),
-        reachesMost ? 1 : Math.min(SAMPLE, contacts.size()) / 4);
+        reachesMost);
   }
 
   /**
@@ -121,9 +132,10 @@ final class LeadershipTransfer {
   /**
    * The others may really be dead or far away, and then a change of leader would gain nothing.
    *
-   * @param margin a successor must reach over so many members more than the leader
+   * @param lacksFew whether the leader reaches most members, so that single links decide
    */
-  private Optional<Voter> betterPlaced(List<Voter> successors, Set<Peer> members, int margin) {
+  private Optional<Voter> betterPlaced(
+      List<Voter> successors, Set<Peer> members, boolean lacksFew) {
     List<String> addresses =
         members.stream()
             .sorted(
@@ -132,7 +144,8 @@ final class LeadershipTransfer {
             .limit(SAMPLE)
             .map(peer -> peer.member().address())
             .toList();
-    Sample sample = new Sample(addresses, HeartbeatRequest.promptMillis(members.size()));
+    Sample sample = new Sample(addresses, HeartbeatRequest.promptMillis(members.size()), lacksFew);
+    int margin = lacksFew ? 1 : addresses.size() / 4;
     Map<String, Integer> reached =
         Threads.askAll(
             Stream.concat(Stream.of(self), successors.stream().map(Voter::address)).toList(),

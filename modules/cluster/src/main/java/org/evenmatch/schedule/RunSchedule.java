@@ -42,6 +42,7 @@ public final class RunSchedule {
   private final Map<TaskState, String> unfetched = new LinkedHashMap<>();
 
   private boolean logDue;
+  private boolean outgrewHeaps;
 
   private @Nullable Failure failure;
   private @Nullable String obstacle;
@@ -180,6 +181,11 @@ public final class RunSchedule {
   /** Why the run cannot succeed, or null. */
   public @Nullable Failure failure() {
     return failure;
+  }
+
+  /** Whether a task has run out of memory alone, and no worker with more could take it. */
+  public boolean outgrewHeaps() {
+    return outgrewHeaps;
   }
 
   /** What tasks last could not do for now, or null if that has passed. */
@@ -368,6 +374,7 @@ public final class RunSchedule {
     if (failed.outOfMemory() && queues.moveToLargerHeap(task, worker)) {
       return;
     }
+    outgrewHeaps |= failed.outOfMemory();
     if (failed.kind() == Failure.Kind.BAD_INPUT) {
       fail(failed.kind(), failed.message());
     } else if (failed.kind() == Failure.Kind.NOT_NOW) {

@@ -2,6 +2,9 @@ package org.evenmatch.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -28,7 +31,7 @@ final class LeadershipTransferTest {
 
   private final Map<String, Integer> reached = new HashMap<>();
   private final Set<String> probed = ConcurrentHashMap.newKeySet();
-  private final LeadershipTransfer transfer = new LeadershipTransfer("0:1", this::reach, 0);
+  private LeadershipTransfer transfer = new LeadershipTransfer("0:1", this::reach, 0);
 
   @ParameterizedTest
   @CsvSource({"LLLLLLL, 1234", "PPLLLLL, 234", "PLLLPPP, 123"})
@@ -75,6 +78,23 @@ final class LeadershipTransferTest {
     IntStream.range(0, 5).forEach(i -> reached.put(i + ":1", i == 0 ? 3 : 5));
     assertThat(List.of(successor("PDPPD", 2).orElseThrow(), successor("PDPPD", 12).orElseThrow()))
         .containsExactlyInAnyOrder("2", "3");
+  }
+
+  @Test
+  void aLinkThatDropsLargePacketsDoesNotCountForTheLeader() throws IOException {
+    try (ServerSocket port = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
+      List<String> accepting =
+          List.of("127.0.0.1:" + port.getLocalPort(), "localhost:" + port.getLocalPort());
+      transfer =
+          new LeadershipTransfer(
+              "0:1",
+              (asked, sample) ->
+                  new LeadershipTransfer.Sample(accepting, 60_000, sample.withEcho())
+                      .reached((_, _) -> asked.equals("3:1")),
+              0);
+
+      assertThat(successor("PDPPD", 2)).contains("3");
+    }
   }
 
   @Test

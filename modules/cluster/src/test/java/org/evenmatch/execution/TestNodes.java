@@ -87,9 +87,13 @@ public final class TestNodes implements AutoCloseable {
 
   /** Starts a node, or restarts it without its partitions. */
   public void start(String id) {
+    start(id, memory);
+  }
+
+  public void start(String id, long heap) {
     Optional.ofNullable(services.get(id)).ifPresent(ExecutionService::close);
     Rpc rpc = network.node(id);
-    Cluster view = cluster.add(new Member(id, id, id, "", 1, memory), rpc);
+    Cluster view = cluster.add(new Member(id, id, id, "", 1, heap), rpc);
     views.put(id, view);
     FlowFactory factory = (run, _) -> flows.get(new String(run.input(), StandardCharsets.UTF_8));
     services.put(

@@ -70,6 +70,9 @@ final class DurableFlowContext implements FlowContext {
   private final LostFiles lost;
   private boolean mayFallBack;
 
+  /** The most memory for which the flow may have cut a task. */
+  private long cutFor;
+
   DurableFlowContext(Coordinator leader, RunDriver driver, RunSchedule schedule) {
     this.leader = leader;
     this.driver = driver;
@@ -82,10 +85,12 @@ final class DurableFlowContext implements FlowContext {
   boolean begin() {
     if (logged(run -> run.hasSteps() && run.decision(EDITION).isEmpty())) {
       driver.stats.note(RunEvent.Type.RETRY, "an earlier release began it, so it starts again");
-      driver.log(new RewindRun(key.id(), key.epoch(), Map.of(), List.of(), List.of()));
+      rewindAll();
       return false;
     }
-    return decide(EDITION, Boolean.class, () -> true);
+    decide(EDITION, Boolean.class, () -> true);
+    cutFor = decide("first-task-memory", Long.class, () -> leader.workerSet().taskMemory());
+    return true;
   }
 
   @Override
@@ -93,6 +98,7 @@ final class DurableFlowContext implements FlowContext {
     while (true) {
       WorkerSet workerSet = leader.workerSet();
       if (workerSet.shortage() == null) {
+        cutFor = Math.max(cutFor, workerSet.taskMemory());
         return workerSet.workers();
       }
       driver.reachedLogEnd();
@@ -304,6 +310,26 @@ final class DurableFlowContext implements FlowContext {
     return rewind != null;
   }
 
+  /** Takes back all steps if they were cut for larger workers, and returns whether so. */
+  boolean rewindIfCutTooLarge() {
+    boolean tooLarge = isCutTooLarge();
+    if (tooLarge) {
+      driver.stats.note(
+          RunEvent.Type.RETRY, "the workers now have less memory, so it is cut again");
+      rewindAll();
+    }
+    return tooLarge;
+  }
+
+  private boolean isCutTooLarge() {
+    long memory = leader.workerSet().taskMemory();
+    return memory > 0 && memory < cutFor && leader.dispatcher.call(_ -> schedule.outgrewHeaps());
+  }
+
+  private void rewindAll() {
+    driver.log(new RewindRun(key.id(), key.epoch(), Map.of(), List.of(), List.of()));
+  }
+
   private Optional<RewindRun> findLoss() {
     leader.dispatcher.call(_ -> schedule.takeUnreadable()).forEach(this::suspect);
     if (!lost.hasSuspects()) {
@@ -318,9 +344,9 @@ final class DurableFlowContext implements FlowContext {
     lost.suspect(file, kind == Failure.Kind.DAMAGED, System.nanoTime());
   }
 
-  /** Ends this replay if files are lost. The driver then rewinds the run. */
+  /** Ends this replay if files are lost or tasks too large. The driver then rewinds the run. */
   private void checkFiles() {
-    if (logged(Run::epoch) != key.epoch()) {
+    if (logged(Run::epoch) != key.epoch() || isCutTooLarge()) {
       throw Failure.notNow("some of its work to start again");
     }
     if (findLoss().isPresent()) {

@@ -160,7 +160,10 @@ final class RunDriver {
               .orElse(flow));
       return true;
     } catch (RuntimeException e) {
-      if (stopped || !(current.rewindIfFilesAreLost() || fallBack(current, e))) {
+      if (stopped
+          || !(current.rewindIfFilesAreLost()
+              || current.rewindIfCutTooLarge()
+              || fallBack(current, e))) {
         throw e;
       }
       return false;

@@ -83,6 +83,11 @@ record WorkerSet(
     return new WorkerSet(nodes, List.copyOf(workers), shortage);
   }
 
+  /** The least memory that a worker has for a task, or 0 without workers. */
+  long taskMemory() {
+    return workers.stream().mapToLong(FlowContext.Worker::memory).min().orElse(0);
+  }
+
   private static List<MemoryPlan> storagePlans(List<Cluster.Peer> peers) {
     return Cluster.Peer.storage(peers).stream()
         .filter(peer -> peer.up() && !peer.draining())
