@@ -122,7 +122,7 @@ final class LeadershipTransfer {
     return contacts.entrySet().stream()
             .filter(
                 its ->
-                    its.getValue() == Contact.LOST
+                    its.getValue() != Contact.PROMPT
                         && !its.getKey().up()
                         && its.getKey().member().stores())
             .count()

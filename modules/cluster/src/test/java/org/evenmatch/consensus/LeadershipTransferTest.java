@@ -22,8 +22,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /**
- * A cluster is written as one letter a node: Prompt, Slow, Lost, or lost and counted as Down. Five
- * vote; the first leads.
+ * A cluster is written as one letter a node: Prompt, Slow, Lost, or counted as down because it is
+ * Dead or Far. Five vote; the first leads.
  */
 final class LeadershipTransferTest {
   private static final List<Voter> FOLLOWING =
@@ -61,7 +61,7 @@ final class LeadershipTransferTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"PDPPD", "PDPPDPPPP"})
+  @CsvSource({"PDPPD", "PDPPDPPPP", "PFPPF"})
   void aLeaderGivesWayIfOnlyItHasLostTwoNodes(String cluster) {
     IntStream.range(0, 5).forEach(i -> reached.put(i + ":1", cluster.length() - 2));
     assertThat(successor(cluster, 2)).as("both are dead").isEmpty();
@@ -110,8 +110,18 @@ final class LeadershipTransferTest {
     for (int i = 0; i < cluster.length(); i++) {
       Member member = new Member("id" + i, "" + i, i + ":1", "", 1, 1);
       contacts.put(
-          new Peer(member, "boot", cluster.charAt(i) != 'D', i < 5, false, 0),
-          Map.of('P', Contact.PROMPT, 'S', Contact.SLOW, 'L', Contact.LOST, 'D', Contact.LOST)
+          new Peer(member, "boot", "DF".indexOf(cluster.charAt(i)) < 0, i < 5, false, 0),
+          Map.of(
+                  'P',
+                  Contact.PROMPT,
+                  'S',
+                  Contact.SLOW,
+                  'L',
+                  Contact.LOST,
+                  'D',
+                  Contact.LOST,
+                  'F',
+                  Contact.SLOW)
               .get(cluster.charAt(i)));
     }
     return transfer

@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.UnaryOperator;
 import org.evenmatch.base.DiskSpace;
+import org.evenmatch.base.MemoryBudget;
 import org.evenmatch.dataset.write.BatchWriter;
 import org.evenmatch.execution.coordinator.FlowFactory;
 import org.evenmatch.execution.coordinator.RunClient;
@@ -48,6 +49,8 @@ public final class TestNodes implements AutoCloseable {
 
   /** The files whose copies a commit has made sure of. */
   public final Set<FileRef> restored = ConcurrentHashMap.newKeySet();
+
+  public final Map<String, MemoryBudget> budgets = new HashMap<>();
 
   private final Map<String, ExecutionService> services = new HashMap<>();
   private final Map<String, Flow> flows = new ConcurrentHashMap<>();
@@ -95,6 +98,7 @@ public final class TestNodes implements AutoCloseable {
     Rpc rpc = network.node(id);
     Cluster view = cluster.add(new Member(id, id, id, "", 1, heap), rpc);
     views.put(id, view);
+    budgets.put(id, Worker.budget(view.self().member()));
     FlowFactory factory = (run, _) -> flows.get(new String(run.input(), StandardCharsets.UTF_8));
     services.put(
         id,
@@ -103,7 +107,7 @@ public final class TestNodes implements AutoCloseable {
             rpc,
             new Store(),
             folder.resolve(id),
-            Worker.budget(view.self().member()),
+            budgets.get(id),
             Map.of("test", factory, "child", factory)));
     if (id.equals("c") || first == null) {
       first = new RunClient(view);

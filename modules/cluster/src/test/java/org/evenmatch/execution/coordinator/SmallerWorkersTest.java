@@ -4,12 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.evenmatch.base.KnownIssue;
+import org.evenmatch.base.MemoryUse;
 import org.evenmatch.base.Waits;
 import org.evenmatch.base.Wire;
 import org.evenmatch.execution.TestNodes;
 import org.evenmatch.metadata.RunInfo;
 import org.evenmatch.runtime.ShuffleFlow;
 import org.evenmatch.task.FlowContext;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -43,6 +47,29 @@ class SmallerWorkersTest {
       assertThat(run.state()).as(run.error()).isEqualTo(RunInfo.State.COMMITTED);
       assertThat(Wire.decode(run.result(), Long.class))
           .isEqualTo(ShuffleFlow.of(4, 100, (_, _) -> {}).expected());
+    }
+  }
+
+  @Test
+  @KnownIssue(
+      value = "a task is blamed for a heap that loads and exports have filled",
+      failsAt = "state")
+  void aRunOutlastsAnExportThatKeepsFillingTheHeap(@TempDir Path folder) {
+    try (TestNodes nodes = new TestNodes(folder, 1, 0, 128 << 20);
+        var _ = nodes.budgets.get("a").reserve(MemoryUse.EXPORT)) {
+      AtomicInteger fullHeaps = new AtomicInteger(8);
+      String id =
+          nodes.submit(
+              ShuffleFlow.of(
+                  1,
+                  100,
+                  (_, _) -> {
+                    if (fullHeaps.getAndDecrement() > 0) {
+                      throw new OutOfMemoryError("pretended");
+                    }
+                  }));
+
+      assertThat(nodes.await(id).state()).as("state").isEqualTo(RunInfo.State.COMMITTED);
     }
   }
 

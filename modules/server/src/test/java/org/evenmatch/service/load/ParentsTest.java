@@ -11,6 +11,7 @@ import java.util.Random;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.evenmatch.base.KnownIssue;
 import org.evenmatch.base.Wire;
 import org.evenmatch.files.FileNames;
 import org.evenmatch.files.FileRef;
@@ -148,6 +149,14 @@ class ParentsTest extends NightsFixture {
   }
 
   @Test
+  @KnownIssue(
+      value = "seven kept jobs of a tiny data set take over three times a full job's bytes",
+      failsAt = "bytes of the kept jobs")
+  void sevenJobsOfASmallDataSetTakeUnderThreeFullOnes() throws IOException {
+    var _ = keepSevenJobsForAYear(2, 0);
+  }
+
+  @Test
   void aYearWithSevenKeptJobsStaysFlat() throws IOException {
     // Enough pairs to outweigh the manifests.
     change(IntStream.range(RECORDS, 6 * RECORDS));
@@ -184,6 +193,7 @@ class ParentsTest extends NightsFixture {
       mostFiles[half] = Math.max(mostFiles[half], jobFiles().size());
       mostState[half] = Math.max(mostState[half], cluster.read(s -> Wire.encode(s.runs()).length));
       assertThat(jobFiles().stream().mapToLong(FileRef::size).sum())
+          .as("bytes of the kept jobs")
           .isLessThan(3 * fullBytes + fixedBytes);
     }
     assertThat(full).isEqualTo(NIGHTS / limits.layers());
