@@ -9,7 +9,7 @@
 **Fix.** `--require` names faults and episodes. After the seed's own episodes, the harness plays each that has not had its effect, and fails after five misses.
 `CutLinksIT` and `PowerCutsIT` are new, every run has `--collect`, and every run ends with a revert without a number and the refusal of another. The first run [found a bug](leader-cut-from-two-nodes-stops-writes.md).
 
-**Cost.** Two more runs, and about a minute in each for the collection.
+**Cost.** Two more runs, and about a minute in each for the collection. At first all seven ran at once, and on a busy machine three passed the ten minutes of a test, without a violation. The two new ones now start earlier than the rest.
 
 ## The eased tests
 

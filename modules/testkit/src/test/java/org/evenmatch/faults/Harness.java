@@ -11,11 +11,16 @@ import java.util.List;
 import java.util.Map;
 import tools.jackson.databind.JsonNode;
 
-/** Runs {@code bin/fault-test} for a test, and leaves its history and logs under {@code target}. */
-final class Harness {
+/**
+ * Runs {@code bin/fault-test} for a test, and leaves its history and logs under {@code target}.
+ *
+ * <p>Tests start in the order of their packages, and a run keeps several cores busy. So the tests
+ * that call this lie in several packages.
+ */
+public final class Harness {
   private Harness() {}
 
-  static JsonNode run(String... options) throws IOException, InterruptedException {
+  public static JsonNode run(String... options) throws IOException, InterruptedException {
     return run(Map.of(), options);
   }
 
@@ -35,17 +40,17 @@ final class Harness {
   }
 
   /** Skips the test on a machine that cannot cut links. */
-  static void assumeNamespaces() throws IOException, InterruptedException {
+  public static void assumeNamespaces() throws IOException, InterruptedException {
     assume("unshare --net --mount nft list ruleset");
   }
 
-  static void assumeLoopDevices() throws IOException, InterruptedException {
+  public static void assumeLoopDevices() throws IOException, InterruptedException {
     assumeNamespaces();
     assume("losetup --find && mkfs.ext4 -V");
   }
 
   /** Skips the test unless a shell command succeeds. */
-  static void assume(String command) throws IOException, InterruptedException {
+  public static void assume(String command) throws IOException, InterruptedException {
     assumeThat(new ProcessBuilder("sh", "-c", command).start().waitFor()).as(command).isZero();
   }
 }

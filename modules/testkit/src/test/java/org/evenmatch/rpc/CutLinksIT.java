@@ -1,10 +1,10 @@
-package org.evenmatch.faults;
+package org.evenmatch.rpc;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assumptions.assumeThat;
 import static org.evenmatch.faults.Harness.run;
 
 import java.io.IOException;
+import org.evenmatch.faults.Harness;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 
@@ -15,7 +15,7 @@ class CutLinksIT {
   @Test
   void keepsThePromises() throws IOException, InterruptedException {
     Harness.assumeNamespaces();
-    assumeThat(Delay.available()).as("vde_switch and wirefilter").isTrue();
+    Harness.assume("command -v vde_switch && command -v wirefilter");
 
     JsonNode summary = run("--seconds=0", "--records=9000", "--require=" + FAULTS);
 

@@ -1,9 +1,10 @@
-package org.evenmatch.faults;
+package org.evenmatch.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.evenmatch.faults.Harness.run;
 
 import java.io.IOException;
+import org.evenmatch.faults.Harness;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 
