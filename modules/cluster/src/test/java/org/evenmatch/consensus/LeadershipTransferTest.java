@@ -2,6 +2,9 @@ package org.evenmatch.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -19,8 +22,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /**
- * A cluster is written as one letter a node: Prompt, Slow, Lost, or lost and counted as Down. Five
- * vote; the first leads.
+ * A cluster is written as one letter a node: Prompt, Slow, Lost, or counted as down because it is
+ * Dead or Far. Five vote; the first leads.
  */
 final class LeadershipTransferTest {
   private static final List<Voter> FOLLOWING =
@@ -28,7 +31,7 @@ final class LeadershipTransferTest {
 
   private final Map<String, Integer> reached = new HashMap<>();
   private final Set<String> probed = ConcurrentHashMap.newKeySet();
-  private final LeadershipTransfer transfer = new LeadershipTransfer("0:1", this::reach, 0);
+  private LeadershipTransfer transfer = new LeadershipTransfer("0:1", this::reach, 0);
 
   @ParameterizedTest
   @CsvSource({"LLLLLLL, 1234", "PPLLLLL, 234", "PLLLPPP, 123"})
@@ -58,7 +61,7 @@ final class LeadershipTransferTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"PDPPD", "PDPPDPPPP"})
+  @CsvSource({"PDPPD", "PDPPDPPPP", "PFPPF"})
   void aLeaderGivesWayIfOnlyItHasLostTwoNodes(String cluster) {
     IntStream.range(0, 5).forEach(i -> reached.put(i + ":1", cluster.length() - 2));
     assertThat(successor(cluster, 2)).as("both are dead").isEmpty();
@@ -78,6 +81,23 @@ final class LeadershipTransferTest {
   }
 
   @Test
+  void aLinkThatDropsLargePacketsDoesNotCountForTheLeader() throws IOException {
+    try (ServerSocket port = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
+      List<String> accepting =
+          List.of("127.0.0.1:" + port.getLocalPort(), "localhost:" + port.getLocalPort());
+      transfer =
+          new LeadershipTransfer(
+              "0:1",
+              (asked, sample) ->
+                  new LeadershipTransfer.Sample(accepting, 60_000, sample.withEcho())
+                      .reached((_, _) -> asked.equals("3:1")),
+              0);
+
+      assertThat(successor("PDPPD", 2)).contains("3");
+    }
+  }
+
+  @Test
   void aLargeClusterIsJudgedByTheSameFewMembers() {
     for (int second = 0; second < 100; second++) {
       assertThat(successor("PPPPP" + "L".repeat(995), second)).isEmpty();
@@ -90,8 +110,18 @@ final class LeadershipTransferTest {
     for (int i = 0; i < cluster.length(); i++) {
       Member member = new Member("id" + i, "" + i, i + ":1", "", 1, 1);
       contacts.put(
-          new Peer(member, "boot", cluster.charAt(i) != 'D', i < 5, false, 0),
-          Map.of('P', Contact.PROMPT, 'S', Contact.SLOW, 'L', Contact.LOST, 'D', Contact.LOST)
+          new Peer(member, "boot", "DF".indexOf(cluster.charAt(i)) < 0, i < 5, false, 0),
+          Map.of(
+                  'P',
+                  Contact.PROMPT,
+                  'S',
+                  Contact.SLOW,
+                  'L',
+                  Contact.LOST,
+                  'D',
+                  Contact.LOST,
+                  'F',
+                  Contact.SLOW)
               .get(cluster.charAt(i)));
     }
     return transfer
