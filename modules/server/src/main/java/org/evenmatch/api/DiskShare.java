@@ -3,27 +3,35 @@ package org.evenmatch.api;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
+import java.util.Map;
 import org.apache.commons.io.input.ProxyInputStream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.membership.Cluster;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The body of a library's change. It breaks off once the library would hold more than the cluster
  * has left, so one library takes at most half of the room that the others leave.
  */
 final class DiskShare extends ProxyInputStream {
-  /** Smaller changes pass, such as most lists of records to delete. */
   private static final int CHECK_BYTES = 64 << 10;
 
   private final Cluster cluster;
   private long held;
   private long checked;
 
-  /** Takes the bytes that the library has stored already. */
-  DiskShare(InputStream body, long held, Cluster cluster) {
+  DiskShare(InputStream body, Cluster cluster) {
     super(body);
     this.cluster = cluster;
-    this.held = held;
+  }
+
+  /** Counts what the library has in each data set, but for one in which the body replaces that. */
+  void addStored(Map<String, Long> bytes, @Nullable String replaced) {
+    for (Map.Entry<String, Long> each : bytes.entrySet()) {
+      if (!each.getKey().equals(replaced)) {
+        held += each.getValue();
+      }
+    }
     checked = held;
   }
 

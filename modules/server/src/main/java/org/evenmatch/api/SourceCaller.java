@@ -76,13 +76,11 @@ final class SourceCaller {
     String dataset = variables.get("dataset");
     SourceHolding.Answer holding =
         dataset == null ? null : metadata.query(new SourceHolding(source));
+    DiskShare share = new DiskShare(body, cluster);
     ApiRequest admitted =
         new ApiRequest(
             withOwnKey(request),
-            untilRevoked(
-                holding != null && route.changes()
-                    ? new DiskShare(body, holding.bytes(), cluster)
-                    : body),
+            untilRevoked(route.changes() ? share : body),
             running,
             route,
             withOwnUpload(variables),
@@ -93,10 +91,14 @@ final class SourceCaller {
       throw Failure.notFound(
           dataset + " has been dropped, and is closed to sources until an operator loads it again");
     }
-    if (holding != null && !route.changes() && !holding.datasets().contains(dataset)) {
+    if (holding != null && !route.changes() && !holding.bytes().containsKey(dataset)) {
       throw Failure.notFound(
           "%s has loaded nothing into %s, and reads only the data sets that it has a part in"
               .formatted(source, dataset));
+    }
+    // Deleting is the way to make room, so only a load counts what is stored.
+    if (holding != null && route.template().endsWith("/batches")) {
+      share.addStored(holding.bytes(), admitted.flag("replace") ? dataset : null);
     }
     return admitted;
   }

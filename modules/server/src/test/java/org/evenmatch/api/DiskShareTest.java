@@ -1,11 +1,13 @@
 package org.evenmatch.api;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.reflect.Proxy;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.LongStream;
 import org.apache.commons.io.input.NullInputStream;
 import org.evenmatch.membership.Cluster;
@@ -34,9 +36,17 @@ class DiskShareTest {
   @Test
   void anUploadBreaksOffBeforeItsEnd() {
     InputStream body = new NullInputStream(GIB);
-    InputStream bounded = new DiskShare(body, Long.MAX_VALUE / 2, cluster(withFree(GIB)));
+    DiskShare bounded = new DiskShare(body, cluster(withFree(GIB)));
+    bounded.addStored(Map.of("books", GIB), "maps");
     assertThatThrownBy(() -> bounded.readNBytes(1 << 20))
         .hasMessageContaining("this library would hold");
+  }
+
+  @Test
+  void whatADumpReplacesDoesNotCount() throws IOException {
+    DiskShare dump = new DiskShare(new NullInputStream(GIB), cluster(withFree(GIB)));
+    dump.addStored(Map.of("books", 2 * GIB), "books");
+    assertThat(dump.readNBytes(1 << 20)).hasSize(1 << 20);
   }
 
   private static Cluster cluster(List<Cluster.Peer> nodes) {

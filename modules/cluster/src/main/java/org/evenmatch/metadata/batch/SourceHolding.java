@@ -1,7 +1,7 @@
 package org.evenmatch.metadata.batch;
 
-import java.util.Set;
-import java.util.TreeSet;
+import java.util.Map;
+import java.util.TreeMap;
 import org.evenmatch.metadata.BatchList;
 import org.evenmatch.metadata.ClusterState;
 import org.evenmatch.metadata.DatasetTable;
@@ -9,28 +9,21 @@ import org.evenmatch.metadata.Query;
 
 /** What one source has loaded. */
 public record SourceHolding(String source) implements Query<SourceHolding.Answer> {
-  /**
-   * Its part of the cluster.
-   *
-   * @param datasets those in which it has a batch
-   * @param bytes of one copy of those batches
-   */
-  public record Answer(Set<String> datasets, long bytes) {}
+  /** The bytes of one copy of its batches, in each data set in which it has any. */
+  public record Answer(Map<String, Long> bytes) {}
 
   @Override
   public Answer read(ClusterState state) {
     DatasetTable table = state.datasets();
-    Set<String> datasets = new TreeSet<>();
-    long bytes = 0;
+    Map<String, Long> bytes = new TreeMap<>();
     for (String dataset : table.stored()) {
       for (BatchList.Entry entry : table.batches(dataset).allOf(source)) {
         if (entry.current()) {
-          datasets.add(dataset);
-          bytes += entry.batch().bytes();
+          bytes.merge(dataset, entry.batch().bytes(), Long::sum);
         }
       }
     }
-    return new Answer(datasets, bytes);
+    return new Answer(bytes);
   }
 
   @Override
