@@ -25,3 +25,4 @@
 An independent reading accepted the first two rows. It found no promise behind `ReloadTest`'s 5%, but noted that the design misses that limit, and that the test was not faulty.
 It rejected the last row, since the manual promises three full jobs. We then tried the earliest fold, at every sixth layer, and seven jobs still passed three full ones.
 So that limit is now a known issue in `ParentsTest`. A fix needs smaller manifests and counts for each job.
+`ReloadTest`'s 5%, and the large year's 10% growth in files, are known issues too. Each is its test's last assertion, so all the others must still hold.

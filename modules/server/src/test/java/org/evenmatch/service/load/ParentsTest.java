@@ -157,14 +157,17 @@ class ParentsTest extends NightsFixture {
   }
 
   @Test
+  @KnownIssue(
+      value = "the peak of the kept jobs' files can rise by over a tenth",
+      failsAt = "growth")
   void aYearWithSevenKeptJobsStaysFlat() throws IOException {
     // Enough pairs to outweigh the manifests.
     change(IntStream.range(RECORDS, 6 * RECORDS));
     drop(first);
     first = run(JOB);
-    // A layer keeps 2 or 12 files, by chance, so the peaks differ by over a tenth.
-    assertThat(IntStream.of(keepSevenJobsForAYear(12, 0)))
-        .allMatch(most -> most < 16 * limits.layers());
+    int[] mostFiles = keepSevenJobsForAYear(12, 0);
+    assertThat(IntStream.of(mostFiles)).allMatch(most -> most < 16 * limits.layers());
+    assertThat(mostFiles[1]).as("growth").isLessThanOrEqualTo(mostFiles[0] * 11 / 10);
   }
 
   /**

@@ -18,6 +18,7 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.evenmatch.base.Failure;
+import org.evenmatch.base.KnownIssue;
 import org.evenmatch.dataset.Batch;
 import org.evenmatch.dataset.Snapshot;
 import org.evenmatch.dataset.export.LiveRecordsFlow;
@@ -56,6 +57,9 @@ class ReloadTest extends DatasetsFixture {
   }
 
   @Test
+  @KnownIssue(
+      value = "dumps of very short records write over 5% of their source a night",
+      failsAt = "written")
   void aYearOfDumpsKeepsFilesAndBytesFlat() throws IOException {
     fill(2000);
     dump(datasets);
@@ -74,6 +78,7 @@ class ReloadTest extends DatasetsFixture {
     assertThat(written).isLessThan(365 * first / 12);
     assertThat(current()).isEqualTo(records);
     eventually(() -> collect() < 20);
+    assertThat(written).as("written").isLessThan(365 * first / 20);
   }
 
   @Test
