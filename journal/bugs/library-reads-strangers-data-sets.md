@@ -1,15 +1,13 @@
-# A library read data sets in which it had no part
+# A library reads data sets in which it has no part (open)
 
 **Found by** a reading of the promises.
 
-**How it showed.** `merged` with any library's credential gave any data set's records.
+**How it shows.** `merged` with any library's credential gives any data set's published records, without others' private notes.
 
-**Cause.** Rights went by route alone.
+**Cause.** Rights go by route alone.
 
-**Fix.** A read needs a batch of the credential's source in the data set.
+**What failed.** We made a read need a batch of the credential's source in the data set, and took that back.
+It refused a new library that searches before its first load, which the manual allows. And it protected nothing, as a library may load an empty file into any data set.
+A fix needs credentials that name their data sets.
 
-**Test.** `CatalogueChangesIT`. Two other tests now load a batch for their library first.
-
-**Cost.** One more question to the leader for each request. A new library must load before it can search.
-
-A library may still load into any data set, and then reads it. Closing that needs rights per data set.
+**Test.** `CatalogueChangesIT.aLibraryReadsOnlyItsOwnDataSets`, a known issue.

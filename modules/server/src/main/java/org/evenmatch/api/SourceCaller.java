@@ -74,8 +74,6 @@ final class SourceCaller {
       throws IOException {
     SourceRights.requireOpen(route, source);
     String dataset = variables.get("dataset");
-    SourceHolding.Answer holding =
-        dataset == null ? null : metadata.query(new SourceHolding(source));
     DiskShare share = new DiskShare(body, cluster);
     ApiRequest admitted =
         new ApiRequest(
@@ -91,13 +89,9 @@ final class SourceCaller {
       throw Failure.notFound(
           dataset + " has been dropped, and is closed to sources until an operator loads it again");
     }
-    if (holding != null && !route.changes() && !holding.bytes().containsKey(dataset)) {
-      throw Failure.notFound(
-          "%s has loaded nothing into %s, and reads only the data sets that it has a part in"
-              .formatted(source, dataset));
-    }
     // Deleting is the way to make room, so only a load counts what is stored.
-    if (holding != null && route.template().endsWith("/batches")) {
+    if (dataset != null && route.template().endsWith("/batches")) {
+      SourceHolding.Answer holding = metadata.query(new SourceHolding(source));
       share.addStored(holding.bytes(), admitted.flag("replace") ? dataset : null);
     }
     return admitted;

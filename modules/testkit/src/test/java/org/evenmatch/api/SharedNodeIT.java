@@ -44,8 +44,6 @@ class SharedNodeIT {
         folder.resolve("job.yaml"),
         "{dataset: books, blocking: [[title]], compare: [{field: title, levels: [{exact: true, weight: 1}]}]}");
     cluster.run("load", "books", "a.csv", "--source=other").ok();
-    Files.writeString(folder.resolve("none.csv"), "id,title\n");
-    cluster.run("load", "books", "none.csv", "--source=lib").ok();
     cluster.run("publish", cluster.run("run", "job.yaml").ok().strip()).ok();
     library =
         folder.resolve(cluster.run("credentials", "add", "--source=lib").ok().strip()).toString();
