@@ -10,4 +10,4 @@
 
 **Test.** `HistoryIT.theLogsOfVotersThatWereOffGiveARecoveryASecondTry`.
 
-**Cost.** None.
+**Still open.** The fix takes silence for the absence of a log. An independent test paused the recovered voter for 7 s, and `cluster recover` then took in nodes with confirmed loads, without `--discard`. That is worse than the old bug.

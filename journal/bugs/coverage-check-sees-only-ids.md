@@ -10,6 +10,6 @@
 
 **Test.** `BodyCodecTest.largeRecordsWithOtherFieldsHaveOtherHashes`.
 
-**Cost.** Nine bytes for each key of a large record, and the hashing. See [the timing](../cost-of-the-fixes.md).
+**Cost.** Nine bytes for each key of a large record, and the hashing.
 
 **What failed.** A preview had never counted a stub's bytes, and the nine more took it past its tenth in `MatchFlowTest`. It counts them now.
