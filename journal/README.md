@@ -59,6 +59,7 @@ of its day, and the [manual](../README.md#documentation) describes today's. The 
 | [normalizers-for-people](normalizers-for-people.md) | Dates, patterns, sounds and word lists from libraries | |
 | [training](training.md) | How `train` tells corrupted duplicates from relatives, and its figures beside Splink's | |
 | [linking-across-sources](linking-across-sources.md) | The source is one more earlier key, and a majority vote keeps the balance | |
+| [two-unexplained-differences](two-unexplained-differences.md) | Why Splink finds fewer matches, and an oracle for the entities of large components | |
 | [refitting-the-marc-preset](refitting-the-marc-preset.md) | The open date's giant block, missed copies by kind, and why trained weights were not taken | |
 | [generic-titles](generic-titles.md) | Telling generic titles without counting them, and why a fit under constraints misses F1 0.97 | |
 | [frequency](frequency.md) | Bands as levels, exact counts, and renewing only the records whose value changed its band | |

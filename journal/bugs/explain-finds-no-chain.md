@@ -15,9 +15,19 @@ The entity at which a chain leaves the first always has a conflict with it, so a
 
 **Cost.** A hard case takes seconds where it gave up at once, and ends when its caller has gone.
 
-**Still open.** A request holds at most 100,000 members, so a longer way through a larger component is not found (`theEndsOfAChainBeyondTheConsideredMembersAreExplainedByIt`).
-A component has no limit and a request's heap has one, so a cure needs a run of its own and an answer in pages. That was not built.
-Lifting the limit was tried on the search alone, with ids of up to 7 bytes. Among heaps from 24 to 256 MiB, a chain of 100,500 records passed in 24, one of 300,000 needed 64, and one of a million 192. That is more than the smallest node has.
-Holding hashes in place of ids only moves the limit. A search that keeps only its frontier needs a look-up for each step of the chain, which is too slow for such chains.
+## Beyond 100,000 members
 
-Beyond those members, a job with only `one_per_source` named no rule, though it has no other. It now does (`EntityExplainerTest`). With both rules the answer still names none.
+That fix held at most 100,000 members, so a longer way through a larger component was still not found. A record beyond the list also passed for one outside its entity,
+and an override there was reported as `apart_below`.
+
+**Fix.** `MemberTable` and `MatchForest` keep the members and the spanning forest in a mapped temporary file, as a load keeps its tables. The forbidden pair is sought page by page through both entities.
+The search passes over the members of the forest's largest tree, as every match that leaves a tree is also found from its other end. A giant block on the way thus costs a few look-ups, and not all its pairs.
+
+**Tests.** `EntityRulesTest.theEndsOfAChainOfOverAPageOfMembersAreExplainedByIt`, `EntityExplainerTest` and `MatchChainsTest`.
+
+**Cost.** Tables of over 1 MiB need room on the node's disk, and a full disk refuses the request. A search that gave up at 100,000 members now goes on.
+An answer is held on the heap, so a chain of over 12 MiB, about 175,000 steps with short ids, is followed but not listed. The entities and the forbidden pair are still given.
+
+**What failed.** Lifting the limit on the heap: a chain of 100,500 records passed in 24 MiB, one of 300,000 needed 64, and one of a million 192.
+Holding hashes in place of ids only moves the limit. A search that keeps only its frontier needs a look-up for each step of the chain, which is too slow.
+We had guessed that a cure needs a run of its own.

@@ -8,7 +8,7 @@
 
 **Fix.** The new field `disc_format` reads the description. Scales keep their units, a volume's name its whole words, and an edition the count of its words. 028s are taken together. A census is generic, and a full record needs no page count for that rule. The changed normalizers have new names, so that stored results can still be verified.
 
-**Test.** `MarcPresetCasesTest`. Its expected failures are what is left: "India ed." and "Indiana ed." have the shape of "Compl. ed." and "Complete ed.", and no two records show that "County business patterns" is generic.
+**Test.** `MarcPresetCasesTest`. "India ed." and "Indiana ed." were [parted later](preset-takes-a-whole-name-for-a-short-form.md). No two records show that "County business patterns" is generic.
 
 **Cost.** An abbreviated name of a volume no longer matches the whole one. Each MARC dump is read in full once, as the reader's version rose. A `dedupe` of the HathiTrust records has 4,746 true and 9 false matches before and after.
 

@@ -34,5 +34,6 @@ Entries:
 [one-marc-record-fails-the-presets-job](../one-marc-record-fails-the-presets-job.md),
 [merged-within-its-limit-runs-out-of-memory](../merged-within-its-limit-runs-out-of-memory.md),
 [preset-misses-stated-vetoes](../preset-misses-stated-vetoes.md),
+[preset-takes-a-whole-name-for-a-short-form](../preset-takes-a-whole-name-for-a-short-form.md),
 [dedupe-spreadsheet-leaves-formulas](../dedupe-spreadsheet-leaves-formulas.md).
 - [A first night that was cut off could not be run again](../first-night-cannot-be-run-again.md)

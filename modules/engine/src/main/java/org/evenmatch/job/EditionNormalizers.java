@@ -1,7 +1,12 @@
 package org.evenmatch.job;
 
+import java.nio.charset.StandardCharsets;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import org.evenmatch.base.ByteWriter;
 
 /** Normalizers that take an edition statement apart. They follow fold. */
 final class EditionNormalizers {
@@ -171,19 +176,44 @@ final class EditionNormalizers {
 
   /** The first letters of the words that give no number and are not routine. */
   static void words(Words words) {
-    var _ = keepWords(words);
+    var _ = keepWords(words, _ -> false);
   }
 
-  /** The same with their count, so that "Virginia" is no part of "West Virginia". */
-  static void name(Words words) {
-    int count = keepWords(words);
-    if (count > 0) {
-      words.add("#" + count);
-    }
+  /**
+   * Folds a statement and gives the same, with the words' count, so that "Virginia" is no part of
+   * "West Virginia". A short word that no period shortens is also given whole, so that "India" is
+   * no part of "Indiana".
+   */
+  static Normalizer name() {
+    Set<String> shortened = new HashSet<>();
+    Normalizer ofFolded =
+        Words.normalizer(
+            words -> {
+              int count = keepWords(words, word -> !shortened.contains(word));
+              if (count > 0) {
+                words.add("#" + count);
+              }
+            });
+    ByteWriter folded = new ByteWriter();
+    return (utf8, offset, length, results) -> {
+      shortened.clear();
+      for (int start = offset, at = offset; at < offset + length; at++) {
+        if (utf8[at] == '.') {
+          folded.truncate(0);
+          Fold.fold(utf8, start, at, folded);
+          String before = new String(folded.array(), 0, folded.size(), StandardCharsets.UTF_8);
+          shortened.add(before.substring(before.lastIndexOf(' ') + 1));
+          start = at + 1;
+        }
+      }
+      folded.truncate(0);
+      Fold.fold(utf8, offset, offset + length, folded);
+      ofFolded.apply(folded.array(), 0, folded.size(), results);
+    };
   }
 
   /** Returns how many it keeps, but for countries and letters. */
-  private static int keepWords(Words words) {
+  private static int keepWords(Words words, Predicate<String> isWhole) {
     int count = 0;
     for (int i = 0, end = end(words); i < end; i++) {
       int country = words.find(i, INITIALS) == 1 ? words.find(i + 1, INITIALS) : 0;
@@ -201,7 +231,8 @@ final class EditionNormalizers {
           && !words.isIn(i, ROUTINE)
           && NumberNormalizers.numeral(words, i) == 0) {
         boolean compound = words.isIn(i + 1, SCREEN);
-        keepStems(words, i, compound ? words.text(i) + words.text(i + 1) : words.text(i));
+        String word = compound ? words.text(i) + words.text(i + 1) : words.text(i);
+        keepStems(words, i, word, isWhole.test(word));
         i += compound ? 1 : 0;
         count++;
       }
@@ -210,7 +241,7 @@ final class EditionNormalizers {
   }
 
   /** A long word gives more, so that "Miss." is part of "Missouri", which is not "Mississippi". */
-  private static void keepStems(Words words, int i, String word) {
+  private static void keepStems(Words words, int i, String word, boolean whole) {
     if (words.byteAt(i, 0) >= 0xE3) {
       // In scripts without spaces, a word is the whole statement.
       words.keep(i, 0, firstDigit(words, i));
@@ -222,6 +253,11 @@ final class EditionNormalizers {
       if (letters.length >= stem) {
         words.add(new String(letters, 0, stem));
       }
+    }
+    // Longer words that share their stems mostly differ in spelling or inflection.
+    String singular = WordNormalizers.singular(WordNormalizers.american(word));
+    if (whole && singular.length() < LONG_STEMS[LONG_STEMS.length - 1]) {
+      words.add(singular + "$");
     }
   }
 

@@ -78,7 +78,7 @@ final class Normalizers {
           words("platform", EditionNormalizers::platform),
           cachedWords("edition", EditionNormalizers::number),
           cachedWords("edition_words", EditionNormalizers::words),
-          cachedWords("edition_name", EditionNormalizers::name),
+          Map.entry("edition_name", () -> new NormalizerCache(EditionNormalizers.name())),
           words("edition_variant", EditionNormalizers::variant));
 
   /** Written as {@code {name: N}}, where N is at least 1. */

@@ -26,7 +26,8 @@ final class PartStatement {
   private static final int[] STEMS = {2, 4, 6};
 
   private static final WordList JOINERS = Lexicon.wordList("part.joiners");
-  private static final WordList ADDERS = Lexicon.wordList("part.adders");
+  private static final WordList ADDERS = Lexicon.wordList("part.adders", "part.remarks");
+  private static final List<String> REMARKS = Lexicon.words("part.remarks");
 
   private static final Pattern UMLAUT_E = Pattern.compile("(?<=[aou])e");
   private static final Pattern BEFORE_E = Pattern.compile("[ao](?=e)");
@@ -40,6 +41,7 @@ final class PartStatement {
   /** Marks a numbering that has words before it, as in "Workbook 2". */
   private String heading = "";
 
+  private int nameLength;
   private boolean numbered;
   private boolean adding;
   private boolean hasRange;
@@ -119,7 +121,20 @@ final class PartStatement {
           (hasRange || years > 1) && isYear(word) ? "range" : Integer.toString(place),
           stems);
     }
-    return stems.toString();
+    return (wholeWords && nameLength > 0 ? stems.append(" #").append(nameLength) : stems)
+        .toString();
+  }
+
+  /**
+   * Counts the name's words up to any comma, colon, year or remark, as copies may leave out the
+   * rest. So "Virginia" is no part of "Virginia Beach".
+   */
+  private void measureName() {
+    while (nameLength < nameWords.size()
+        && !isYear(nameWords.get(nameLength))
+        && !REMARKS.contains(nameWords.get(nameLength))) {
+      nameLength++;
+    }
   }
 
   /** Another spelling lacks the e of an umlaut, or else the a of "paediatrics". */
@@ -134,9 +149,11 @@ final class PartStatement {
   private void addStems(String word, String place, StringBuilder stems) {
     int length = word.codePointCount(0, word.length());
     if (wholeWords || length < STEMS[0] || Character.isDigit(word.charAt(0))) {
-      boolean plural =
-          wholeWords && length > 3 && word.endsWith("s") && !Character.isDigit(word.charAt(0));
-      stems.append(' ').append(word, 0, word.length() - (plural ? 1 : 0)).append('@').append(place);
+      stems
+          .append(' ')
+          .append(wholeWords ? WordNormalizers.singular(word) : word)
+          .append('@')
+          .append(place);
       return;
     }
     for (int i = 0; i < STEMS.length && STEMS[i] <= length; i++) {
@@ -169,6 +186,7 @@ final class PartStatement {
   }
 
   private void read(Words words) {
+    boolean unnamed = nameWords.isEmpty();
     boolean afterWord = false;
     for (int i = 0; i < words.count(); ) {
       int end = readNumber(words, i, afterWord);
@@ -177,6 +195,9 @@ final class PartStatement {
         readWord(words, end++);
       }
       i = end;
+    }
+    if (unnamed) {
+      measureName();
     }
   }
 

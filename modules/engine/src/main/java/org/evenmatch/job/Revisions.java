@@ -35,7 +35,11 @@ public record Revisions(SortedMap<String, Integer> byName) {
           // Ignores white space around a number.
           Map.entry("within", 2),
           // A code has no spaces.
-          Map.entry("metaphone", 2));
+          Map.entry("metaphone", 2),
+          // Only a period makes a short word an abbreviation.
+          Map.entry("edition_name", 2),
+          // A name has the count of its words.
+          Map.entry("part_names", 2));
 
   public Revisions {
     byName = Collections.unmodifiableSortedMap(new TreeMap<>(byName));

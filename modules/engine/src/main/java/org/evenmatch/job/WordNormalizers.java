@@ -34,6 +34,15 @@ final class WordNormalizers {
     return word.replace("our", "or").replace("tre", "ter").replace("fence", "fense");
   }
 
+  /** Without a final s, unless the word is very short or a number. */
+  static String singular(String word) {
+    boolean plural =
+        word.codePointCount(0, word.length()) > 3
+            && word.endsWith("s")
+            && !Character.isDigit(word.charAt(0));
+    return plural ? word.substring(0, word.length() - 1) : word;
+  }
+
   static void articles(byte[] utf8, int offset, int length, FieldBuilder results) {
     int first = ByteScan.find(utf8, offset, offset + length, ' ', ' ') - offset;
     int skipped = first < length && ARTICLES.find(utf8, offset, first) > 0 ? first + 1 : 0;

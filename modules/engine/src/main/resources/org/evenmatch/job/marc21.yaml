@@ -159,15 +159,16 @@ fields:
   same_content:  {join: [sparse, fingerprint, particulars]}
   copy:          {from: [same_content, same_number]}
 
-  edition:       {from: edition, normalize: [letters, fold]}
-  edition_number: {from: edition, normalize: [edition]}
+  edition:       {from: edition, normalize: [letters]}
+  plain_edition: {from: edition, normalize: [fold]}
+  edition_number: {from: plain_edition, normalize: [edition]}
   edition_or_1:  {from: edition_number, normalize: [{default: 1}]}
   numbered:      {from: edition_number, normalize: [{missing: [revised]}, present]}
   edition_words: {from: edition, normalize: [edition_name]}
   worded:        {from: edition_words, normalize: [present]}
   unworded:      {from: worded, normalize: *absent}
-  edition_spelling: {join: [worded, edition], normalize: [squeeze, umlauts]}
-  variant:       {from: edition, normalize: [edition_variant, {default: 1}]}
+  edition_spelling: {join: [worded, plain_edition], normalize: [squeeze, umlauts]}
+  variant:       {from: plain_edition, normalize: [edition_variant, {default: 1}]}
   sure_edition:  {from: [full, numbered], normalize: [present]}
   version:       {join: [edition_or_1, variant]}
 

@@ -173,7 +173,7 @@ class EntityOverridesTest {
 
   private EntityExplanation explain(Books books, EntitySet set, String one, String other) {
     return new EntityExplainer(
-            files, set, books.rules(), books.minScore(), books, books::overridesOf)
+            files, set, books.rules(), books.minScore(), books, books::overridesOf, scratch)
         .explain(one, other);
   }
 

@@ -13,7 +13,6 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
-import org.evenmatch.base.KnownIssue;
 import org.evenmatch.base.Wire;
 import org.evenmatch.entity.Books.Book;
 import org.evenmatch.entity.explain.EntityExplainer;
@@ -209,10 +208,7 @@ class EntityRulesTest {
   }
 
   @Test
-  @KnownIssue(
-      value = "in a component of over 100,000 records, explain may name no chain",
-      failsAt = "links of the chain")
-  void theEndsOfAChainBeyondTheConsideredMembersAreExplainedByIt() {
+  void theEndsOfAChainOfOverAPageOfMembersAreExplainedByIt() {
     int count = 100_500;
     EntitySet set =
         new Books(chain(count, _ -> 1), EntityRules.NONE, 1).run(files, scratch, 1, 64 << 20);
@@ -234,7 +230,8 @@ class EntityRulesTest {
           }
         };
     assertThat(
-            new EntityExplainer(files, set, EntityRules.NONE, 1, neighbours, _ -> List.of())
+            new EntityExplainer(
+                    files, set, EntityRules.NONE, 1, neighbours, _ -> List.of(), scratch)
                 .explain("r0", "r" + (count - 1))
                 .matches()
                 .size())
@@ -352,7 +349,7 @@ class EntityRulesTest {
 
   private EntityExplanation explain(Books books, EntitySet set, String one, String other) {
     return new EntityExplainer(
-            files, set, books.rules(), books.minScore(), books, books::overridesOf)
+            files, set, books.rules(), books.minScore(), books, books::overridesOf, scratch)
         .explain(one, other);
   }
 

@@ -133,8 +133,6 @@ class MarcPresetCasesTest {
   @CsvSource(
       delimiter = '~',
       value = {
-        "245 $aMills.$nVol. 1,$pVirginia~245 $aMills.$nVol. 1,$pVirginia Beach~020 $a9781900000611|035 $a(OCoLC)7001001",
-        "250 $aIndia ed.~250 $aIndiana ed.~LDR am",
         "245 $aCounty business patterns~245 $aCounty business patterns :$bVermont~-100",
         "245 $aThe mills of Virginia~245 $aThe mills of West Virginia~LDR am1|008 040506s1904|260 $aNew York :$bWrenfield,$c1904",
         "490 $aPapers ;$v12~490 $aPapers ;$v13~LDR am",

@@ -67,7 +67,7 @@ public final class Node implements AutoCloseable {
         own(new ExecutionService(cluster, rpc, store, folder.part("scratch"), budget, flows));
     Datasets datasets = new Datasets(cluster, rpc, store, folder.part("uploads"), budget);
     Compactor.start(cluster);
-    Entities entities = new Entities(runs, store, committed);
+    Entities entities = new Entities(runs, store, committed, folder.part("uploads"));
     Publications publications = new Publications(cluster, store);
     ResultCalls calls = new ResultCalls(cluster, rpc, store);
     Api api =

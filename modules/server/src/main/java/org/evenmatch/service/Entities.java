@@ -2,6 +2,7 @@ package org.evenmatch.service;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -78,10 +79,12 @@ public final class Entities {
   private final RunClient runs;
   private final FileSource files;
   private final CommittedJobs committed;
+  private final Path scratch;
   private final Cache<Key, Opened> kept =
       Caffeine.newBuilder().maximumSize(1).executor(Runnable::run).build();
 
-  public Entities(RunClient runs, FileSource files, CommittedJobs committed) {
+  public Entities(RunClient runs, FileSource files, CommittedJobs committed, Path scratch) {
+    this.scratch = scratch;
     this.runs = runs;
     this.files = files;
     this.committed = committed;
@@ -188,7 +191,8 @@ public final class Entities {
         job.spec().entities(),
         lowest(job, minScore),
         pairs,
-        ids -> overrides(job, ids));
+        ids -> overrides(job, ids),
+        scratch);
   }
 
   /** The job's decisions that name one of some records, without the joins that rest. */

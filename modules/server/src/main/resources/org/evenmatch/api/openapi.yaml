@@ -1984,7 +1984,7 @@ components:
             connected: {type: boolean, description: Whether any chain of matches connects them.}
             matches:
               type: array
-              description: A chain from id_l to id_r. Empty if there is none, or it is too long to find.
+              description: A chain from id_l to id_r. Empty if there is none, or it is too long for an answer.
               items:
                 type: object
                 properties:

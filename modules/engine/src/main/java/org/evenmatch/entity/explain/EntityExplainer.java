@@ -1,5 +1,7 @@
 package org.evenmatch.entity.explain;
 
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -8,14 +10,21 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
+import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
 import org.evenmatch.base.Waits;
+import org.evenmatch.dataset.index.RunSpool;
 import org.evenmatch.dataset.override.Decision;
 import org.evenmatch.entity.explain.EntityExplanation.Conflict;
 import org.evenmatch.entity.explain.EntityExplanation.Decided;
 import org.evenmatch.entity.explain.EntityExplanation.Match;
+import org.evenmatch.entity.rows.IdView;
+import org.evenmatch.entity.stored.EntityFile.Listing;
 import org.evenmatch.entity.stored.EntitySet;
 import org.evenmatch.entity.stored.EntitySet.Entity;
 import org.evenmatch.files.FileSource;
@@ -25,6 +34,7 @@ import org.evenmatch.job.EntityRules;
  * Explains stored entities from the pairs of a few records. It starts no run.
  *
  * @param overrides gives the job's decisions that name one of some records, but no join that rests
+ * @param scratch the folder that holds the members of a large component meanwhile
  */
 public record EntityExplainer(
     FileSource files,
@@ -32,14 +42,12 @@ public record EntityExplainer(
     EntityRules rules,
     double minScore,
     Pairs pairs,
-    Function<Set<String>, List<Decision>> overrides) {
+    Function<Set<String>, List<Decision>> overrides,
+    Path scratch) {
   /**
    * A search takes a decision to join for a match with this score, as it goes before all others.
    */
   private static final double DECIDED = Double.POSITIVE_INFINITY;
-
-  /** Of a larger entity, only the first members in id order are considered. */
-  private static final int MAX_MEMBERS = 100_000;
 
   /**
    * Parted records of a larger component take several full lists, which outgrow a request's share.
@@ -66,14 +74,31 @@ public record EntityExplainer(
     void accept(String left, String right, double score);
   }
 
+  /** A record, and the members of its entity. */
+  private record Side(String record, MemberTable members) {}
+
   /** Both records must be in the job's snapshot. */
   public EntityExplanation explain(String one, String other) {
+    try (RunSpool spool = new RunSpool(scratch)) {
+      return explain(spool, one, other);
+    }
+  }
+
+  private EntityExplanation explain(RunSpool spool, String one, String other) {
     Entity left = set.entityOf(files, one, 0).orElseThrow();
     Entity right = set.entityOf(files, other, 0).orElseThrow();
     Entity component = set.splitComponentOf(files, one, 0).orElse(null);
     if (left.id().equals(right.id())) {
-      List<Match> chain = chain(component == null ? left : component, entityOf(one), one, other);
-      return new EntityExplanation(left.id(), right.id(), true, true, chain, null);
+      Iterable<Match> chain;
+      if (component == null) {
+        chain =
+            search(
+                spool, left, () -> members(spool, Listing.ENTITIES, left), _ -> true, one, other);
+      } else {
+        MemberTable members = members(spool, Listing.ENTITIES, left);
+        chain = search(spool, component, () -> members, members::contains, one, other);
+      }
+      return new EntityExplanation(left.id(), right.id(), true, true, listed(chain), null);
     }
     if (component == null
         || set.splitComponentOf(files, other, 0)
@@ -87,34 +112,71 @@ public record EntityExplainer(
       Waits.acquire(LARGE_SEARCHES, turns);
     }
     try {
-      return explainParted(component, left, right, one, other);
+      return explainParted(spool, component, left, right, one, other);
     } finally {
       LARGE_SEARCHES.release(turns);
     }
   }
 
   private EntityExplanation explainParted(
-      Entity component, Entity left, Entity right, String one, String other) {
-    // A list of members may take 12 MiB, so each is read only when its turn comes.
-    Entity listed = set.splitComponentOf(files, one, MAX_MEMBERS).orElseThrow();
-    boolean whole = listed.members().size() == listed.size();
-    List<Match> chain = chain(component, listed, one, other);
-    List<String> members = startingWith(one, entityOf(one));
+      RunSpool spool, Entity component, Entity left, Entity right, String one, String other) {
+    Iterable<Match> chain =
+        search(
+            spool,
+            component,
+            () -> members(spool, Listing.SPLIT, component),
+            _ -> true,
+            one,
+            other);
+    Predicate<String> sourced =
+        rules.onePerSource()
+            ? members(spool, Listing.SPLIT_WITH_SOURCE, component)::contains
+            : _ -> false;
+    Side first = side(spool, one);
+    // The two entities may have no conflict, as a third lies between them. The one at which the
+    // chain leaves the first always has, so only that one is searched to its end.
     Conflict conflict =
-        conflict(component, members, startingWith(other, entityOf(other)))
-            .or(() -> whereChainLeaves(component, members, chain))
-            .or(() -> remainingRule(whole))
+        conflict(sourced, first, side(spool, other), 1)
+            .or(
+                () ->
+                    StreamSupport.stream(chain.spliterator(), false)
+                        .map(Match::to)
+                        .filter(id -> !first.members().contains(id))
+                        .findFirst()
+                        .flatMap(
+                            id -> conflict(sourced, first, side(spool, id), Integer.MAX_VALUE)))
+            .or(this::remainingRule)
             .orElse(null);
-    return new EntityExplanation(left.id(), right.id(), false, true, chain, conflict);
+    return new EntityExplanation(left.id(), right.id(), false, true, listed(chain), conflict);
   }
 
-  private Entity entityOf(String record) {
-    return set.entityOf(files, record, MAX_MEMBERS).orElseThrow();
+  private Side side(RunSpool spool, String record) {
+    return new Side(
+        record, members(spool, Listing.ENTITIES, set.entityOf(files, record, 0).orElseThrow()));
   }
 
-  /** A chain within a group, which is the component or one of its entities. */
-  private List<Match> chain(Entity component, Entity group, String from, String to) {
-    List<Match> chain = search(component, group, from, to);
+  /** They are in id order if they fit one page. */
+  private MemberTable members(RunSpool spool, Listing listing, Entity group) {
+    Entity first = set.describe(files, listing, group.id(), MemberTable.PAGE_MEMBERS);
+    return first.members().size() == first.size()
+        ? new MemberTable(spool, each -> first.members().stream().map(IdView::of).forEach(each))
+        : new MemberTable(spool, each -> set.forEachMember(files, listing, group.id(), each));
+  }
+
+  /** A chain with the notes of its decisions, or none of it if it outgrows an answer. */
+  private List<Match> listed(Iterable<Match> steps) {
+    List<Match> chain = new ArrayList<>();
+    long bytes = 0;
+    for (Match step : steps) {
+      bytes += EntitySet.MEMBER_BYTES + IdView.of(step.to()).length;
+      if (bytes > EntitySet.MOST_LIST_BYTES) {
+        return List.of();
+      }
+      // Neighbours share the string of their id.
+      chain.add(
+          new Match(
+              chain.isEmpty() ? step.from() : chain.getLast().to(), step.to(), step.score(), null));
+    }
     Set<String> starts =
         chain.stream()
             .filter(EntityExplainer::isDecided)
@@ -149,67 +211,56 @@ public record EntityExplainer(
     pairs.of(ids, minScore, visitor);
   }
 
-  private List<Match> search(Entity component, Entity group, String from, String to) {
-    MatchChains chains = new MatchChains(this::links);
+  /** A chain within a group, which is the component or one of its entities. */
+  private Iterable<Match> search(
+      RunSpool spool,
+      Entity component,
+      Supplier<MemberTable> group,
+      Predicate<String> inGroup,
+      String from,
+      String to) {
+    MatchChains chains = new MatchChains(spool, this::links);
     if (component.size() <= EntityRules.MAX_FULLY_SCORED) {
-      return chains.best(group.members(), from, to);
+      return chains.best(group.get(), from, to);
     }
-    Set<String> members = new HashSet<>(group.members());
-    members.addAll(List.of(from, to));
-    List<Match> chain =
-        chains.shortest(group.size() == component.size() ? _ -> true : members::contains, from, to);
-    return chain.isEmpty()
-        ? chains.any(
-            Stream.concat(Stream.of(from, to), group.members().stream()).distinct().toList(),
-            from,
-            to)
-        : chain;
-  }
-
-  /** Two entities without a conflict are apart because a third lies between them. */
-  private Optional<Conflict> whereChainLeaves(
-      Entity component, List<String> members, List<Match> chain) {
-    Set<String> inside = new HashSet<>(members);
-    return chain.stream()
-        .filter(match -> !inside.contains(match.to()))
-        .findFirst()
-        .flatMap(
-            match -> conflict(component, members, startingWith(match.to(), entityOf(match.to()))));
+    List<Match> chain = chains.shortest(inGroup, from, to);
+    return chain.isEmpty() ? chains.any(group.get(), from, to) : chain;
   }
 
   /**
    * The rule of a pair that was not found. Entities that an earlier release stored may rest on a
    * score that only its normalizers gave.
    */
-  private Optional<Conflict> remainingRule(boolean allSearched) {
-    if (rules.equals(EntityRules.NONE)
-        || (rules.limitsScores() && rules.onePerSource() && !allSearched)) {
-      return Optional.empty();
-    }
-    String rule = rules.limitsScores() ? "apart_below" : "one_per_source";
-    return Optional.of(new Conflict(rule, null, null, null, null));
+  private Optional<Conflict> remainingRule() {
+    return rules.limitsScores()
+        ? Optional.of(new Conflict("apart_below", null, null, null, null))
+        : Optional.empty();
   }
 
-  private static List<String> startingWith(String record, Entity entity) {
-    return Stream.concat(Stream.of(record), entity.members().stream()).distinct().toList();
-  }
-
-  /**
-   * A forbidden pair with a record from each list, and the lists' first records if they are one.
-   */
-  private Optional<Conflict> conflict(Entity component, List<String> left, List<String> right) {
-    Set<String> sourced =
-        rules.onePerSource()
-            ? new HashSet<>(set.membersWithSource(files, component.id(), MAX_MEMBERS))
-            : Set.of();
-    List<String> one = left.subList(0, 1);
-    List<String> other = right.subList(0, 1);
-    return decidedApart(one, other)
-        .or(() -> sameSource(sourced, one, other))
+  /** A forbidden pair within so many pages of each entity, and the two records if they are one. */
+  private Optional<Conflict> conflict(Predicate<String> sourced, Side left, Side right, int pages) {
+    BiFunction<List<String>, List<String>, Optional<Conflict>> unscored =
+        (some, others) -> decidedApart(some, others).or(() -> sameSource(sourced, some, others));
+    List<String> one = List.of(left.record());
+    List<String> other = List.of(right.record());
+    return unscored
+        .apply(one, other)
         .or(() -> lowScore(one, other))
-        .or(() -> decidedApart(left, right))
-        .or(() -> sameSource(sourced, left, right))
-        .or(() -> lowScore(left, right));
+        .or(() -> inPages(left, right, pages, unscored))
+        .or(() -> inPages(left, right, pages, this::lowScore));
+  }
+
+  private static Optional<Conflict> inPages(
+      Side left,
+      Side right,
+      int pages,
+      BiFunction<List<String>, List<String>, Optional<Conflict>> search) {
+    return left.members()
+        .find(
+            left.record(),
+            pages,
+            some ->
+                right.members().find(right.record(), pages, others -> search.apply(some, others)));
   }
 
   private Optional<Conflict> decidedApart(List<String> left, List<String> right) {
@@ -236,11 +287,11 @@ public record EntityExplainer(
   }
 
   private static Optional<Conflict> sameSource(
-      Set<String> sourced, List<String> left, List<String> right) {
+      Predicate<String> sourced, List<String> left, List<String> right) {
     Map<String, String> bySource = new HashMap<>();
-    right.stream().filter(sourced::contains).forEach(id -> bySource.put(source(id), id));
+    right.stream().filter(sourced).forEach(id -> bySource.put(source(id), id));
     for (String id : left) {
-      String other = sourced.contains(id) ? bySource.get(source(id)) : null;
+      String other = sourced.test(id) ? bySource.get(source(id)) : null;
       if (other != null) {
         return Optional.of(new Conflict("one_per_source", id, other, null, source(id)));
       }

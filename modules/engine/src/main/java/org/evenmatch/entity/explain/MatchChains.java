@@ -1,9 +1,9 @@
 package org.evenmatch.entity.explain;
 
-import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -14,10 +14,11 @@ import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.evenmatch.entity.component.UnionFind;
+import org.evenmatch.base.Waits;
+import org.evenmatch.dataset.index.RunSpool;
 import org.evenmatch.entity.explain.EntityExplanation.Match;
-import org.jspecify.annotations.Nullable;
 
 /** Finds a chain of matches between two records, by looking up their pairs. */
 final class MatchChains {
@@ -30,17 +31,15 @@ final class MatchChains {
 
   private static final int REACHED_BYTES = 200;
 
-  /** A match of two members of a {@link Forest}. */
-  private record Edge(int left, int right, double score) {
-    int beyond(int end) {
-      return end == left ? right : left;
-    }
-  }
+  /** A match of two members, by their numbers. */
+  private record Edge(int left, int right, double score) {}
 
+  private final RunSpool spool;
   private final BiConsumer<List<String>, EntityExplainer.PairVisitor> matches;
 
   /** Takes what visits the matches of some records. */
-  MatchChains(BiConsumer<List<String>, EntityExplainer.PairVisitor> matches) {
+  MatchChains(RunSpool spool, BiConsumer<List<String>, EntityExplainer.PairVisitor> matches) {
+    this.spool = spool;
     this.matches = matches;
   }
 
@@ -48,32 +47,60 @@ final class MatchChains {
    * The chain that joining best first makes among some connected records, which come in id order.
    * No rule leaves out a match within an entity, so there this is the chain that joined the two.
    */
-  List<Match> best(List<String> members, String from, String to) {
-    Forest forest = new Forest(members);
+  Iterable<Match> best(MemberTable members, String from, String to) {
     List<Edge> edges = new ArrayList<>();
-    forest.lookUp(members, edges::add);
+    lookUp(members, IntStream.range(0, members.size()).mapToObj(members::id).toList(), edges::add);
     edges.sort(
         Comparator.comparingDouble(Edge::score)
             .reversed()
             .thenComparingInt(Edge::left)
             .thenComparingInt(Edge::right));
-    edges.forEach(forest::offer);
-    return forest.chain(from, to);
+    MatchForest forest = new MatchForest(spool, members);
+    edges.forEach(edge -> forest.offer(edge.left(), edge.right(), edge.score()));
+    return forest.chain(members.number(from), members.number(to));
   }
 
   /**
    * A chain among some records, however long it is, or an empty one if there is none. It looks up
-   * their matches until the two are connected, and keeps fewer of those than there are records.
+   * their matches until the two are connected. The members of the largest tree, which may be a
+   * giant block, are passed over: a match that leaves it is found from its other end.
    */
-  List<Match> any(List<String> members, String from, String to) {
-    Forest forest = new Forest(members);
-    for (int first = 0;
-        first < members.size() && !forest.connects(from, to);
-        first += RECORDS_AT_ONCE) {
-      forest.lookUp(
-          members.subList(first, Math.min(members.size(), first + RECORDS_AT_ONCE)), forest::offer);
+  Iterable<Match> any(MemberTable members, String from, String to) {
+    MatchForest forest = new MatchForest(spool, members);
+    MemorySegment done = spool.allocate(members.size());
+    int start = members.number(from);
+    int goal = members.number(to);
+    int next = 0;
+    for (int most = RECORDS_PER_END;
+        !forest.connects(start, goal);
+        most = Math.min(2 * most, RECORDS_AT_ONCE)) {
+      Waits.checkInterrupt();
+      List<String> ids = new ArrayList<>();
+      for (int passed = 0; passed < members.size() && ids.size() < most; passed++) {
+        if (!done.get(ValueLayout.JAVA_BOOLEAN, next) && !forest.isInLargestTree(next)) {
+          done.set(ValueLayout.JAVA_BOOLEAN, next, true);
+          ids.add(members.id(next));
+        }
+        next = (next + 1) % members.size();
+      }
+      if (ids.isEmpty()) {
+        break;
+      }
+      lookUp(members, ids, edge -> forest.offer(edge.left(), edge.right(), edge.score()));
     }
-    return forest.chain(from, to);
+    return forest.chain(start, goal);
+  }
+
+  /** Gives the matches that these records have with members. */
+  private void lookUp(MemberTable members, List<String> ids, Consumer<Edge> edges) {
+    matches.accept(
+        ids,
+        (left, right, score) -> {
+          Edge edge = new Edge(members.number(left), members.number(right), score + 0.0);
+          if (edge.left() != MemberTable.ABSENT && edge.right() != MemberTable.ABSENT) {
+            edges.accept(edge);
+          }
+        });
   }
 
   /**
@@ -112,83 +139,6 @@ final class MatchChains {
 
   private static Match turned(Match match) {
     return new Match(match.to(), match.from(), match.score(), match.override());
-  }
-
-  /** The matches that first connected some records, in the order of offering. */
-  private final class Forest {
-    private final List<String> members;
-    private final Object2IntOpenHashMap<String> numbers = new Object2IntOpenHashMap<>();
-    private final UnionFind joined = new UnionFind();
-
-    /** Each member's match towards the root of its tree, or null at the root. */
-    private final @Nullable Edge[] up;
-
-    /** Each tree's members, at its root in {@link #joined}. */
-    private final int[] sizes;
-
-    Forest(List<String> members) {
-      this.members = members;
-      numbers.defaultReturnValue(-1);
-      members.forEach(id -> numbers.put(id, numbers.size()));
-      joined.growTo(members.size());
-      up = new Edge[members.size()];
-      sizes = new int[members.size()];
-      Arrays.fill(sizes, 1);
-    }
-
-    /** Gives the matches that these records have with members. */
-    void lookUp(List<String> ids, Consumer<Edge> edges) {
-      matches.accept(
-          ids,
-          (left, right, score) -> {
-            Edge edge = new Edge(numbers.getInt(left), numbers.getInt(right), score + 0.0);
-            if (edge.left() >= 0 && edge.right() >= 0) {
-              edges.accept(edge);
-            }
-          });
-    }
-
-    /** Hangs the smaller of two trees from the larger. */
-    void offer(Edge edge) {
-      int left = joined.root(edge.left());
-      int right = joined.root(edge.right());
-      if (left != right) {
-        int lower = sizes[left] < sizes[right] ? edge.left() : edge.right();
-        makeRoot(lower);
-        up[lower] = edge;
-        int size = sizes[left] + sizes[right];
-        joined.unite(left, right);
-        sizes[joined.root(left)] = size;
-      }
-    }
-
-    boolean connects(String one, String other) {
-      return joined.root(numbers.getInt(one)) == joined.root(numbers.getInt(other));
-    }
-
-    List<Match> chain(String from, String to) {
-      List<Match> chain = new ArrayList<>();
-      if (connects(from, to)) {
-        makeRoot(numbers.getInt(to));
-        int at = numbers.getInt(from);
-        for (Edge edge = up[at]; edge != null; edge = up[at]) {
-          chain.add(new Match(members.get(at), members.get(edge.beyond(at)), edge.score()));
-          at = edge.beyond(at);
-        }
-      }
-      return chain;
-    }
-
-    private void makeRoot(int member) {
-      Edge edge = up[member];
-      up[member] = null;
-      for (int at = member; edge != null; ) {
-        at = edge.beyond(at);
-        Edge next = up[at];
-        up[at] = edge;
-        edge = next;
-      }
-    }
   }
 
   /** A breadth-first search from one record. It reaches only as many as it has room for. */

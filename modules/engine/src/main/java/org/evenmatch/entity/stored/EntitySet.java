@@ -58,9 +58,9 @@ public record EntitySet(
   public static final int MAX_COUNTED = 1_000_000;
 
   /** What a list of members may take, with {@link #MEMBER_BYTES} for each beside its id. */
-  private static final long MOST_LIST_BYTES = 12 << 20;
+  public static final long MOST_LIST_BYTES = 12 << 20;
 
-  private static final int MEMBER_BYTES = 64;
+  public static final int MEMBER_BYTES = 64;
   private static final int READS_AT_ONCE = 16;
   private static final int ROWS_AT_ONCE = 8192;
 
@@ -203,9 +203,23 @@ public record EntitySet(
         : groupOf(files, Listing.SPLIT, recordId, limit);
   }
 
-  /** The first records of a split component that have a source. */
-  public List<String> membersWithSource(FileSource files, String componentId, int limit) {
-    return describe(files, Listing.SPLIT_WITH_SOURCE, componentId, limit).members();
+  /** Visits all members of a group, always in the same order. */
+  public void forEachMember(
+      FileSource files, Listing listing, String groupId, Consumer<IdView> members) {
+    IdView wanted = IdView.of(groupId);
+    int page = listing.pageOf(wanted, pages);
+    for (int part = 0; part < parts.size(); part++) {
+      part(part)
+          .read(
+              files,
+              page,
+              page + 1,
+              row -> {
+                if (row.group.same(wanted)) {
+                  members.accept(row.id);
+                }
+              });
+    }
   }
 
   private Optional<Entity> groupOf(FileSource files, Listing listing, String recordId, int limit) {
@@ -234,7 +248,8 @@ public record EntitySet(
     return found.stream().findAny().map(entity -> describe(files, listing, entity, limit));
   }
 
-  private Entity describe(FileSource files, Listing listing, String entityId, int limit) {
+  /** A listing's group, with up to {@code limit} members. */
+  public Entity describe(FileSource files, Listing listing, String entityId, int limit) {
     IdView wanted = IdView.of(entityId);
     int page = listing.pageOf(wanted, pages);
     AtomicLong size = new AtomicLong();

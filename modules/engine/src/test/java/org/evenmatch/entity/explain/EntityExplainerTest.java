@@ -5,10 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntFunction;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
+import org.evenmatch.dataset.override.Decision;
 import org.evenmatch.entity.Books;
 import org.evenmatch.entity.Books.Book;
 import org.evenmatch.entity.explain.EntityExplanation.Conflict;
+import org.evenmatch.entity.explain.EntityExplanation.Decided;
 import org.evenmatch.entity.explain.EntityExplanation.Match;
 import org.evenmatch.entity.stored.EntitySet;
 import org.evenmatch.files.MemoryFiles;
@@ -16,45 +20,107 @@ import org.evenmatch.job.EntityRules;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+/** Explains chains whose ids are so long that the last thousand are beyond one list of members. */
 class EntityExplainerTest {
   private static final int COUNT = 13_000;
+  private static final int LATE = 12_500;
+  private static final int LAST = COUNT - 1;
+  private static final EntityRules BOTH = new EntityRules(-20, true);
 
   private final MemoryFiles files = new MemoryFiles();
   @TempDir private Path scratch;
 
-  /** The ends of a chain have one source, and their ids come after all that a list holds. */
   @Test
-  void theOnlyRuleIsNamedThoughItsPairLiesBeyondTheListedMembers() {
-    List<Book> chain =
-        IntStream.range(0, COUNT)
-            .mapToObj(
-                i ->
-                    Book.of(
-                        i == 0 || i == COUNT - 1 ? "z" : null,
-                        "%05d".formatted(i) + "x".repeat(1000),
-                        i / 2,
-                        (i + 1) / 2,
-                        1,
-                        1,
-                        1))
-            .toList();
-    EntityRules rules = new EntityRules(Double.NEGATIVE_INFINITY, true);
-    EntitySet set = new Books(chain, rules, 1).run(files, scratch, 1, 64 << 20);
+  void twoLateRecordsOfOneSourceAreNamed() {
+    Chain chain = Chain.of(i -> i == LATE || i == LAST ? "z" : null, _ -> 1);
+    EntityExplanation why = explainer(chain, List.of()).explain(chain.id(12_000), chain.id(LAST));
 
-    assertThat(
-            new EntityExplainer(files, set, rules, 1, new NoPairs(), _ -> List.of())
-                .explain(chain.get(1).id(), chain.getLast().id())
-                .keptApart())
-        .isEqualTo(new Conflict("one_per_source", null, null, null, null));
+    assertThat(why.keptApart())
+        .isEqualTo(new Conflict("one_per_source", chain.id(LATE), chain.id(LAST), null, "z"));
+    assertThat(why.matches().size()).isEqualTo(999);
   }
 
-  private static final class NoPairs implements EntityExplainer.Pairs {
+  @Test
+  void twoLateRecordsWithALowScoreAreNamed() {
+    Chain chain = Chain.of(_ -> null, i -> i == LATE || i == LAST ? i : -1);
+
+    assertThat(explainer(chain, List.of()).explain(chain.id(LAST), chain.id(12_000)).keptApart())
+        .isEqualTo(new Conflict("apart_below", chain.id(LAST), chain.id(LATE), -93.0, null));
+  }
+
+  @Test
+  void anOverrideIsNamedThoughTheChainIsTooLongForAnAnswer() {
+    Chain chain = Chain.of(_ -> null, _ -> 1);
+    Decision.Note note = new Decision.Note(Decision.Kind.APART, 0, "ann", "checked");
+    EntityExplainer explainer =
+        explainer(chain, List.of(Decision.of(chain.id(LATE), chain.id(LAST), note)));
+    EntityExplanation why = explainer.explain(chain.id(0), chain.id(LAST));
+
+    assertThat(why.keptApart())
+        .isEqualTo(
+            new Conflict("override", chain.id(LATE), chain.id(LAST), null, null, Decided.of(note)));
+    assertThat(why.connected()).isTrue();
+    assertThat(why.matches().size()).isZero();
+    assertThat(explainer.explain(chain.id(12_000), chain.id(12_003)).matches())
+        .map(Match::to)
+        .containsExactly(chain.id(12_001), chain.id(12_002), chain.id(12_003));
+  }
+
+  private EntityExplainer explainer(Chain chain, List<Decision> decisions) {
+    EntitySet set = new Books(chain.books(), BOTH, 1, decisions).run(files, scratch, 1, 64 << 20);
+    return new EntityExplainer(
+        files,
+        set,
+        BOTH,
+        1,
+        chain,
+        ids -> decisions.stream().filter(each -> each.ids().anyMatch(ids::contains)).toList(),
+        scratch);
+  }
+
+  private record Chain(List<Book> books) implements EntityExplainer.Pairs {
+    static Chain of(IntFunction<String> source, IntUnaryOperator edition) {
+      return new Chain(
+          IntStream.range(0, COUNT)
+              .mapToObj(
+                  i ->
+                      Book.of(
+                          source.apply(i),
+                          "%05d".formatted(i) + "x".repeat(1000),
+                          i / 2,
+                          (i + 1) / 2,
+                          1,
+                          1,
+                          edition.applyAsInt(i)))
+              .toList());
+    }
+
     @Override
-    public void of(List<String> ids, double minScore, EntityExplainer.PairVisitor visitor) {}
+    public void of(List<String> ids, double minScore, EntityExplainer.PairVisitor visitor) {
+      ids.stream()
+          .mapToInt(Chain::number)
+          .flatMap(i -> IntStream.of(i - 1, i))
+          .filter(i -> i >= 0 && i < LAST)
+          .distinct()
+          .forEach(i -> visitor.accept(id(i), id(i + 1), 7));
+    }
 
     @Override
     public Optional<Match> firstBelow(List<String> left, List<String> right, double limit) {
-      return Optional.empty();
+      return new Books(books, BOTH, 1).firstBelow(withEdition(left), withEdition(right), limit);
+    }
+
+    String id(int number) {
+      return books.get(number).id();
+    }
+
+    private List<String> withEdition(List<String> ids) {
+      return ids.stream().filter(id -> books.get(number(id)).values()[4] >= 0).toList();
+    }
+
+    private static int number(String id) {
+      int start = id.indexOf(':') + 1;
+      return Integer.parseInt(id, start, start + 5, 10);
     }
   }
 }
