@@ -6,8 +6,8 @@
 
 **Cause.** Those voters were ahead of the recovered cluster, although that cluster had no log left to prefer.
 
-**Fix.** Late nodes are taken in if no node of the recovered cluster has a log, as the recovery then chooses among theirs.
+**Fix.** The refusal stays, as only the operator knows whether the recovered log is gone or merely silent. Where no recovered log answers, it now says that `--discard` gives up the recovered cluster and goes back to the best older log. The manual's step names the option.
 
 **Test.** `HistoryIT.theLogsOfVotersThatWereOffGiveARecoveryASecondTry`.
 
-**Still open.** The fix takes silence for the absence of a log. An independent test paused the recovered voter for 7 s, and `cluster recover` then took in nodes with confirmed loads, without `--discard`. That is worse than the old bug.
+**What failed.** Two fixes took the nodes in unasked, first if no log answered and then if no recovered log did. Both [lost confirmed loads](recover-returns-to-the-abandoned-history.md).

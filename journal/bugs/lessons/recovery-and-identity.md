@@ -7,6 +7,7 @@ A rule of the form "anything but these ends the protection" breaks with each new
 Entries:
 [read-ends-the-way-back-from-a-recovery](../read-ends-the-way-back-from-a-recovery.md),
 [choosing-another-log-is-refused](../choosing-another-log-is-refused.md),
+[recover-returns-to-the-abandoned-history](../recover-returns-to-the-abandoned-history.md),
 [recovery-deletes-files-of-the-lost-history](../recovery-deletes-files-of-the-lost-history.md),
 [checkpoints-ignore-zones](../checkpoints-ignore-zones.md),
 [dropped-data-returns-without-its-files](../dropped-data-returns-without-its-files.md),

@@ -35,6 +35,12 @@ public final class AdminRecovery {
           + " cluster's nodes to keep their data, or give it up and take them in with"
           + " `evenmatch cluster recover --discard`";
 
+  private static final String ONLY_OLD_LOGS =
+      " went on beyond the log that the last recovery used, and no node that answers has the"
+          + " recovered cluster's log; no node was taken in. Start the recovered cluster's voters."
+          + " Or give up all that it has confirmed, and go back to the best older log, with"
+          + " `evenmatch cluster recover --discard`";
+
   private static final Duration WAIT_FOR_LEADER = Duration.ofMinutes(1);
 
   /** A running node that no log names shows itself only when it next looks for a leader. */
@@ -156,12 +162,8 @@ public final class AdminRecovery {
    */
   private Optional<String> objection() {
     Ancestry recovered = report.ancestryOf(report.meant());
-    if (report.late().isEmpty()) {
-      return Optional.empty();
-    }
-    if (recovered.forced() < ClusterIds.since(report.meant()) || !hasRecoveredLog()) {
-      // The recovery is unfinished or has no log left, and will choose among the late nodes' logs
-      // too.
+    if (recovered.forced() < ClusterIds.since(report.meant())) {
+      // The recovery is unfinished, and will choose among the late nodes' logs too.
       return Optional.empty();
     }
     List<NodeStatus> late = report.late();
@@ -172,10 +174,13 @@ public final class AdminRecovery {
     }
     List<NodeStatus> ahead =
         late.stream().filter(node -> verdicts.getOrDefault(node, true)).toList();
-    return ahead.isEmpty() ? Optional.empty() : Optional.of(names(ahead) + AHEAD);
+    return ahead.isEmpty()
+        ? Optional.empty()
+        : Optional.of(names(ahead) + (recoveredLogAnswers() ? AHEAD : ONLY_OLD_LOGS));
   }
 
-  private boolean hasRecoveredLog() {
+  /** This only words the refusal, as a log that does not answer may still exist. */
+  private boolean recoveredLogAnswers() {
     long since = ClusterIds.since(report.meant());
     return report.answers().entrySet().stream()
         .anyMatch(

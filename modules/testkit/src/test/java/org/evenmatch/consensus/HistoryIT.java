@@ -1,6 +1,7 @@
 package org.evenmatch.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -250,9 +251,33 @@ final class HistoryIT extends LiveClusterFixture {
     Files.move(older, kept.resolveSibling(older.getFileName()));
 
     start(0, 1, 2);
-    recover(new AdminClient(keys, recovered, seeds, List.of()));
+    recover(new AdminClient(keys, recovered, seeds, List.of()), true);
 
     assertThat(has(0, "late")).isTrue();
+  }
+
+  @Test
+  void aSilentRecoveredVoterLetsNoRecoveryReturnToTheAbandonedLog() throws IOException {
+    create(1);
+    stop(0);
+    metadata(1).submit(Mark.of("abandoned"));
+    stopAll();
+    start(0);
+    String recovered = recover(0);
+    metadata(0).submit(Mark.of("since"));
+    // A node of the recovered cluster that has no log, as a compute node has none.
+    join(4);
+    stopAll();
+    StoredLog.delete(data(4).resolve("raft"));
+
+    start(1, 2, 4);
+    AdminClient admin =
+        new AdminClient(keys, recovered, List.of(address(1), address(2), address(4)), List.of());
+    await("the old voters", () -> admin.reportOfAll().late().size() == 2);
+
+    assertThatThrownBy(() -> recover(admin))
+        .hasMessageContaining("no node that answers has the recovered cluster's log");
+    assertThat(node(1).id()).isNotEqualTo(recovered);
   }
 
   @Test
