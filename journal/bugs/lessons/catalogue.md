@@ -22,6 +22,7 @@ Entries:
 [page-misleads](../page-misleads.md),
 [library-deadlocks-if-progress-asks-the-engine](../library-deadlocks-if-progress-asks-the-engine.md),
 [merged-parts-system-numbers](../merged-parts-system-numbers.md),
+[qualified-035-loses-its-source](../qualified-035-loses-its-source.md),
 [dedupe-leaves-out-merged-marc](../dedupe-leaves-out-merged-marc.md),
 [decisions-on-records-out-of-date](../decisions-on-records-out-of-date.md),
 [upgrade-exports-unchanged-marc-as-changed](../upgrade-exports-unchanged-marc-as-changed.md),

@@ -99,11 +99,15 @@ final class SystemNumbers {
         subfields.stream().filter(each -> number("035", each).startsWith("(")).toList();
     named.forEach(each -> note(each.code(), number("035", each)));
     if (named.isEmpty() || subfields.stream().filter(SystemNumbers::isNumber).count() > 1) {
-      addOther(field, subfields);
+      addOther(field, subfields.stream().map(SystemNumbers::respelled).toList());
       return;
     }
     String number = number("035", named.getFirst());
     subfields.stream().filter(each -> !isNumber(each)).forEach(each -> qualify(number, each));
+  }
+
+  private static Subfield respelled(Subfield subfield) {
+    return isNumber(subfield) ? new Subfield(subfield.code(), number("035", subfield)) : subfield;
   }
 
   /** Cancels the retired numbers in a field that is kept whole, and notes them all as written. */

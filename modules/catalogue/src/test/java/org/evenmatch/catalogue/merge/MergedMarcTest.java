@@ -233,6 +233,17 @@ class MergedMarcTest {
   }
 
   @Test
+  void numbersThatStayInTheirFieldNameTheirSourceAndAreSpelledAlike() {
+    assertThat(
+            merge(
+                member("a", "035   $aocm00000123$zocm00000456$9ExL"),
+                member("b", "035   $a(OCoLC)123"),
+                member("c", "035   $a(OCoLC)00123$z(OCoLC)456$9ExL")))
+        .filteredOn(line -> !line.matches("00.*|.*\\(.\\)1"))
+        .containsExactly("035   $a(OCoLC)123$z(OCoLC)456$9ExL");
+  }
+
+  @Test
   void aSubfieldWithMoreThanOneNumberIsKeptAsItIs() {
     assertThat(
             merge(
