@@ -55,6 +55,7 @@ Entries:
 [library-leaves-records-on-disk](../library-leaves-records-on-disk.md),
 [message-cut-inside-a-character](../message-cut-inside-a-character.md),
 [out-dot-replaces-working-folder](../out-dot-replaces-working-folder.md),
+[moved-installation-cannot-read-xz](../moved-installation-cannot-read-xz.md),
 [output-to-descriptor-replaces-log](../output-to-descriptor-replaces-log.md),
 [pipe-load-refused-once-rejects-exists](../pipe-load-refused-once-rejects-exists.md),
 [rejects-overwrites-input-in-folder](../rejects-overwrites-input-in-folder.md),

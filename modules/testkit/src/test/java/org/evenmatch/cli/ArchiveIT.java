@@ -11,16 +11,19 @@ import org.evenmatch.consensus.RatisPatchTest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.tukaani.xz.LZMA2Options;
+import org.tukaani.xz.XZOutputStream;
 
 /** The release archive, unpacked away from the checkout and run in a bare environment. */
 @Timeout(600)
 class ArchiveIT {
+  private final String version = System.getProperty("evenmatch.version");
+  private final Path archive =
+      Path.of("target", "evenmatch-" + version + ".tar.gz").toAbsolutePath();
   @TempDir Path folder;
 
   @Test
   void runsTheDemoThroughALinkWithoutMaven() throws Exception {
-    String version = System.getProperty("evenmatch.version");
-    Path archive = Path.of("target", "evenmatch-" + version + ".tar.gz").toAbsolutePath();
     Files.createDirectory(folder.resolve("a b"));
     shell("tar -xzf '" + archive + "' -C 'a b' && ln -s 'a b'/*/bin/evenmatch link");
     Files.writeString(folder.resolve("mvn"), "#!/bin/sh\nexit 1\n").toFile().setExecutable(true);
@@ -47,6 +50,21 @@ class ArchiveIT {
             shell(unusableTemp + " ./link node --data d --credentials c --seeds s 2>&1; echo $?"))
         .contains("cannot run the compression library from missing")
         .endsWith("2\n");
+  }
+
+  @Test
+  void readsXzAfterItsFolderHasMoved() throws Exception {
+    shell("tar -xzf '" + archive + "' && evenmatch-*/bin/evenmatch --version");
+    shell("mv evenmatch-* moved");
+    try (var out =
+        new XZOutputStream(Files.newOutputStream(folder.resolve("a.mrk.xz")), new LZMA2Options())) {
+      out.write(
+          "=LDR  00000nam a2200000   4500\n=001  1\n=245  10$aEmma\n"
+              .getBytes(StandardCharsets.UTF_8));
+    }
+
+    assertThat(shell("moved/bin/evenmatch dedupe a.mrk.xz --out result 2>&1"))
+        .contains("Read 1 record");
   }
 
   private String shell(String command) throws IOException, InterruptedException {
