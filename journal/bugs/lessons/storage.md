@@ -7,6 +7,7 @@ The way out of a full disk needed space itself: for an election, a checkpoint, o
 Entries:
 [disk-stall-counts-other-waits](../disk-stall-counts-other-waits.md),
 [dropped-job-frees-nothing-on-full-disks](../dropped-job-frees-nothing-on-full-disks.md),
+[failed-snapshot-closes-the-raft-server](../failed-snapshot-closes-the-raft-server.md),
 [drops-free-nothing-after-compaction](../drops-free-nothing-after-compaction.md),
 [election-on-a-disk-kept-full](../election-on-a-disk-kept-full.md),
 [full-disks-free-files-without-a-checkpoint](../full-disks-free-files-without-a-checkpoint.md),

@@ -6,13 +6,11 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.function.Supplier;
 import org.evenmatch.base.FrameParts;
 import org.evenmatch.base.Wire;
 import org.evenmatch.membership.Hello;
 import tools.jackson.core.JacksonException;
-import tools.jackson.core.exc.JacksonIOException;
 import tools.jackson.databind.annotation.JsonDeserialize;
 
 /**
@@ -27,10 +25,6 @@ record RaftSnapshot(
     @JsonDeserialize(using = CompressedState.Parts.class) FrameParts state) {
   RaftSnapshot(Voters voters, FrameParts state) {
     this(Hello.FORMAT, voters, state);
-  }
-
-  RaftSnapshot(Voters voters, byte[] state) {
-    this(voters, new FrameParts(List.of(state)));
   }
 
   static RaftSnapshot read(Path file) throws IOException {
@@ -50,18 +44,13 @@ record RaftSnapshot(
     return FrameParts.of(new RaftSnapshot(voters, state.get())).join();
   }
 
-  byte[] toFile() {
-    return Wire.compress(this);
-  }
-
   /** Streams the file, so that the heap holds the state only once. */
   void writeTo(OutputStream file) throws IOException {
     try {
       FrameParts.compress(out -> Wire.write(this, out), file);
-    } catch (UncheckedIOException e) {
-      throw e.getCause();
-    } catch (JacksonIOException e) {
-      throw e.getCause();
+    } catch (UncheckedIOException | JacksonException e) {
+      // Ratis closes its server on any other kind of exception.
+      throw new IOException(e);
     }
   }
 }

@@ -66,11 +66,6 @@ final class StoredLog {
   }
 
   /** Makes the first log of a generation, which is one snapshot, whole or not at all. */
-  static void create(Path parent, LogName name, String cluster, byte[] snapshot)
-      throws IOException {
-    create(parent, name, cluster, new FrameParts(List.of(snapshot)));
-  }
-
   static void create(Path parent, LogName name, String cluster, FrameParts snapshot)
       throws IOException {
     Path partial = parent.resolve("partial");

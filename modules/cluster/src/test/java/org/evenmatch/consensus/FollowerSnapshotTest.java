@@ -22,7 +22,7 @@ import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.util.FileUtils;
 import org.apache.ratis.util.MD5FileUtil;
-import org.evenmatch.base.Wire;
+import org.evenmatch.base.FrameParts;
 import org.evenmatch.membership.Threads;
 import org.evenmatch.metadata.ClusterState;
 import org.junit.jupiter.api.Test;
@@ -172,7 +172,7 @@ final class FollowerSnapshotTest extends LoneFollower {
 
   /** Sends, in one piece, a snapshot that ends at this index of the sender's term. */
   private InstallSnapshotResult install(long term, long index, Voters voters) throws IOException {
-    byte[] file = new RaftSnapshot(voters, Wire.encode(ClusterState.tolerating(1))).toFile();
+    byte[] file = RaftSnapshot.file(voters, () -> FrameParts.of(ClusterState.tolerating(1)));
     FileChunkProto.Builder piece =
         FileChunkProto.newBuilder()
             .setFilename("sm/" + SimpleStateMachineStorage.getSnapshotFileName(term, index))

@@ -21,6 +21,7 @@ import org.apache.ratis.server.RaftServerConfigKeys;
 import org.apache.ratis.server.RaftServerConfigKeys.Log;
 import org.apache.ratis.util.SizeInBytes;
 import org.apache.ratis.util.TimeDuration;
+import org.evenmatch.base.FrameParts;
 import org.evenmatch.base.Wire;
 import org.evenmatch.consensus.Voters.Voter;
 import org.evenmatch.membership.Address;
@@ -98,8 +99,9 @@ final class ReplicaGroup implements AutoCloseable {
     try {
       Files.createDirectories(dir);
       if (initialVoters.stable()) {
-        byte[] state = Wire.encode(ClusterState.tolerating(2));
-        StoredLog.create(dir, log, "cluster", new RaftSnapshot(initialVoters, state).toFile());
+        FrameParts state = FrameParts.of(ClusterState.tolerating(2));
+        StoredLog.create(
+            dir, log, "cluster", FrameParts.of(new RaftSnapshot(initialVoters, state)));
       }
       RaftReplica replica =
           new RaftReplica(dir, log, "cluster", initialVoters, setup, () -> {}, settings);

@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.evenmatch.base.Compression;
+import org.evenmatch.base.FrameParts;
 import org.evenmatch.base.Wire;
 import org.evenmatch.consensus.Voters.Voter;
 import org.evenmatch.membership.Address;
@@ -62,7 +63,7 @@ final class SlowReplayTest {
     raftNode.serve(rpc);
     promise();
     Voters voters = Voters.of(List.of(voter));
-    byte[] snapshot = new RaftSnapshot(voters, Wire.encode(ClusterState.tolerating(0))).toFile();
+    byte[] snapshot = RaftSnapshot.file(voters, () -> FrameParts.of(ClusterState.tolerating(0)));
     rpc.upload(
         address,
         RaftNodeManager.BOOTSTRAP,

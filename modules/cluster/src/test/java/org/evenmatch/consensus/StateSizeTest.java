@@ -75,7 +75,7 @@ class StateSizeTest {
     Path file =
         Files.write(
             dir.resolve("old"),
-            new RaftSnapshot(4, Voters.NONE, new FrameParts(List.of(plain))).toFile());
+            Wire.compress(new RaftSnapshot(4, Voters.NONE, new FrameParts(List.of(plain)))));
 
     byte[] read = RaftSnapshot.read(file).state().join();
 

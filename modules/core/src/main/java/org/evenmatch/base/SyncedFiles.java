@@ -1,6 +1,7 @@
 package org.evenmatch.base;
 
 import java.io.ByteArrayInputStream;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.channels.FileChannel;
@@ -68,11 +69,13 @@ public final class SyncedFiles {
     Path partial = file.resolveSibling("partial-" + file.getFileName());
     Files.deleteIfExists(partial);
     openPrivate(partial).close();
-    try (OutputStream out = Files.newOutputStream(partial)) {
-      content.writeTo(out);
+    try (Closeable _ = () -> Files.deleteIfExists(partial)) {
+      try (OutputStream out = Files.newOutputStream(partial)) {
+        content.writeTo(out);
+      }
+      sync(partial);
+      rename(partial, file);
     }
-    sync(partial);
-    rename(partial, file);
   }
 
   public static void rename(Path from, Path to) throws IOException {

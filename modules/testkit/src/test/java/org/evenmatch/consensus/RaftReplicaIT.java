@@ -18,6 +18,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.apache.ratis.grpc.server.GrpcServicesImpl;
 import org.apache.ratis.util.CodeInjectionForTesting;
+import org.evenmatch.base.FrameParts;
 import org.evenmatch.base.Wire;
 import org.evenmatch.consensus.Voters.Voter;
 import org.evenmatch.membership.Address;
@@ -49,9 +50,9 @@ final class RaftReplicaIT {
   void found() throws IOException {
     Issuer.create(dir.resolve("keys"), List.of());
     Voters voters = Voters.of(List.of(first));
-    byte[] state = Wire.encode(ClusterState.tolerating(2));
+    FrameParts state = FrameParts.of(ClusterState.tolerating(2));
     StoredLog.create(
-        dir, new LogName(1, first.id()), "c", new RaftSnapshot(voters, state).toFile());
+        dir, new LogName(1, first.id()), "c", FrameParts.of(new RaftSnapshot(voters, state)));
     leader = start(first, voters);
     leader.standFirst();
     while (leader.leadingTerm().isEmpty()) {

@@ -9,7 +9,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.evenmatch.base.Wire;
+import org.evenmatch.base.FrameParts;
 import org.evenmatch.consensus.Voters.Voter;
 import org.evenmatch.membership.Address;
 import org.evenmatch.membership.DataFolder;
@@ -118,7 +118,7 @@ final class StaleVoterIT {
             IntStream.range(0, left)
                 .mapToObj(i -> Voter.fresh("voter" + i, seeds.get(i)))
                 .toList());
-    byte[] snapshot = new RaftSnapshot(voters, Wire.encode(ClusterState.tolerating(1))).toFile();
+    byte[] snapshot = RaftSnapshot.file(voters, () -> FrameParts.of(ClusterState.tolerating(1)));
     Hello hello = Hello.of(Ids.next());
     try (TlsRpc rpc = new TlsRpc(Credentials.load(keys, Role.NODE), HOST, 0, HOST)) {
       rpc.guard(naming(hello));
