@@ -32,6 +32,7 @@ A limit that fails the job suits a mistake in the job, not a record that someone
 
 Entries:
 [one-marc-record-fails-the-presets-job](../one-marc-record-fails-the-presets-job.md),
+[truncated-list-doubles-pairs](../truncated-list-doubles-pairs.md),
 [merged-within-its-limit-runs-out-of-memory](../merged-within-its-limit-runs-out-of-memory.md),
 [preset-misses-stated-vetoes](../preset-misses-stated-vetoes.md),
 [preset-takes-a-whole-name-for-a-short-form](../preset-takes-a-whole-name-for-a-short-form.md),

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.evenmatch.format.ReadOptions;
@@ -36,6 +38,35 @@ class TruncatedRecordsTest {
           .contains("of 2 records,");
       load(engine, row(1, 1) + row(2, 2));
       assertThat(engine.run(JOB).report().warnings()).isEmpty();
+    }
+  }
+
+  @Test
+  void theStumpOfAListsElementIsNoKey() throws IOException {
+    // Byte 100,000 is the first of 22222.
+    String numbers = row(1, IntStream.range(1, 25_000).boxed().toList());
+
+    assertThat(pairs("blocking: [[a]]", numbers + row(2, 2))).isOne();
+  }
+
+  @Test
+  void norIsThatOfAJoinedValue() throws IOException {
+    // 32 joined values take all of 1 MiB but one byte, so that "kk" would be cut to "k".
+    List<String> values = new ArrayList<>(List.of("\"1\""));
+    IntStream.range(10, 41).forEach(number -> values.add("\"" + number + "\""));
+    values.add("\"kk\"");
+    String wide = row(1, values + ",\"b\":\"" + "b".repeat((1 << 15) - 2) + '"');
+    String rules =
+        "fields: {j: {join: [a, b], normalize: [fold]}, k: {from: [j, c]}}, blocking: [[k]]";
+
+    assertThat(pairs(rules, wide + row(2, "0,\"c\":\"k\""))).isZero();
+  }
+
+  private long pairs(String rules, String rows) throws IOException {
+    try (Engine engine =
+        Engine.open(new Engine.Settings(2, EngineResources.LEAST_MEMORY, folder))) {
+      load(engine, rows);
+      return engine.run("{dataset: d, oversized: truncate, " + rules + "}").report().pairs();
     }
   }
 

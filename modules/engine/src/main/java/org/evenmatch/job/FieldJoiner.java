@@ -5,7 +5,6 @@ import java.util.function.IntFunction;
 import org.evenmatch.base.ByteWriter;
 import org.evenmatch.base.Failure;
 import org.evenmatch.record.Column;
-import org.evenmatch.record.ColumnBuilder;
 import org.jspecify.annotations.Nullable;
 
 /** Puts fields' values together with spaces between them. Lists give every combination. */
@@ -45,6 +44,7 @@ final class FieldJoiner {
       combinations = truncates ? Math.min(combinations, MAX_COMBINATIONS) : combinations;
       long bytes = 0;
       for (int combination = 0; combination < combinations && bytes <= MAX_BYTES; combination++) {
+        int start = value.size();
         int rest = combination;
         for (Column input : inputs) {
           int element = input.rowStarts()[row];
@@ -62,7 +62,8 @@ final class FieldJoiner {
           value.writeValue(input.bytes(), input.start(element), length);
           value.writeByte(' ');
         }
-        value.truncate(value.size() - 1);
+        // Only a first value is kept cut, as a short stump could equal another record's value.
+        value.truncate(bytes > MAX_BYTES && combination > 0 ? start : value.size() - 1);
         if (combinations == longest && longest < MAX_COMBINATIONS && bytes <= MAX_BYTES) {
           // The values of one list stay distinct.
           field.endNewValue();
@@ -78,7 +79,10 @@ final class FieldJoiner {
     return field.build();
   }
 
-  /** Keeps the first bytes of each row's values, and notes the rows that have more. */
+  /**
+   * Keeps each row's values that fit, or else the start of its first, and notes the rows that have
+   * more.
+   */
   static Column truncate(Column input, int mostBytes, BitSet truncated) {
     int[] firsts = input.rowStarts();
     boolean any = false;
@@ -91,13 +95,12 @@ final class FieldJoiner {
     if (!any) {
       return input;
     }
-    ColumnBuilder kept = new ColumnBuilder();
+    FieldBuilder kept = new FieldBuilder(input.rows(), input.values(), mostBytes);
     for (int row = 0; row < input.rows(); row++) {
       for (int value = firsts[row]; value < firsts[row + 1]; value++) {
         int room = mostBytes - (input.start(value) - input.start(firsts[row]));
-        int length = fitting(input, value, room);
-        if (length > 0) {
-          kept.add(input.bytes(), input.start(value), length);
+        if (value == firsts[row] || input.length(value) <= room) {
+          kept.add(input.bytes(), input.start(value), fitting(input, value, room));
         }
       }
       kept.endRow();
