@@ -47,6 +47,7 @@ Entries:
 [binary-ids-collide](../binary-ids-collide.md),
 [byte-order-mark-in-joined-lists](../byte-order-mark-in-joined-lists.md),
 [lone-rounded-id-replaces-a-record](../lone-rounded-id-replaces-a-record.md),
+[empty-source-leaves-stale-entities](../empty-source-leaves-stale-entities.md),
 [row-for-each-item-blocks-dumps](../row-for-each-item-blocks-dumps.md),
 [doubtful-note-refuses-its-file](../doubtful-note-refuses-its-file.md),
 [partition-ignores-its-stated-type](../partition-ignores-its-stated-type.md),

@@ -24,6 +24,7 @@ import org.evenmatch.entity.stored.EntitySet;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.job.JobFile;
 import org.evenmatch.job.JobSpec;
+import org.evenmatch.job.LinkedSources;
 import org.evenmatch.match.ChangedVersions;
 import org.evenmatch.match.CheckFilesWork;
 import org.evenmatch.match.IncrementalFlow;
@@ -137,13 +138,10 @@ public record IncrementalEntityFlow(EntityFlow full, Earlier earlier, Limits lim
 
   /** An unchanged record of a batch without a source joins a new source that its id names. */
   private boolean sourcesMayDiffer() {
-    return Stream.of(earlier.snapshot(), full.snapshot())
+    return LinkedSources.all(earlier.snapshot(), full.snapshot()).count() > 0
+        && Stream.of(earlier.snapshot(), full.snapshot())
             .flatMap(each -> each.batches().stream())
-            .filter(batch -> batch.rows() > 0)
-            .map(batch -> batch.source() == null)
-            .distinct()
-            .count()
-        > 1;
+            .anyMatch(batch -> batch.source() == null && batch.rows() > 0);
   }
 
   /** Every worker fetches and holds the filter of the dirty records. */

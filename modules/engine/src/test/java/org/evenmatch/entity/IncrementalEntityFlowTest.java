@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import org.evenmatch.dataset.Batch;
 import org.evenmatch.dataset.Snapshot;
 import org.evenmatch.dataset.override.Decision;
 import org.evenmatch.entity.Books.Book;
@@ -155,6 +156,22 @@ class IncrementalEntityFlowTest {
     assertThat(Books.rows(files, set(second))).containsEntry("s:b", "s:b");
   }
 
+  @Test
+  void soTheyDoWhileThatSourceIsEmpty() {
+    EntityRules rules = new EntityRules(Double.NEGATIVE_INFINITY, true);
+    Books books = new Books(List.of(book("s:a", 1, 1), book("s:b", 1, 1)), rules, 1);
+    Books undone = new Books(List.of(Book.of("s", "c", book("", 2, 1).values())), rules, 1);
+    Night first = run(books, null, null);
+    List<Batch> batches = new ArrayList<>(first.job().snapshot().batches());
+    batches.add(undone.snapshot(files, scratch).batches().getFirst().emptied(false));
+
+    Night second = run(books, new Snapshot(batches), first, first);
+    Night third = run(books, first.job().snapshot(), second, second);
+
+    assertThat(Books.rows(files, set(second))).containsEntry("s:b", "s:b");
+    assertThat(Books.rows(files, set(third))).containsEntry("s:b", "s:a");
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
   void aLostPartLeadsToAFullRun(int changed) {
@@ -211,7 +228,11 @@ class IncrementalEntityFlowTest {
   }
 
   private Night run(Books books, @Nullable Night parent, @Nullable Night ancestor) {
-    Snapshot snapshot = books.snapshot(files, scratch);
+    return run(books, books.snapshot(files, scratch), parent, ancestor);
+  }
+
+  private Night run(
+      Books books, Snapshot snapshot, @Nullable Night parent, @Nullable Night ancestor) {
     MatchFlow match = new MatchFlow(books.job(), snapshot);
     Object result =
         new LocalFlows(workers, files)
