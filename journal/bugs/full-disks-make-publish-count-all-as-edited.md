@@ -10,4 +10,4 @@
 
 **Test.** `LastingIdsTest`, `CatalogueChangesIT`.
 
-**Cost.** While all holders of such a file are down, `publish` waits until they return, or empty nodes take their names. Nothing else tells a dead machine from a slow restart. A first guess was that `cluster remove` would do, but it refuses a node with last copies; its refusal now names the way.
+**Cost.** While all holders of such a file are down, `publish` waits until they return, or empty nodes take their names. Nothing else tells a dead machine from a slow restart. A first guess was that `cluster remove` would do, but it refuses a node with last copies; [`--gone`](publish-waits-for-a-machine-that-is-gone.md) came later.

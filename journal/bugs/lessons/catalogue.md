@@ -26,6 +26,8 @@ Entries:
 [decisions-on-records-out-of-date](../decisions-on-records-out-of-date.md),
 [upgrade-exports-unchanged-marc-as-changed](../upgrade-exports-unchanged-marc-as-changed.md),
 [full-disks-make-publish-count-all-as-edited](../full-disks-make-publish-count-all-as-edited.md),
+[publish-waits-for-a-machine-that-is-gone](../publish-waits-for-a-machine-that-is-gone.md),
+[catalogue-changes-share-their-keys](../catalogue-changes-share-their-keys.md),
 [id-retired-by-0-6-leads-to-the-other-book](../id-retired-by-0-6-leads-to-the-other-book.md),
 [replaced-entities-still-fail-backups](../replaced-entities-still-fail-backups.md),
 [merged-table-holds-an-entitys-ids](../merged-table-holds-an-entitys-ids.md),

@@ -44,6 +44,9 @@ Entries:
 [library-reads-strangers-data-sets](../library-reads-strangers-data-sets.md),
 [one-source-pushes-out-remembered-answers](../one-source-pushes-out-remembered-answers.md),
 [one-library-fills-the-disks](../one-library-fills-the-disks.md),
+[deletions-escape-the-disk-share](../deletions-escape-the-disk-share.md),
+[more-certificates-give-more-turns](../more-certificates-give-more-turns.md),
+[forgetting-answers-walks-all-sources](../forgetting-answers-walks-all-sources.md),
 [unread-answer-keeps-its-turn](../unread-answer-keeps-its-turn.md),
 [zstd-windows-pass-the-nodes-memory](../zstd-windows-pass-the-nodes-memory.md),
 [one-wide-export-stops-all-loads](../one-wide-export-stops-all-loads.md).

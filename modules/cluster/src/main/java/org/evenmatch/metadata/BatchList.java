@@ -193,7 +193,7 @@ public final class BatchList {
   }
 
   /** The current entries that have just this source. */
-  private List<Entry> ownOf(@Nullable String source) {
+  public List<Entry> ownOf(@Nullable String source) {
     return index().bySource.getOrDefault(source, List.of()).stream().map(entries::get).toList();
   }
 
@@ -302,6 +302,16 @@ public final class BatchList {
               undone.upload() + "/undone", empty, sequence, NEVER, number, false, null, null));
     }
     replace(next);
+  }
+
+  /** The entries that an undo of a source would bring back. */
+  public List<Entry> keptForUndo(String source) {
+    List<Entry> own = ownOf(source);
+    if (own.isEmpty() || !own.getLast().mayUndo() || !own.getLast().batch().replaces()) {
+      return List.of();
+    }
+    long replacedAt = own.getLast().replacedAt();
+    return allOf(source).stream().filter(entry -> entry.removed() == replacedAt).toList();
   }
 
   /** Tells the entries that an undo could remove or bring back. */

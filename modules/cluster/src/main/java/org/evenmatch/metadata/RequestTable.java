@@ -13,8 +13,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.Wire;
 import org.evenmatch.dataset.index.StrongHash;
@@ -72,13 +75,24 @@ public final class RequestTable {
   /** One owner's answers of a kind, oldest first. */
   private static final class Share {
     private final ArrayDeque<Stored> answers = new ArrayDeque<>(1);
+    private final int owner;
     private long bytes;
+
+    Share(int owner) {
+      this.owner = owner;
+    }
+
+    static TreeSet<Share> rankedBy(ToLongFunction<Share> size) {
+      return new TreeSet<>(Comparator.comparingLong(size).thenComparingInt(share -> share.owner));
+    }
   }
 
   /** One kind's encoded answers, oldest first. */
   private static final class History {
     private final LinkedHashMap<Key, Stored> answers = new LinkedHashMap<>();
     private final Map<Integer, Share> shares = new HashMap<>();
+    private final TreeSet<Share> byAnswers = Share.rankedBy(share -> share.answers.size());
+    private final TreeSet<Share> byBytes = Share.rankedBy(share -> share.bytes);
     @JsonProperty private ForgottenKeys forgotten = new ForgottenKeys();
     private long bytes;
 
@@ -88,30 +102,39 @@ public final class RequestTable {
       }
       bytes += answer.bytes();
       if (answer.owner() != null) {
-        Share share = shares.computeIfAbsent(answer.owner(), _ -> new Share());
-        share.answers.add(answer);
-        share.bytes += answer.bytes();
+        change(
+            answer.owner(),
+            share -> {
+              share.answers.add(answer);
+              share.bytes += answer.bytes();
+            });
       }
     }
 
-    /** Forgets the oldest answer of the one share that is too large, or else of all. */
-    void forgetOne(Predicate<Share> overHalf) {
+    /** Forgets the oldest answer of the largest share if that is too large, or else of all. */
+    void forgetOne(TreeSet<Share> ranked, Predicate<Share> overHalf) {
       Stored oldest =
-          shares.values().stream()
-              .filter(overHalf)
-              .map(share -> share.answers.getFirst())
-              .findAny()
-              .orElseGet(() -> answers.firstEntry().getValue());
+          !ranked.isEmpty() && overHalf.test(ranked.last())
+              ? ranked.last().answers.getFirst()
+              : answers.firstEntry().getValue();
       answers.remove(oldest.key());
       forgotten.add(oldest.hash());
       bytes -= oldest.bytes();
       if (oldest.owner() != null) {
-        shares.computeIfPresent(
-            oldest.owner(),
-            (_, share) -> {
-              share.bytes -= share.answers.removeFirst().bytes();
-              return share.answers.isEmpty() ? null : share;
-            });
+        change(oldest.owner(), share -> share.bytes -= share.answers.removeFirst().bytes());
+      }
+    }
+
+    private void change(int owner, Consumer<Share> change) {
+      Share share = shares.computeIfAbsent(owner, Share::new);
+      byAnswers.remove(share);
+      byBytes.remove(share);
+      change.accept(share);
+      if (share.answers.isEmpty()) {
+        shares.remove(owner);
+      } else {
+        byAnswers.add(share);
+        byBytes.add(share);
       }
     }
 
@@ -169,7 +192,7 @@ public final class RequestTable {
     History history = kinds.computeIfAbsent(kind.name(), _ -> new History());
     history.add(answer);
     if (history.answers.size() > MOST_ANSWERS) {
-      history.forgetOne(share -> share.answers.size() > MOST_ANSWERS / 2);
+      history.forgetOne(history.byAnswers, share -> share.answers.size() > MOST_ANSWERS / 2);
     }
   }
 
@@ -199,7 +222,7 @@ public final class RequestTable {
     while (bytes() > limit) {
       History largest =
           Collections.max(kinds.values(), Comparator.comparingLong(each -> each.bytes));
-      largest.forgetOne(share -> share.bytes > largest.bytes / 2);
+      largest.forgetOne(largest.byBytes, share -> share.bytes > largest.bytes / 2);
     }
   }
 

@@ -6,6 +6,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.evenmatch.files.FileRef;
 
 /**
@@ -24,6 +25,21 @@ public record ReplicaReport(List<FileRef> files, int required, List<Fault> fault
 
   /** A copy that is not known to be good. {@code node} is the holder's name. */
   public record Fault(String file, String node, Problem problem) {}
+
+  /** Whether a file has no good copy within reach. */
+  public boolean anyUnreadable() {
+    return files.stream().anyMatch(file -> file.holders().isEmpty());
+  }
+
+  /** Whether a file is proven lost: it has no good copy, and none that is only out of reach. */
+  public boolean anyDestroyed() {
+    Set<String> away =
+        faults.stream()
+            .filter(fault -> fault.problem == Problem.UNREACHABLE)
+            .map(Fault::file)
+            .collect(Collectors.toSet());
+    return files.stream().anyMatch(file -> file.holders().isEmpty() && !away.contains(file.name()));
+  }
 
   /** The names of the files of which a holder had no copy. */
   List<String> missing() {

@@ -13,7 +13,6 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.Stream;
-import org.evenmatch.base.KnownIssue;
 import org.evenmatch.base.Wire;
 import org.evenmatch.dataset.TestSnapshots.Row;
 import org.evenmatch.files.FileRef;
@@ -21,7 +20,6 @@ import org.evenmatch.metadata.batch.DropDatasetOnce;
 import org.evenmatch.metadata.file.FindFiles;
 import org.evenmatch.metadata.file.FindStranded;
 import org.evenmatch.metadata.file.MarkCheckpoint;
-import org.evenmatch.metadata.reference.CatalogueNames;
 import org.evenmatch.metadata.reference.ListReferences;
 import org.evenmatch.metadata.reference.SwapReferences;
 import org.evenmatch.metadata.run.AbortRun;
@@ -233,27 +231,6 @@ final class ReferencesTest {
     drop(job);
     assertThat(new FindStranded(List.of(), "a").read(fixture.state).references())
         .containsExactly("files", "snapshot");
-  }
-
-  @Test
-  @KnownIssue(
-      value =
-          "a dead node with the last copy of published records cannot be removed, so publish waits",
-      failsAt = "the obstacles")
-  void publishedRecordsThatWereLoadedAgainKeepNoDeadHolder() {
-    Job job = commitJob(1);
-    put(
-        new Reference(
-            CatalogueNames.files(CompactionFixture.DATASET) + "edition",
-            new byte[0],
-            List.of(),
-            job.id()));
-    drop(job);
-    fixture.load("s", true, List.of(new Row("a", "second")));
-
-    assertThat(new FindStranded(List.of(), "a").read(fixture.state).references())
-        .as("the obstacles")
-        .isEmpty();
   }
 
   @Test

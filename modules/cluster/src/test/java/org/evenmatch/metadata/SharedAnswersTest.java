@@ -2,8 +2,10 @@ package org.evenmatch.metadata;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.stream.IntStream;
 import org.evenmatch.base.Wire;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 final class SharedAnswersTest {
   @Test
@@ -17,6 +19,23 @@ final class SharedAnswersTest {
     }
 
     assertThat(table.answer(kind, "books/quiet")).as("the other's answer").isNotNull();
+  }
+
+  /** With a walk through all sources for each answer, this takes minutes. */
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void amongManySourcesTheOldestGoUntilOneHasHalf() {
+    RequestKind<Boolean> kind = new RequestKind<>("load", Boolean.class);
+    RequestTable table = new RequestTable();
+    for (int i = 0; i < 150_000; i++) {
+      table.rememberFor(i < 100_000 ? "lib" + i : "busy", kind, "k" + i, true);
+    }
+
+    assertThat(
+            IntStream.range(0, 150_000).filter(i -> table.answer(kind, "k" + i) != null).toArray())
+        .isEqualTo(
+            IntStream.concat(IntStream.range(75_000, 100_000), IntStream.range(125_000, 150_000))
+                .toArray());
   }
 
   @Test

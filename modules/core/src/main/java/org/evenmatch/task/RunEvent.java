@@ -1,14 +1,29 @@
 package org.evenmatch.task;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
-/** An entry of a run's timeline, at {@code time} milliseconds since 1970. */
-public record RunEvent(long time, Type type, String text) {
-  /** The text of the retry by which a new leader goes on with a run. */
-  public static final String TAKEOVER =
-      "a new leader took over, and repeats any work that was lost";
+/**
+ * An entry of a run's timeline, at {@code time} milliseconds since 1970.
+ *
+ * @param takeover true for the retry by which a new leader goes on with a run, and otherwise null
+ */
+public record RunEvent(
+    long time,
+    Type type,
+    String text,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean takeover) {
+  public RunEvent(long time, Type type, String text) {
+    this(time, type, text, null);
+  }
+
+  public static RunEvent takeoverAt(long time) {
+    return new RunEvent(
+        time, Type.RETRY, "a new leader took over, and repeats any work that was lost", true);
+  }
 
   /** The text of the first three is the name of the phase or stage. */
   public enum Type {

@@ -56,7 +56,8 @@ final class ApiHandler extends JsonHandler {
   }
 
   private interface Serving {
-    void run(SourceTurns.@Nullable Turns source, List<Semaphore> turns);
+    /** Serves the request, or only answers it with {@code refusal}. */
+    void run(SourceTurns.@Nullable Turns source, List<Semaphore> turns, @Nullable Failure refusal);
   }
 
   private record Match(Route route, Map<String, String> variables) {}
@@ -102,9 +103,14 @@ final class ApiHandler extends JsonHandler {
     requests.increment();
     Optional<Match> match = routeOf(request);
     Serving serving =
-        (source, turns) -> {
+        (source, turns, refusal) -> {
           try {
-            serve(request, response, match, new RunningRequest(request, memory, source, turns));
+            serve(
+                request,
+                response,
+                match,
+                new RunningRequest(request, memory, source, turns),
+                refusal);
             callback.succeeded();
           } catch (IOException | RuntimeException | Error e) {
             abort(request, callback, e);
@@ -114,9 +120,9 @@ final class ApiHandler extends JsonHandler {
       if (match.isPresent() && !match.get().route().light()) {
         lightThreads.execute(() -> inTurn(serving, request, callback));
       } else if (Thread.currentThread().isVirtual() && !lightThreads.isShutdown()) {
-        serving.run(null, List.of());
+        serving.run(null, List.of(), null);
       } else {
-        lightThreads.execute(() -> serving.run(null, List.of()));
+        lightThreads.execute(() -> serving.run(null, List.of(), null));
       }
     } catch (RejectedExecutionException _) {
       Response.writeError(
@@ -137,12 +143,18 @@ final class ApiHandler extends JsonHandler {
   /** Waits until fewer than the most requests have a thread of the system. */
   private void inTurn(Serving serving, Request request, Callback callback) {
     try {
-      String certificate = SourceCaller.certificate(request);
-      if (certificate == null) {
+      String source;
+      try {
+        source = SourceCaller.party(request, members);
+      } catch (Failure unknown) {
+        serving.run(null, List.of(), unknown);
+        return;
+      }
+      if (source == null) {
         inTurn(serving, null, List.of(freeThreads));
       } else {
-        sourceTurns.serve(
-            certificate, own -> inTurn(serving, own, List.of(own.threads(), freeThreads)));
+        // Its certificate is looked up again after the wait, as it may be revoked by then.
+        sourceTurns.serve(source, own -> inTurn(serving, own, List.of(own.threads(), freeThreads)));
       }
     } catch (RuntimeException | OutOfMemoryError e) {
       abort(request, callback, e);
@@ -155,7 +167,7 @@ final class ApiHandler extends JsonHandler {
       for (; taken < turns.size(); taken++) {
         Waits.acquire(turns.get(taken), 1);
       }
-      Waits.result(threads.submit(() -> serving.run(source, turns), true));
+      Waits.result(threads.submit(() -> serving.run(source, turns, null), true));
     } finally {
       while (taken > 0) {
         turns.get(--taken).release();
@@ -170,7 +182,11 @@ final class ApiHandler extends JsonHandler {
   }
 
   private void serve(
-      Request request, Response response, Optional<Match> found, RunningRequest running)
+      Request request,
+      Response response,
+      Optional<Match> found,
+      RunningRequest running,
+      @Nullable Failure refusal)
       throws IOException {
     long start = System.nanoTime();
     String template = "unknown";
@@ -183,6 +199,9 @@ final class ApiHandler extends JsonHandler {
       if (TlsRpc.role(request) == Role.SOURCE) {
         // Only the cluster that a source means can tell whether its credential is registered.
         requireMeant(request, own);
+      }
+      if (refusal != null) {
+        throw refusal;
       }
       SourceCaller source = SourceCaller.of(request, members);
       headers.put(CLUSTER, own);

@@ -91,7 +91,7 @@ final class DatasetRoutes {
               ? Caller.withoutPosition(key)
               : new Caller(key, positions.sequenceOf(request.position()));
       try {
-        return change.apply(request, caller);
+        return change.apply(request, request.callerSource() == null ? caller : caller.asLibrary());
       } catch (Overtaken overtaken) {
         throw overtaken(request, overtaken, null);
       }

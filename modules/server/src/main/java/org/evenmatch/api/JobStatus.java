@@ -65,6 +65,6 @@ record JobStatus(
     return status.waitingFor() != null
         || status.timeline().reversed().stream()
             .takeWhile(event -> event.type() != RunEvent.Type.PHASE)
-            .anyMatch(event -> event.text().equals(RunEvent.TAKEOVER));
+            .anyMatch(event -> Boolean.TRUE.equals(event.takeover()));
   }
 }

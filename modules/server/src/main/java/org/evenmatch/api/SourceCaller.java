@@ -6,6 +6,8 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.apache.commons.io.input.ProxyInputStream;
 import org.eclipse.jetty.http.HttpFields;
@@ -17,11 +19,11 @@ import org.evenmatch.metadata.CredentialTable;
 import org.evenmatch.metadata.Metadata;
 import org.evenmatch.metadata.StagedBatch;
 import org.evenmatch.metadata.batch.FindStagedBatch;
-import org.evenmatch.metadata.batch.SourceHolding;
 import org.evenmatch.metadata.reference.DroppedButPublished;
 import org.evenmatch.rpc.TlsRpc;
 import org.evenmatch.security.Credentials;
 import org.evenmatch.security.Role;
+import org.evenmatch.service.load.DiskShare;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,8 +59,19 @@ final class SourceCaller {
     return new SourceCaller(cluster.get(), sha256, source);
   }
 
+  /**
+   * Whose turns a request takes: its source's, however many certificates that has. Unregistered
+   * certificates share the empty name. Null for the other roles.
+   */
+  static @Nullable String party(Request request, Supplier<Cluster> cluster) {
+    String sha256 = certificate(request);
+    return sha256 == null
+        ? null
+        : Objects.requireNonNullElse(sourceOf(cluster.get().metadata(), sha256), "");
+  }
+
   /** The SHA-256 of a source's certificate, registered or not. Null for the other roles. */
-  static @Nullable String certificate(Request request) {
+  private static @Nullable String certificate(Request request) {
     return TlsRpc.role(request) == Role.SOURCE
         ? Credentials.sha256(TlsRpc.certificate(request))
         : null;
@@ -74,11 +87,12 @@ final class SourceCaller {
       throws IOException {
     SourceRights.requireOpen(route, source);
     String dataset = variables.get("dataset");
-    DiskShare share = new DiskShare(body, cluster);
+    DiskShare share = new DiskShare(cluster);
+    AtomicLong held = new AtomicLong();
     ApiRequest admitted =
         new ApiRequest(
             withOwnKey(request),
-            untilRevoked(route.changes() ? share : body),
+            untilRevoked(route.changes() ? share.bound(body, held::get) : body),
             running,
             route,
             withOwnUpload(variables),
@@ -89,10 +103,9 @@ final class SourceCaller {
       throw Failure.notFound(
           dataset + " has been dropped, and is closed to sources until an operator loads it again");
     }
-    // Deleting is the way to make room, so only a load counts what is stored.
-    if (dataset != null && route.template().endsWith("/batches")) {
-      SourceHolding.Answer holding = metadata.query(new SourceHolding(source));
-      share.addStored(holding.bytes(), admitted.flag("replace") ? dataset : null);
+    // Whether a deletion makes room is known only once its ids have been counted.
+    if (dataset != null && SourceRights.loads(route)) {
+      held.set(share.heldBeside(source, dataset, admitted.flag("replace")));
     }
     return admitted;
   }

@@ -33,12 +33,19 @@ public final class Decommission {
 
   /** Returns the node's id once nothing depends on it any more. */
   public String drain(Duration timeout) {
+    return drain(timeout, false);
+  }
+
+  private String drain(Duration timeout, boolean gone) {
     ClusterReport report = admin.awaitLeader();
     Member member = member();
     String id = member.id();
     int needed = 2 * report.leader().orElseThrow().tolerate() + 1;
     List<String> up = List.copyOf(report.boots(_ -> true).keySet());
-    String stranded = stranded(report, id);
+    if (gone) {
+      requireDown(report, id);
+    }
+    String stranded = gone ? "" : stranded(report, id);
     if (!stranded.isEmpty()) {
       throw Failure.notNow(stranded);
     }
@@ -48,13 +55,13 @@ public final class Decommission {
           "without %s only %d nodes would be up, and the cluster needs %d; add a node first"
               .formatted(name, left, needed));
     }
-    admin.await(timeout, now -> report(obstacle(now, id)));
+    admin.await(timeout, now -> report(obstacle(now, id, gone)));
     if (!admin.metadata().submit(new FinishDrain(id))) {
       throw cancelled();
     }
     // A load that was under way may have been confirmed in between.
     admin
-        .await(timeout, now -> report(obstacle(now, id)))
+        .await(timeout, now -> report(obstacle(now, id, gone)))
         .unevenZones()
         .ifPresent(why -> progress.accept("Warning: " + why + "."));
     return id;
@@ -65,7 +72,21 @@ public final class Decommission {
   }
 
   public void remove(Duration timeout) {
-    String id = drain(timeout);
+    removeDrained(drain(timeout));
+  }
+
+  /** Removes a node whose disk is gone for good, and so gives up the files that only it has. */
+  public void removeGone(Duration timeout) {
+    removeDrained(drain(timeout, true));
+  }
+
+  private void requireDown(ClusterReport report, String id) {
+    if (report.boots(_ -> true).containsKey(id)) {
+      throw Failure.badInput(name + " is up, so it is not gone; remove it without --gone");
+    }
+  }
+
+  private void removeDrained(String id) {
     if (!admin.metadata().submit(new RemoveDrained(id))) {
       throw cancelled();
     }
@@ -75,7 +96,7 @@ public final class Decommission {
     return Failure.notNow("the drain of " + name + " was cancelled");
   }
 
-  private String obstacle(ClusterReport report, String id) {
+  private String obstacle(ClusterReport report, String id, boolean gone) {
     if (report.leader().isEmpty()) {
       return report.shortfall(0);
     }
@@ -85,11 +106,15 @@ public final class Decommission {
     if (admin.metadata().query(new TakesWork(id))) {
       throw cancelled();
     }
-    long files =
-        admin.metadata().query(new CountShortFiles(report.boots(peer -> stays(peer, id)), id));
-    if (files > 0) {
-      String stranded = stranded(report, id);
-      return stranded.isEmpty() ? files + " files still need " + name : stranded;
+    if (gone) {
+      requireDown(report, id);
+    } else {
+      long files =
+          admin.metadata().query(new CountShortFiles(report.boots(peer -> stays(peer, id)), id));
+      if (files > 0) {
+        String stranded = stranded(report, id);
+        return stranded.isEmpty() ? files + " files still need " + name : stranded;
+      }
     }
     boolean votes =
         report.members().stream().anyMatch(it -> it.voter() && it.member().id().equals(id));
@@ -118,7 +143,7 @@ public final class Decommission {
             .collect(Collectors.joining(", "));
     return owners.isEmpty()
         ? ""
-        : "%s holds files that no running node has; start one of their holders, or give them up by dropping %s (cancel a running job first). If the machine is gone for good, an empty node under its name gives up only those files"
+        : "%s holds files that no running node has; start one of their holders, or give them up by dropping %s (cancel a running job first). If the machine is gone for good, `cluster remove %1$s --gone` gives up only those files"
             .formatted(name, owners);
   }
 

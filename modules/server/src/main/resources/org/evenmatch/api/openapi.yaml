@@ -1675,6 +1675,7 @@ components:
         time: {type: integer}
         type: {enum: [phase, stage_started, stage_ended, retry]}
         text: {type: string}
+        takeover: {type: boolean, description: Only on the retry by which a new leader goes on.}
     Evaluation:
       type: object
       properties:

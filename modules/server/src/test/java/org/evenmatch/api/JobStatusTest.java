@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Map;
+import org.evenmatch.base.Wire;
 import org.evenmatch.execution.coordinator.RunStatus;
 import org.evenmatch.metadata.RunInfo;
 import org.evenmatch.task.RunEvent;
@@ -13,7 +14,8 @@ import org.junit.jupiter.api.Test;
 
 class JobStatusTest {
   private static final RunEvent MATCH = new RunEvent(0, RunEvent.Type.PHASE, "match");
-  private static final RunEvent TAKEOVER = new RunEvent(0, RunEvent.Type.RETRY, RunEvent.TAKEOVER);
+  private static final RunEvent TAKEOVER =
+      Wire.decode(Wire.encode(RunEvent.takeoverAt(0)), RunEvent.class);
 
   @Test
   void countsThePairsOfUnfinishedTasks() {

@@ -69,6 +69,24 @@ class SharedNodeIT {
   }
 
   @Test
+  void aLibrarysCertificatesShareItsOneTurnToLoad() throws IOException {
+    String second = cluster.run("credentials", "add", "--source=lib", "--out=second").ok().strip();
+    String load = "POST /v1/datasets/turns/batches?source=lib&file=a.csv";
+    try (Socket stalled =
+        send(
+            library,
+            load,
+            "Content-Length: 5\r\nExpect: 100-continue\r\nConnection: close\r\n\r\n")) {
+      assertThat(stalled.getInputStream().readNBytes(12)).asString().isEqualTo("HTTP/1.1 100");
+
+      cluster.run("load", "later", "a.csv", "--source=lib", "--cluster", second).ok();
+
+      // The second load had to wait for the turn, so the first was cut off.
+      assertThat(finish(stalled, "id\n1\n")).doesNotContain("HTTP/1.1 200");
+    }
+  }
+
+  @Test
   void stalledUploadsOfMatchAndOfLabelsHoldNobodyUp() throws IOException {
     String operator = cluster.dir().resolve("cluster.yaml").toString();
     byte[] labels = "id_l,id_r\nother:1,other:2\n".getBytes(StandardCharsets.UTF_8);
@@ -133,6 +151,15 @@ class SharedNodeIT {
   private static String answer(String file, String request, String headers) throws IOException {
     try (Socket socket = send(file, request, headers + "Connection: close\r\n\r\n")) {
       return new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+    }
+  }
+
+  private static String finish(Socket request, String body) {
+    try {
+      request.getOutputStream().write(body.getBytes(StandardCharsets.UTF_8));
+      return new String(request.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+    } catch (IOException cut) {
+      return cut.toString();
     }
   }
 

@@ -5,8 +5,6 @@ import org.evenmatch.catalogue.Catalogue;
 import org.evenmatch.catalogue.PublishedChanges;
 import org.evenmatch.catalogue.PublishedEntities;
 import org.evenmatch.catalogue.publish.PublishStages;
-import org.evenmatch.catalogue.table.HashSpan;
-import org.evenmatch.catalogue.table.LayeredTable;
 import org.evenmatch.catalogue.table.ShardRange;
 import org.evenmatch.task.FlowContext;
 import org.evenmatch.task.Stage;
@@ -49,20 +47,11 @@ final class PublishedChoice extends EntityChoice {
       FlowContext flow, PublishStages stages, long earlier, ShardRange entities) {
     PublishedChanges changes =
         PublishedChanges.between(flow.files(), catalogue, earlier, catalogue.latest().number());
-    int parts = stages.shards(changes.storedRows());
-    return new PublishStages.Sent(
-        stages.scanSpans(
-            "changed",
-            Boolean.class,
-            parts,
-            changes.storedRows(),
-            LayeredTable.EMPTY,
-            (part, _) -> {
-              HashSpan span = HashSpan.part(part, parts);
-              return new ChooseEntities.SendChanged(changes.within(span), span, source, entities);
-            },
-            _ -> List.of()),
-        entities);
+    return stages.scanChanges(
+        "changed",
+        changes,
+        entities,
+        (some, span) -> new ChooseEntities.SendChanged(some, span, source, entities));
   }
 
   @Override

@@ -17,7 +17,6 @@ import org.evenmatch.catalogue.table.RowSender;
 import org.evenmatch.catalogue.table.RowSorter;
 import org.evenmatch.catalogue.table.ShardRange;
 import org.evenmatch.files.FileSource;
-import org.evenmatch.task.Stage;
 import org.evenmatch.task.TaskContext;
 import org.evenmatch.task.Work;
 
@@ -40,24 +39,14 @@ record LastMembers(LayeredTable table, ShardRange entities, int shard) implement
         new PublishedChanges(
             history.stream().map(each -> PublishedChanges.Step.of(files, each)).toList(),
             LayeredTable.EMPTY);
-    int parts = stages.shards(changes.storedRows());
-    Stage<Boolean> leavers =
-        stages.scanSpans(
-            "leavers",
-            Boolean.class,
-            parts,
-            changes.storedRows(),
-            LayeredTable.EMPTY,
-            (part, _) -> {
-              HashSpan span = HashSpan.part(part, parts);
-              return new SendLeavers(changes.within(span), span, entities);
-            },
-            _ -> List.of());
+    PublishStages.Sent leavers =
+        stages.scanChanges(
+            "leavers", changes, entities, (some, span) -> new SendLeavers(some, span, entities));
     return new PublishStages.Sent(
         stages.receive(
             "last-members",
             Boolean.class,
-            List.of(new PublishStages.Sent(leavers, entities)),
+            List.of(leavers),
             shard -> new LastMembers(table.within(entities.span(shard)), entities, shard)),
         entities);
   }

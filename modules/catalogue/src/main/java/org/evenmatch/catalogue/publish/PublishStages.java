@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import org.evenmatch.catalogue.PublishedChanges;
 import org.evenmatch.catalogue.table.HashSpan;
 import org.evenmatch.catalogue.table.LayeredTable;
 import org.evenmatch.catalogue.table.ShardRange;
@@ -124,6 +125,28 @@ public final class PublishStages {
             .getFirst();
     return flow.submit(
         name, summary, List.of(task(work, List.of(route.input()), route.worker(), LEAST_ROWS)));
+  }
+
+  /** Submits a task for each span of hashes, with the changes in that span. */
+  public Sent scanChanges(
+      String name,
+      PublishedChanges changes,
+      ShardRange receivers,
+      BiFunction<PublishedChanges, HashSpan, Work<Boolean>> work) {
+    int parts = shards(changes.storedRows());
+    return new Sent(
+        scanSpans(
+            name,
+            Boolean.class,
+            parts,
+            changes.storedRows(),
+            LayeredTable.EMPTY,
+            (part, _) -> {
+              HashSpan span = HashSpan.part(part, parts);
+              return work.apply(changes.within(span), span);
+            },
+            _ -> List.of()),
+        receivers);
   }
 
   /** Like {@link #scan}, for so many equal spans of hashes. */

@@ -7,6 +7,7 @@ import org.evenmatch.local.LocalCluster;
 import org.evenmatch.node.Decommission;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** Takes a node out of the cluster. */
@@ -23,10 +24,19 @@ final class ClusterRemoveCommand implements Callable<Integer> {
   @Parameters(paramLabel = "NODE", description = "The node's name.")
   private String node;
 
+  @Option(
+      names = "--gone",
+      description = "The node's disk is gone for good. Give up the files that only it has.")
+  private boolean gone;
+
   @Override
   public Integer call() throws IOException {
-    new Decommission(target.admin(), node, System.err::println)
-        .remove(ClusterDrainCommand.PATIENCE);
+    Decommission decommission = new Decommission(target.admin(), node, System.err::println);
+    if (gone) {
+      decommission.removeGone(ClusterDrainCommand.PATIENCE);
+    } else {
+      decommission.remove(ClusterDrainCommand.PATIENCE);
+    }
     Optional<LocalCluster> local = target.local();
     if (local.isPresent()) {
       local.get().forget(node);

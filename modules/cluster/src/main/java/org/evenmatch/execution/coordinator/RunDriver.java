@@ -14,7 +14,6 @@ import org.evenmatch.schedule.RunKey;
 import org.evenmatch.schedule.RunSchedule;
 import org.evenmatch.task.Flow;
 import org.evenmatch.task.Input;
-import org.evenmatch.task.RunEvent;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -116,7 +115,7 @@ final class RunDriver {
     try {
       stats.restore(leader.leadership.read(state -> state.runs().get(id).figures()));
       if (leader.leadership.read(state -> state.runs().get(id).hasSteps())) {
-        stats.note(RunEvent.Type.RETRY, RunEvent.TAKEOVER);
+        stats.noteTakeover();
       }
       boolean ended = false;
       while (!ended) {

@@ -66,10 +66,18 @@ final class RunStatsCollector {
   synchronized void note(RunEvent.Type type, String text) {
     String start = Text.first(text, MAX_TEXT);
     String brief = start.equals(text) ? text : start + "...";
-    RunEvent event = new RunEvent(clock.getAsLong(), type, brief);
+    add(new RunEvent(clock.getAsLong(), type, brief));
+  }
+
+  synchronized void noteTakeover() {
+    add(RunEvent.takeoverAt(clock.getAsLong()));
+  }
+
+  private void add(RunEvent event) {
     if (all.add(event)) {
       newEvents.add(event);
-      LOG.info("{}: {}", type.name().toLowerCase(Locale.ROOT).replace('_', ' '), brief);
+      LOG.info(
+          "{}: {}", event.type().name().toLowerCase(Locale.ROOT).replace('_', ' '), event.text());
     }
   }
 

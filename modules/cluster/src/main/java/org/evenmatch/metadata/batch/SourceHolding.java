@@ -1,29 +1,36 @@
 package org.evenmatch.metadata.batch;
 
-import java.util.Map;
-import java.util.TreeMap;
+import java.util.HashSet;
+import java.util.Set;
+import org.evenmatch.dataset.segment.Part;
 import org.evenmatch.metadata.BatchList;
 import org.evenmatch.metadata.ClusterState;
 import org.evenmatch.metadata.DatasetTable;
 import org.evenmatch.metadata.Query;
 
-/** What one source has loaded. */
-public record SourceHolding(String source) implements Query<SourceHolding.Answer> {
-  /** The bytes of one copy of its batches, in each data set in which it has any. */
-  public record Answer(Map<String, Long> bytes) {}
-
+/**
+ * The bytes of one copy of what a source keeps beside its next batch for a data set. That includes
+ * what an undo could bring back in other data sets, but not what only jobs keep.
+ *
+ * @param dump whether that batch replaces the source
+ */
+public record SourceHolding(String source, String dataset, boolean dump) implements Query<Long> {
   @Override
-  public Answer read(ClusterState state) {
+  public Long read(ClusterState state) {
     DatasetTable table = state.datasets();
-    Map<String, Long> bytes = new TreeMap<>();
-    for (String dataset : table.stored()) {
-      for (BatchList.Entry entry : table.batches(dataset).allOf(source)) {
-        if (entry.current()) {
-          bytes.merge(dataset, entry.batch().bytes(), Long::sum);
-        }
+    // Successive dumps share files.
+    Set<Part> parts = new HashSet<>();
+    for (String each : table.stored()) {
+      BatchList batches = table.batches(each);
+      boolean other = !each.equals(dataset);
+      if (other || !dump) {
+        batches.ownOf(source).forEach(entry -> parts.addAll(entry.batch().parts()));
+      }
+      if (other) {
+        batches.keptForUndo(source).forEach(entry -> parts.addAll(entry.batch().parts()));
       }
     }
-    return new Answer(bytes);
+    return parts.stream().mapToLong(Part::size).sum();
   }
 
   @Override
@@ -32,7 +39,7 @@ public record SourceHolding(String source) implements Query<SourceHolding.Answer
   }
 
   @Override
-  public Class<Answer> answerType() {
-    return Answer.class;
+  public Class<Long> answerType() {
+    return Long.class;
   }
 }

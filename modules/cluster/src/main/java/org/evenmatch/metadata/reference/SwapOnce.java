@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param receipt what the client gets, now and for every repeat
  * @param run if not null, the swap fails once this run is dropped
  * @param releases if not null, the data set whose overrides the references keep no longer
+ * @param verb the {@link #verbOf verb} of the request, which has keys of its own; null in entries
+ *     from before that was so
  */
 public record SwapOnce(
     String scope,
@@ -23,9 +25,10 @@ public record SwapOnce(
     @Nullable SwapReferences swap,
     Receipt receipt,
     @Nullable String run,
-    @Nullable String releases)
+    @Nullable String releases,
+    @Nullable String verb)
     implements KeyedCommand<SwapOnce.Answer> {
-  /** Under SCOPE/KEY. */
+  /** Under SCOPE/KEY, a space and the verb. Older receipts lack those two. */
   private static final RequestKind<Receipt> KIND = new RequestKind<>("swap", Receipt.class);
 
   /**
@@ -35,17 +38,30 @@ public record SwapOnce(
    */
   public record Receipt(String request, byte[] value) {}
 
+  /** The first word of a receipt's {@code request}. */
+  public static String verbOf(String request) {
+    return request.split(" ", 2)[0];
+  }
+
   /** The key's receipt, or null if the key is new. */
   public record Answer(@Nullable Receipt receipt) {}
 
   /** Reads the receipt of a key. */
-  public record Find(String scope, String key) implements Query<Answer> {
+  public record Find(String scope, String key, @Nullable String verb) implements Query<Answer> {
     @Override
     public Answer read(ClusterState state) {
-      return new Answer(state.requests().answer(KIND, request()));
+      Receipt older = state.requests().answer(KIND, withoutVerb());
+      return new Answer(
+          older != null && verbOf(older.request()).equals(verb)
+              ? older
+              : state.requests().answer(KIND, request()));
     }
 
     private String request() {
+      return verb == null ? withoutVerb() : withoutVerb() + " " + verb;
+    }
+
+    private String withoutVerb() {
       return scope + "/" + key;
     }
 
@@ -57,7 +73,7 @@ public record SwapOnce(
 
   @Override
   public Answer apply(ClusterState state) {
-    Find find = new Find(scope, key);
+    Find find = new Find(scope, key, verb);
     if (!repeats(state) && (swap == null || change(swap, state))) {
       state.requests().remember(KIND, find.request(), receipt);
     }
@@ -81,12 +97,14 @@ public record SwapOnce(
 
   @Override
   public boolean repeats(ClusterState state) {
-    return new Find(scope, key).read(state).receipt() != null;
+    return new Find(scope, key, verb).read(state).receipt() != null;
   }
 
   @Override
   public void checkKey(ClusterState state) {
-    state.requests().requireNotForgotten(KIND, new Find(scope, key).request());
+    Find find = new Find(scope, key, verb);
+    state.requests().requireNotForgotten(KIND, find.request());
+    state.requests().requireNotForgotten(KIND, find.withoutVerb());
   }
 
   @Override

@@ -35,6 +35,10 @@ final class CatalogueLog {
    */
   record Change(
       String dataset, Caller caller, String words, @Nullable String job, boolean announces) {
+    String verb() {
+      return SwapOnce.verbOf(words);
+    }
+
     /** Before format 7 a receipt was not compressed, and named only the job of a publish. */
     boolean isAnsweredBy(SwapOnce.Receipt receipt) {
       return words.equals(receipt.request())
@@ -117,7 +121,9 @@ final class CatalogueLog {
   private SwapOnce.@Nullable Receipt receipt(Change change) {
     return cluster
         .metadata()
-        .query(new SwapOnce.Find(StoredCatalogue.scope(change.dataset), change.caller.key()))
+        .query(
+            new SwapOnce.Find(
+                StoredCatalogue.scope(change.dataset), change.caller.key(), change.verb()))
         .receipt();
   }
 
@@ -160,6 +166,7 @@ final class CatalogueLog {
         swap,
         new SwapOnce.Receipt(change.words, Wire.compress(outcome)),
         change.job,
-        releases);
+        releases,
+        change.verb());
   }
 }

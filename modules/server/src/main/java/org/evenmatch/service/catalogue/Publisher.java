@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.Wire;
@@ -37,7 +36,6 @@ import org.evenmatch.service.CommittedJobs;
 import org.evenmatch.service.Entities;
 import org.evenmatch.service.load.Caller;
 import org.evenmatch.store.FileStore;
-import org.evenmatch.store.ReplicaReport;
 import org.evenmatch.task.Flow;
 import org.jspecify.annotations.Nullable;
 
@@ -222,7 +220,8 @@ public final class Publisher {
     Catalogue.Kept previous = catalogue.hasPublications() ? catalogue.editions().getFirst() : null;
     // The run would keep most of the index unread, and so not notice a loss.
     boolean lostIndex =
-        previous != null && anyLost(PublishedEntities.open(store, previous).index());
+        previous != null
+            && store.check(PublishedEntities.open(store, previous).index()).anyUnreadable();
     FileRef directory = entities.directory(job, this::anyDestroyed);
     List<PublicationInfo> history =
         previous == null || PublishedEntities.open(store, previous).hasLastMembers()
@@ -278,19 +277,7 @@ public final class Publisher {
         .toList();
   }
 
-  /** Unlike {@link #anyLost}, it counts on a copy that is only out of reach. */
   private boolean anyDestroyed(List<FileRef> files) {
-    ReplicaReport report = store.check(files);
-    Set<String> away =
-        report.faults().stream()
-            .filter(fault -> fault.problem() == ReplicaReport.Problem.UNREACHABLE)
-            .map(ReplicaReport.Fault::file)
-            .collect(Collectors.toSet());
-    return report.files().stream()
-        .anyMatch(file -> file.holders().isEmpty() && !away.contains(file.name()));
-  }
-
-  private boolean anyLost(List<FileRef> files) {
-    return store.check(files).files().stream().anyMatch(file -> file.holders().isEmpty());
+    return store.check(files).anyDestroyed();
   }
 }

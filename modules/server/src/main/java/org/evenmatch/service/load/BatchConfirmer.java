@@ -54,11 +54,17 @@ final class BatchConfirmer {
   private final Metadata metadata;
   private final BatchCounter counter;
   private final UnaryOperator<List<FileRef>> restore;
+  private final DiskShare share;
 
-  BatchConfirmer(Metadata metadata, BatchCounter counter, UnaryOperator<List<FileRef>> restore) {
+  BatchConfirmer(
+      Metadata metadata,
+      BatchCounter counter,
+      UnaryOperator<List<FileRef>> restore,
+      DiskShare share) {
     this.metadata = metadata;
     this.counter = counter;
     this.restore = restore;
+    this.share = share;
   }
 
   /**
@@ -118,6 +124,9 @@ final class BatchConfirmer {
               needed,
               ids == null ? _ -> {} : ids::mark);
       check(staged, count);
+      if (caller.library()) {
+        share.check(staged.upload().dataset(), count.batch(), count.effect());
+      }
       Batch batch = count.batch().withFiles(onLiveNodes(Stream.of(count.batch())));
       boolean completed = batch.rows() > staged.batch().rows();
       ConfirmBatch.Answer answer =

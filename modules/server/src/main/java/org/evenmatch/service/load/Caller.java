@@ -17,15 +17,20 @@ import org.jspecify.annotations.Nullable;
  * @param key chosen by the client; a repeat changes nothing and gets the first answer
  * @param position of the data sets, as the client last read it; without one, nothing overtakes
  * @param implied whether the client sent none
+ * @param library whether it holds the credential of a source, and so has a {@link DiskShare}
  */
-public record Caller(String key, @Nullable Long position, boolean implied) {
+public record Caller(String key, @Nullable Long position, boolean implied, boolean library) {
   public Caller(String key, @Nullable Long position) {
-    this(key, position, false);
+    this(key, position, false, false);
   }
 
   /** Nothing shows when such a client sent its change, so the change is older than all others. */
   public static Caller withoutPosition(String key) {
-    return new Caller(key, 0L, true);
+    return new Caller(key, 0L, true, false);
+  }
+
+  public Caller asLibrary() {
+    return new Caller(key, position, implied, true);
   }
 
   /** Changes a source, or for null the whole data set, or else throws {@link Overtaken}. */

@@ -116,7 +116,8 @@ public final class Datasets {
     ChunkSlots slots = new ChunkSlots(budget);
     StoredVersions stored = new StoredVersions(storage, scratch, slots);
     counter = new BatchCounter(cluster.metadata(), storage.files(), stored);
-    confirmer = new BatchConfirmer(cluster.metadata(), counter, storage.restore());
+    confirmer =
+        new BatchConfirmer(cluster.metadata(), counter, storage.restore(), new DiskShare(cluster));
     stager =
         new BatchStager(cluster, rpc, storage, scratch, budget, slots, stored, counter, active);
     uploads = new UploadRunner(cluster, budget, active);
