@@ -6,10 +6,12 @@
 
 **Cause.** Each binary value is taken as text if it can be, and else spelled in hexadecimal.
 
-**Fix.** A row group is refused if its id column has both kinds at one length. Columns of a fixed length never do.
+**Fix.** A batch is refused if its binary ids have both kinds at one length. Columns of a fixed length never do.
 
-**Test.** `ParquetReaderTest.twoBinaryIdsNeverBecomeOne`.
+**Test.** `ParquetReaderTest.twoBinaryIdsNeverBecomeOne` and `norDoThoseOfTwoRowGroups`, `PiecesTest`, and `AmbiguousInputsTest.binaryIdsOfTwoFilesNeverBecomeOne`.
 
-**Cost.** Such a file is refused even if no two of its ids are equal.
+**Cost.** Such a batch is refused even if no two of its ids are equal.
 
-**What I rejected.** Another spelling would change the ids that are stored. So in different row groups or files, the two are still one id, which is a known issue (`norDoThoseOfTwoRowGroups`).
+**What I rejected.** Another spelling would change the ids that are stored. A later batch names the record by that spelling, as a deletion must.
+
+**What failed.** The first fix judged each row group alone. Other nodes read row groups too, so the lengths now travel in the reader's state, and are judged at each file's end.

@@ -12,4 +12,4 @@
 
 A test of this fix found that `delete` skipped the check. It has it now, and the other id is sought in all batches of the source (`norIsARoundedIdDeleted`).
 
-**Cost.** Among consecutive ids of 16 digits, one in ten tables that update a single record must come as JSON Lines. Ids of over 19 digits are compared only with their nearest 15,000.
+**Cost.** Among consecutive ids of 16 digits, one in ten tables that update a single record must come as JSON Lines. Ids of over 19 digits [needed another fix](very-long-rounded-id-is-not-noticed.md).

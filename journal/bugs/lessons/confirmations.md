@@ -9,6 +9,7 @@ A write now counts once the store shows it, and a file goes once every kept mani
 - [An empty answer to a multipart upload counted as a stored object](../empty-completion-counts-as-stored.md)
 - [An overloaded store exited 2 if its error came with status 200](../store-overload-exits-2.md)
 - [A store that stopped reading an upload hung the command](../stalled-upload-to-a-store-hangs.md)
+- [Calls to a store ignored `HTTPS_PROXY`](../s3-ignores-https-proxy.md)
 - [An `Error` in the client made a cut upload look whole](../error-in-upload-looks-whole.md)
 - [An export that had exited 0 could be gone after a power cut](../export-lost-in-a-power-cut.md)
 - [One `backup` without `--keep` deleted a longer history](../backup-without-keep-deletes-the-history.md)

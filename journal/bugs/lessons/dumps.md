@@ -9,6 +9,7 @@ Entries:
 [stray-quotes-remove-records](../stray-quotes-remove-records.md),
 [usual-rejects-block-a-source](../usual-rejects-block-a-source.md),
 [first-dump-after-the-upgrade-excuses-damage](../first-dump-after-the-upgrade-excuses-damage.md),
+[nightly-cannot-state-usual-flaws](../nightly-cannot-state-usual-flaws.md),
 [zeroed-tail-passes-for-padding](../zeroed-tail-passes-for-padding.md),
 [inputs-that-cannot-be-told-apart](../inputs-that-cannot-be-told-apart.md).
 
@@ -40,6 +41,7 @@ Entries:
 [stored-titles-change-a-repeated-load](../stored-titles-change-a-repeated-load.md),
 [subscript-leaves-a-note-in-mnemonics](../subscript-leaves-a-note-in-mnemonics.md),
 [byte-order-mark-enters-an-id](../byte-order-mark-enters-an-id.md),
+[quotes-after-a-byte-order-mark-are-text](../quotes-after-a-byte-order-mark-are-text.md),
 [zeroed-tail-ends-a-tar](../zeroed-tail-ends-a-tar.md),
 [long-reject-excuses-a-hole](../long-reject-excuses-a-hole.md),
 [folder-hides-files-of-records](../folder-hides-files-of-records.md),
@@ -47,6 +49,7 @@ Entries:
 [binary-ids-collide](../binary-ids-collide.md),
 [byte-order-mark-in-joined-lists](../byte-order-mark-in-joined-lists.md),
 [lone-rounded-id-replaces-a-record](../lone-rounded-id-replaces-a-record.md),
+[very-long-rounded-id-is-not-noticed](../very-long-rounded-id-is-not-noticed.md),
 [row-for-each-item-blocks-dumps](../row-for-each-item-blocks-dumps.md),
 [doubtful-note-refuses-its-file](../doubtful-note-refuses-its-file.md),
 [partition-ignores-its-stated-type](../partition-ignores-its-stated-type.md),

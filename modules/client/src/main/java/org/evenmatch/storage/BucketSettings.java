@@ -3,6 +3,8 @@ package org.evenmatch.storage;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -17,6 +19,7 @@ import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
+import software.amazon.awssdk.http.urlconnection.ProxyConfiguration;
 import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
 import software.amazon.awssdk.profiles.Profile;
 import software.amazon.awssdk.profiles.ProfileFile;
@@ -68,12 +71,29 @@ final class BucketSettings {
             .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
             .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
             .serviceConfiguration(c -> c.chunkedEncodingEnabled(false).expectContinueEnabled(false))
-            .httpClientBuilder(UrlConnectionHttpClient.builder());
+            .httpClientBuilder(UrlConnectionHttpClient.builder().proxyConfiguration(proxy()));
     endpoint()
         .ifPresentOrElse(
             url -> builder.endpointOverride(URI.create(url)).forcePathStyle(true),
             () -> builder.crossRegionAccessEnabled(true));
     return builder.build();
+  }
+
+  /** Java's own options come before the variables. */
+  private ProxyConfiguration proxy() {
+    URI endpoint = endpoint().map(URI::create).orElse(null);
+    for (String scheme :
+        BucketProxy.needsTunnel(endpoint) ? List.of("https", "http") : List.of("http")) {
+      if (System.getProperty(scheme + ".proxyHost") != null) {
+        break;
+      }
+      Optional<String> url =
+          variable(scheme + "_proxy", scheme.toUpperCase(Locale.ROOT) + "_PROXY");
+      if (url.isPresent()) {
+        return BucketProxy.of(url.get(), variable("no_proxy", "NO_PROXY").orElse(""), endpoint);
+      }
+    }
+    return ProxyConfiguration.builder().useEnvironmentVariablesValues(false).build();
   }
 
   private Optional<String> endpoint() {

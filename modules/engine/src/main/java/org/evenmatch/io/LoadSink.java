@@ -17,6 +17,7 @@ import org.evenmatch.dataset.NameRules;
 import org.evenmatch.dataset.write.BatchWriter;
 import org.evenmatch.format.Flaw;
 import org.evenmatch.format.Format;
+import org.evenmatch.format.HexIds;
 import org.evenmatch.format.OaiPage;
 import org.evenmatch.format.PieceReaders;
 import org.evenmatch.format.RecordSink;
@@ -47,6 +48,7 @@ public final class LoadSink implements RecordSink {
   private final List<String> files = new ArrayList<>();
   private final Set<String> onceIds = new HashSet<>();
   private final LongSet doubtedIds = new LongOpenHashSet();
+  private final Set<HexIds> hexIds = new HashSet<>();
   private final Set<String> lastMarcIds = new HashSet<>();
   private final List<String> untitled = new ArrayList<>();
   private final BitSet storedTitles = new BitSet();
@@ -138,6 +140,11 @@ public final class LoadSink implements RecordSink {
   @Override
   public LongSet doubtedIds() {
     return doubtedIds;
+  }
+
+  @Override
+  public Set<HexIds> hexIds() {
+    return hexIds;
   }
 
   @Override

@@ -29,10 +29,17 @@ final class DatePattern {
   private static final Pattern WITH_CENTURY = Pattern.compile("(.*) from ([1-9][0-9]{3})");
 
   private static final Pattern QUOTE_OR_YEAR = Pattern.compile("'[^']*'|y+|u+");
+  private static final Pattern QUOTED = Pattern.compile("'[^']*'");
   private static final int USUAL_FIRST_YEAR = 2000;
 
   private final String pattern;
+
+  /** Whether it reads a year of two digits, and does not say of which century. */
   private final boolean lacksCentury;
+
+  /** Whether it reads any other year. The letter y alone does both. */
+  private final boolean knowsCentury;
+
   private final LocalDate probe;
   private final DateTimeFormatter format;
 
@@ -46,19 +53,28 @@ final class DatePattern {
 
     DateTimeFormatterBuilder builder = new DateTimeFormatterBuilder().parseCaseInsensitive();
     int read = 0;
+    boolean shortYears = false;
+    boolean longYears = false;
+    // Beside an era, 44 is the year 44.
+    boolean hasEra = QUOTED.matcher(pattern).replaceAll("").contains("G");
     for (Matcher part = QUOTE_OR_YEAR.matcher(pattern); part.find(); ) {
-      if (part.group().equals("yy") || part.group().equals("uu")) {
-        ChronoField year = part.group().equals("yy") ? ChronoField.YEAR_OF_ERA : ChronoField.YEAR;
+      int letters = part.group().startsWith("'") ? 0 : part.group().length();
+      shortYears |= letters == 2 || (letters == 1 && !hasEra);
+      longYears |= letters == 1 || letters > 2;
+      if (letters == 2 || (letters == 1 && stated)) {
+        ChronoField year =
+            part.group().startsWith("y") ? ChronoField.YEAR_OF_ERA : ChronoField.YEAR;
         builder
             .appendPattern(pattern.substring(read, part.start()))
-            .appendValueReduced(year, 2, 2, firstYear);
+            .appendValueReduced(year, 2, letters == 2 ? 2 : 4, firstYear);
         read = part.end();
       }
     }
     if (stated && read == 0) {
-      throw new IllegalArgumentException("only a format with yy takes 'from'");
+      throw new IllegalArgumentException("only a format with y or yy takes 'from'");
     }
-    lacksCentury = read > 0 && !stated;
+    lacksCentury = shortYears && !stated;
+    knowsCentury = longYears || !lacksCentury;
     format =
         builder
             .appendPattern(pattern.substring(read))
@@ -79,11 +95,11 @@ final class DatePattern {
         .toList();
   }
 
-  /** A format without a century beside one that has it: the two could give one date two days. */
+  /** A format that lacks a century where years also come with one: a date could get two days. */
   static Optional<String> ambiguousAmong(List<String> formats) {
-    List<String> lacking =
-        formats.stream().filter(each -> new DatePattern(each).lacksCentury).toList();
-    return lacking.size() < formats.size() ? lacking.stream().findFirst() : Optional.empty();
+    return formats.stream().anyMatch(each -> new DatePattern(each).knowsCentury)
+        ? formats.stream().filter(each -> new DatePattern(each).lacksCentury).findFirst()
+        : Optional.empty();
   }
 
   /** Gives the days since 1970, by the first pattern that fits. */

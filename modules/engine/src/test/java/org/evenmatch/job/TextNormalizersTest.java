@@ -50,6 +50,12 @@ class TextNormalizersTest {
           {date: d MMMM uuuu};            1 FEBRUARY 1970;           31
           {date: dd.MM.yy};               01.01.70;                  36525
           {date: dd.MM.yy from 1930};     01.01.70;                  0
+          {date: d/M/y from 1930};        2/1/70;                    1
+          {date: d/M/y from 1930};        2/1/1970;                  1
+          {date: d/M/y from 1930};        1/1/2070;                  36525
+          {date: yMMdd from 1930};        700102;                    1
+          {date: yMMdd from 1930};        19700102;                  1
+          {date: ddMMu from 1930};        020170;                    1
           {date: yyMMdd from 1930};       290101;                    21550
           {date: EEE ddMMyy from 1930};   Thu 010170;                0
           {date: "yyyy-MM-dd'T'HH:mmXXX"}; 1970-01-01T23:30-11:00;   0

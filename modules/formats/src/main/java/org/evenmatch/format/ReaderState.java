@@ -20,13 +20,25 @@ public record ReaderState(
     List<String> names,
     List<String> onceIds,
     boolean hasExactLongId,
+    Set<HexIds> hexIds,
     @Nullable Table table,
     @Nullable Marc marc) {
   public static final ReaderState START = start(_ -> {});
 
   /** At the start of a file, after those that the sink has taken. */
   public static ReaderState start(RecordSink sink) {
-    return new ReaderState(0, List.of(), List.copyOf(sink.onceIds()), false, null, null);
+    return new ReaderState(0, List.of(), List.copyOf(sink.onceIds()), false, Set.of(), null, null);
+  }
+
+  /** This state after more binary ids. */
+  public ReaderState with(Set<HexIds> more) {
+    return new ReaderState(count, names, onceIds, hasExactLongId, hexIdsAnd(more), table, marc);
+  }
+
+  private Set<HexIds> hexIdsAnd(Set<HexIds> more) {
+    Set<HexIds> all = new LinkedHashSet<>(hexIds);
+    all.addAll(more);
+    return all;
   }
 
   /** A table's latest header, and what its rows show of its quotes. */
@@ -86,6 +98,7 @@ public record ReaderState(
         List.copyOf(allNames),
         ids,
         hasExactLongId || reached.hasExactLongId,
+        hexIdsAnd(reached.hexIds),
         (table == null || reached.table == null) ? reached.table : table.then(reached.table, shift),
         sum);
   }

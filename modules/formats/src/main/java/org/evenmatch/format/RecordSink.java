@@ -35,6 +35,11 @@ public interface RecordSink {
     return new LongOpenHashSet();
   }
 
+  /** The binary ids of the batch's files. Readers add to it after each file. */
+  default Set<HexIds> hexIds() {
+    return new HashSet<>();
+  }
+
   /**
    * Asked of a MARC record without a title that starts a file or follows damage. Tells whether it
    * would replace a record with a title, or the last record of one of the batch's files.

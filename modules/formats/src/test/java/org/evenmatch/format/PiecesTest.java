@@ -52,6 +52,9 @@ class PiecesTest {
       "ID,b,a",
       "\uFEFFid,a,b",
       "\uFEFF7,x,y",
+      "\uFEFF\"7,8\",x,y",
+      "\u001A\"7\n8\",x,y",
+      "\u001A\u001A",
       "",
       ",,",
       "NA,x,y",
@@ -171,6 +174,14 @@ class PiecesTest {
         .singleElement()
         .asString()
         .contains("does not end in the footer");
+  }
+
+  @Test
+  void parquetWhoseBinaryIdsCollideAcrossPieces() throws IOException {
+    try (InputStream in = getClass().getResourceAsStream("binary-ids-apart.parquet")) {
+      compare("a.parquet", in.readAllBytes(), NO_FOOTER);
+    }
+    assertThat(piecesKept).isGreaterThan(1);
   }
 
   @Test

@@ -6,6 +6,7 @@ import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.evenmatch.base.ByteWriter;
@@ -118,7 +119,7 @@ public final class ChunkBuilder {
   public ReaderState state(
       long count, ReaderState.@Nullable Table table, ReaderState.@Nullable Marc marc) {
     return new ReaderState(
-        count, fields.spellings(), idRules.seenOnce(), longIds.hasExact(), table, marc);
+        count, fields.spellings(), idRules.seenOnce(), longIds.hasExact(), Set.of(), table, marc);
   }
 
   public String fileName() {

@@ -21,9 +21,12 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import org.evenmatch.base.WorkingMemory;
+import org.evenmatch.format.HexIds;
 import org.evenmatch.format.InputLimits;
 
 /** The schema and the row groups of a Parquet file. */
@@ -52,6 +55,7 @@ final class ParquetFile implements Closeable {
 
   private final WorkingMemory memory =
       new WorkingMemory("reading the footer of a Parquet file with so many row groups and columns");
+  private final Set<HexIds> hexIds = ConcurrentHashMap.newKeySet();
   private final ParquetBytes content;
   private final long size;
   private final long lacking;
@@ -194,8 +198,13 @@ final class ParquetFile implements Closeable {
           leaf,
           chunk.metaData(),
           map(chunk, arena),
-          new ParquetTexts(leaf, layout.hints.get(column), isId, out));
+          new ParquetTexts(leaf, layout.hints.get(column), isId ? hexIds : null, out));
     }
+  }
+
+  /** Of the row groups that were unpacked. */
+  Set<HexIds> hexIds() {
+    return hexIds;
   }
 
   /**

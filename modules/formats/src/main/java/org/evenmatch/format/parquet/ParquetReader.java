@@ -83,7 +83,7 @@ final class ParquetReader {
           readGroups(file, next, end, threads, tempDir);
         }
       }
-      return records.state(rowsRead, null, null);
+      return records.state(rowsRead, null, null).with(file.hexIds());
     } catch (BadRecord e) {
       throw records.unreadable("footer", e.reason());
     }

@@ -13,8 +13,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import org.apache.commons.io.input.CloseShieldInputStream;
 import org.evenmatch.base.Failure;
+import org.evenmatch.format.HexIds;
 import org.evenmatch.format.Piece;
 import org.evenmatch.format.PieceQueue;
 import org.evenmatch.format.PieceReaders;
@@ -80,8 +82,20 @@ public final class ParquetSplitter {
           var _ = split(again, ParquetFooter.of(path), readers);
         }
       }
-      readGroups(
-          ParquetBytes.of(path), file.at(state, 0, null), lacking, groupsRead, Integer.MAX_VALUE);
+      ReaderState end =
+          readGroups(
+              ParquetBytes.of(path),
+              file.at(state, 0, null),
+              lacking,
+              groupsRead,
+              Integer.MAX_VALUE);
+      state = state.with(end.hexIds());
+    }
+    Set<HexIds> ofBatch = sink.hexIds();
+    if (ofBatch.addAll(state.hexIds()) && HexIds.mayCollide(ofBatch)) {
+      throw Failure.badInput(
+          file.file()
+              + ": the batch's binary ids are both raw bytes and hexadecimal text, so two ids could become one; write all as text");
     }
   }
 

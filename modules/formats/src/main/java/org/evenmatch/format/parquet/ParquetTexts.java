@@ -20,13 +20,14 @@ import java.time.ZonedDateTime;
 import java.time.format.DateTimeFormatter;
 import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.HexFormat;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.IntConsumer;
 import java.util.regex.Pattern;
 import org.apache.commons.codec.digest.DigestUtils;
 import org.evenmatch.format.BadRecord;
+import org.evenmatch.format.HexIds;
 import org.evenmatch.format.InputLimits;
 import org.evenmatch.format.chunk.RecordIds;
 import org.evenmatch.format.chunk.TypedNumbers;
@@ -43,17 +44,19 @@ final class ParquetTexts {
   private final PhysicalType stored;
   private final @Nullable LogicalType type;
   private final @Nullable ColumnHint hint;
-  private final boolean isId;
   private final boolean unsigned;
   private final byte[] digits = new byte[19];
 
-  // The lengths of the binary ids that became digits, and of those that were such digits already.
-  private final BitSet spelled = new BitSet();
-  private final BitSet alike = new BitSet();
+  /** Null unless this is the id column. */
+  private final @Nullable Set<HexIds> hexIds;
 
-  ParquetTexts(ColumnSchema column, @Nullable ColumnHint hint, boolean isId, ParquetCells out) {
+  ParquetTexts(
+      ColumnSchema column,
+      @Nullable ColumnHint hint,
+      @Nullable Set<HexIds> hexIds,
+      ParquetCells out) {
     this.hint = hint;
-    this.isId = isId;
+    this.hexIds = hexIds;
     this.out = out;
     stored = column.type();
     type = column.logicalType();
@@ -84,10 +87,6 @@ final class ParquetTexts {
           | NumberFormatException e) {
         out.spoilRow(new BadRecord("a value does not fit its column's type"));
       }
-    }
-    if (spelled.intersects(alike)) {
-      throw new BadRecord(
-          "the binary id column has both raw bytes and hexadecimal text, so two ids could become one; write all as text");
     }
   }
 
@@ -186,10 +185,11 @@ final class ParquetTexts {
   private void addUntyped(byte[] bytes, int start, int length) {
     if (isText(bytes, start, length)) {
       out.add(bytes, start, length);
-      if (isId && length <= 2 * LONGEST_HEX && !alike.get(length)) {
-        alike.set(
-            length,
-            SPELLED.matcher(new String(bytes, start, length, StandardCharsets.UTF_8)).matches());
+      if (hexIds != null
+          && length <= 2 * LONGEST_HEX
+          && !hexIds.contains(new HexIds(length, false))
+          && SPELLED.matcher(new String(bytes, start, length, StandardCharsets.UTF_8)).matches()) {
+        hexIds.add(new HexIds(length, false));
       }
       return;
     }
@@ -197,7 +197,9 @@ final class ParquetTexts {
         length <= LONGEST_HEX
             ? HexFormat.of().formatHex(bytes, start, start + length)
             : "sha256:" + DigestUtils.sha256Hex(Arrays.copyOfRange(bytes, start, start + length));
-    spelled.set(text.length());
+    if (hexIds != null) {
+      hexIds.add(new HexIds(text.length(), true));
+    }
     add(text);
   }
 
@@ -232,7 +234,7 @@ final class ParquetTexts {
 
   /** NaN is how data frames mark a missing number. */
   void addFloating(Number number) {
-    if (isId) {
+    if (hexIds != null) {
       RecordIds.checkExact(number);
     }
     if (Double.isFinite(number.doubleValue())) {

@@ -1,5 +1,8 @@
 package org.evenmatch.format.table;
 
+import static org.evenmatch.format.table.JoinMarks.END_MARK;
+import static org.evenmatch.format.table.JoinMarks.MOST_END_MARKS;
+
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.CsvRecord;
@@ -10,10 +13,12 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.PushbackReader;
 import java.io.Reader;
+import java.io.StringReader;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.ObjLongConsumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.commons.io.IOUtils;
@@ -40,11 +45,6 @@ public final class TableReader {
   private static final int PEEK_BYTES = 3 * PEEK_CHARS + 4;
   private static final int PEEK_ROWS = 30;
   private static final char NO_QUOTE = '\uFFFF';
-
-  private static final char END_MARK = '\u001A';
-
-  /** Old programs fill up a block of this size with them. */
-  static final int MOST_END_MARKS = 128;
 
   private final Format format;
   private final ReadOptions options;
@@ -129,8 +129,14 @@ public final class TableReader {
       rows.resume(header);
     }
     Tail text = new Tail(in);
+    JoinMarks marks = new JoinMarks(text, delimiter, quote());
+    ObjLongConsumer<String> habits = (cause, line) -> records.faults().habit(position(line), cause);
     try {
-      dialect(delimiter).build(rows, text).forEach(TableRows::keep);
+      for (TableRows row : dialect(delimiter).build(rows, marks)) {
+        marks.report(row.line(), habits);
+        row.keep();
+      }
+      marks.report(Long.MAX_VALUE, habits);
     } catch (CsvParseException e) {
       throw explain(e, rows.line());
     }
@@ -272,8 +278,9 @@ public final class TableReader {
   /** The first rows that are not empty, as far as they parse with this delimiter. */
   private List<CsvRecord> firstRows(String head, char delimiter) {
     List<CsvRecord> rows = new ArrayList<>();
+    Reader unmarked = new JoinMarks(new StringReader(head), delimiter, quote());
     try {
-      dialect(delimiter).build(handler(), head).stream()
+      dialect(delimiter).build(handler(), unmarked).stream()
           .filter(row -> !isEmpty(row))
           .limit(PEEK_ROWS)
           .forEach(rows::add);
@@ -320,10 +327,14 @@ public final class TableReader {
         position(line.find() ? Long.parseLong(line.group(1)) : nextLine), cause);
   }
 
+  private char quote() {
+    return format == Format.PLAIN_TSV ? NO_QUOTE : '"';
+  }
+
   private CsvReader.CsvReaderBuilder dialect(char delimiter) {
     return CsvReader.builder()
         .fieldSeparator(delimiter)
-        .quoteCharacter(format == Format.PLAIN_TSV ? NO_QUOTE : '"')
+        .quoteCharacter(quote())
         .allowUnclosedQuote(false)
         .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
         .missingFieldStrategy(FieldMismatchStrategy.IGNORE)

@@ -94,26 +94,6 @@ final class TableRows extends AbstractBaseCsvCallbackHandler<TableRows> {
 
   @Override
   protected void handleField(int cell, char[] chars, int start, int length, boolean quoted) {
-    // Files that were joined leave their end marks and byte order marks, after which quotes would
-    // be text.
-    int marks = 0;
-    while (cell == 0 && marks < length && "\u001A\uFEFF".indexOf(chars[start + marks]) >= 0) {
-      marks++;
-    }
-    if (marks > 0 && marks <= TableReader.MOST_END_MARKS && !quoted && header != null) {
-      if (chars[start] != '\uFEFF') {
-        records.faults().habit(positions.apply(line()), "the row follows " + marks + " end marks");
-      }
-      String value = new String(chars, start + marks, length - marks);
-      boolean inQuotes = value.length() > 1 && value.startsWith("\"") && value.endsWith("\"");
-      value = inQuotes ? value.substring(1, value.length() - 1).replace("\"\"", "\"") : value;
-      take(cell, value.toCharArray(), 0, value.length(), false);
-    } else {
-      take(cell, chars, start, length, quoted);
-    }
-  }
-
-  private void take(int cell, char[] chars, int start, int length, boolean quoted) {
     if (cell == MAX_CELLS) {
       throw new CsvParseException("over the maximum limit of " + MAX_CELLS);
     }

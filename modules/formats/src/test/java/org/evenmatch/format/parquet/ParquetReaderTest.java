@@ -2,7 +2,6 @@ package org.evenmatch.format.parquet;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -16,7 +15,6 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
-import org.evenmatch.base.KnownIssue;
 import org.evenmatch.format.Flaw;
 import org.evenmatch.format.Loaded;
 import org.evenmatch.format.ReadOptions;
@@ -172,12 +170,10 @@ class ParquetReaderTest {
   }
 
   @Test
-  @KnownIssue(value = "binary ids of different row groups can become one", failsAt = "refusal")
   void norDoThoseOfTwoRowGroups() throws IOException {
     byte[] file = resource("binary-ids-apart.parquet");
-    assertThat(catchThrowable(() -> Loaded.withRejects("a.parquet", file)))
-        .as("refusal")
-        .isNotNull();
+    assertThatThrownBy(() -> Loaded.withRejects("a.parquet", file))
+        .hasMessageContaining("two ids could become one");
   }
 
   /** Each column has three ids of nine rows. A hole in delta-coded ids makes such a run too. */

@@ -161,12 +161,6 @@ class TableReaderTest {
   }
 
   @Test
-  void aByteOrderMarkBeforeALaterRowIsNoPartOfItsId() throws IOException {
-    assertThat(records("a.csv", "id,t\n1,a\n\uFEFF2,b\n\uFEFF\"3\",c\n"))
-        .containsExactly("1 t=[a]", "2 t=[b]", "3 t=[c]");
-  }
-
-  @Test
   void aQuotedTableInAValueIsNotSplit() throws IOException {
     String note = "Contents\n1\tTides\tp. 5\n2\tWinds\tp. 40\nIndex";
     String text = "id\tnote\tt\n3\t\"" + note + "\"\tSea";

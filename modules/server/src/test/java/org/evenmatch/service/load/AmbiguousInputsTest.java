@@ -10,6 +10,7 @@ import static org.evenmatch.service.load.BatchCountsTest.rows;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.util.List;
 import java.util.Map;
 import java.util.zip.ZipEntry;
@@ -21,6 +22,8 @@ import org.evenmatch.format.ReadOptions;
 import org.evenmatch.format.read.SmallTables;
 import org.evenmatch.record.RecordChunk;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Faulty inputs that have, or nearly have, the bytes of ordinary ones. */
 class AmbiguousInputsTest extends DatasetsFixture {
@@ -96,6 +99,34 @@ class AmbiguousInputsTest extends DatasetsFixture {
     load("s", false, "991234567890124000,Emma\n991234567890123789,Dune\n");
     assertThatThrownBy(() -> load("s", false, "991234567890124000,Dune\n"))
         .hasMessageContaining("spreadsheet");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"12445678", "12367890", "1249999999999999999999999999"})
+  void norDoesOneThatLostManyDigits(String end) throws IOException {
+    String exact = "991234567890" + end;
+    String rounded = "991234567890124" + "0".repeat(end.length() - 3);
+    load("s", false, rounded + ",Emma\n" + exact + "1,Longer\n" + exact + "x,No number\n");
+    load("t", false, exact + ",Another's\n");
+    load("s", false, exact + ",Dune\n");
+    assertThatThrownBy(() -> load("s", false, rounded + ",Dune\n"))
+        .hasMessageContaining("spreadsheet");
+
+    ReadOptions options = ReadOptions.DEFAULT.withSource("s");
+    datasets.delete("d", caller("x"), options, csv("id\n" + exact + "\n"));
+    assertThat(load("s", false, rounded + ",Salt\n").replaced()).isOne();
+  }
+
+  @Test
+  void binaryIdsOfTwoFilesNeverBecomeOne() throws IOException {
+    try (InputStream raw = Loaded.class.getResourceAsStream("binary-id-raw.parquet");
+        InputStream text = Loaded.class.getResourceAsStream("binary-id-text.parquet")) {
+      assertThatThrownBy(
+              () ->
+                  loadAll(
+                      new Datasets.File("a.parquet", raw), new Datasets.File("b.parquet", text)))
+          .hasMessageContainingAll("b.parquet", "two ids could become one");
+    }
   }
 
   @Test
