@@ -6,11 +6,10 @@
 
 **Cause.** In Java's patterns, one `y` or `u` takes any number of digits as they stand.
 
-**Fix.** Such a format counts as a short and a long one at once. So a new job must name the first year, as in `d/M/y from 1930`, which reads both spellings as one day. A format with an era needs none.
-No format that was valid gives other days, so stored jobs open as they are, and the revision stays.
+**Fix.** A single `y` needs three digits or more, unless the format has an era. So `85` goes on to the next format, or is counted by the warning. `d/M/y from 1930` reads both spellings as one day.
 
-**Test.** `JobFileTest.soDoesAFormatThatReadsBoth`, and `TextNormalizersTest`.
+**Test.** `TextNormalizersTest.givesItsValues`.
 
-**Cost.** A job file with `y-MM-dd` is refused until it says `yyyy`.
+**Cost.** `date` has revision 2. A job that read only short years with `y` must add `from`.
 
-**Not taken.** Letting `y` fit only long years would empty the field of a job whose years are all short, with only a warning.
+**What failed.** I first refused every single `y` without `from`. That stopped working job files whose years all have four digits, which gained nothing.

@@ -29,17 +29,11 @@ final class DatePattern {
   private static final Pattern WITH_CENTURY = Pattern.compile("(.*) from ([1-9][0-9]{3})");
 
   private static final Pattern QUOTE_OR_YEAR = Pattern.compile("'[^']*'|y+|u+");
-  private static final Pattern QUOTED = Pattern.compile("'[^']*'");
+  private static final Pattern QUOTE = Pattern.compile("'[^']*'");
   private static final int USUAL_FIRST_YEAR = 2000;
 
   private final String pattern;
-
-  /** Whether it reads a year of two digits, and does not say of which century. */
   private final boolean lacksCentury;
-
-  /** Whether it reads any other year. The letter y alone does both. */
-  private final boolean knowsCentury;
-
   private final LocalDate probe;
   private final DateTimeFormatter format;
 
@@ -47,23 +41,16 @@ final class DatePattern {
   DatePattern(String text) {
     Matcher century = WITH_CENTURY.matcher(text);
     boolean stated = century.matches();
-    pattern = stated ? century.group(1) : text;
+    pattern = stated ? century.group(1) : withFullYears(text);
     int firstYear = stated ? Integer.parseInt(century.group(2)) : USUAL_FIRST_YEAR;
     probe = LocalDate.of(firstYear + 31, 2, 23);
 
     DateTimeFormatterBuilder builder = new DateTimeFormatterBuilder().parseCaseInsensitive();
     int read = 0;
-    boolean shortYears = false;
-    boolean longYears = false;
-    // Beside an era, 44 is the year 44.
-    boolean hasEra = QUOTED.matcher(pattern).replaceAll("").contains("G");
     for (Matcher part = QUOTE_OR_YEAR.matcher(pattern); part.find(); ) {
-      int letters = part.group().startsWith("'") ? 0 : part.group().length();
-      shortYears |= letters == 2 || (letters == 1 && !hasEra);
-      longYears |= letters == 1 || letters > 2;
-      if (letters == 2 || (letters == 1 && stated)) {
-        ChronoField year =
-            part.group().startsWith("y") ? ChronoField.YEAR_OF_ERA : ChronoField.YEAR;
+      int letters = part.group().length();
+      if (letters <= 2 && !part.group().startsWith("'")) {
+        ChronoField year = part.group().startsWith("y") ? ChronoField.YEAR_OF_ERA : ChronoField.YEAR;
         builder
             .appendPattern(pattern.substring(read, part.start()))
             .appendValueReduced(year, 2, letters == 2 ? 2 : 4, firstYear);
@@ -73,8 +60,7 @@ final class DatePattern {
     if (stated && read == 0) {
       throw new IllegalArgumentException("only a format with y or yy takes 'from'");
     }
-    lacksCentury = shortYears && !stated;
-    knowsCentury = longYears || !lacksCentury;
+    lacksCentury = read > 0 && !stated;
     format =
         builder
             .appendPattern(pattern.substring(read))
@@ -82,6 +68,13 @@ final class DatePattern {
             .parseDefaulting(ChronoField.ERA, 1)
             .toFormatter(Locale.US)
             .withResolverStyle(ResolverStyle.STRICT);
+  }
+
+  /** A single y would read 85 as the year 85, which is meant only beside an era. */
+  private static String withFullYears(String pattern) {
+    return QUOTE.matcher(pattern).replaceAll("").contains("G")
+        ? pattern
+        : QUOTE_OR_YEAR.matcher(pattern).replaceAll(part -> part.group().length() == 1 ? "$0$0$0" : "$0");
   }
 
   /** The formats of the {@code date} steps through which these fields pass. */
@@ -95,11 +88,11 @@ final class DatePattern {
         .toList();
   }
 
-  /** A format that lacks a century where years also come with one: a date could get two days. */
+  /** A format without a century beside one that has it: the two could give one date two days. */
   static Optional<String> ambiguousAmong(List<String> formats) {
-    return formats.stream().anyMatch(each -> new DatePattern(each).knowsCentury)
-        ? formats.stream().filter(each -> new DatePattern(each).lacksCentury).findFirst()
-        : Optional.empty();
+    List<String> lacking =
+        formats.stream().filter(each -> new DatePattern(each).lacksCentury).toList();
+    return lacking.size() < formats.size() ? lacking.stream().findFirst() : Optional.empty();
   }
 
   /** Gives the days since 1970, by the first pattern that fits. */

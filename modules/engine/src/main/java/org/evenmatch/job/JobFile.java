@@ -225,7 +225,7 @@ public final class JobFile {
               format ->
                   errors.add(
                       each.getValue(),
-                      "the date format %s needs a century for years such as 85, as the field also takes 1985; name its first year, as in %s, or write yyyy"
+                      "the date format %s needs a century, as another format of the field has one; name its first year, as in %s"
                           .formatted(
                               ValidationErrors.quote(format),
                               ValidationErrors.quote(format + " from 1930"))));

@@ -34,6 +34,8 @@ public record Revisions(SortedMap<String, Integer> byName) {
       Map.ofEntries(
           // Ignores white space around a number.
           Map.entry("within", 2),
+          // A single y fits no year of two digits.
+          Map.entry("date", 2),
           // A code has no spaces.
           Map.entry("metaphone", 2));
 

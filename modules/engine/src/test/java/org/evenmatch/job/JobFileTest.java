@@ -245,18 +245,6 @@ class JobFileTest {
     }
   }
 
-  @Test
-  void soDoesAFormatThatReadsBoth() {
-    String job = HEAD + "fields: {day: {from: year, normalize: [{date: '%s'}]}}";
-    for (String both : List.of("d/M/y", "uMMdd", "d/M/[yyyy][yy]")) {
-      assertThat(errors(job.formatted(both))).contains(both + " from 1930");
-      assertThat(JobFile.parse(job.formatted(both)).dateFormats("day")).as("stored").hasSize(1);
-    }
-    for (String clear : List.of("d/M/y from 1930", "d/M/yyy", "d/M/y G", "d/M/yy''y''")) {
-      assertThat(JobFile.parse(job.formatted(clear), FIELDS).dateFormats("day")).hasSize(1);
-    }
-  }
-
   private static String errors(String text) {
     Failure failure = catchThrowableOfType(Failure.class, () -> JobFile.parse(text, FIELDS));
     assertThat(failure).isNotNull();

@@ -50,6 +50,11 @@ class TextNormalizersTest {
           {date: d MMMM uuuu};            1 FEBRUARY 1970;           31
           {date: dd.MM.yy};               01.01.70;                  36525
           {date: dd.MM.yy from 1930};     01.01.70;                  0
+          {date: d/M/y};                  2/1/70;                    ``
+          {date: d/M/y};                  2/1/1970;                  1
+          {date: uMMdd};                  19700102;                  1
+          {date: uMMdd};                  701012;                    ``
+          {date: d/M/y G};                1/1/1 AD;                  -719162
           {date: d/M/y from 1930};        2/1/70;                    1
           {date: d/M/y from 1930};        2/1/1970;                  1
           {date: d/M/y from 1930};        1/1/2070;                  36525

@@ -114,16 +114,6 @@ class ApiIT {
   }
 
   @Test
-  void pairsTakesMoreRecordsThanAUrlHolds() throws IOException {
-    List<String> command = new ArrayList<>(List.of("pairs", job));
-    IntStream.range(0, 2_000).forEach(i -> command.add("--record=lone"));
-    command.add("--record=c");
-
-    assertThat(rows(cluster.run(command.toArray(String[]::new)).ok(), "id_l,id_r,score"))
-        .containsExactly("c,d,2.5");
-  }
-
-  @Test
   void writesPairsAndEntities() throws IOException {
     assertThat(rows(cluster.run("pairs", job).ok(), "id_l,id_r,score"))
         .containsExactlyInAnyOrderElementsOf(PAIRS);

@@ -62,6 +62,8 @@ class SearchIT {
     ok("load", "d", fresh);
     List<String> pairs = new ArrayList<>(List.of("pairs", run("d")));
     IntStream.range(0, 10).forEach(id -> pairs.addAll(List.of("--record", "n" + id)));
+    // These make the request longer than a URL may be.
+    IntStream.range(0, 2_000).forEach(_ -> pairs.add("--record=n0"));
     Map<String, String> entities =
         rows("published", "d").collect(Collectors.toMap(row -> row[0], row -> row[1]));
     List<String> expected =
