@@ -49,8 +49,9 @@ final class DatePattern {
     int read = 0;
     for (Matcher part = QUOTE_OR_YEAR.matcher(pattern); part.find(); ) {
       int letters = part.group().length();
-      if (letters <= 2 && !part.group().startsWith("'")) {
-        ChronoField year = part.group().startsWith("y") ? ChronoField.YEAR_OF_ERA : ChronoField.YEAR;
+      if ((letters == 2 || (letters == 1 && stated)) && !part.group().startsWith("'")) {
+        ChronoField year =
+            part.group().startsWith("y") ? ChronoField.YEAR_OF_ERA : ChronoField.YEAR;
         builder
             .appendPattern(pattern.substring(read, part.start()))
             .appendValueReduced(year, 2, letters == 2 ? 2 : 4, firstYear);
@@ -74,7 +75,9 @@ final class DatePattern {
   private static String withFullYears(String pattern) {
     return QUOTE.matcher(pattern).replaceAll("").contains("G")
         ? pattern
-        : QUOTE_OR_YEAR.matcher(pattern).replaceAll(part -> part.group().length() == 1 ? "$0$0$0" : "$0");
+        : QUOTE_OR_YEAR
+            .matcher(pattern)
+            .replaceAll(part -> part.group().length() == 1 ? "$0$0$0" : "$0");
   }
 
   /** The formats of the {@code date} steps through which these fields pass. */
