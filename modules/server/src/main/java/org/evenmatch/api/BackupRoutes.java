@@ -1,5 +1,9 @@
 package org.evenmatch.api;
 
+import org.evenmatch.service.Entities;
+import java.io.OutputStream;
+import java.util.zip.CheckedOutputStream;
+import java.util.zip.CRC32C;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -15,10 +19,12 @@ final class BackupRoutes {
   private static final String BACKUP = "/v1/backups/{backup}";
   private static final String RESTORE = "/v1/restores/{restore}";
 
+  private final Api.Services services;
   private final Backups backups;
   private final Restores restores;
 
   BackupRoutes(Api.Services services) {
+    this.services = services;
     backups = new Backups(services.cluster(), services.store(), () -> services.stages().isIdle());
     restores = new Restores(services.cluster(), services.store());
   }
@@ -54,13 +60,32 @@ final class BackupRoutes {
             out -> {
               // It holds one block at a time.
               request.takeSmallShare();
-              backups.copy(file, out);
+              copy(file, out);
             }));
   }
 
   private Object checksum(ApiRequest request) throws IOException {
     request.takeSmallShare();
-    return Map.of("crc32c", backups.checksum(find(request)));
+    FileRef file = find(request);
+    CRC32C checksum = new CRC32C();
+    copy(file, new CheckedOutputStream(OutputStream.nullOutputStream(), checksum));
+    return Map.of("crc32c", checksum.getValue());
+  }
+
+  /** Nobody may read an old job's entities again, so their loss would fail every backup. */
+  private void copy(FileRef file, OutputStream out) throws IOException {
+    try {
+      backups.copy(file, out);
+    } catch (Failure lost) {
+      if (lost.kind() != Failure.Kind.DAMAGED || !file.name().startsWith(Entities.KIND + "-")) {
+        throw lost;
+      }
+      services.entities().replaceLost(files -> services.store().check(files).anyDestroyed());
+      throw new Failure(
+          lost.kind(),
+          lost.getMessage() + "; these entities are now computed again, so back up again",
+          lost);
+    }
   }
 
   private FileRef find(ApiRequest request) {

@@ -278,6 +278,35 @@ public final class Entities {
     };
   }
 
+  /** Has all stored entities with a lost file computed again. */
+  public void replaceLost(Predicate<List<FileRef>> anyLost) {
+    for (RunInfo listed : stored()) {
+      try {
+        RunInfo run = runs.info(listed.id());
+        if (Wire.decode(run.input(), Request.class).toRank == null && isLost(run, anyLost)) {
+          var _ = replace(run);
+        }
+      } catch (Failure failure) {
+        // Another caller may have replaced or dropped them.
+        if (failure.kind() != Failure.Kind.NOT_FOUND) {
+          throw failure;
+        }
+      }
+    }
+  }
+
+  private boolean isLost(RunInfo run, Predicate<List<FileRef>> anyLost) {
+    FileRef directory = Wire.decode(CommittedJobs.result(run), FileRef.class);
+    return anyLost.test(List.of(directory))
+        || anyLost.test(EntitySet.read(files, directory).files());
+  }
+
+  private List<RunInfo> stored() {
+    return runs.list().stream()
+        .filter(run -> run.kind().equals(KIND) && run.state() == RunInfo.State.COMMITTED)
+        .toList();
+  }
+
   /** Has lost entities computed again from the job's result, and tells the caller to come back. */
   private Failure replace(RunInfo run) {
     Request lost = Wire.decode(run.input(), Request.class);
@@ -294,10 +323,7 @@ public final class Entities {
    * run's inputs are those entities, and then the jobs in between.
    */
   private void startFromEarlier(CommittedJob job, Request request) {
-    List<RunInfo> stored =
-        runs.list().stream()
-            .filter(run -> run.kind().equals(KIND) && run.state() == RunInfo.State.COMMITTED)
-            .toList();
+    List<RunInfo> stored = stored();
     List<String> inputs = new ArrayList<>();
     try {
       for (String id = job.result().origin().parent(); id != null; ) {

@@ -19,7 +19,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Publishing while the only copies of some files are on a node that is down. */
+/** Publishing and backing up while the only copies of some files are out of reach, or lost. */
 class AbsentHolderIT {
   @TempDir Path scratch;
   private TestCluster cluster;
@@ -52,6 +52,25 @@ class AbsentHolderIT {
 
     assertThat(publishing.join()).isEqualTo("2");
     assertThat(ok("published", "d")).isEqualTo(ids);
+  }
+
+  @Test
+  void aBackupThatMeetsLostEntitiesHasThemComputedAgain() throws IOException {
+    String job = loadAndRun();
+    ok("entities", job);
+    try (Stream<Path> files = Files.list(cluster.dir())) {
+      for (Path node : files.filter(it -> Files.exists(it.resolve("store"))).toList()) {
+        try (var lost = Files.newDirectoryStream(node.resolve("store/files"), "entities-*")) {
+          for (Path file : lost) {
+            Files.delete(file);
+          }
+        }
+      }
+    }
+
+    assertThat(cluster.run("backup", "place").err()).contains("back up again");
+
+    ok("backup", "place");
   }
 
   @Test

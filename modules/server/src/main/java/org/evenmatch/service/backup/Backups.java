@@ -102,12 +102,6 @@ public final class Backups {
     }
   }
 
-  public long checksum(FileRef file) throws IOException {
-    CRC32C checksum = new CRC32C();
-    copy(file, new CheckedOutputStream(OutputStream.nullOutputStream(), checksum));
-    return checksum.getValue();
-  }
-
   private File describe(FileRef file) {
     return new File(
         file.name(),
