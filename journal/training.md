@@ -45,7 +45,7 @@ We thought that twelve sets were variety enough. The held-out half of DBLP-ACM, 
 The venue never agrees across the sources, so the best class was that of repeated editorials, and the true matches had "lost" a field. Random pairs reveal such a field, which is now neutral. All 24 then gave 0.978 to 0.999.
 **So the even years are no longer held out.**
 
-Thirty random job files on invented sets showed the rival test rejecting parts of large entities. Admitting likely classes that chains already connect, with a looser limit where most records have a match, took the two worst from 0.29 and 0.32 to 0.75. Over the last fixes, the giant set of seed 2 fell from 0.920 to 0.803; we did not find out which fix did that.
+Thirty random job files on invented sets showed the rival test rejecting parts of large entities. Admitting likely classes that chains already connect, with a looser limit where most records have a match, took the two worst from 0.29 and 0.32 to 0.75. It also took the giant set of seed 2 from 0.920 to 0.803, by [a bug that was found later](bugs/train-misled-by-a-giant-block.md).
 
 ## Results
 
@@ -60,7 +60,7 @@ F1 of entities on seed 2 and the even years. The labelled column is in-sample, a
 | febrl2 | 0.9977 | 0.9979 | 0.9963 | 0.9957 |
 | historical | 0.927 | 0.927 | 0.902 | 0.919 |
 | households | 0.953 | 0.953 | 0.825 | 0.604 |
-| giant | 0.803 | 0.920 | 0.422 | 0.625 |
+| giant | 0.920; 0.803 with that bug | 0.920 | 0.422 | 0.625 |
 | voters, five sources | 0.875 | 0.885 | 0.810 | 0.626 |
 | voters, one source | 0.857 | 0.858 | 0.803 | 0.615 |
 

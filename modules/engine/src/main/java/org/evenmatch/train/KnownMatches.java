@@ -85,7 +85,7 @@ final class KnownMatches {
     IntToDoubleFunction withMatch =
         pair ->
             (Math.signum(matched[pairs.left(pair)]) + Math.signum(matched[pairs.right(pair)])) / 2;
-    double byChance = IntStream.range(0, pairs.size()).mapToDouble(within).average().orElseThrow();
+    double byChance = mean(pairs.patterns.stream().mapToDouble(_ -> 1).toArray(), within);
     return mean(shares, within) < AVOIDED * byChance
         && (mean(known, within) > 1 - AVOIDED
             || mean(shares, withMatch) < MOST_RIVALS * matchedShare);
@@ -96,16 +96,20 @@ final class KnownMatches {
     double sum = 2;
     double size = 2;
     for (int pair = 0; pair < pairs.size(); pair++) {
-      sum += shares[pairs.pattern(pair)] * ofPair.applyAsDouble(pair);
-      size += shares[pairs.pattern(pair)];
+      sum += amount(shares, pair) * ofPair.applyAsDouble(pair);
+      size += amount(shares, pair);
     }
     return sum / size;
   }
 
+  /** What a pair counts for in a class. A giant block may hold most pairs, and must not decide. */
+  private double amount(double[] shares, int pair) {
+    return shares[pairs.pattern(pair)] * Math.min(1, pairs.weight(pair));
+  }
+
   /** A class's rivals, as a multiple of those that chance would give. */
   private double rivals(double[] shares, double relativeSize) {
-    IntToDoubleFunction amounts =
-        pair -> shares[pairs.pattern(pair)] * Math.min(1, pairs.weight(pair));
+    IntToDoubleFunction amounts = pair -> amount(shares, pair);
     int[] members = pairsAbove(shares, 1e-3);
     IntToDoubleFunction chance = chanceOfMatch(members, amounts);
     // With few known matches the count says little. A small class then passes, and a large one
