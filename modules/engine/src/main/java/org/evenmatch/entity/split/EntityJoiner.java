@@ -44,7 +44,7 @@ final class EntityJoiner {
   /** Those bits together, if every member has one of them. */
   private final OptionalLong allSources;
 
-  private final GrowingSet[] otherSources;
+  private final EntitySources otherSources;
   private final GrowingSet[] classes;
 
   /** The {@link Marks} of the decisions that part the members from others. */
@@ -88,8 +88,8 @@ final class EntityJoiner {
         LongStream.of(firstSources).anyMatch(bit -> bit == 0)
             ? OptionalLong.empty()
             : LongStream.of(firstSources).reduce((some, more) -> some | more);
-    otherSources = sets(others, RecordView.NO_SOURCE);
-    classes = sets(classOf, NO_CLASS);
+    otherSources = new EntitySources(others);
+    classes = sets(classOf);
     sides = new GrowingSet[count];
     Arrays.fill(sides, empty);
     if (!marks.isEmpty()) {
@@ -127,7 +127,8 @@ final class EntityJoiner {
   int rivalry(int entity) {
     long sources = firstSources[entity];
     return Long.bitCount(sources) == 1
-            && classes[entity].size() + otherSources[entity].size() + sides[entity].size() == 0
+            && otherSources.isEmpty(entity)
+            && classes[entity].size() + sides[entity].size() == 0
         ? entityOf.length + Long.numberOfTrailingZeros(sources)
         : entity;
   }
@@ -152,7 +153,7 @@ final class EntityJoiner {
     int a = entityOf[one];
     int b = entityOf[other];
     if (mayJoin(a, b)) {
-      if (shareSource(a, b) || opposed(a, b) || scoreApart(a, b)) {
+      if (otherSources.share(a, b) || opposed(a, b) || scoreApart(a, b)) {
         apartFrom[b] = a;
       } else if (sizes[a] >= sizes[b]) {
         absorb(a, b);
@@ -171,18 +172,6 @@ final class EntityJoiner {
     }
     Arrays.setAll(firsts, member -> firstOfEntity[entityOf[member]]);
     return firsts;
-  }
-
-  private boolean shareSource(int a, int b) {
-    if (otherSources[a].size() > otherSources[b].size()) {
-      return shareSource(b, a);
-    }
-    for (int i = 0; i < otherSources[a].size(); i++) {
-      if (otherSources[b].contains(otherSources[a].get(i))) {
-        return true;
-      }
-    }
-    return false;
   }
 
   private boolean opposed(int a, int b) {
@@ -230,7 +219,7 @@ final class EntityJoiner {
     next[gone] = afterKept;
     sizes[kept] += sizes[gone];
     firstSources[kept] |= firstSources[gone];
-    merge(otherSources, kept, gone);
+    otherSources.absorb(kept, gone);
     merge(classes, kept, gone);
     merge(sides, kept, gone);
     if (forced.get(gone)) {
@@ -249,11 +238,11 @@ final class EntityJoiner {
     sets[gone] = empty;
   }
 
-  private GrowingSet[] sets(int[] values, int none) {
+  private GrowingSet[] sets(int[] values) {
     GrowingSet[] sets = new GrowingSet[values.length];
     for (int i = 0; i < values.length; i++) {
-      sets[i] = values[i] == none ? empty : new GrowingSet();
-      if (values[i] != none) {
+      sets[i] = values[i] == NO_CLASS ? empty : new GrowingSet();
+      if (values[i] != NO_CLASS) {
         sets[i].add(values[i]);
       }
     }

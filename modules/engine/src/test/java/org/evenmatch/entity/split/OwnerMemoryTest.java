@@ -4,6 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import com.sun.management.ThreadMXBean;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMaps;
+import java.lang.management.ManagementFactory;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.evenmatch.base.ByteReader;
 import org.evenmatch.base.ByteWriter;
@@ -19,6 +23,25 @@ class OwnerMemoryTest {
         .isInstanceOfSatisfying(
             Failure.class, e -> assertThat(e.kind()).isEqualTo(Failure.Kind.BAD_INPUT))
         .hasMessageContaining("--memory");
+  }
+
+  @Test
+  void membersOfThousandsOfSourcesTakeNoMoreThanIsReservedForThem() {
+    int members = 400_000;
+    int[] sources = IntStream.range(0, members).map(member -> 1 + member % 4000).toArray();
+    int[] classes = IntStream.generate(() -> EntityJoiner.NO_CLASS).limit(members).toArray();
+    ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+    long before = threads.getCurrentThreadAllocatedBytes();
+
+    EntityJoiner joiner =
+        new EntityJoiner(sources, Int2ObjectMaps.emptyMap(), classes, (_, _) -> false);
+    for (int member = 1; member < members; member++) {
+      joiner.offer(member - 1, member);
+    }
+
+    assertThat(threads.getCurrentThreadAllocatedBytes() - before)
+        .isBetween(1L, OwnerMemory.bytes(members, 0));
+    assertThat(IntStream.of(joiner.firsts()).distinct().count()).isEqualTo(100);
   }
 
   @Test
