@@ -8,6 +8,6 @@
 
 **Fix.** `EntitySources` keeps one table for all entities, so the estimate holds. Counting the sets instead would have refused this component.
 
-**Test.** `OwnerMemoryTest.membersOfThousandsOfSourcesTakeNoMoreThanIsReservedForThem`. On the real node the case took 17 s, twice.
+**Test.** `OwnerMemoryTest.membersOfThousandsOfSourcesTakeNoMoreThanIsReservedForThem`. On the real node the case took 17 s, twice. Sixteen full and later jobs with 150 or 600 sources equalled [the oracle](../two-unexplained-differences.md).
 
 **What remains.** There is little room to spare: that node holds about 60 of its 114 MiB without the task. A chain of 600,000, which is just under the limit, froze such a node in one of six runs, and its heap was not examined.
