@@ -1,16 +1,16 @@
 package org.evenmatch.api;
 
-import org.evenmatch.service.Entities;
-import java.io.OutputStream;
-import java.util.zip.CheckedOutputStream;
-import java.util.zip.CRC32C;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.util.List;
 import java.util.Map;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedOutputStream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.MemoryUse;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSink;
+import org.evenmatch.service.Entities;
 import org.evenmatch.service.backup.Backups;
 import org.evenmatch.service.backup.Restores;
 
