@@ -11,8 +11,6 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import java.util.zip.CRC32C;
-import java.util.zip.CheckedOutputStream;
 import org.evenmatch.files.FileNames;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.membership.Cluster;
@@ -100,12 +98,6 @@ public final class Backups {
       Threads.sleep(pace.delay(length, System.nanoTime()));
       out.write(store.read(file, at, length));
     }
-  }
-
-  public long checksum(FileRef file) throws IOException {
-    CRC32C checksum = new CRC32C();
-    copy(file, new CheckedOutputStream(OutputStream.nullOutputStream(), checksum));
-    return checksum.getValue();
   }
 
   private File describe(FileRef file) {
