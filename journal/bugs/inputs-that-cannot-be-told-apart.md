@@ -9,6 +9,9 @@
 | `T`, 0xE2, `oism` in binary MARC | `Tâoism` in Latin-1 | `Tóism` in MARC-8 | nearly all MARC-8 without `--encoding`, as any byte is valid Latin-1 |
 | the folder `v=2.0/`, unless pandas' metadata gives its type | text | a double, as Spark writes it | every table that is partitioned by a double |
 | the id 1024 in a Parquet page without a checksum (`DamageTest`) | 1234, before its low byte was zeroed | 1024 | every dump that pyarrow writes by default |
+| a folder with `a.csv` alone ([rsync](folder-hides-files-of-records.md)) | a copy that has not begun `b.csv` | a dump of one file | every folder without a list of its files |
+| `_NEW` with the lines `id` and `1` | a table of one record | a marker that names its run | every folder whose markers hold text |
+| `Ch`, 0xE2, `teau` in a note of a UTF-8 record | `Château`, pasted from Latin-1 | an accent of MARC-8, or the rest of a cut character | the whole book, for one letter |
 
 An undecodable byte in an unused MARC field has no known meaning, and exports are UTF-8. Rejecting its record would lose a whole book for it, as with one of 139 in a real government file. The load counts it, and a dump takes it for a flaw.
 

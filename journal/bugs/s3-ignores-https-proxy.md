@@ -8,7 +8,7 @@
 
 **Fix.** `BucketSettings` chooses the variable by the endpoint's scheme. `HTTP_PROXY` remains the last choice for an `https://` endpoint, as in 0.6.0.
 
-**Test.** `BucketProxyTest`.
+**Test.** `BucketProxyTest`. A password was tried only with the real command and a loopback proxy. There the JDK sent 60 requests with a wrong one, so its retries are now bounded.
 
 **Cost.** A store that is reached directly although `HTTPS_PROXY` is set must be named in `NO_PROXY`.
 

@@ -13,3 +13,5 @@
 **Cost.** A heap of under 256 MiB refuses the largest window with a named limit. The window lies beside the heap, so one of them can still take a small node past its `--memory`.
 
 The first fix announced the whole window at once, and so refused a piped file of 29 bytes. Now only the filled part counts.
+
+The limit stays. A node of 512m refuses a table of 150 MB from `zstd --long` once 119 MiB of the window are filled. The decoder really holds that memory, and any later byte may refer to all of it, so a node cannot admit it without passing its `--memory`.

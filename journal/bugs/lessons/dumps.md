@@ -42,6 +42,9 @@ Entries:
 [subscript-leaves-a-note-in-mnemonics](../subscript-leaves-a-note-in-mnemonics.md),
 [byte-order-mark-enters-an-id](../byte-order-mark-enters-an-id.md),
 [quotes-after-a-byte-order-mark-are-text](../quotes-after-a-byte-order-mark-are-text.md),
+[marked-id-does-not-read-back](../marked-id-does-not-read-back.md),
+[appended-utf16-loads-as-ids](../appended-utf16-loads-as-ids.md),
+[match-refuses-the-longest-id](../match-refuses-the-longest-id.md),
 [zeroed-tail-ends-a-tar](../zeroed-tail-ends-a-tar.md),
 [long-reject-excuses-a-hole](../long-reject-excuses-a-hole.md),
 [folder-hides-files-of-records](../folder-hides-files-of-records.md),

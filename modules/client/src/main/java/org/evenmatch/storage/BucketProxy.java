@@ -85,6 +85,8 @@ final class BucketProxy {
    */
   private static void signInToTunnels(PasswordAuthentication login) {
     System.getProperties().putIfAbsent("jdk.http.auth.tunneling.disabledSchemes", "");
+    // This also bounds the tries with a wrong password, which could lock an account.
+    System.getProperties().putIfAbsent("http.maxRedirects", "3");
     Authenticator.setDefault(
         new Authenticator() {
           @Override

@@ -25,6 +25,11 @@ public interface RecordSink {
     return false;
   }
 
+  /** Whether MARC needs a source, which keeps stored ids apart. */
+  default boolean needsSource() {
+    return true;
+  }
+
   /** The ids such as NA that the batch's files have used. Readers add to it after each file. */
   default Set<String> onceIds() {
     return new HashSet<>();

@@ -19,6 +19,21 @@ class RowWriterTest {
   private static final List<String> TEXTS =
       List.of("a", "=1+1", "#x", "q\"uo,te", "two\nlines", " é𝄞\\ ", "\u0001");
 
+  @Test
+  void anIdThatStartsWithTheMarkOfAJoinReadsBack() throws IOException {
+    List<String> ids = List.of("1", "\uFEFF1", "\u001A1", "\uFEFF2");
+    ByteArrayOutputStream out = new ByteArrayOutputStream();
+    RowWriter writer = TableFormat.CSV.open(List.of("id"), "score", false, out);
+    for (String id : ids) {
+      writer.text(id);
+      writer.number(1);
+      writer.endRow();
+    }
+    writer.finish();
+
+    assertThat(Loaded.withRejects("a.csv", out.toByteArray()).ids()).isEqualTo(ids);
+  }
+
   @ParameterizedTest
   @CsvSource({
     "CSV, false",

@@ -29,8 +29,8 @@ public final class NewRecords {
   private static final int MOST_BYTES = 16 << 20;
   public static final int MOST_FILE_BYTES = 128 << 20;
 
-  /** MARC readers insist on a source, to keep stored ids apart. Nothing is stored here. */
-  private static final String NO_SOURCE = "new";
+  /** Rules for MARC expect a source before each id. */
+  private static final String NO_SOURCE = "new:";
 
   /** What a column takes beside its values, which counts if each record has a file of its own. */
   private static final long COLUMN_BYTES = 200;
@@ -88,16 +88,16 @@ public final class NewRecords {
           }
 
           @Override
+          public boolean needsSource() {
+            return false;
+          }
+
+          @Override
           public MemoryBudget budget() {
             return budget;
           }
         };
-    RecordFiles.read(
-        name,
-        new Limited(in),
-        options.source() == null ? options.withSource(NO_SOURCE) : options,
-        tempDir,
-        sink);
+    RecordFiles.read(name, new Limited(in), options, tempDir, sink);
   }
 
   private void add(RecordChunk chunk) {
@@ -112,12 +112,11 @@ public final class NewRecords {
       throw tooMuch(MOST_BYTES >> 20, "MiB of fields");
     }
     boolean marc = chunk.originals().heldBytes() > 0;
-    int prefix = options.source() == null ? NO_SOURCE.length() + 1 : 0;
+    String prefix = marc && options.source() == null ? NO_SOURCE : "";
     List<List<String>> ids = new ArrayList<>();
     for (int row = 0; row < chunk.rows(); row++) {
-      String id = chunk.ids().text(row).substring(prefix);
-      // Rules for MARC expect a source before each id.
-      ids.add(List.of(marc ? chunk.ids().text(row) : id));
+      String id = chunk.ids().text(row);
+      ids.add(List.of(prefix + id));
       latest.remove(id);
       if (!chunk.deletions().get(row)) {
         latest.put(id, new Place(chunks.size(), row));

@@ -2,6 +2,7 @@ package org.evenmatch.catalogue.search;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -9,12 +10,23 @@ import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicLong;
 import org.evenmatch.base.MemoryBudget;
 import org.evenmatch.base.WorkingMemory;
+import org.evenmatch.format.InputLimits;
 import org.evenmatch.format.ReadOptions;
 import org.evenmatch.runtime.MemoryPlan;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class NewRecordsTest {
+  @Test
+  void anIdMayBeAsLongAsInALoad(@TempDir Path scratch) {
+    MemoryBudget budget = MemoryPlan.of(128 << 20, 4).nodeBudget(1);
+    byte[] file = ("id\n" + "x".repeat(InputLimits.ID_BYTES) + "\n").getBytes(UTF_8);
+    NewRecords records = new NewRecords(ReadOptions.DEFAULT);
+
+    assertThatNoException()
+        .isThrownBy(() -> records.read("a.csv", new ByteArrayInputStream(file), scratch, budget));
+  }
+
   @Test
   void manySmallFilesAnnounceTheirColumns(@TempDir Path scratch) throws IOException {
     MemoryBudget budget = MemoryPlan.of(128 << 20, 4).nodeBudget(1);

@@ -139,13 +139,13 @@ final class CsvRowWriter implements RowWriter {
     return forSpreadsheet && mayHoldFormula(value) ? FORMULA.matcher(value).replaceAll("'") : value;
   }
 
-  /** Some readers take a line that starts with a bare # for a comment. */
+  /** At a line's start, readers take a bare # for a comment, and drop the marks of joined files. */
   private boolean needsQuotes(String text) {
     return text.indexOf(separator) >= 0
         || text.indexOf('"') >= 0
         || text.indexOf('\n') >= 0
         || text.indexOf('\r') >= 0
-        || (column == 0 && text.startsWith("#"));
+        || (column == 0 && !text.isEmpty() && "#\uFEFF\u001A".indexOf(text.charAt(0)) >= 0);
   }
 
   private void append(String cell) {

@@ -110,7 +110,7 @@ public final class RecordFiles {
       throws IOException {
     String fileName = upload.fileName();
     Format format = formatOf(upload, options);
-    if (format.isMarc() && options.source() == null) {
+    if (format.isMarc() && options.source() == null && sink.needsSource()) {
       throw Failure.badInput(
           fileName + ": MARC records need --source, because libraries reuse each other's numbers");
     }

@@ -2,6 +2,7 @@ package org.evenmatch.format.table;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.evenmatch.format.Loaded.records;
 
 import java.io.IOException;
@@ -28,6 +29,13 @@ class JoinMarksTest {
           .containsExactly(
               "1 t=[a]", "2 t=[b, c]", "3 t=[d\n" + marks + "]", "4", "5 t=[5\"]", "6 t=[e,\"]");
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"UTF-16LE", "UTF-16BE"})
+  void appendedRowsOfUtf16AreNoIds(String encoding) {
+    String text = "id\r\n1\r\n" + new String("2\r\n".getBytes(Charset.forName(encoding)), UTF_8);
+    assertThatThrownBy(() -> records("a.csv", text)).hasMessageContaining("UTF-16");
   }
 
   @Test
