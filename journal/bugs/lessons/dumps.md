@@ -52,6 +52,7 @@ Entries:
 [binary-ids-collide](../binary-ids-collide.md),
 [byte-order-mark-in-joined-lists](../byte-order-mark-in-joined-lists.md),
 [lone-rounded-id-replaces-a-record](../lone-rounded-id-replaces-a-record.md),
+[empty-source-leaves-stale-entities](../empty-source-leaves-stale-entities.md),
 [very-long-rounded-id-is-not-noticed](../very-long-rounded-id-is-not-noticed.md),
 [row-for-each-item-blocks-dumps](../row-for-each-item-blocks-dumps.md),
 [doubtful-note-refuses-its-file](../doubtful-note-refuses-its-file.md),
