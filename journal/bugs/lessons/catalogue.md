@@ -29,6 +29,8 @@ Entries:
 [full-disks-make-publish-count-all-as-edited](../full-disks-make-publish-count-all-as-edited.md),
 [publish-waits-for-a-machine-that-is-gone](../publish-waits-for-a-machine-that-is-gone.md),
 [catalogue-changes-share-their-keys](../catalogue-changes-share-their-keys.md),
+[library-gets-no-series](../library-gets-no-series.md),
+[reverted-id-forwards-to-another-book](../reverted-id-forwards-to-another-book.md),
 [id-retired-by-0-6-leads-to-the-other-book](../id-retired-by-0-6-leads-to-the-other-book.md),
 [replaced-entities-still-fail-backups](../replaced-entities-still-fail-backups.md),
 [merged-table-holds-an-entitys-ids](../merged-table-holds-an-entitys-ids.md),

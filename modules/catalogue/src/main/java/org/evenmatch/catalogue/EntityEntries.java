@@ -34,11 +34,22 @@ public final class EntityEntries {
 
   /** The row of a last member. These sort by hash, so the first ones are a fair sample. */
   public static KeyedRow former(LastingId id, ByteSlice record) {
+    return new KeyedRow(id.key(), ByteSlice.of(formerValue(record)));
+  }
+
+  /** The same with one more byte, for an id that a revert retires. */
+  public static KeyedRow withdrawn(LastingId id, ByteSlice record) {
+    ByteWriter value = formerValue(record);
+    value.writeByte(1);
+    return new KeyedRow(id.key(), ByteSlice.of(value));
+  }
+
+  private static ByteWriter formerValue(ByteSlice record) {
     ByteWriter value = new ByteWriter(32);
     value.writeByte(FORMER);
     value.writeByte((int) record.hash());
     record.write(value);
-    return new KeyedRow(id.key(), ByteSlice.of(value));
+    return value;
   }
 
   /** The entity that a record left when it was removed, and the issue of that publication. */
@@ -86,6 +97,14 @@ public final class EntityEntries {
     ByteReader in = value.reader();
     in.skip(2);
     return ByteSlice.read(in);
+  }
+
+  /** Whether a last member's row is a {@link #withdrawn} one. */
+  static boolean isWithdrawn(ByteSlice former) {
+    ByteReader in = former.reader();
+    in.skip(2);
+    var _ = ByteSlice.read(in);
+    return in.hasMore();
   }
 
   /** Reads the value of a {@link #retired} row. */

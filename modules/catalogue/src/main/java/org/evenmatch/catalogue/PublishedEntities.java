@@ -132,15 +132,19 @@ public final class PublishedEntities {
   private @Nullable LastingId successor(LastingId retired, Iterator<ByteSlice> values) {
     List<ByteSlice> members = new ArrayList<>();
     LastingId first = null;
+    boolean withdrawn = false;
     while (values.hasNext()) {
       ByteSlice value = values.next();
       if (!EntityEntries.isFormer(value)) {
         first = EntityEntries.successor(value);
       } else if (members.size() < MEMBERS_ASKED) {
         members.add(EntityEntries.formerMember(value));
+        withdrawn = EntityEntries.isWithdrawn(value);
       }
     }
-    return withMostOf(members).or(() -> leftLast(members, retired)).orElse(first);
+    // A revert notes no departures, so a member may still have one from before this id was issued.
+    long since = withdrawn ? retired.issue() : 0;
+    return withMostOf(members).or(() -> leftLast(members, retired, since)).orElse(first);
   }
 
   private Optional<LastingId> withMostOf(List<ByteSlice> records) {
@@ -151,10 +155,10 @@ public final class PublishedEntities {
         .map(best -> best.getKey().entity());
   }
 
-  private Optional<LastingId> leftLast(List<ByteSlice> records, LastingId except) {
+  private Optional<LastingId> leftLast(List<ByteSlice> records, LastingId except, long since) {
     return records.stream()
         .flatMap(id -> entities.find(files, Departure.key(id)).map(row -> Departure.of(id, row)))
-        .filter(left -> !left.entity().equals(except))
+        .filter(left -> left.issue() >= since && !left.entity().equals(except))
         .min(Comparator.comparingLong(Departure::issue).reversed().thenComparing(Departure::record))
         .map(Departure::entity);
   }

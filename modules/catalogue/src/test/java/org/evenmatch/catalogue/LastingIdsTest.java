@@ -168,6 +168,25 @@ class LastingIdsTest {
   }
 
   @Test
+  void aRevertedIdDoesNotLeadWhereItsRecordWasBefore() {
+    TestCatalogue real = new TestCatalogue(scratch, 1 << 20);
+    real.load("a", List.of(TestCatalogue.row("a:0", 0, 0), TestCatalogue.row("a:1", 0, 0)));
+    real.publish(100);
+    real.load("a", List.of(new TestSnapshots.Row("a:1", null)));
+    real.publish(100);
+    real.load("a", List.of(TestCatalogue.row("a:1", 1, 0)));
+    real.publish(100);
+    LastingId reverted = real.latest().entityOf("a:1").orElseThrow();
+
+    real.become(real.catalogue.revert(0));
+    assertThat(real.latest().entity(reverted)).isEmpty();
+
+    real.load("a", List.of(new TestSnapshots.Row("a:1", null)));
+    real.publish(100);
+    assertThat(real.latest().entity(reverted)).as("a night later").isEmpty();
+  }
+
+  @Test
   void anIdThatFormat6RetiredFollowsItsRecordToo() {
     TestCatalogue real = new TestCatalogue(scratch, 1 << 20);
     List<LastingId> ids = new ArrayList<>();

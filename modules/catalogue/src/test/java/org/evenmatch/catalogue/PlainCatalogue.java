@@ -42,14 +42,15 @@ final class PlainCatalogue {
                   resolve(
                       lastMembers.get(id).stream()
                           .map(departures::get)
-                          .filter(left -> left != null && left.entity != id)
+                          .filter(left -> left != null && left.entity != id && left.lastId >= id)
                           .reduce((one, next) -> next.publication > one.publication ? next : one)
                           .map(Left::entity)
                           .orElse(successors.get(id))));
     }
   }
 
-  record Left(int entity, int publication) {}
+  /** {@code lastId} is the newest id at that time. */
+  record Left(int entity, int publication, int lastId) {}
 
   private record Share(int old, List<String> members, long records) {}
 
@@ -80,7 +81,7 @@ final class PlainCatalogue {
         .forEach(
             (record, id) -> {
               if (!entityOf.containsKey(record)) {
-                departures.put(record, new Left(id, states.size()));
+                departures.put(record, new Left(id, states.size(), issued));
               }
             });
     add(entityOf, Map.copyOf(contents), departures);

@@ -14,6 +14,9 @@ public final class PublicFields {
   /** Their first indicator is 1 if they are not private. */
   private static final Set<String> WITH_PRIVACY = Set.of("361", "541", "542", "561", "583");
 
+  /** The only field of MARC 21 whose tag has the form X9X of a local one. */
+  private static final String SERIES = "490";
+
   private static final Pattern TAG = Pattern.compile("[0-9]{3}");
 
   private PublicFields() {}
@@ -53,7 +56,9 @@ public final class PublicFields {
   private static boolean isPrivate(String tag, WholeField field) {
     return WITH_PRIVACY.contains(tag)
         ? !field.indicators().startsWith("1")
-        : (FieldRole.isLocal(tag) || tag.startsWith("9", 1)) && !tag.startsWith("09");
+        : (FieldRole.isLocal(tag) || tag.startsWith("9", 1))
+            && !tag.startsWith("09")
+            && !tag.equals(SERIES);
   }
 
   /** $x is the nonpublic note, and $9 is local. An item's $c and $e are its cost and source. */

@@ -170,7 +170,7 @@ record AssignIds(long issue, int shard, ShardRange members, int pairings, Target
             new EntityEntries.Departure(member.id(), published.entity(), task.issue).row());
       }
       if (id != null && id.issue() == task.issue && task.pairings > 0) {
-        out.send(targets.withdrawals(), EntityEntries.former(id, member.id()));
+        out.send(targets.withdrawals(), EntityEntries.withdrawn(id, member.id()));
       }
     }
 

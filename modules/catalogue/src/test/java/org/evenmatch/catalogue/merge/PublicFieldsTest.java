@@ -12,6 +12,8 @@ class PublicFieldsTest {
     WholeRecord record =
         WholeRecords.of(
             "090   $aQA76",
+            "490 0 $aTexts$v103",
+            "880 0 $6490-00$aТексты",
             "541 0 $aDonor",
             "542 0 $aOwner",
             "561   $aUnmarked",
@@ -29,6 +31,8 @@ class PublicFieldsTest {
     assertThat(WholeRecords.lines(PublicFields.of(record)))
         .containsExactly(
             "090   $aQA76",
+            "490 0 $aTexts$v103",
+            "880 0 $6490-00$aТексты",
             "583 1 $aBound",
             "650  0$aCats$xHistory",
             "852   $bMain$zAsk",
