@@ -36,5 +36,6 @@ Entries:
 [merged-within-its-limit-runs-out-of-memory](../merged-within-its-limit-runs-out-of-memory.md),
 [preset-misses-stated-vetoes](../preset-misses-stated-vetoes.md),
 [preset-takes-a-whole-name-for-a-short-form](../preset-takes-a-whole-name-for-a-short-form.md),
+[volume-punctuation-is-a-veto](../volume-punctuation-is-a-veto.md),
 [dedupe-spreadsheet-leaves-formulas](../dedupe-spreadsheet-leaves-formulas.md).
 - [A first night that was cut off could not be run again](../first-night-cannot-be-run-again.md)

@@ -9,6 +9,7 @@ Entries:
 [committed-result-kills-its-readers](../committed-result-kills-its-readers.md),
 [component-must-fit-half-a-heap](../component-must-fit-half-a-heap.md),
 [many-sources-fill-an-owners-heap](../many-sources-fill-an-owners-heap.md),
+[full-heap-freezes-a-node](../full-heap-freezes-a-node.md),
 [field-names-kill-all-voters](../field-names-kill-all-voters.md),
 [field-names-of-many-files-end-nodes](../field-names-of-many-files-end-nodes.md),
 [field-names-within-limit-end-node](../field-names-within-limit-end-node.md),

@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -82,7 +83,7 @@ public final class RequestTable {
       this.owner = owner;
     }
 
-    static TreeSet<Share> rankedBy(ToLongFunction<Share> size) {
+    static NavigableSet<Share> rankedBy(ToLongFunction<Share> size) {
       return new TreeSet<>(Comparator.comparingLong(size).thenComparingInt(share -> share.owner));
     }
   }
@@ -91,8 +92,8 @@ public final class RequestTable {
   private static final class History {
     private final LinkedHashMap<Key, Stored> answers = new LinkedHashMap<>();
     private final Map<Integer, Share> shares = new HashMap<>();
-    private final TreeSet<Share> byAnswers = Share.rankedBy(share -> share.answers.size());
-    private final TreeSet<Share> byBytes = Share.rankedBy(share -> share.bytes);
+    private final NavigableSet<Share> byAnswers = Share.rankedBy(share -> share.answers.size());
+    private final NavigableSet<Share> byBytes = Share.rankedBy(share -> share.bytes);
     @JsonProperty private ForgottenKeys forgotten = new ForgottenKeys();
     private long bytes;
 
@@ -112,7 +113,7 @@ public final class RequestTable {
     }
 
     /** Forgets the oldest answer of the largest share if that is too large, or else of all. */
-    void forgetOne(TreeSet<Share> ranked, Predicate<Share> overHalf) {
+    void forgetOne(NavigableSet<Share> ranked, Predicate<Share> overHalf) {
       Stored oldest =
           !ranked.isEmpty() && overHalf.test(ranked.last())
               ? ranked.last().answers.getFirst()

@@ -3,6 +3,7 @@ package org.evenmatch.job;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.StringJoiner;
 import java.util.regex.Pattern;
@@ -25,6 +26,9 @@ final class PartStatement {
   /** A name's words are cut to each length, so that an abbreviation is part of the whole word. */
   private static final int[] STEMS = {2, 4, 6};
 
+  /** Each end of a name multiplies the readings. */
+  private static final int MOST_ENDS = 3;
+
   private static final WordList JOINERS = Lexicon.wordList("part.joiners");
   private static final WordList ADDERS = Lexicon.wordList("part.adders", "part.remarks");
   private static final List<String> REMARKS = Lexicon.words("part.remarks");
@@ -41,7 +45,12 @@ final class PartStatement {
   /** Marks a numbering that has words before it, as in "Workbook 2". */
   private String heading = "";
 
-  private int nameLength;
+  /**
+   * The counts of the name's words up to its first commas, colons, years or remarks, as copies may
+   * leave out the rest. So "Virginia" is no part of "Virginia Beach".
+   */
+  private final BitSet nameEnds = new BitSet();
+
   private boolean numbered;
   private boolean adding;
   private boolean hasRange;
@@ -75,10 +84,22 @@ final class PartStatement {
     // One statement's readings differ from each other.
     boolean areNew = results.isRowEmpty();
     String name = stems(false);
-    addReadings(kinds, numbers.toString(), name, areNew, results);
+    addNamed(kinds, numbers.toString(), name, areNew, results);
     String other = hasSpareLetters ? stems(true) : name;
     if (!other.equals(name)) {
-      addReadings(kinds, numbers.toString(), other, areNew, results);
+      addNamed(kinds, numbers.toString(), other, areNew, results);
+    }
+  }
+
+  /** The whole name is always one of the readings, so its punctuation parts no copies. */
+  private void addNamed(
+      byte[][] kinds, String numbers, String name, boolean areNew, FieldBuilder results) {
+    if (wholeWords && !nameWords.isEmpty()) {
+      nameEnds.set(nameWords.size());
+      nameEnds.stream()
+          .forEach(end -> addReadings(kinds, numbers, name + " #" + end, areNew, results));
+    } else {
+      addReadings(kinds, numbers, name, areNew, results);
     }
   }
 
@@ -121,19 +142,18 @@ final class PartStatement {
           (hasRange || years > 1) && isYear(word) ? "range" : Integer.toString(place),
           stems);
     }
-    return (wholeWords && nameLength > 0 ? stems.append(" #").append(nameLength) : stems)
-        .toString();
+    return stems.toString();
   }
 
-  /**
-   * Counts the name's words up to any comma, colon, year or remark, as copies may leave out the
-   * rest. So "Virginia" is no part of "Virginia Beach".
-   */
-  private void measureName() {
-    while (nameLength < nameWords.size()
-        && !isYear(nameWords.get(nameLength))
-        && !REMARKS.contains(nameWords.get(nameLength))) {
-      nameLength++;
+  /** Notes where the name may end in a clause that begins with this word of it. */
+  private void noteEnds(int first) {
+    for (int at = Math.max(1, first); at <= nameWords.size(); at++) {
+      if (nameEnds.cardinality() < MOST_ENDS
+          && (at == nameWords.size()
+              || isYear(nameWords.get(at))
+              || REMARKS.contains(nameWords.get(at)))) {
+        nameEnds.set(at);
+      }
     }
   }
 
@@ -186,7 +206,7 @@ final class PartStatement {
   }
 
   private void read(Words words) {
-    boolean unnamed = nameWords.isEmpty();
+    int first = nameWords.size();
     boolean afterWord = false;
     for (int i = 0; i < words.count(); ) {
       int end = readNumber(words, i, afterWord);
@@ -196,9 +216,7 @@ final class PartStatement {
       }
       i = end;
     }
-    if (unnamed) {
-      measureName();
-    }
+    noteEnds(first);
   }
 
   /** Reads any number that starts here, with its captions and its range. Returns where it ends. */
