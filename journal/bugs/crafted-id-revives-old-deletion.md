@@ -16,3 +16,5 @@ A large merge now writes its deletions before its rows: spread over all its batc
 **Still open.** Carrying every old deletion is wrong. A merge moves entries past batches of another source, or of none, and the deletion would end a record that one of those has loaded again.
 So it is dropped there, and a crafted id in such a batch still brings the record back (`itOutlivesAnIdWithItsHashInABatchThatItIsMovedPast`).
 The deletion has no id by which to tell the two cases apart. Never moving it would keep everything before it from being merged, in every upgraded data set of that kind.
+
+**Not tried.** The deleted row still has its check, in a batch before the merge. So the merge could write a checked deletion for each earlier row with that hash and another id. Its plan would have to list and pin those earlier indexes, in every data set with batches both with and without a source, as no entry tells that a deletion is old.

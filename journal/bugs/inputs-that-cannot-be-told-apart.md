@@ -16,6 +16,7 @@
 An undecodable byte in an unused MARC field has no known meaning, and exports are UTF-8. Rejecting its record would lose a whole book for it, as with one of 139 in a real government file. The load counts it, and a dump takes it for a flaw.
 
 Batches from before 0.6.0 lack facts in the same way: the ids behind their hashes, and their readers. [Older batches](../older-batches.md) has the attempts, and `OlderDeletionsTest` and `OlderReadersTest` show what is left. A dump of the source ends each.
+Take a row of reader 4 that release 0.5.0 merged, and a row of reader 5 with the same `year` from another record. Their batches list the same fields and have checked indexes, and neither keeps the MARC from which the value came.
 
 Three safe defaults were built, and taken out again:
 
