@@ -82,6 +82,15 @@ export_publication() {
   show_finished
 }
 
+# Sets job. It is recorded with the time of its submission, since a new cluster gives out the same ids.
+record_started_job() {
+  job=$(tail -n +2 -- "$entities.started")
+  if [[ $job ]]; then
+    evenmatch jobs | awk -v job="$job" '$1 == job { print $1, $4 }' >>"$entities.jobs"
+  fi
+  rm -- "$entities.started"
+}
+
 # The list has the oldest job first. Unfinished jobs stay, and so do those that others started.
 drop_old_jobs() {
   evenmatch jobs | RECORDED=$entities.jobs awk -v dataset="$dataset" -v keep="$keep" '
@@ -120,12 +129,16 @@ receipts=$(evenmatch load "$dataset" "${options[@]}" -- "$@") || loaded=$?
 [[ $loaded == 0 || ($loaded == 1 && $receipts == *'"error"'*) ]] || exit "$loaded"
 ((loaded != 0)) || rm -f -- "$entities.first"
 
-# Each job is recorded with the time of its submission, since a new cluster gives out the same ids.
-ran=0
-job=$(evenmatch run "$job_file") || ran=$?
-if [[ $job ]]; then
-  evenmatch jobs | awk -v job="$job" '$1 == job { print $1, $4 }' >>"$entities.jobs"
+# The job's id goes straight to a file, after the cluster's. If this night is cut off, the next
+# records the job.
+cluster=$(grep -s '^cluster:' -- "${EVENMATCH_CLUSTER:-}") || true
+if [[ $cluster && -e $entities.started && $(head -n 1 -- "$entities.started") == "$cluster" ]]; then
+  record_started_job
 fi
+echo "$cluster" >"$entities.started"
+ran=0
+evenmatch run "$job_file" >>"$entities.started" || ran=$?
+record_started_job
 ((ran == 0)) || exit "$ran"
 evenmatch entities "$job" --out "$entities"
 drop_old_jobs

@@ -69,7 +69,8 @@ class Client:
         is_table = isinstance(ids, Mapping) or hasattr(ids, "columns")
         table = ids if is_table else {"id": _texts(ids) or pa.array([], pa.string())}
         query = {"format": "parquet", "source": source}
-        return self._connection.change(["datasets", dataset, "deletions"], query, _parquet(table))
+        body = _parquet(table, only="id")
+        return self._connection.change(["datasets", dataset, "deletions"], query, body)
 
     def run(self, job: str | Mapping[str, Any], *, full: bool = False) -> str:
         """Runs a job file, given as its text or as a dictionary. Returns its id once it commits."""
@@ -158,10 +159,29 @@ def _texts(texts: Iterable[str | int]) -> list[str | int]:
     return [texts] if isinstance(texts, str) else list(texts)
 
 
-def _parquet(table: Any) -> bytes:
-    if isinstance(table, pa.Table | pa.RecordBatch):
-        # An index that only the metadata has would not have followed a sorting of the rows.
-        table = table.replace_schema_metadata()
+def _parquet(table: Any, *, only: str | None = None) -> bytes:
+    """`only` names the column that will be read, if no other is."""
+    arrow = pa.table(table)
+    if isinstance(table, pa.Table | pa.RecordBatch | pa.RecordBatchReader):
+        arrow = _without_ranges(arrow, only)
     buffer = pa.BufferOutputStream()
-    pq.write_table(pa.table(table), buffer, compression="zstd", row_group_size=65_536)
+    pq.write_table(arrow, buffer, compression="zstd", row_group_size=65_536)
     return bytes(buffer.getvalue())
+
+
+def _without_ranges(table: pa.Table, only: str | None) -> pa.Table:
+    """pandas keeps an evenly spaced index only in the metadata, where it follows no sorting."""
+    columns = []
+    for level in (table.schema.pandas_metadata or {}).get("index_columns", []):
+        if isinstance(level, str):
+            columns.append(level)
+            continue
+        name = level.get("name")
+        if name not in (None, "", *table.column_names) and only in (None, name):
+            message = (
+                f"the table has no column {name!r}, only a pandas index that may not match the"
+                " order of its rows. Give table.to_pandas() if they are as pandas left them, or"
+                " table.replace_schema_metadata() to do without the index"
+            )
+            raise EvenmatchError({"kind": "bad_input", "message": message})
+    return table.replace_schema_metadata({"pandas": json.dumps({"index_columns": columns})})

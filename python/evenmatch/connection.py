@@ -29,6 +29,9 @@ class EvenmatchError(Exception):
         self.kind: str = answer["kind"]
         self.answer = answer
 
+    def __reduce__(self) -> tuple[Any, ...]:
+        return type(self), (self.answer,), self.__dict__
+
 
 class Connection:
     """The nodes and the credential of a connection file."""

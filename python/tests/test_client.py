@@ -1,6 +1,7 @@
 """Runs against the cluster that EVENMATCH_CLUSTER names. PythonClientIT starts one."""
 
 import os
+import pickle
 import random
 import socket
 from pathlib import Path
@@ -156,5 +157,29 @@ def test_bytes_are_not_taken_for_numbers(client):
 def test_an_arrow_table_has_no_ids_but_its_columns(client):
     index = '{"index_columns": [{"name": "id", "start": 1, "stop": 3, "step": 1}]}'
     table = pa.table({"title": ["b", "a"]}, metadata={"pandas": index}).sort_by("title")
-    with pytest.raises(EvenmatchError, match="no column 'id'"):
-        client.load("sorted", table)
+    for form in (table, table.to_batches()[0], table.to_reader()):
+        with pytest.raises(EvenmatchError, match="no column 'id'"):
+            client.load("sorted", form)
+
+
+def test_an_arrow_tables_index_is_not_dropped_unseen(client):
+    index = '{"index_columns": [{"name": "year", "start": 2001, "stop": 2004, "step": 1}]}'
+    table = BOOKS.replace_schema_metadata({"pandas": index})
+    with pytest.raises(EvenmatchError, match="no column 'year'"):
+        client.load("years", table)
+    assert client.load("years", table.append_column("year", [[1, 2, 3]]))["added"] == 3
+    client.delete("years", table)
+    assert client.records("years").num_rows == 0
+
+
+def test_an_arrow_tables_row_labels_are_no_field(client):
+    table = BOOKS.append_column("__index_level_0__", [[0, 1, 4]])
+    index = '{"index_columns": ["__index_level_0__"]}'
+    client.load("labels", table.replace_schema_metadata({"pandas": index}))
+    assert client.records("labels").column_names == ["id", "title"]
+
+
+def test_an_error_can_pass_between_processes():
+    error = EvenmatchError({"kind": "bad_input", "message": "no id"})
+    copy = pickle.loads(pickle.dumps(error))
+    assert (str(copy), copy.kind, copy.answer) == ("no id", "bad_input", error.answer)

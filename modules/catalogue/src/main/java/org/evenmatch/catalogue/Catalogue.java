@@ -147,13 +147,7 @@ public record Catalogue(
     }
   }
 
-  /**
-   * Throws BAD_INPUT unless the latest publication is the one that a caller means to revert.
-   *
-   * @param named the one that the caller names, if any
-   * @param seen the latest when the caller began, if that is known
-   */
-  public void requireRevertOf(@Nullable Long named, @Nullable Long seen) {
+  private void requireRevertOf(@Nullable Long named, @Nullable Long seen) {
     PublicationInfo latest = latest();
     long meant = named != null ? named : seen != null ? seen : latest.number();
     if (meant != latest.number()) {
@@ -167,9 +161,8 @@ public record Catalogue(
     }
     if (named == null && latest.reverts() != null) {
       throw Failure.badInput(
-          ("publication %1$d has taken back %2$d already; to publish %2$d again, use `evenmatch"
-                  + " revert %3$s %1$d`")
-              .formatted(latest.number(), latest.reverts(), dataset));
+          "publication %1$d has taken back %2$d already; to publish %2$d again, give revert the number %1$d"
+              .formatted(latest.number(), latest.reverts()));
     }
   }
 
@@ -202,8 +195,15 @@ public record Catalogue(
     return with(publication, List.of(edition, new Kept(before.job(), before.file(), withdrawals)));
   }
 
-  /** Publishes again what came before the latest publication. */
-  public Catalogue revert(long time) {
+  /**
+   * Publishes again what came before the latest publication. Throws BAD_INPUT unless that is the
+   * one that the caller means to take back.
+   *
+   * @param named the one that the caller names, if any
+   * @param seen the latest when the caller began, if that is known
+   */
+  public Catalogue revert(@Nullable Long named, @Nullable Long seen, long time) {
+    requireRevertOf(named, seen);
     PublicationInfo latest = latest();
     if (editions.size() < 2) {
       throw Failure.badInput(

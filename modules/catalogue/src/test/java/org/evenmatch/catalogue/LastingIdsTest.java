@@ -49,7 +49,7 @@ class LastingIdsTest {
     int size = List.of(8, 30, 200).get(seed % 3);
     for (int night = 0; night < 14; night++) {
       if (night > 1 && random.nextInt(4) == 0) {
-        real.become(real.catalogue.revert(0));
+        real.become(real.catalogue.revert(real.catalogue.lastNumber(), null, 0));
         plain.revert();
       } else {
         int changes = night == 0 || random.nextInt(4) == 0 ? size : 1 + random.nextInt(3);
@@ -294,7 +294,8 @@ class LastingIdsTest {
     real.load(
         "a", IntStream.range(0, 5_000).mapToObj(i -> TestCatalogue.row("a:" + i, i, 0)).toList());
     real.publish(0);
-    assertThatThrownBy(() -> real.catalogue.revert(0)).hasMessageContaining("the only one");
+    assertThatThrownBy(() -> real.catalogue.revert(real.catalogue.lastNumber(), null, 0))
+        .hasMessageContaining("the only one");
     LastingId last = real.latest().entityOf("a:4999").orElseThrow();
     real.load(
         "a",

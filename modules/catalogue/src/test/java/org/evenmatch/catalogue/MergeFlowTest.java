@@ -48,7 +48,7 @@ class MergeFlowTest {
     List<Map<String, SortedMap<String, String>>> history = new ArrayList<>(List.of(Map.of()));
     for (int night = 0; night < 8; night++) {
       if (night > 1 && random.nextInt(4) == 0) {
-        test.become(test.catalogue.revert(0));
+        test.become(test.catalogue.revert(test.catalogue.lastNumber(), null, 0));
         history.add(history.get(history.size() - 2));
       } else {
         publishRandomRows(test, night == 0 ? 60 : 12, random);
@@ -73,7 +73,7 @@ class MergeFlowTest {
     List<Export> earlier = new ArrayList<>();
     for (int night = 0; night < 6; night++) {
       if (night == 3 || (night > 1 && random.nextInt(4) == 0)) {
-        test.become(test.catalogue.revert(0));
+        test.become(test.catalogue.revert(test.catalogue.lastNumber(), null, 0));
       } else {
         publishRandomRows(test, night == 0 ? 60 : 12, random);
       }

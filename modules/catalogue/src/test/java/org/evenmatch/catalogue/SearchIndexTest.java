@@ -50,7 +50,7 @@ class SearchIndexTest {
     List<Map<String, String>> history = new ArrayList<>();
     for (int night = 0; night < 6; night++) {
       if (night == 3) {
-        test.become(test.catalogue.revert(0));
+        test.become(test.catalogue.revert(test.catalogue.lastNumber(), null, 0));
         history.add(history.get(night - 2));
       } else {
         for (String source : List.of("a", "b", "c", "d")) {

@@ -13,6 +13,8 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Runs examples/nightly.sh with a stand-in for the command. */
 class NightlyScriptTest {
@@ -82,6 +84,29 @@ class NightlyScriptTest {
     assertThat(night(program, "failed")).isOne();
     assertThat(night(program, "committed")).isZero();
     assertThat(Files.readAllLines(temp.resolve("dropped"))).containsExactly("job-4", "job-3");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"first, job-1", "another, ''"})
+  void aJobThatAnOutageCutOffIsDroppedOnItsOwnCluster(String cluster, String dropped)
+      throws IOException, InterruptedException {
+    String program =
+        """
+        case $1 in
+          run) echo "job-$OUTPUT d committed 2027-01-02T03:00:00Z" >>jobs
+               echo "job-$OUTPUT"
+               [ "$OUTPUT" != 1 ] || exit 3 ;;
+          jobs) [ "$OUTPUT" != 1 ] || exit 3; cat jobs ;;
+          drop) echo "$3" >>dropped ;;
+        esac
+        """;
+    Files.createFile(temp.resolve("dropped"));
+    settings.put("EVENMATCH_CLUSTER", "cluster.yaml");
+    Files.writeString(temp.resolve("cluster.yaml"), "cluster: first\n");
+    assertThat(night(program, "1")).isEqualTo(3);
+    Files.writeString(temp.resolve("cluster.yaml"), "cluster: " + cluster + "\n");
+    assertThat(night(program, "2")).isZero();
+    assertThat(temp.resolve("dropped")).hasContent(dropped);
   }
 
   @Test

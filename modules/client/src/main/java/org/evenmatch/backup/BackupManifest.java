@@ -22,6 +22,7 @@ import tools.jackson.databind.json.JsonMapper;
  * @param format the version of {@code state}, which only nodes read
  * @param earlier the numbers of the backups that its writer found in the place; null before 0.7.0
  * @param keep how many backups the place keeps; null before 0.7.0
+ * @param epoch tells its moment from another of the same number; null before 0.7.0
  */
 public record BackupManifest(
     int version,
@@ -32,7 +33,8 @@ public record BackupManifest(
     byte[] state,
     List<File> files,
     @Nullable List<Long> earlier,
-    @Nullable Integer keep) {
+    @Nullable Integer keep,
+    @Nullable String epoch) {
   static final int VERSION = 1;
 
   static final JsonMapper MAPPER = Json.builder().build();

@@ -58,6 +58,7 @@ public final class BackupWriter {
   private record Moment(
       String backup,
       long number,
+      String epoch,
       boolean alone,
       String time,
       int format,
@@ -93,10 +94,12 @@ public final class BackupWriter {
     List<BackupPlace.Listed> earlier = place.manifests();
     requireOwn(earlier);
     Integer stated = null;
+    BackupManifest latest = null;
     for (BackupPlace.Listed listed : earlier) {
       BackupManifest old = place.read(listed).orElse(null);
       if (old != null) {
         old.files().forEach(file -> checked.putIfAbsent(file.name(), file));
+        latest = latest == null ? old : latest;
         stated = stated == null ? old.keep() : stated;
       }
     }
@@ -109,7 +112,7 @@ public final class BackupWriter {
 
     Moment moment =
         client.call(
-            ApiCall.post("backups"),
+            momentAfter(latest),
             answer -> BackupManifest.MAPPER.readValue(answer.body().readAllBytes(), Moment.class));
     String key = BackupPlace.manifestKey(cluster, moment.number());
     BackupManifest manifest;
@@ -149,6 +152,13 @@ public final class BackupWriter {
     new BackupPruner(place, settings).prune(all, present);
     leftovers.forEach(Uncheck::run);
     return outcome(manifest);
+  }
+
+  private static ApiCall momentAfter(@Nullable BackupManifest latest) {
+    ApiCall call = ApiCall.post("backups");
+    return latest == null
+        ? call
+        : call.with("after", latest.number()).with("epoch", latest.epoch());
   }
 
   /**
@@ -197,6 +207,7 @@ public final class BackupWriter {
     }
   }
 
+  /** The cluster was not asked about a manifest that cannot be read. */
   private void requireLater(Moment moment, List<BackupPlace.Listed> earlier) {
     if (!earlier.isEmpty() && earlier.getFirst().number() >= moment.number()) {
       throw Failure.badInput(
@@ -234,7 +245,8 @@ public final class BackupWriter {
           moment.state(),
           files,
           earlier.stream().map(BackupPlace.Listed::number).toList(),
-          keep);
+          keep,
+          moment.epoch());
     } catch (Failure failure) {
       // The hold has lapsed, which a new backup cures.
       throw failure.kind() == Failure.Kind.NOT_FOUND

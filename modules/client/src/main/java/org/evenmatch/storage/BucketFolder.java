@@ -11,7 +11,8 @@ import org.evenmatch.base.Failure;
 
 /**
  * A new folder of results in a bucket. A bucket cannot rename a folder, so this one holds the mark
- * {@code _temporary} until it is complete. A failure deletes what was written.
+ * {@code _temporary} until it is complete. A failure deletes what was written, but leaves the mark
+ * if a part may still arrive.
  */
 public final class BucketFolder implements AutoCloseable {
   private static final String MARK = "_temporary";
@@ -32,7 +33,13 @@ public final class BucketFolder implements AutoCloseable {
   /** Refuses a folder that holds anything. */
   public BucketFolder(ObjectStore store) throws IOException {
     this.store = store;
-    if (!store.list("").isEmpty() || store.find(MARK).isPresent()) {
+    boolean empty = store.list("").isEmpty();
+    if (store.find(MARK).isPresent()) {
+      throw Failure.badInput(
+          "%s is not an empty folder: it has the mark %s of an export that is running or has failed; choose another folder"
+              .formatted(store, MARK));
+    }
+    if (!empty) {
       throw notEmpty();
     }
     store.write(claim, _ -> {});
@@ -85,7 +92,7 @@ public final class BucketFolder implements AutoCloseable {
           store.delete(name);
         }
         store.delete(claim);
-        if (marked) {
+        if (marked && (written.isEmpty() || !store.hasWritesInDoubt())) {
           store.delete(MARK);
         }
       }

@@ -3,6 +3,7 @@ package org.evenmatch.storage;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -17,6 +18,7 @@ import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
+import software.amazon.awssdk.core.interceptor.ExecutionInterceptor;
 import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
 import software.amazon.awssdk.profiles.Profile;
 import software.amazon.awssdk.profiles.ProfileFile;
@@ -53,7 +55,7 @@ final class BucketSettings {
     }
   }
 
-  S3Client client() {
+  S3Client client(ExecutionInterceptor... watchers) {
     S3ClientBuilder builder =
         S3Client.builder()
             .credentialsProvider(keys())
@@ -62,7 +64,11 @@ final class BucketSettings {
                     variable("AWS_REGION", "AWS_DEFAULT_REGION")
                         .orElse(profile.getOrDefault("region", "us-east-1"))))
             .defaultsMode(DefaultsMode.STANDARD)
-            .overrideConfiguration(c -> c.defaultProfileFile(files).defaultProfileName(profileName))
+            .overrideConfiguration(
+                c ->
+                    c.defaultProfileFile(files)
+                        .defaultProfileName(profileName)
+                        .executionInterceptors(List.of(watchers)))
             // Many other stores lack Amazon's newer checksums. Each write has a Content-MD5
             // instead.
             .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)

@@ -44,6 +44,7 @@ public final class BucketStore implements ObjectStore {
           "ServiceUnavailable",
           "OperationAborted");
 
+  private final WritesInDoubt inDoubt = new WritesInDoubt();
   private final S3Client s3;
   private final Duration lag;
   private final String bucket;
@@ -59,7 +60,7 @@ public final class BucketStore implements ObjectStore {
   BucketStore(BucketUrl folder, Map<String, String> environment, Duration lag) {
     this.lag = lag;
     try {
-      s3 = new BucketSettings(environment).client();
+      s3 = new BucketSettings(environment).client(inDoubt);
     } catch (SdkException | IllegalArgumentException | IllegalStateException e) {
       throw new Failure(
           Failure.Kind.BAD_INPUT, "the AWS settings are faulty: " + e.getMessage(), e);
@@ -151,6 +152,11 @@ public final class BucketStore implements ObjectStore {
               url(key) + ": the store has confirmed the object, but does not show it")
           .orElseThrow();
     }
+  }
+
+  @Override
+  public boolean hasWritesInDoubt() {
+    return inDoubt.any();
   }
 
   @Override

@@ -69,6 +69,11 @@ public interface ObjectStore {
   /** Adds or replaces an object durably, unless the content throws. */
   Entry write(String key, Content content) throws IOException;
 
+  /** Whether one of this instance's writes may yet take effect, even after a deletion. */
+  default boolean hasWritesInDoubt() {
+    return false;
+  }
+
   /** Does nothing if there is no such object. */
   void delete(String key) throws IOException;
 

@@ -1,6 +1,8 @@
 package org.evenmatch.metadata;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** What a cluster knows of its backups and restores. A restore leaves this table in place. */
@@ -23,8 +25,30 @@ public final class BackupTable {
     }
   }
 
+  /**
+   * Asks whether this state comes after a backup's moment. Without an epoch, the number decides.
+   */
+  public record Follows(long moment, @Nullable String epoch) implements Query<Boolean> {
+    @Override
+    public Boolean read(ClusterState state) {
+      BackupTable table = state.backups();
+      return moment <= table.moments && (epoch == null || epoch.equals(table.epochOf(moment)));
+    }
+
+    @Override
+    public Class<Boolean> answerType() {
+      return Boolean.class;
+    }
+  }
+
   /** The number of the latest backup's moment. */
-  @JsonProperty public long moments;
+  @JsonProperty private long moments;
+
+  /**
+   * For each process that has taken moments, by the first of each series, a random id. A state that
+   * was put back gives out numbers again, but under another epoch. Empty before format 7.
+   */
+  @JsonProperty private final TreeMap<Long, String> epochs = new TreeMap<>();
 
   /** The restore that has begun and not finished. */
   @JsonProperty public @Nullable PendingRestore restoring;
@@ -33,6 +57,20 @@ public final class BackupTable {
   @JsonProperty public @Nullable String restored;
 
   @JsonProperty private boolean wentBack;
+
+  /** Gives out the number of a new moment. */
+  public long nextMoment(@Nullable String epoch) {
+    moments++;
+    if (epoch != null && !epoch.equals(epochOf(moments))) {
+      epochs.put(moments, epoch);
+    }
+    return moments;
+  }
+
+  private @Nullable String epochOf(long moment) {
+    Map.Entry<Long, String> begun = epochs.floorEntry(moment);
+    return begun == null ? null : begun.getValue();
+  }
 
   /** Notes that users may have seen changes that this state lacks. */
   public void noteGoingBack() {

@@ -104,6 +104,11 @@ public final class FileStore implements RunFiles, AutoCloseable {
     return (content, length) -> writer.save(owner, content, length, true);
   }
 
+  /** The free space on this node's disk right now. Heartbeats tell only of large changes. */
+  public long freeBytes() {
+    return disk.freeBytes();
+  }
+
   public Moments moments() {
     return moments;
   }

@@ -19,6 +19,7 @@ import org.evenmatch.base.FrameParts;
 import org.evenmatch.base.Wire;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.membership.Cluster;
+import org.evenmatch.membership.Ids;
 import org.evenmatch.membership.Leadership;
 import org.evenmatch.membership.Threads;
 import org.evenmatch.metadata.BackupTable;
@@ -80,6 +81,7 @@ public final class Moments {
   private final Rpc rpc;
   private final ReplicaDisk disk;
   private final Supplier<@Nullable Leadership> leadership;
+  private final String epoch = Ids.next();
   private final Semaphore turn = new Semaphore(1, true);
 
   Moments(Cluster cluster, Rpc rpc, ReplicaDisk disk, Supplier<@Nullable Leadership> leadership) {
@@ -138,10 +140,9 @@ public final class Moments {
    * The hold comes after the copy, so it also proves that this node still led. It gives false if a
    * file went in between. For the next attempt, all but the newest files are held already.
    */
-  private static boolean trySend(Leadership term, String id, DataOutputStream out)
-      throws IOException {
+  private boolean trySend(Leadership term, String id, DataOutputStream out) throws IOException {
     Copy copy = term.read(Copy::of);
-    BackupHolds.Hold hold = Threads.get(term.propose(new BackupHolds.Begin(id)));
+    BackupHolds.Hold hold = Threads.get(term.propose(new BackupHolds.Begin(id, epoch)));
     if (!term.read(now -> copy.isHeldBy(id, now))) {
       return false;
     }

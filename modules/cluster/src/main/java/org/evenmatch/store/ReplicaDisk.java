@@ -74,6 +74,10 @@ final class ReplicaDisk {
     }
   }
 
+  long freeBytes() {
+    return DiskSpace.of(copies).free();
+  }
+
   /** Stores a copy, in place of any earlier one, if the content matches the checksums. */
   void write(String name, int size, byte[] checksums, InputStream content) {
     place(name, size, checksums, content);

@@ -53,7 +53,7 @@ final class MomentsTest {
 
   @Test
   void theLogEntryCopiesNoState() {
-    assertThat(Wire.encode(fixture.cluster.submit(new BackupHolds.Begin("b"))))
+    assertThat(Wire.encode(fixture.cluster.submit(new BackupHolds.Begin("b", "epoch"))))
         .hasSizeLessThan(100);
   }
 

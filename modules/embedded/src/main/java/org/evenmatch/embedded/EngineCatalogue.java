@@ -77,17 +77,23 @@ public final class EngineCatalogue {
   }
 
   /** The same, if so many percent of the published records may leave or change their entity id. */
-  public synchronized long publish(JobResult result, double maxChurn) {
+  public long publish(JobResult result, double maxChurn) {
     Catalogue.checkMaxChurn(maxChurn);
     if (!result.belongsTo(workspace)) {
       throw Failure.badInput("only the engine that ran a job can publish it");
     }
+    long seen = catalogue.lastNumber();
+    return workspace.inTurn(() -> publishAfter(seen, result, maxChurn));
+  }
+
+  private synchronized long publishAfter(long seen, JobResult result, double maxChurn) {
     Snapshot snapshot = result.snapshot();
     // Each change adds one batch.
     int changes = snapshot.batches().size();
     PublishedJob job =
         new PublishedJob(result.id(), changes, changes, PublishedKeys.of(result.stored()));
     if (!catalogue.hasPublished(job, kept -> result.hasRulesOf(jobOf(kept)))) {
+      catalogue.requireNoneTakenBackSince(seen);
       PublishFlow.Previous previous =
           catalogue.editions().stream()
               .findFirst()
@@ -106,9 +112,21 @@ public final class EngineCatalogue {
     return catalogue.latest().number();
   }
 
-  /** Publishes again what came before the latest publication, and returns the new number. */
-  public synchronized long revert() {
-    catalogue = catalogue.revert(System.currentTimeMillis());
+  /**
+   * Publishes again what came before the latest publication, and returns the new number. It fails
+   * if the latest is itself a revert.
+   */
+  public long revert() {
+    return takeBack(null, catalogue.lastNumber());
+  }
+
+  /** Takes back this publication, which must be the latest and may be a revert. */
+  public long revert(long publication) {
+    return takeBack(publication, null);
+  }
+
+  private synchronized long takeBack(@Nullable Long named, @Nullable Long seen) {
+    catalogue = catalogue.revert(named, seen, System.currentTimeMillis());
     return catalogue.latest().number();
   }
 

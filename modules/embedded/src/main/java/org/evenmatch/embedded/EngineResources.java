@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.function.ObjDoubleConsumer;
+import java.util.function.Supplier;
 import org.apache.commons.io.function.IOConsumer;
 import org.evenmatch.base.Compression;
 import org.evenmatch.base.Failure;
@@ -69,6 +70,15 @@ final class EngineResources implements AutoCloseable {
   LocalFiles files() {
     checkOpen();
     return files;
+  }
+
+  /**
+   * Acts while no other thread runs a flow. Whoever runs one under a lock takes this turn first,
+   * since a progress callback has the turn and may need that lock. Only the {@link Engine}'s own
+   * comes before it.
+   */
+  synchronized <T> T inTurn(Supplier<T> action) {
+    return action.get();
   }
 
   /** Runs one flow at a time, and keeps the files of its commit. */

@@ -4,10 +4,10 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -71,7 +71,7 @@ public final class JobResult {
   private final @Nullable JobResult parent;
 
   /** The directories of its entities, by their lowest score. */
-  private final Map<Double, FileRef> entities = new HashMap<>();
+  private final Map<Double, FileRef> entities = new ConcurrentHashMap<>();
 
   JobResult(
       EngineResources workspace,
@@ -295,7 +295,12 @@ public final class JobResult {
     return EntitySet.read(workspace.files(), entityDirectory(minScore));
   }
 
-  private synchronized FileRef entityDirectory(double minScore) {
+  private FileRef entityDirectory(double minScore) {
+    FileRef known = storedEntities(minScore);
+    return known != null ? known : workspace.inTurn(() -> computeEntities(minScore));
+  }
+
+  private FileRef computeEntities(double minScore) {
     return entities.computeIfAbsent(
         stored.lowestScore(minScore),
         _ ->
@@ -325,7 +330,7 @@ public final class JobResult {
     return full;
   }
 
-  private synchronized @Nullable FileRef storedEntities(double minScore) {
+  private @Nullable FileRef storedEntities(double minScore) {
     return entities.get(stored.lowestScore(minScore));
   }
 

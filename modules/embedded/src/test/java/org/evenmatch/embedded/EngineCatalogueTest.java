@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadInfo;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,6 +15,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import org.apache.commons.io.function.IOConsumer;
 import org.evenmatch.base.KnownIssue;
 import org.evenmatch.catalogue.ChangeCounts;
@@ -20,6 +24,7 @@ import org.evenmatch.format.ReadOptions;
 import org.evenmatch.format.output.OutputFormat;
 import org.evenmatch.format.output.TableFormat;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 class EngineCatalogueTest {
@@ -42,6 +47,79 @@ class EngineCatalogueTest {
       """;
 
   @TempDir private Path folder;
+
+  @Test
+  void aRepeatedRevertIsRefused() throws IOException {
+    try (Engine engine = open()) {
+      EngineCatalogue catalogue = publishTwice(engine);
+      catalogue.revert();
+
+      assertThatThrownBy(catalogue::revert).hasMessageContaining("has taken back 2 already");
+      assertThat(catalogue.entityOf("b:1")).isEmpty();
+      assertThatThrownBy(() -> catalogue.revert(2)).hasMessageContaining("not 2 but 3");
+      assertThat(catalogue.revert(3)).isEqualTo(4);
+      assertThat(catalogue.entityOf("b:1")).isPresent();
+    }
+  }
+
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void aPublicationThatWaitedDuringARevertIsRefused() throws IOException {
+    try (Engine engine = open()) {
+      EngineCatalogue catalogue = publishTwice(engine);
+      JobResult bad = engine.run(JOB);
+
+      Future<?> late = whileOneWaits(engine, () -> catalogue.publish(bad), catalogue::revert);
+
+      assertThatThrownBy(late::get).hasMessageContaining("were reverted");
+    }
+  }
+
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void progressMayReadTheEntitiesThatAnotherThreadWaitsFor() throws Exception {
+    try (Engine engine = open()) {
+      load(engine, "a", "top");
+      load(engine, "b", "top");
+      JobResult last = engine.run(JOB);
+      Runnable read = () -> assertThat(last.largestEntities(1, 3)).hasSize(1);
+
+      whileOneWaits(engine, read, read).get();
+    }
+  }
+
+  /** Acts in a job's progress callback, once another thread's call waits for that job. */
+  private static Future<?> whileOneWaits(Engine engine, Runnable call, Runnable action) {
+    FutureTask<?> outcome = new FutureTask<>(call, true);
+    Thread other = Thread.ofPlatform().daemon().unstarted(outcome);
+    engine.runFull(
+        JOB,
+        (_, _) -> {
+          if (other.getState() == Thread.State.NEW) {
+            other.start();
+            while (other.isAlive() && !waitsForThisThread(other)) {
+              Thread.onSpinWait();
+            }
+            action.run();
+          }
+        });
+    return outcome;
+  }
+
+  private static boolean waitsForThisThread(Thread other) {
+    ThreadInfo info = ManagementFactory.getThreadMXBean().getThreadInfo(other.threadId());
+    return info != null
+        && info.getLockOwnerId() == Thread.currentThread().threadId()
+        && info.getLockName().startsWith("org.evenmatch");
+  }
+
+  private EngineCatalogue publishTwice(Engine engine) throws IOException {
+    for (String source : List.of("a", "b")) {
+      load(engine, source, "top");
+      engine.catalogue().publish(engine.run(JOB));
+    }
+    return engine.catalogue();
+  }
 
   @Test
   void anIdOutlastsANewFirstRecordAndAChangedOriginalCountsAsAnEdit() throws IOException {

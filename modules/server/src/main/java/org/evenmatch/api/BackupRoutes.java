@@ -25,7 +25,7 @@ final class BackupRoutes {
 
   List<Route> routes() {
     return List.of(
-        Route.post("/v1/backups", _ -> backups.open()),
+        Route.post("/v1/backups", this::open).taking("after", "epoch"),
         Route.post(BACKUP, this::renew),
         Route.delete(BACKUP, this::close),
         Route.get(BACKUP + "/file", this::file).taking("name", "resume"),
@@ -33,6 +33,11 @@ final class BackupRoutes {
         Route.post("/v1/restores", this::begin).taking("format"),
         Route.post(RESTORE + "/file", this::add).taking("name", "size", "crc32c"),
         Route.post(RESTORE, this::finish).taking("credentials"));
+  }
+
+  private Object open(ApiRequest request) {
+    long after = request.optional("after") == null ? 0 : whole(request, "after", Long.MAX_VALUE);
+    return backups.open(after, request.optional("epoch"));
   }
 
   private Object renew(ApiRequest request) {

@@ -57,7 +57,7 @@ final class Metrics {
     gauge("ready", "1 while /ready answers 200.", () -> ClusterRoutes.isReady(cluster) ? 1 : 0);
     gauge("leader", "1 on the leader.", () -> leads() ? 1 : 0);
     gauge("voter", "1 on a voter.", () -> cluster.self().voter() ? 1 : 0);
-    gauge("disk_free_bytes", "Free space in the data folder.", () -> cluster.self().freeBytes());
+    gauge("disk_free_bytes", "Free space in the data folder.", () -> services.store().freeBytes());
     gauge("heap_used_bytes", "Heap in use.", () -> jvm.totalMemory() - jvm.freeMemory());
     gauge("heap_max_bytes", "The most heap allowed.", jvm::maxMemory);
     gauge("tasks_running", "Tasks in progress.", () -> work.get().tasksRunning());
@@ -81,6 +81,7 @@ final class Metrics {
           return Map.of("machines", losses.machines(), "zones", losses.zones());
         });
     leaderGauge("nodes", "Members of the cluster.", "state", this::nodes);
+    leaderGauge("storage_nodes", "Members that hold copies.", "state", this::storageNodes);
     leaderGauge("voters", "Voters of the cluster.", "state", this::voters);
     leaderGauge("jobs", "Jobs that have not been dropped.", "state", this::jobs);
   }
@@ -98,6 +99,10 @@ final class Metrics {
 
   private Map<String, Long> nodes() {
     return upAndDown(cluster.peers().stream());
+  }
+
+  private Map<String, Long> storageNodes() {
+    return upAndDown(cluster.peers().stream().filter(peer -> peer.member().stores()));
   }
 
   private Map<String, Long> voters() {

@@ -125,6 +125,9 @@ paths:
       operationId: openBackup
       summary: Take one moment of the cluster, and hold its files for a minute
       x-changes: true
+      parameters:
+        - {name: after, in: query, description: The number of an earlier moment. A cluster that was put back to before it answers 400., schema: {type: integer}}
+        - {name: epoch, in: query, description: The epoch of that moment., schema: {type: string}}
       responses:
         "200":
           description: OK
@@ -136,6 +139,7 @@ paths:
                   backup: {type: string, description: The id of the hold.}
                   cluster: {type: string}
                   number: {type: integer, description: Rises from moment to moment.}
+                  epoch: {type: string, description: Tells it from a moment of the same number after disks were put back.}
                   alone: {type: boolean, description: Whether no other backup has a hold.}
                   time: {type: string}
                   format: {type: integer, description: The version of the state.}

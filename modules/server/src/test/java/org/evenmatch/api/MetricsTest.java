@@ -15,6 +15,7 @@ import org.evenmatch.membership.Cluster;
 import org.evenmatch.membership.FakeCluster;
 import org.evenmatch.membership.Threads;
 import org.evenmatch.metadata.Command;
+import org.evenmatch.metadata.Member;
 import org.evenmatch.metadata.Metadata;
 import org.evenmatch.metadata.Query;
 import org.evenmatch.rpc.LoopbackRpc;
@@ -25,6 +26,26 @@ import org.junit.jupiter.api.Test;
 class MetricsTest extends RouteFixture {
   private static final String SCRAPE = "GET /metrics HTTP/1.1\r\nHost: b\r\nConnection: close";
   private static final Duration SCRAPE_TIMEOUT = Duration.ofSeconds(10);
+
+  @Test
+  void freeSpaceIsMeasuredAndNotTakenFromTheHeartbeat() throws IOException {
+    FakeCluster nodes = own(new FakeCluster(0));
+    String address = serveMetrics(nodes.add("leader"));
+    nodes.setFreeBytes("leader", 0);
+
+    assertThat(raw(address, SCRAPE)).containsPattern("\nevenmatch_disk_free_bytes [1-9]");
+  }
+
+  @Test
+  void aComputeNodeIsNoStorageNode() throws IOException {
+    FakeCluster nodes = own(new FakeCluster(0));
+    String address = serveMetrics(nodes.add("leader"));
+    nodes.add(new Member("c", "c", "c:1", "", 1, 1L << 30, Member.Role.COMPUTE), null);
+
+    assertThat(raw(address, SCRAPE))
+        .contains("\nevenmatch_nodes{state=\"up\"} 2.0\n")
+        .contains("\nevenmatch_storage_nodes{state=\"up\"} 1.0\n");
+  }
 
   @Test
   void aNodeThatCountsAsDownIsNotReady() throws IOException {

@@ -10,6 +10,28 @@ import org.junit.jupiter.api.io.TempDir;
 
 final class BackupRetentionIT {
   @Test
+  void aClusterThatWasPutBackNeverReplacesItsLaterBackups(@TempDir Path scratch)
+      throws IOException {
+    String place = scratch.resolve("backups").toString();
+    try (TestCluster cluster = TestCluster.start(scratch, 1)) {
+      String node = cluster.awaitLeader();
+      cluster.run("backup", place).ok();
+      cluster.kill(node);
+      Runnable putBack = cluster.backUp(node);
+      cluster.cluster("start").ok();
+      cluster.run("backup", place).ok();
+      cluster.kill(node);
+      putBack.run();
+      cluster.cluster("start").ok();
+
+      assertThat(cluster.run("backup", place).err()).contains("later state");
+      // This one gets the number of the lost backup.
+      cluster.run("backup", scratch.resolve("elsewhere").toString()).ok();
+      assertThat(cluster.run("backup", place).err()).contains("later state");
+    }
+  }
+
+  @Test
   void aCallWithoutKeepNeverShortensTheHistory(@TempDir Path scratch) throws IOException {
     String place = scratch.resolve("backups").toString();
     Path manifests = Path.of(place, BackupPlace.MANIFESTS);

@@ -4,12 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.evenmatch.base.Failure;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A write counts only once the store shows it. */
@@ -34,6 +37,28 @@ final class BucketWritesTest {
     large[0] = 1;
     bucket.completion = completion;
     assertFailsForNow(() -> bucket.store("").write("a", out -> out.write(large)));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"504, true", "403, false"})
+  void aFailedFolderKeepsItsMarkWhileAPartMayStillArrive(int status, boolean marked)
+      throws IOException {
+    bucket.fault =
+        request -> request.startsWith("PUT") && request.contains("part.csv") ? status : 0;
+    try (BucketFolder folder = new BucketFolder(bucket.store("out"))) {
+      assertThatThrownBy(() -> folder.write("part.csv", out -> out.write('x')));
+    }
+    assertThat(bucket.objects.keySet()).isEqualTo(marked ? Set.of("out/_temporary") : Set.of());
+  }
+
+  @Test
+  void anAttemptMayStillArriveAfterItsRepeatHasSucceeded() throws IOException {
+    AtomicBoolean first = new AtomicBoolean(true);
+    bucket.fault = request -> request.contains("part.csv") && first.getAndSet(false) ? 504 : 0;
+    try (BucketFolder folder = new BucketFolder(bucket.store("out"))) {
+      folder.write("part.csv", out -> out.write('x'));
+    }
+    assertThat(bucket.objects).containsOnlyKeys("out/_temporary");
   }
 
   @Test

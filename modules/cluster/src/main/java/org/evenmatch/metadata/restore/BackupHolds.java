@@ -8,6 +8,7 @@ import org.evenmatch.metadata.Command;
 import org.evenmatch.metadata.PendingRestore;
 import org.evenmatch.metadata.Query;
 import org.evenmatch.metadata.run.DropRun;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The commands by which a backup keeps the files of its moment while they are copied. A backup
@@ -25,11 +26,15 @@ public final class BackupHolds {
    *
    * @param number rises from hold to hold
    * @param alone whether no other backup has one
+   * @param epoch tells it from a hold of the same number in another history
    */
-  public record Hold(long number, boolean alone) {}
+  public record Hold(long number, boolean alone, @Nullable String epoch) {}
 
-  /** Holds all live files but those of unfinished work. A repeat only adds files. */
-  public record Begin(String id) implements Command<Hold> {
+  /**
+   * Holds all live files but those of unfinished work. A repeat only adds files. The epoch is null
+   * before format 7.
+   */
+  public record Begin(String id, @Nullable String epoch) implements Command<Hold> {
     @Override
     public Hold apply(ClusterState state) {
       if (state.backups().restoring != null && !PendingRestore.isOvertaken(state)) {
@@ -39,8 +44,9 @@ public final class BackupHolds {
       state.files().holdAll(BackupTable.HOLD_PREFIX, id);
       state.runs().readers().hold(BackupTable.HOLD_PREFIX + id, READER);
       return new Hold(
-          ++state.backups().moments,
-          state.runs().readers().countHeld(BackupTable.HOLD_PREFIX) == 1);
+          state.backups().nextMoment(epoch),
+          state.runs().readers().countHeld(BackupTable.HOLD_PREFIX) == 1,
+          epoch);
     }
 
     @Override

@@ -70,9 +70,9 @@ final class RestorationTest {
   @Test
   void aLateRepeatTakesNoFileAndAnotherBackupInheritsNone() {
     String job = commitJob(origin);
-    apply(origin, new BackupHolds.Begin("first"));
+    apply(origin, new BackupHolds.Begin("first", "epoch"));
     apply(origin, new DropRun(job));
-    apply(origin, new BackupHolds.Begin("first"));
+    apply(origin, new BackupHolds.Begin("first", "epoch"));
     assertThat(new BackupHolds.FindFile("first", job + ".result").read(origin.state).holders())
         .isEqualTo(HOLDERS);
 
@@ -86,7 +86,7 @@ final class RestorationTest {
     String job = commitJob(origin);
     String running = origin.startJob();
     origin.state.files().adopt(running, List.of(new FileRef(running + ".work", 1, HOLDERS)));
-    apply(origin, new BackupHolds.Begin("another"));
+    apply(origin, new BackupHolds.Begin("another", "epoch"));
     Moment moment = take("b");
 
     Restoration.Plan plan = begin(moment);
@@ -194,7 +194,7 @@ final class RestorationTest {
 
   private Moment take(String id) {
     byte[] state = Wire.compress(origin.state);
-    apply(origin, new BackupHolds.Begin(id));
+    apply(origin, new BackupHolds.Begin(id, "epoch"));
     FileTable files = origin.state.files();
     return new Moment(
         state,

@@ -13,15 +13,18 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedOutputStream;
+import org.evenmatch.base.Failure;
 import org.evenmatch.files.FileNames;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.membership.Cluster;
 import org.evenmatch.membership.Hello;
 import org.evenmatch.membership.Ids;
 import org.evenmatch.membership.Threads;
+import org.evenmatch.metadata.BackupTable;
 import org.evenmatch.metadata.restore.BackupHolds;
 import org.evenmatch.store.FileStore;
 import org.evenmatch.store.Moments;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.databind.JacksonSerializable;
 import tools.jackson.databind.SerializationContext;
@@ -46,6 +49,7 @@ public final class Backups {
             .writeStringProperty("backup", id)
             .writeStringProperty("cluster", cluster.id())
             .writeNumberProperty("number", moment.head().hold().number())
+            .writeStringProperty("epoch", moment.head().hold().epoch())
             .writeBooleanProperty("alone", moment.head().hold().alone())
             .writeStringProperty("time", Instant.now().truncatedTo(ChronoUnit.SECONDS).toString())
             .writeNumberProperty("format", Hello.FORMAT)
@@ -77,7 +81,13 @@ public final class Backups {
     this.store = store;
   }
 
-  public JacksonSerializable open() {
+  /** Takes a moment, unless the cluster lacks the one that it is to follow. */
+  public JacksonSerializable open(long after, @Nullable String epoch) {
+    if (!cluster.metadata().query(new BackupTable.Follows(after, epoch))) {
+      throw Failure.badInput(
+          "backup %d is from a later state than the one to which the cluster was put back; restore that backup, or back up to another place"
+              .formatted(after));
+    }
     return new Opened();
   }
 

@@ -159,18 +159,13 @@ public final class Publisher {
     return "of " + job;
   }
 
-  /**
-   * Publishes again what came before the latest publication; see {@link Catalogue#requireRevertOf}.
-   */
+  /** Publishes again what came before the latest publication; see {@link Catalogue#revert}. */
   public Published revert(
       String dataset, @Nullable Long named, @Nullable Long seen, Caller caller) {
     String words = named == null ? "revert" : "revert " + named;
     return log.apply(
             new CatalogueLog.Change(dataset, caller, words, null, true),
-            catalogue -> {
-              catalogue.requireRevertOf(named, seen);
-              return new StoredCatalogue.Next(catalogue.revert(clock.millis()));
-            })
+            catalogue -> new StoredCatalogue.Next(catalogue.revert(named, seen, clock.millis())))
         .orElseThrow();
   }
 
