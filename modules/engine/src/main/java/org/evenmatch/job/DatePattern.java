@@ -29,6 +29,7 @@ final class DatePattern {
   private static final Pattern WITH_CENTURY = Pattern.compile("(.*) from ([1-9][0-9]{3})");
 
   private static final Pattern QUOTE_OR_YEAR = Pattern.compile("'[^']*'|y+|u+");
+  private static final Pattern QUOTE = Pattern.compile("'[^']*'");
   private static final int USUAL_FIRST_YEAR = 2000;
 
   private final String pattern;
@@ -40,23 +41,25 @@ final class DatePattern {
   DatePattern(String text) {
     Matcher century = WITH_CENTURY.matcher(text);
     boolean stated = century.matches();
-    pattern = stated ? century.group(1) : text;
+    pattern = stated ? century.group(1) : withFullYears(text);
     int firstYear = stated ? Integer.parseInt(century.group(2)) : USUAL_FIRST_YEAR;
     probe = LocalDate.of(firstYear + 31, 2, 23);
 
     DateTimeFormatterBuilder builder = new DateTimeFormatterBuilder().parseCaseInsensitive();
     int read = 0;
     for (Matcher part = QUOTE_OR_YEAR.matcher(pattern); part.find(); ) {
-      if (part.group().equals("yy") || part.group().equals("uu")) {
-        ChronoField year = part.group().equals("yy") ? ChronoField.YEAR_OF_ERA : ChronoField.YEAR;
+      int letters = part.group().length();
+      if ((letters == 2 || (letters == 1 && stated)) && !part.group().startsWith("'")) {
+        ChronoField year =
+            part.group().startsWith("y") ? ChronoField.YEAR_OF_ERA : ChronoField.YEAR;
         builder
             .appendPattern(pattern.substring(read, part.start()))
-            .appendValueReduced(year, 2, 2, firstYear);
+            .appendValueReduced(year, 2, letters == 2 ? 2 : 4, firstYear);
         read = part.end();
       }
     }
     if (stated && read == 0) {
-      throw new IllegalArgumentException("only a format with yy takes 'from'");
+      throw new IllegalArgumentException("only a format with y or yy takes 'from'");
     }
     lacksCentury = read > 0 && !stated;
     format =
@@ -66,6 +69,15 @@ final class DatePattern {
             .parseDefaulting(ChronoField.ERA, 1)
             .toFormatter(Locale.US)
             .withResolverStyle(ResolverStyle.STRICT);
+  }
+
+  /** A single y would read 85 as the year 85, which is meant only beside an era. */
+  private static String withFullYears(String pattern) {
+    return QUOTE.matcher(pattern).replaceAll("").contains("G")
+        ? pattern
+        : QUOTE_OR_YEAR
+            .matcher(pattern)
+            .replaceAll(part -> part.group().length() == 1 ? "$0$0$0" : "$0");
   }
 
   /** The formats of the {@code date} steps through which these fields pass. */
