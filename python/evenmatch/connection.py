@@ -1,9 +1,11 @@
 """Sends requests to a cluster, and repeats them on other nodes until one answers."""
 
+import os
 import ssl
 import time
 import uuid
 from collections.abc import Mapping, Sequence
+from functools import partial
 from pathlib import Path
 from typing import Any
 from urllib.parse import quote
@@ -48,16 +50,24 @@ class Connection:
         self._addresses: list[str] = settings["addresses"]
         self._turn = 0
         self._patience = patience
-        self._http = httpx.Client(
+        self._connect = partial(
+            httpx.Client,
             verify=tls,
             trust_env=False,
             limits=httpx.Limits(max_connections=None),
             timeout=httpx.Timeout(timeout, connect=5),
             headers={"Evenmatch-Cluster": settings["cluster"]} if settings.get("cluster") else {},
         )
+        self._http, self._process = self._connect(), os.getpid()
 
     def close(self) -> None:
-        self._http.close()
+        self._own_http().close()
+
+    def _own_http(self) -> httpx.Client:
+        """A forked child must leave its parent's sockets alone."""
+        if self._process != os.getpid():
+            self._http, self._process = self._connect(), os.getpid()
+        return self._http
 
     def send(
         self,
@@ -80,7 +90,7 @@ class Connection:
             turn = self._turn
             address = self._addresses[turn % len(self._addresses)]
             url = httpx.URL(f"https://{address}/v1/{target}", params=params)
-            exchange = Exchange(self._http, url, _GRACE_SECONDS * min(tries + 1, 4))
+            exchange = Exchange(self._own_http(), url, _GRACE_SECONDS * min(tries + 1, 4))
             try:
                 response = exchange.run(method, {"Idempotency-Key": key} if key else {}, body)
                 if response.is_success:

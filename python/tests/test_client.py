@@ -1,5 +1,6 @@
 """Runs against the cluster that EVENMATCH_CLUSTER names. PythonClientIT starts one."""
 
+import multiprocessing
 import os
 import pickle
 import random
@@ -183,3 +184,17 @@ def test_an_error_can_pass_between_processes():
     error = EvenmatchError({"kind": "bad_input", "message": "no id"})
     copy = pickle.loads(pickle.dumps(error))
     assert (str(copy), copy.kind, copy.answer) == ("no id", "bad_input", error.answer)
+
+
+@pytest.mark.filterwarnings("ignore:.*fork:DeprecationWarning")
+def test_a_forked_child_has_a_connection_of_its_own(client):
+    def port():
+        stream = client._connection.send("GET", ["position"]).extensions["network_stream"]
+        return stream.get_extra_info("client_addr")[1]
+
+    parents = port()
+    child = multiprocessing.get_context("fork").Process(target=lambda: os._exit(port() == parents))
+    child.start()
+    child.join()
+    assert child.exitcode == 0
+    assert port() == parents

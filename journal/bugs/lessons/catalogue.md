@@ -20,6 +20,9 @@ Entries:
 [page-erases-decisions](../page-erases-decisions.md),
 [false-reason-for-a-pair](../false-reason-for-a-pair.md),
 [page-misleads](../page-misleads.md),
+[library-second-revert-republishes](../library-second-revert-republishes.md),
+[library-progress-deadlocks-with-a-reader](../library-progress-deadlocks-with-a-reader.md),
+[page-says-not-saved-of-a-saved-decision](../page-says-not-saved-of-a-saved-decision.md),
 [library-deadlocks-if-progress-asks-the-engine](../library-deadlocks-if-progress-asks-the-engine.md),
 [merged-parts-system-numbers](../merged-parts-system-numbers.md),
 [qualified-035-loses-its-source](../qualified-035-loses-its-source.md),

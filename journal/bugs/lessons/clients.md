@@ -26,6 +26,10 @@ Entries:
 [nightly-goes-on-after-any-failure](../nightly-goes-on-after-any-failure.md),
 [nightly-stops-at-one-missing-dump](../nightly-stops-at-one-missing-dump.md),
 [one-bad-number-stops-all-sources](../one-bad-number-stops-all-sources.md),
+[nightly-never-drops-an-interrupted-job](../nightly-never-drops-an-interrupted-job.md),
+[disk-free-metric-stands-still](../disk-free-metric-stands-still.md),
+[gone-nodes-alert-counts-compute-nodes](../gone-nodes-alert-counts-compute-nodes.md),
+[python-hangs-a-process-pool](../python-hangs-a-process-pool.md),
 [overlapping-nights](../overlapping-nights.md),
 [ready-metric-disagrees](../ready-metric-disagrees.md),
 [report-overtaken-by-drop](../report-overtaken-by-drop.md),

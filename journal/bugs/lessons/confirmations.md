@@ -4,6 +4,8 @@ Each of these took an absence for a fact: no error for a stored object, and no l
 A write now counts once the store shows it, and a file goes once every kept manifest has been read and lacks it.
 
 - [A backup deleted its own files, or could not be found, and exited 0](../backup-trusts-listings.md)
+- [A refused backup passed when repeated, and deleted the later state](../refused-backup-passes-when-repeated.md)
+- [A failed export left a partial folder without its mark](../failed-export-leaves-an-unmarked-folder.md)
 - [Two backups at once left one backup under `--keep 2`](../two-backups-leave-one.md)
 - [A later backup to a bucket did not read the files that it reused](../backup-trusts-etags.md)
 - [An empty answer to a multipart upload counted as a stored object](../empty-completion-counts-as-stored.md)

@@ -120,6 +120,19 @@ final class Browser implements AutoCloseable {
     return Boolean.TRUE.equals(driver.executeScript(script, selector));
   }
 
+  void loseNextAnswerToAPost() {
+    driver.executeScript(
+        """
+        const real = window.fetch;
+        window.fetch = async (url, options) => {
+          const answer = await real(url, options);
+          if (options?.method !== 'POST') return answer;
+          window.fetch = real;
+          throw new TypeError('lost');
+        };
+        """);
+  }
+
   boolean scrolled() {
     return Boolean.TRUE.equals(driver.executeScript("return scrollY > 0"));
   }

@@ -203,6 +203,20 @@ class CataloguerPageIT {
   }
 
   @Test
+  void aDecisionWhoseAnswerWasLostGetsThatAnswerWhenRepeated() throws IOException {
+    String dataset = publishTitles("repeated", "a,Emma\nb,Emma\n");
+    open(dataset + "/compare?a=a&b=b");
+    browser.loseNextAnswerToAPost();
+    decide("Keep apart");
+    browser.await("safe to try again");
+    publishTitles(dataset, "c,Dune\n");
+
+    browser.press("Keep apart");
+
+    browser.await("Saved.");
+  }
+
+  @Test
   void blanksAreNoReason() {
     open("catalog/compare?a=north:1&b=north:c20");
     browser.find("[name=by]").sendKeys("Bo", Keys.TAB, "  ");

@@ -31,7 +31,7 @@ export function decisionForm(dataset, actions, ids, seen, answered) {
   const reason = el("input", { name: "reason", required: true, maxlength: 2000, autocomplete: "off" });
   const outcome = el("div", { role: "status", class: "outcome" });
   let busy = false;
-  // A request without an answer may have been applied, so its repeat has the same key.
+  // A request without an answer may have been applied, so its repeat has the same key and body.
   let unanswered = null;
 
   async function send(action) {
@@ -39,11 +39,14 @@ export function decisionForm(dataset, actions, ids, seen, answered) {
     const signed = { by: by.value.trim(), reason: reason.value.trim() };
     if (action !== "forget" && !(signed.by && signed.reason)) return note("Give your name and a reason.", "notice bad");
     const slot = JSON.stringify(["sent", dataset.name, ids()]);
-    const body = JSON.stringify({ action, ids: ids(), ...signed, ...(await seen(JSON.parse(sessionStorage.getItem(slot)))) });
+    const choice = { action, ids: ids(), ...signed };
+    if (unanswered?.choice !== JSON.stringify(choice)) {
+      const body = JSON.stringify({ ...choice, ...(await seen(JSON.parse(sessionStorage.getItem(slot)))) });
+      unanswered = { choice: JSON.stringify(choice), body, key: crypto.randomUUID() };
+    }
     sessionStorage.setItem(slot, JSON.stringify({ decision: action, ...signed }));
-    if (unanswered?.body !== body) unanswered = { body, key: crypto.randomUUID() };
     try {
-      await dataset.decide(body, unanswered.key);
+      await dataset.decide(unanswered.body, unanswered.key);
     } catch (error) {
       if (!isFinal(error)) return note(`The decision may not be saved. It is safe to try again. ${error.message}`, "notice bad");
       unanswered = null;
