@@ -19,6 +19,7 @@ import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
+import software.amazon.awssdk.core.interceptor.ExecutionInterceptor;
 import software.amazon.awssdk.http.urlconnection.ProxyConfiguration;
 import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
 import software.amazon.awssdk.profiles.Profile;
@@ -56,7 +57,7 @@ final class BucketSettings {
     }
   }
 
-  S3Client client() {
+  S3Client client(ExecutionInterceptor... watchers) {
     S3ClientBuilder builder =
         S3Client.builder()
             .credentialsProvider(keys())
@@ -65,7 +66,11 @@ final class BucketSettings {
                     variable("AWS_REGION", "AWS_DEFAULT_REGION")
                         .orElse(profile.getOrDefault("region", "us-east-1"))))
             .defaultsMode(DefaultsMode.STANDARD)
-            .overrideConfiguration(c -> c.defaultProfileFile(files).defaultProfileName(profileName))
+            .overrideConfiguration(
+                c ->
+                    c.defaultProfileFile(files)
+                        .defaultProfileName(profileName)
+                        .executionInterceptors(List.of(watchers)))
             // Many other stores lack Amazon's newer checksums. Each write has a Content-MD5
             // instead.
             .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
