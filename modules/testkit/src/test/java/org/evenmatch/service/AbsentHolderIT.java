@@ -13,6 +13,7 @@ import java.util.stream.Stream;
 import org.evenmatch.base.Wire;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.local.TestCluster;
+import org.evenmatch.metadata.file.FindFiles;
 import org.evenmatch.metadata.run.GetRun;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -64,6 +65,7 @@ class AbsentHolderIT {
     strand(name -> name.startsWith("entities-") && !name.equals(directory));
 
     CompletableFuture<String> publishing = beginToPublish(job);
+    assertThat(publishing).isNotDone();
     cluster.cluster("start").ok();
 
     assertThat(publishing.join()).isEqualTo("1");
@@ -72,25 +74,46 @@ class AbsentHolderIT {
 
   /** Leaves node2 dead with just these files, and all others on node1. */
   private void strand(Predicate<String> chosen) throws IOException {
-    cluster.cluster("stop").ok();
-    move("node2", "node1", _ -> true);
-    assertThat(move("node1", "node2", chosen)).isPositive();
-    cluster.cluster("start").ok();
-    cluster.cluster("status", "--wait=120").ok();
-    cluster.kill("node2");
+    // A node that misses a file may fetch it back before the kill.
+    for (int tries = 0; tries < 5; tries++) {
+      cluster.cluster("stop").ok();
+      move(stored("node2", _ -> true), "node1");
+      List<Path> files = stored("node1", chosen);
+      assertThat(files).isNotEmpty();
+      move(files, "node2");
+      cluster.startOnly(List.of("node1"));
+      ok("datasets", "--patience=120");
+      cluster.cluster("start").ok();
+      var find = new FindFiles(files.stream().map(file -> file.getFileName().toString()).toList());
+      cluster.await(
+          "the moved files",
+          _ ->
+              cluster.metadataAt("node1").query(find).known().stream()
+                  .noneMatch(file -> file.holders().isEmpty()));
+      cluster.cluster("status", "--wait=120").ok();
+      cluster.kill("node2");
+      if (stored("node1", chosen).isEmpty() && stored("node2", chosen.negate()).isEmpty()) {
+        return;
+      }
+    }
+    throw new AssertionError("the files did not stay where they were put");
   }
 
-  private int move(String from, String to, Predicate<String> chosen) throws IOException {
-    try (Stream<Path> all = Files.list(cluster.dir().resolve(from + "/store/files"))) {
-      List<Path> files = all.filter(file -> chosen.test(file.getFileName().toString())).toList();
-      for (Path file : files) {
-        Files.move(
-            file,
-            cluster.dir().resolve(to + "/store/files").resolve(file.getFileName()),
-            StandardCopyOption.REPLACE_EXISTING);
-      }
-      return files.size();
+  private List<Path> stored(String node, Predicate<String> chosen) throws IOException {
+    try (Stream<Path> all = Files.list(store(node))) {
+      return all.filter(file -> chosen.test(file.getFileName().toString())).toList();
     }
+  }
+
+  private void move(List<Path> files, String node) throws IOException {
+    for (Path file : files) {
+      Files.move(
+          file, store(node).resolve(file.getFileName()), StandardCopyOption.REPLACE_EXISTING);
+    }
+  }
+
+  private Path store(String node) {
+    return cluster.dir().resolve(node + "/store/files");
   }
 
   private CompletableFuture<String> beginToPublish(String job) {
