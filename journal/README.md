@@ -289,14 +289,14 @@ Each entry in [bugs/](bugs) says who found the bug, how it showed, its cause, it
 | [Loads and data sets](bugs/lessons/loads.md) | Ids salvaged from broken bytes, late requests, and repeats | 44 |
 | [Membership, recovery and restored copies](bugs/lessons/membership.md) | Telling a moved cluster from its copy by inference | 65 |
 | [Disks and stored files](bugs/lessons/storage.md) | Full and dead disks, and copies that counted but did not exist | 21 |
-| [Memory](bugs/lessons/memory.md) | Input within the limits that still filled a heap | 27 |
+| [Memory](bugs/lessons/memory.md) | Input within the limits that still filled a heap | 28 |
 | [Jobs, results and upgrades](bugs/lessons/jobs.md) | Uneven work, large components, and results of earlier releases | 23 |
-| [Commands, the API and `evaluate`](bugs/lessons/clients.md) | Exit codes after a save, time limits, output files, and guessed columns | 37 |
-| [Damaged dumps, and what a source is](bugs/lessons/dumps.md) | Damage that passed for withdrawals, and sources that were only names | 36 |
+| [Commands, the API and `evaluate`](bugs/lessons/clients.md) | Exit codes after a save, time limits, output files, and guessed columns | 41 |
+| [Damaged dumps, and what a source is](bugs/lessons/dumps.md) | Damage that passed for withdrawals, and sources that were only names | 43 |
 | [Recovery and identity](bugs/lessons/recovery-and-identity.md) | Files deleted on incomplete knowledge, and nodes that changed by themselves | 35 |
-| [Backups and buckets](bugs/lessons/confirmations.md) | Absences that were taken for facts | 10 |
-| [The catalogue, decisions and the page](bugs/lessons/catalogue.md) | Changes that did not name the state that they were meant for | 28 |
-| [The feed and merged records](bugs/lessons/feed.md) | Exports that did not name their publication, and one record that stopped all | 20 |
-| [Requests on a shared node](bugs/lessons/requests-on-a-shared-node.md) | Guessed memory, endless waits, and runs that outlived their readers | 24 |
-| [Reads, tables and training](bugs/lessons/defaults-that-answer.md) | Empty or unknown things that got a meaning | 24 |
+| [Backups and buckets](bugs/lessons/confirmations.md) | Absences that were taken for facts | 13 |
+| [The catalogue, decisions and the page](bugs/lessons/catalogue.md) | Changes that did not name the state that they were meant for | 36 |
+| [The feed and merged records](bugs/lessons/feed.md) | Exports that did not name their publication, and one record that stopped all | 22 |
+| [Requests on a shared node](bugs/lessons/requests-on-a-shared-node.md) | Guessed memory, endless waits, and runs that outlived their readers | 27 |
+| [Reads, tables and training](bugs/lessons/defaults-that-answer.md) | Empty or unknown things that got a meaning | 26 |
 | [A test must fail when what it claims did not happen](bugs/lessons/tests.md) | Faults that tests claimed and never made, and the bugs behind them | 7 |
