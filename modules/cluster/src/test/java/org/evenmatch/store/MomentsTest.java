@@ -14,6 +14,7 @@ import org.evenmatch.files.FileRef;
 import org.evenmatch.membership.FakeCluster;
 import org.evenmatch.membership.Leadership;
 import org.evenmatch.membership.Retry;
+import org.evenmatch.metadata.BackupTable;
 import org.evenmatch.metadata.ClusterState;
 import org.evenmatch.metadata.Command;
 import org.evenmatch.metadata.Member;
@@ -49,6 +50,19 @@ final class MomentsTest {
   @AfterEach
   void close() {
     fixture.close();
+  }
+
+  @Test
+  void aSnapshotKnowsTheEpochOfEachMoment() {
+    List.of("a", "a", "b")
+        .forEach(epoch -> fixture.cluster.submit(new BackupHolds.Begin("id", epoch)));
+    byte[] stored = fixture.cluster.read(Wire::encode);
+    ClusterState state = Wire.decode(stored, ClusterState.class);
+
+    assertThat(new BackupTable.Follows(2, "a").read(state)).isTrue();
+    assertThat(new BackupTable.Follows(3, null).read(state)).isTrue();
+    assertThat(new BackupTable.Follows(3, "a").read(state)).isFalse();
+    assertThat(new BackupTable.Follows(4, "b").read(state)).isFalse();
   }
 
   @Test
