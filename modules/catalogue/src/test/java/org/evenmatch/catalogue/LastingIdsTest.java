@@ -178,7 +178,7 @@ class LastingIdsTest {
     real.publish(100);
     LastingId reverted = real.latest().entityOf("a:1").orElseThrow();
 
-    real.become(real.catalogue.revert(0));
+    real.become(real.catalogue.revert(real.catalogue.lastNumber(), null, 0));
     assertThat(real.latest().entity(reverted)).isEmpty();
 
     real.load("a", List.of(new TestSnapshots.Row("a:1", null)));
