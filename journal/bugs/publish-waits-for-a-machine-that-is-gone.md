@@ -8,7 +8,9 @@
 
 **Fix.** `cluster remove NODE --gone` states it. It is refused for a node that is up. The node's copies stop counting, so the waiting run fails on a proven loss, and the same `publish` goes on without the records.
 
-**Test.** `AbsentHolderIT`, which also shows that stored entities out of reach are not replaced. It takes the place of a case of `ReferencesTest`, which wanted the plain removal to pass.
+**Test.** `AbsentHolderIT`. It takes the place of a case of `ReferencesTest`, which wanted the plain removal to pass.
+
+A second case was to show that stored entities out of reach are not replaced. It passed without the rule, as the moved file came back before the kill, so it is gone. Only `ReplicaReportTest` covers the rule.
 
 **Not chosen.** That plain removal. The node may only be restarting, and it has the only copy of what `merged`, `find` and `revert` read. The last job pins the same files, too. Nor can `publish` go on by itself: it would count unchanged records as edited after each slow restart.
 

@@ -10,11 +10,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
-import org.evenmatch.base.Wire;
-import org.evenmatch.files.FileRef;
 import org.evenmatch.local.TestCluster;
-import org.evenmatch.metadata.file.FindFiles;
-import org.evenmatch.metadata.run.GetRun;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -55,65 +51,27 @@ class AbsentHolderIT {
     assertThat(ok("published", "d")).isEqualTo(ids);
   }
 
-  @Test
-  void entitiesOutOfReachAreNotReplaced() throws IOException {
-    String job = loadAndRun();
-    ok("entities", job);
-    List<String> stored = runs("entities-", "committed");
-    byte[] result = cluster.metadataAt("node1").query(new GetRun(stored.getFirst())).result();
-    String directory = Wire.decode(result, FileRef.class).name();
-    strand(name -> name.startsWith("entities-") && !name.equals(directory));
-
-    CompletableFuture<String> publishing = beginToPublish(job);
-    assertThat(publishing).isNotDone();
-    cluster.cluster("start").ok();
-
-    assertThat(publishing.join()).isEqualTo("1");
-    assertThat(runs("entities-", "committed")).isEqualTo(stored);
-  }
-
   /** Leaves node2 dead with just these files, and all others on node1. */
   private void strand(Predicate<String> chosen) throws IOException {
-    // A node that misses a file may fetch it back before the kill.
-    for (int tries = 0; tries < 5; tries++) {
-      cluster.cluster("stop").ok();
-      move(stored("node2", _ -> true), "node1");
-      List<Path> files = stored("node1", chosen);
-      assertThat(files).isNotEmpty();
-      move(files, "node2");
-      cluster.startOnly(List.of("node1"));
-      ok("datasets", "--patience=120");
-      cluster.cluster("start").ok();
-      var find = new FindFiles(files.stream().map(file -> file.getFileName().toString()).toList());
-      cluster.await(
-          "the moved files",
-          _ ->
-              cluster.metadataAt("node1").query(find).known().stream()
-                  .noneMatch(file -> file.holders().isEmpty()));
-      cluster.cluster("status", "--wait=120").ok();
-      cluster.kill("node2");
-      if (stored("node1", chosen).isEmpty() && stored("node2", chosen.negate()).isEmpty()) {
-        return;
+    cluster.cluster("stop").ok();
+    move("node2", "node1", _ -> true);
+    assertThat(move("node1", "node2", chosen)).isPositive();
+    cluster.cluster("start").ok();
+    cluster.cluster("status", "--wait=120").ok();
+    cluster.kill("node2");
+  }
+
+  private int move(String from, String to, Predicate<String> chosen) throws IOException {
+    try (Stream<Path> all = Files.list(cluster.dir().resolve(from + "/store/files"))) {
+      List<Path> files = all.filter(file -> chosen.test(file.getFileName().toString())).toList();
+      for (Path file : files) {
+        Files.move(
+            file,
+            cluster.dir().resolve(to + "/store/files").resolve(file.getFileName()),
+            StandardCopyOption.REPLACE_EXISTING);
       }
+      return files.size();
     }
-    throw new AssertionError("the files did not stay where they were put");
-  }
-
-  private List<Path> stored(String node, Predicate<String> chosen) throws IOException {
-    try (Stream<Path> all = Files.list(store(node))) {
-      return all.filter(file -> chosen.test(file.getFileName().toString())).toList();
-    }
-  }
-
-  private void move(List<Path> files, String node) throws IOException {
-    for (Path file : files) {
-      Files.move(
-          file, store(node).resolve(file.getFileName()), StandardCopyOption.REPLACE_EXISTING);
-    }
-  }
-
-  private Path store(String node) {
-    return cluster.dir().resolve(node + "/store/files");
   }
 
   private CompletableFuture<String> beginToPublish(String job) {
