@@ -6,11 +6,13 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.evenmatch.local.TestCluster;
+import org.evenmatch.metadata.file.FindFiles;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -55,14 +57,8 @@ class AbsentHolderIT {
   void aBackupThatMeetsLostEntitiesHasThemComputedAgain() throws IOException {
     String job = loadAndRun();
     ok("entities", job);
-    try (Stream<Path> files = Files.list(cluster.dir())) {
-      for (Path node : files.filter(it -> Files.exists(it.resolve("store"))).toList()) {
-        try (var lost = Files.newDirectoryStream(node.resolve("store/files"), "entities-*")) {
-          for (Path file : lost) {
-            Files.delete(file);
-          }
-        }
-      }
+    for (String node : List.of("node1", "node2")) {
+      move(store(node), scratch, name -> name.startsWith("entities-"));
     }
 
     assertThat(cluster.run("backup", "place").err()).contains("back up again");
@@ -70,26 +66,44 @@ class AbsentHolderIT {
     ok("backup", "place");
   }
 
-  /** Leaves node2 dead with just these files, and all others on node1. */
+  /**
+   * Leaves node2 dead with just these files, and all others on node1. Their old holders must lose
+   * them first, or they could fetch them back.
+   */
   private void strand(Predicate<String> chosen) throws IOException {
+    Path aside = Files.createDirectory(scratch.resolve("aside"));
     cluster.cluster("stop").ok();
-    move("node2", "node1", _ -> true);
-    assertThat(move("node1", "node2", chosen)).isPositive();
-    cluster.cluster("start").ok();
-    cluster.cluster("status", "--wait=120").ok();
+    List<String> moved = new ArrayList<>(move(store("node1"), aside, chosen));
+    moved.addAll(move(store("node2"), aside, chosen.negate()));
+    startUntilHeld(moved, 0);
+    cluster.cluster("stop").ok();
+    move(aside, store("node2"), chosen);
+    move(aside, store("node1"), _ -> true);
+    startUntilHeld(moved, 1);
     cluster.kill("node2");
   }
 
-  private int move(String from, String to, Predicate<String> chosen) throws IOException {
-    try (Stream<Path> all = Files.list(cluster.dir().resolve(from + "/store/files"))) {
-      List<Path> files = all.filter(file -> chosen.test(file.getFileName().toString())).toList();
-      for (Path file : files) {
-        Files.move(
-            file,
-            cluster.dir().resolve(to + "/store/files").resolve(file.getFileName()),
-            StandardCopyOption.REPLACE_EXISTING);
+  private void startUntilHeld(List<String> names, int copies) {
+    cluster.cluster("start").ok();
+    cluster.await(
+        "the moved files",
+        _ ->
+            cluster.metadataAt("node1").query(new FindFiles(names)).known().stream()
+                .allMatch(file -> file.holders().size() == copies));
+  }
+
+  private Path store(String node) {
+    return cluster.dir().resolve(node + "/store/files");
+  }
+
+  private static List<String> move(Path from, Path to, Predicate<String> chosen)
+      throws IOException {
+    try (Stream<Path> all = Files.list(from)) {
+      List<String> names = all.map(file -> file.getFileName().toString()).filter(chosen).toList();
+      for (String name : names) {
+        Files.move(from.resolve(name), to.resolve(name), StandardCopyOption.REPLACE_EXISTING);
       }
-      return files.size();
+      return names;
     }
   }
 
