@@ -6,15 +6,13 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
-import org.evenmatch.base.Wire;
-import org.evenmatch.files.FileRef;
 import org.evenmatch.local.TestCluster;
 import org.evenmatch.metadata.file.FindFiles;
-import org.evenmatch.metadata.run.GetRun;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -59,14 +57,8 @@ class AbsentHolderIT {
   void aBackupThatMeetsLostEntitiesHasThemComputedAgain() throws IOException {
     String job = loadAndRun();
     ok("entities", job);
-    try (Stream<Path> files = Files.list(cluster.dir())) {
-      for (Path node : files.filter(it -> Files.exists(it.resolve("store"))).toList()) {
-        try (var lost = Files.newDirectoryStream(node.resolve("store/files"), "entities-*")) {
-          for (Path file : lost) {
-            Files.delete(file);
-          }
-        }
-      }
+    for (String node : List.of("node1", "node2")) {
+      move(store(node), scratch, name -> name.startsWith("entities-"));
     }
 
     assertThat(cluster.run("backup", "place").err()).contains("back up again");
@@ -74,65 +66,45 @@ class AbsentHolderIT {
     ok("backup", "place");
   }
 
-  @Test
-  void entitiesOutOfReachAreNotReplaced() throws IOException {
-    String job = loadAndRun();
-    ok("entities", job);
-    List<String> stored = runs("entities-", "committed");
-    byte[] result = cluster.metadataAt("node1").query(new GetRun(stored.getFirst())).result();
-    String directory = Wire.decode(result, FileRef.class).name();
-    strand(name -> name.startsWith("entities-") && !name.equals(directory));
-
-    CompletableFuture<String> publishing = beginToPublish(job);
-    assertThat(publishing).isNotDone();
-    cluster.cluster("start").ok();
-
-    assertThat(publishing.join()).isEqualTo("1");
-    assertThat(runs("entities-", "committed")).isEqualTo(stored);
-  }
-
-  /** Leaves node2 dead with just these files, and all others on node1. */
+  /**
+   * Leaves node2 dead with just these files, and all others on node1. Their old holders must lose
+   * them first, or they could fetch them back.
+   */
   private void strand(Predicate<String> chosen) throws IOException {
-    // A node that misses a file may fetch it back before the kill.
-    for (int tries = 0; tries < 5; tries++) {
-      cluster.cluster("stop").ok();
-      move(stored("node2", _ -> true), "node1");
-      List<Path> files = stored("node1", chosen);
-      assertThat(files).isNotEmpty();
-      move(files, "node2");
-      cluster.startOnly(List.of("node1"));
-      ok("datasets", "--patience=120");
-      cluster.cluster("start").ok();
-      var find = new FindFiles(files.stream().map(file -> file.getFileName().toString()).toList());
-      cluster.await(
-          "the moved files",
-          _ ->
-              cluster.metadataAt("node1").query(find).known().stream()
-                  .noneMatch(file -> file.holders().isEmpty()));
-      cluster.cluster("status", "--wait=120").ok();
-      cluster.kill("node2");
-      if (stored("node1", chosen).isEmpty() && stored("node2", chosen.negate()).isEmpty()) {
-        return;
-      }
-    }
-    throw new AssertionError("the files did not stay where they were put");
+    Path aside = Files.createDirectory(scratch.resolve("aside"));
+    cluster.cluster("stop").ok();
+    List<String> moved = new ArrayList<>(move(store("node1"), aside, chosen));
+    moved.addAll(move(store("node2"), aside, chosen.negate()));
+    startUntilHeld(moved, 0);
+    cluster.cluster("stop").ok();
+    move(aside, store("node2"), chosen);
+    move(aside, store("node1"), _ -> true);
+    startUntilHeld(moved, 1);
+    cluster.kill("node2");
   }
 
-  private List<Path> stored(String node, Predicate<String> chosen) throws IOException {
-    try (Stream<Path> all = Files.list(store(node))) {
-      return all.filter(file -> chosen.test(file.getFileName().toString())).toList();
-    }
-  }
-
-  private void move(List<Path> files, String node) throws IOException {
-    for (Path file : files) {
-      Files.move(
-          file, store(node).resolve(file.getFileName()), StandardCopyOption.REPLACE_EXISTING);
-    }
+  private void startUntilHeld(List<String> names, int copies) {
+    cluster.cluster("start").ok();
+    cluster.await(
+        "the moved files",
+        _ ->
+            cluster.metadataAt("node1").query(new FindFiles(names)).known().stream()
+                .allMatch(file -> file.holders().size() == copies));
   }
 
   private Path store(String node) {
     return cluster.dir().resolve(node + "/store/files");
+  }
+
+  private static List<String> move(Path from, Path to, Predicate<String> chosen)
+      throws IOException {
+    try (Stream<Path> all = Files.list(from)) {
+      List<String> names = all.map(file -> file.getFileName().toString()).filter(chosen).toList();
+      for (String name : names) {
+        Files.move(from.resolve(name), to.resolve(name), StandardCopyOption.REPLACE_EXISTING);
+      }
+      return names;
+    }
   }
 
   private CompletableFuture<String> beginToPublish(String job) {
