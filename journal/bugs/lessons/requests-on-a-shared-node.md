@@ -45,6 +45,8 @@ Entries:
 [one-source-pushes-out-remembered-answers](../one-source-pushes-out-remembered-answers.md),
 [one-library-fills-the-disks](../one-library-fills-the-disks.md),
 [deletions-escape-the-disk-share](../deletions-escape-the-disk-share.md),
+[shares-advice-frees-nothing](../shares-advice-frees-nothing.md),
+[share-refuses-a-saved-loads-repeat](../share-refuses-a-saved-loads-repeat.md),
 [more-certificates-give-more-turns](../more-certificates-give-more-turns.md),
 [forgetting-answers-walks-all-sources](../forgetting-answers-walks-all-sources.md),
 [unread-answer-keeps-its-turn](../unread-answer-keeps-its-turn.md),

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.evenmatch.base.KnownIssue;
 import org.evenmatch.base.Wire;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.membership.FakeCluster;
@@ -63,6 +64,21 @@ final class MomentsTest {
     assertThat(new BackupTable.Follows(3, null).read(state)).isTrue();
     assertThat(new BackupTable.Follows(3, "a").read(state)).isFalse();
     assertThat(new BackupTable.Follows(4, "b").read(state)).isFalse();
+  }
+
+  @Test
+  @KnownIssue(
+      value =
+          "a backup from before 0.7.0 has only a number, which a put-back cluster reaches again",
+      failsAt = "follows")
+  void aPutBackClusterFollowsNoLaterBackupWithoutAnEpoch() {
+    byte[] disks = fixture.cluster.read(Wire::encode);
+    long later = fixture.cluster.submit(new BackupHolds.Begin("later", null)).number();
+
+    ClusterState putBack = Wire.decode(disks, ClusterState.class);
+    var _ = new BackupHolds.Begin("elsewhere", "epoch").apply(putBack);
+
+    assertThat(new BackupTable.Follows(later, null).read(putBack)).as("follows").isFalse();
   }
 
   @Test

@@ -7,7 +7,8 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import org.apache.commons.io.input.ProxyInputStream;
 import org.eclipse.jetty.http.HttpFields;
@@ -88,10 +89,11 @@ final class SourceCaller {
     SourceRights.requireOpen(route, source);
     String dataset = variables.get("dataset");
     DiskShare share = new DiskShare(cluster);
-    AtomicLong held = new AtomicLong();
+    var held = new AtomicReference<>(OptionalLong.of(0));
+    Request keyed = withOwnKey(request);
     ApiRequest admitted =
         new ApiRequest(
-            withOwnKey(request),
+            keyed,
             untilRevoked(route.changes() ? share.bound(body, held::get) : body),
             running,
             route,
@@ -105,7 +107,8 @@ final class SourceCaller {
     }
     // Whether a deletion makes room is known only once its ids have been counted.
     if (dataset != null && SourceRights.loads(route)) {
-      held.set(share.heldBeside(source, dataset, admitted.flag("replace")));
+      String key = keyed.getHeaders().get(KEY);
+      held.set(share.heldBesideLoad(source, dataset, admitted.flag("replace"), key));
     }
     return admitted;
   }

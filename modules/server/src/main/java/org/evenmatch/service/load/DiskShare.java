@@ -4,12 +4,14 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.LongSupplier;
+import java.util.OptionalLong;
+import java.util.function.Supplier;
 import org.apache.commons.io.input.ProxyInputStream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.dataset.Batch;
 import org.evenmatch.dataset.write.BatchEffect;
 import org.evenmatch.membership.Cluster;
+import org.evenmatch.metadata.BatchKeys;
 import org.evenmatch.metadata.batch.SourceHolding;
 import org.jspecify.annotations.Nullable;
 
@@ -31,8 +33,18 @@ public final class DiskShare {
     return cluster.metadata().query(new SourceHolding(source, dataset, dump));
   }
 
-  /** A body that breaks off once it and {@code held} bytes are more than the share. */
-  public InputStream bound(InputStream body, LongSupplier held) {
+  /** The same for a load, or empty if it repeats a saved one, and so stores nothing. */
+  public OptionalLong heldBesideLoad(
+      String source, String dataset, boolean dump, @Nullable String key) {
+    return key != null && cluster.metadata().query(new BatchKeys.HasSaved(dataset, key))
+        ? OptionalLong.empty()
+        : OptionalLong.of(heldBeside(source, dataset, dump));
+  }
+
+  /**
+   * A body that breaks off once it and {@code held} bytes, unless empty, are more than the share.
+   */
+  public InputStream bound(InputStream body, Supplier<OptionalLong> held) {
     return new ProxyInputStream(body) {
       private long read;
       private long checked;
@@ -42,7 +54,7 @@ public final class DiskShare {
         read += Math.max(0, count);
         if (read - checked >= CHECK_BYTES) {
           try {
-            requireRoom(held.getAsLong() + read);
+            held.get().ifPresent(bytes -> requireRoom(bytes + read));
           } catch (Failure full) {
             // As from a broken connection, so that no reader takes it for a bad record.
             throw new IOException(full);
@@ -83,7 +95,7 @@ public final class DiskShare {
       throw new Failure(
           Failure.Kind.DISK_FULL,
           ("this library would hold %d MiB, which is more than the %d MiB that the cluster has"
-                  + " left for all; delete records that it holds, or ask the operator for more disks")
+                  + " left for all; replace its records by a smaller dump, or ask the operator for more disks")
               .formatted(Math.ceilDiv(held, 1 << 20), room >> 20));
     }
   }

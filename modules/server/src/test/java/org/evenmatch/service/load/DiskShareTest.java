@@ -2,13 +2,16 @@ package org.evenmatch.service.load;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.OptionalLong;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.commons.io.input.NullInputStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.evenmatch.base.KnownIssue;
 import org.evenmatch.format.ReadOptions;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -46,8 +49,41 @@ class DiskShareTest extends DatasetsFixture {
   @Test
   void anUploadBreaksOffBeforeItsEnd() {
     setFree(3 * GIB);
-    InputStream body = share.bound(new NullInputStream(GIB), () -> 5 * GIB);
+    InputStream body = share.bound(new NullInputStream(GIB), () -> OptionalLong.of(5 * GIB));
     refused(() -> body.readNBytes(1 << 20));
+  }
+
+  @Test
+  void theRepeatOfASavedLoadDoesNot() throws IOException {
+    datasets.load("d", caller("saved").asLibrary(), LIB, null, csv("id\n1\n"), null);
+    setFree(1);
+
+    refused(() -> upload("new", 1 << 20).readAllBytes());
+    assertThat(upload("saved", 1 << 20).readAllBytes()).hasSize(1 << 20);
+  }
+
+  @Test
+  @KnownIssue(value = "simultaneous uploads do not count each other", failsAt = "the refusal")
+  void simultaneousUploadsHaveOneShare() throws IOException {
+    setFree(3 << 20);
+    assertThat(upload("one", GIB).readNBytes(4 << 20)).isNotEmpty();
+
+    assertThat(catchThrowable(() -> upload("other", GIB).readNBytes(4 << 20)))
+        .as("the refusal")
+        .isNotNull();
+  }
+
+  @Test
+  void theRefusalsAdviceMakesRoom() throws IOException {
+    load("lib", true, lines(0, 20_000, ",x"));
+    setFree(share.heldBeside("lib", "d", false) / 2);
+    assertThatThrownBy(() -> datasets.load("d", library(), LIB, null, csv("id\nnew\n"), null))
+        .hasMessageContaining("a smaller dump");
+
+    datasets.load("d", library(), LIB, Replacement.upTo(100), csv("id\n1\n"), null);
+    datasets.load("d", library(), LIB, null, csv("id\nnew\n"), null);
+
+    assertThat(current()).hasSize(2);
   }
 
   @Test
@@ -81,6 +117,11 @@ class DiskShareTest extends DatasetsFixture {
 
   private void delete(int from, int to) throws IOException {
     datasets.delete("d", library(), LIB, files("ids.txt", lines(from, to, "")));
+  }
+
+  private InputStream upload(String key, long bytes) {
+    return share.bound(
+        new NullInputStream(bytes), () -> share.heldBesideLoad("lib", "d", false, key));
   }
 
   private Caller library() {
