@@ -37,5 +37,6 @@ Entries:
 [id-retired-by-0-6-leads-to-the-other-book](../id-retired-by-0-6-leads-to-the-other-book.md),
 [replaced-entities-still-fail-backups](../replaced-entities-still-fail-backups.md),
 [unread-lost-entities-fail-backups](../unread-lost-entities-fail-backups.md),
+[status-asks-for-nodes-that-are-up](../status-asks-for-nodes-that-are-up.md),
 [merged-table-holds-an-entitys-ids](../merged-table-holds-an-entitys-ids.md),
 [parquet-changes-do-not-fit-an-earlier-export](../parquet-changes-do-not-fit-an-earlier-export.md).

@@ -53,10 +53,11 @@ public record AssessSurvival(Map<String, String> boots, Cluster.Votes votes)
       unreadable += placement.holdersAmong(boots.keySet()).isEmpty() ? placement.files() : 0;
     }
 
-    String unhealed =
-        unreadable > 0
-            ? filesAre(unreadable) + " on no live node; start the nodes that are down"
-            : policy.votesLack(voting);
+    String advice =
+        peers.stream().allMatch(Peer::up) && members.expired().isEmpty()
+            ? " lost; load the records again and drop the jobs that need them, or restore a backup"
+            : " on no live node; start the nodes that are down";
+    String unhealed = unreadable > 0 ? filesAre(unreadable) + advice : policy.votesLack(voting);
     if (unhealed.isEmpty() && votes.seats() > policy.voters()) {
       unhealed = "a vote is moving to another node";
     }

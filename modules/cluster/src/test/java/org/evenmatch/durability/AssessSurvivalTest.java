@@ -49,6 +49,13 @@ class AssessSurvivalTest {
   }
 
   @Test
+  void aLostFileAsksForNoNodeIfNoneIsDown() {
+    FileRef file = fleet.save(1, ids("a1"));
+    fleet.report("a1", List.of(), List.of(file.name()));
+    assertThat(assess(SPREAD).unhealed()).startsWith("1 file is lost;");
+  }
+
+  @Test
   void aZoneThatTheOperatorHasRemovedIsNotMissed() {
     fleet.kill("c1");
     RemoveDrained.remove("c1", fleet.state);
