@@ -20,7 +20,7 @@ The entity at which a chain leaves the first always has a conflict with it, so a
 That fix held at most 100,000 members, so a longer way through a larger component was still not found. A record beyond the list also passed for one outside its entity,
 and an override there was reported as `apart_below`.
 
-**Fix.** `MemberTable` and `MatchForest` keep the members and the spanning forest in a mapped temporary file, as a load keeps its tables. The forbidden pair is sought page by page through both entities.
+**Fix.** `MappedMembers` and `MatchForest` keep the members and the spanning forest in a mapped temporary file, as a load keeps its tables. The forbidden pair is sought page by page through both entities.
 The search passes over the members of the forest's largest tree, as every match that leaves a tree is also found from its other end. A giant block on the way thus costs a few look-ups, and not all its pairs.
 
 **Tests.** `EntityRulesTest.theEndsOfAChainOfOverAPageOfMembersAreExplainedByIt`, `EntityExplainerTest` and `MatchChainsTest`.

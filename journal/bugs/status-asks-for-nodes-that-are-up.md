@@ -6,6 +6,6 @@
 
 **Cause.** It had one advice for every file without a live copy.
 
-**Fix.** If all storage nodes are up and none has expired, it says that the file is lost.
+**Fix.** If all storage nodes have reported their files and none has expired, it says that the file is lost.
 
 **Test.** `AssessSurvivalTest.aLostFileAsksForNoNodeIfNoneIsDown`.

@@ -9,3 +9,5 @@
 **Fix.** A name has one reading for each of its first three such ends, and one for its whole length.
 
 **Test.** `MarcPresetCasesTest`, "Parts whose names differ only in punctuation".
+
+That fix at first gave a count to a name of only years too, which parted "Vol. 2, 1837-1843" from its fuller copy. An independent test found that, and such a name has a reading without a count again.

@@ -54,7 +54,8 @@ public record AssessSurvival(Map<String, String> boots, Cluster.Votes votes)
     }
 
     String advice =
-        peers.stream().allMatch(Peer::up) && members.expired().isEmpty()
+        peers.stream().allMatch(peer -> live.contains(peer.member().id()))
+                && members.expired().isEmpty()
             ? " lost; load the records again and drop the jobs that need them, or restore a backup"
             : " on no live node; start the nodes that are down";
     String unhealed = unreadable > 0 ? filesAre(unreadable) + advice : policy.votesLack(voting);

@@ -50,8 +50,9 @@ class AssessSurvivalTest {
 
   @Test
   void aLostFileAsksForNoNodeIfNoneIsDown() {
-    FileRef file = fleet.save(1, ids("a1"));
-    fleet.report("a1", List.of(), List.of(file.name()));
+    fleet.save(1, ids("a3 b1 c1"));
+    fleet.kill("a3 b1 c1");
+    ids("a3 b1 c1").forEach(node -> RemoveDrained.remove(node, fleet.state));
     assertThat(assess(SPREAD).unhealed()).startsWith("1 file is lost;");
   }
 

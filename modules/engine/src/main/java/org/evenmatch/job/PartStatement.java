@@ -96,8 +96,10 @@ final class PartStatement {
       byte[][] kinds, String numbers, String name, boolean areNew, FieldBuilder results) {
     if (wholeWords && !nameWords.isEmpty()) {
       nameEnds.set(nameWords.size());
-      nameEnds.stream()
-          .forEach(end -> addReadings(kinds, numbers, name + " #" + end, areNew, results));
+      for (int end : nameEnds.stream().toArray()) {
+        // Years or a remark alone are no name, and may be part of any.
+        addReadings(kinds, numbers, end == 0 ? name : name + " #" + end, areNew, results);
+      }
     } else {
       addReadings(kinds, numbers, name, areNew, results);
     }
@@ -147,7 +149,7 @@ final class PartStatement {
 
   /** Notes where the name may end in a clause that begins with this word of it. */
   private void noteEnds(int first) {
-    for (int at = Math.max(1, first); at <= nameWords.size(); at++) {
+    for (int at = first; !nameWords.isEmpty() && at <= nameWords.size(); at++) {
       if (nameEnds.cardinality() < MOST_ENDS
           && (at == nameWords.size()
               || isYear(nameWords.get(at))

@@ -75,7 +75,7 @@ public record EntityExplainer(
   }
 
   /** A record, and the members of its entity. */
-  private record Side(String record, MemberTable members) {}
+  private record Side(String record, MappedMembers members) {}
 
   /** Both records must be in the job's snapshot. */
   public EntityExplanation explain(String one, String other) {
@@ -95,7 +95,7 @@ public record EntityExplainer(
             search(
                 spool, left, () -> members(spool, Listing.ENTITIES, left), _ -> true, one, other);
       } else {
-        MemberTable members = members(spool, Listing.ENTITIES, left);
+        MappedMembers members = members(spool, Listing.ENTITIES, left);
         chain = search(spool, component, () -> members, members::contains, one, other);
       }
       return new EntityExplanation(left.id(), right.id(), true, true, listed(chain), null);
@@ -156,11 +156,11 @@ public record EntityExplainer(
   }
 
   /** They are in id order if they fit one page. */
-  private MemberTable members(RunSpool spool, Listing listing, Entity group) {
-    Entity first = set.describe(files, listing, group.id(), MemberTable.PAGE_MEMBERS);
+  private MappedMembers members(RunSpool spool, Listing listing, Entity group) {
+    Entity first = set.describe(files, listing, group.id(), MappedMembers.PAGE_MEMBERS);
     return first.members().size() == first.size()
-        ? new MemberTable(spool, each -> first.members().stream().map(IdView::of).forEach(each))
-        : new MemberTable(spool, each -> set.forEachMember(files, listing, group.id(), each));
+        ? new MappedMembers(spool, each -> first.members().stream().map(IdView::of).forEach(each))
+        : new MappedMembers(spool, each -> set.forEachMember(files, listing, group.id(), each));
   }
 
   /** A chain with the notes of its decisions, or none of it if it outgrows an answer. */
@@ -215,7 +215,7 @@ public record EntityExplainer(
   private Iterable<Match> search(
       RunSpool spool,
       Entity component,
-      Supplier<MemberTable> group,
+      Supplier<MappedMembers> group,
       Predicate<String> inGroup,
       String from,
       String to) {

@@ -47,7 +47,7 @@ final class MatchChains {
    * The chain that joining best first makes among some connected records, which come in id order.
    * No rule leaves out a match within an entity, so there this is the chain that joined the two.
    */
-  Iterable<Match> best(MemberTable members, String from, String to) {
+  Iterable<Match> best(MappedMembers members, String from, String to) {
     List<Edge> edges = new ArrayList<>();
     lookUp(members, IntStream.range(0, members.size()).mapToObj(members::id).toList(), edges::add);
     edges.sort(
@@ -65,7 +65,7 @@ final class MatchChains {
    * their matches until the two are connected. The members of the largest tree, which may be a
    * giant block, are passed over: a match that leaves it is found from its other end.
    */
-  Iterable<Match> any(MemberTable members, String from, String to) {
+  Iterable<Match> any(MappedMembers members, String from, String to) {
     MatchForest forest = new MatchForest(spool, members);
     MemorySegment done = spool.allocate(members.size());
     int start = members.number(from);
@@ -92,12 +92,12 @@ final class MatchChains {
   }
 
   /** Gives the matches that these records have with members. */
-  private void lookUp(MemberTable members, List<String> ids, Consumer<Edge> edges) {
+  private void lookUp(MappedMembers members, List<String> ids, Consumer<Edge> edges) {
     matches.accept(
         ids,
         (left, right, score) -> {
           Edge edge = new Edge(members.number(left), members.number(right), score + 0.0);
-          if (edge.left() != MemberTable.ABSENT && edge.right() != MemberTable.ABSENT) {
+          if (edge.left() != MappedMembers.ABSENT && edge.right() != MappedMembers.ABSENT) {
             edges.accept(edge);
           }
         });

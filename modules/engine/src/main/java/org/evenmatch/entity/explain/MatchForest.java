@@ -13,7 +13,7 @@ import org.evenmatch.entity.explain.EntityExplanation.Match;
 final class MatchForest {
   private static final int NONE = -1;
 
-  private final MemberTable members;
+  private final MappedMembers members;
 
   /** A union-find of the trees, in which a leader has its tree's negated size. */
   private final MemorySegment leaders;
@@ -24,7 +24,7 @@ final class MatchForest {
   private final MemorySegment scores;
   private int ofLargest;
 
-  MatchForest(RunSpool spool, MemberTable members) {
+  MatchForest(RunSpool spool, MappedMembers members) {
     this.members = members;
     long count = members.size();
     leaders = spool.allocate(count * Integer.BYTES).fill((byte) NONE);

@@ -57,8 +57,8 @@ class MatchChainsTest {
                       .forEach(b -> visitor.accept(id, Integer.toString(b), a + b));
                 }
               });
-      MemberTable members =
-          new MemberTable(spool, each -> ids.stream().map(IdView::of).forEach(each));
+      MappedMembers members =
+          new MappedMembers(spool, each -> ids.stream().map(IdView::of).forEach(each));
       int at = 0;
       for (Match step : chains.any(members, "0", Integer.toString(count - 1))) {
         int next = Integer.parseInt(step.to());

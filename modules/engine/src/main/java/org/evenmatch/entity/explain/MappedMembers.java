@@ -17,7 +17,7 @@ import org.evenmatch.entity.rows.IdView;
 import org.evenmatch.entity.stored.EntitySet;
 
 /** Numbers the members of an entity or a component of any size, outside the heap. */
-final class MemberTable {
+final class MappedMembers {
   static final int ABSENT = -1;
 
   /** The most members that are on the heap together. */
@@ -32,7 +32,7 @@ final class MemberTable {
   private int size;
 
   /** {@code members} runs twice, and gives the same distinct ids each time. */
-  MemberTable(RunSpool spool, Consumer<Consumer<IdView>> members) {
+  MappedMembers(RunSpool spool, Consumer<Consumer<IdView>> members) {
     LongSummaryStatistics lengths = new LongSummaryStatistics();
     members.accept(id -> lengths.accept(id.length));
     text = spool.allocate(lengths.getSum());
