@@ -49,6 +49,14 @@ class AssessSurvivalTest {
   }
 
   @Test
+  void aLostFileAsksForNoNodeIfNoneIsDown() {
+    fleet.save(1, ids("a3 b1 c1"));
+    fleet.kill("a3 b1 c1");
+    ids("a3 b1 c1").forEach(node -> RemoveDrained.remove(node, fleet.state));
+    assertThat(assess(SPREAD).unhealed()).startsWith("1 file is lost;");
+  }
+
+  @Test
   void aZoneThatTheOperatorHasRemovedIsNotMissed() {
     fleet.kill("c1");
     RemoveDrained.remove("c1", fleet.state);
