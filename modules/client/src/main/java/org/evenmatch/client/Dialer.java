@@ -119,7 +119,11 @@ final class Dialer implements AutoCloseable {
   /** Keeps a connection whose answer was read to its end. */
   synchronized void keep(NodeConnection connection) {
     suspects.remove(connection.address());
-    idle.add(connection);
+    if (connection.isSending()) {
+      connection.close();
+    } else {
+      idle.add(connection);
+    }
   }
 
   /** Tries this address last from now on. */

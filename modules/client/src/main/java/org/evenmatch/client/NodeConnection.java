@@ -37,6 +37,7 @@ final class NodeConnection implements AutoCloseable {
   private AddressCache.Learned told = AddressCache.Learned.NOTHING;
   private volatile @Nullable RuntimeException localFault;
   private volatile @Nullable String abandonedBecause;
+  private @Nullable Thread sender;
 
   NodeConnection(String address) {
     this.address = address;
@@ -129,18 +130,19 @@ final class NodeConnection implements AutoCloseable {
     request.setHeader("Content-Type", body.contentType());
     request.setHeader("Transfer-Encoding", "chunked");
     request.setEntity(new EntityTemplate(-1, null, null, out -> write(body, out)));
-    Thread.ofPlatform()
-        .daemon()
-        .start(
-            () -> {
-              try {
-                http.sendRequestHeader(request);
-                http.sendRequestEntity(request);
-                http.flush();
-              } catch (IOException | HttpException _) {
-                // The reader hears of it: it gets an early answer or the same fault.
-              }
-            });
+    sender =
+        Thread.ofPlatform()
+            .daemon()
+            .start(
+                () -> {
+                  try {
+                    http.sendRequestHeader(request);
+                    http.sendRequestEntity(request);
+                    http.flush();
+                  } catch (IOException | HttpException _) {
+                    // The reader hears of it: it gets an early answer or the same fault.
+                  }
+                });
   }
 
   private void write(ApiCall.Body body, OutputStream out) throws IOException {
@@ -172,6 +174,11 @@ final class NodeConnection implements AutoCloseable {
               : new Failure(Failure.Kind.INTERNAL, "the upload broke off: " + e, e);
       close();
     }
+  }
+
+  /** An answer can arrive before the body's thread has left the buffer that all requests share. */
+  boolean isSending() {
+    return sender != null && sender.isAlive();
   }
 
   /** A number that grows while bytes move. */

@@ -1,0 +1,11 @@
+# A reused connection could garble the next request
+
+**Found by** the fault test, on a busy machine.
+
+**How it showed.** Once, `restore` exited 2 with "the request was refused: No URI", as the node had met no request line.
+
+**Cause.** Inferred, as the race was not repeated. A body is sent on its own thread, through the connection's one buffer. The answer can arrive before that thread has cleared the buffer after its last write. The next request was then written into the same buffer, and lost its start.
+
+**Fix.** A connection whose thread is still sending is closed instead of kept.
+
+**Test.** `DialerTest` holds that thread up, and requires another connection.
