@@ -43,6 +43,9 @@ final class ParquetReader {
   /** The field of each leaf column in the file's order, but for a data frame's row labels. */
   private final List<Field> fields = new ArrayList<>();
 
+  /** Each field's column in the file. */
+  private final List<Integer> leaves = new ArrayList<>();
+
   /** Gives a field that has no column. */
   private PandasIndex.@Nullable NamedRange range;
 
@@ -75,7 +78,8 @@ final class ParquetReader {
         throw new BadRecord("several Parquet files were joined; load them apart, or as a folder");
       }
       long each = parse(() -> file.memoryToUnpack(first, end));
-      int next = range == null ? readPlain(file, first, end, each) : first;
+      boolean inOrder = leaves.isEmpty() || leaves.getLast() == leaves.size() - 1;
+      int next = range == null && inOrder ? readPlain(file, first, end, each) : first;
       int wanted = Math.min(MOST_THREADS, Runtime.getRuntime().availableProcessors());
       int threads = memory.threads(each, Math.clamp(end - next, 1, wanted));
       if (next < end) {
@@ -127,7 +131,7 @@ final class ParquetReader {
     return () -> {
       ColumnSpool.Writer out = spool.writer(file.rows(group));
       for (int column = 0; column < fields.size(); column++) {
-        file.unpack(group, column, column == fields.indexOf(records.id()), out);
+        file.unpack(group, leaves.get(column), column == fields.indexOf(records.id()), out);
         out.endColumn();
       }
       return spool;
@@ -215,14 +219,27 @@ final class ParquetReader {
   private void findFields(ParquetFile file) {
     List<SchemaNode> columns = new ArrayList<>(file.schema().children());
     // An index comes last.
-    while (columns.size() > 1
-        && file.frame().index().unnamed().contains(columns.getLast().name())
-        && !columns.getLast().name().equals(records.id().name())) {
+    while (columns.size() > 1 && isRowLabels(file, columns.getLast())) {
       columns.removeLast();
     }
-    columns.forEach(column -> findFields(column, column.name(), 1));
+    int skipped = 0;
+    for (SchemaNode column : columns) {
+      if (columns.size() > 1 && column instanceof PrimitiveNode && isRowLabels(file, column)) {
+        skipped++;
+      } else {
+        findFields(column, column.name(), 1);
+      }
+      while (leaves.size() < fields.size()) {
+        leaves.add(leaves.size() + skipped);
+      }
+    }
     PandasIndex.NamedRange named = file.frame().index().range();
     range = named == null || fields.contains(records.field(named.name())) ? null : named;
+  }
+
+  private boolean isRowLabels(ParquetFile file, SchemaNode column) {
+    return file.frame().index().unnamed().contains(column.name())
+        && !column.name().equals(records.id().name());
   }
 
   private void findFields(SchemaNode node, String name, int depth) {

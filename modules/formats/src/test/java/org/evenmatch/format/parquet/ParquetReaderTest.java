@@ -289,6 +289,13 @@ class ParquetReaderTest {
 
   /** Both are by pyarrow, and have a column whose values are Parquet files. */
   @Test
+  void anUnnamedIndexLevelBeforeANamedOneIsNoField() throws IOException {
+    assertThat(Loaded.records("a.parquet", resource("pandas-two-levels.parquet")))
+        .isEqualTo(
+            Loaded.records("a.csv", "id,title\na,x\nb,y\n".getBytes(StandardCharsets.UTF_8)));
+  }
+
+  @Test
   void statisticsThatSpellAJointAreNone() throws IOException {
     for (String name : List.of("files-in-statistics.parquet", "files-in-index.parquet")) {
       byte[] file = resource(name);
