@@ -29,6 +29,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** {@code -Dcatalogue.seeds=N} plays more histories. */
 class LastingIdsTest {
@@ -227,6 +228,36 @@ class LastingIdsTest {
     real.publish(100);
 
     assertThat(real.latest().entity(ids.getFirst()).orElseThrow().id()).isEqualTo(ids.getLast());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void aRevertedNightBeforeAnUpgradeLeadsNoIdToAnotherBook(int wrongGroup) {
+    TestCatalogue real = new TestCatalogue(scratch, 1 << 20);
+    real.load(
+        "a",
+        List.of(
+            TestCatalogue.row("a:0", 0, 0),
+            TestCatalogue.row("a:1", 1, 0),
+            TestCatalogue.row("a:2", wrongGroup == 0 ? 0 : 1, 0)));
+    real.publish(100);
+    LastingId first = real.latest().entityOf("a:1").orElseThrow();
+    for (TestSnapshots.Row row :
+        List.of(new TestSnapshots.Row("a:1", null), TestCatalogue.row("a:1", wrongGroup, 0))) {
+      real.load("a", List.of(row));
+      real.publish(100);
+    }
+    // Either the record's first id is retired, or the one that the wrong night issued.
+    LastingId retired = wrongGroup == 0 ? first : real.latest().entityOf("a:1").orElseThrow();
+    real.become(real.catalogue.revert(real.catalogue.lastNumber(), null, 0));
+    overlay(
+        real,
+        new EntityEntries.Departure(ByteSlice.of("a:1"), first, 0).row().with(ByteSlice.EMPTY));
+
+    real.load("a", List.of(new TestSnapshots.Row("a:1", null)));
+    real.publish(100);
+
+    assertThat(real.latest().entity(retired)).isEmpty();
   }
 
   /** Any failure may start a fallback, so none may count differently. */

@@ -67,20 +67,29 @@ record LastMembers(LayeredTable table, ShardRange entities, int shard) implement
 
     private void send(RecordChange change, int step, RowSender out) {
       LastingId left = change.before();
+      if (left != null && change.entityDiffers()) {
+        send(new KeyedRow(left.key(), change.id()), step, out);
+      }
+      // A revert brings back the departures from before the publication that it takes back.
+      if (reverts(step) || reverts(step + 1)) {
+        return;
+      }
       if (left == null) {
         send(new KeyedRow(EntityEntries.Departure.key(change.id()), ByteSlice.EMPTY), step, out);
-      } else if (change.entityDiffers()) {
-        send(new KeyedRow(left.key(), change.id()), step, out);
-        if (change.after() == null) {
-          // Issues only order departures, and the old ones are not kept.
-          send(new EntityEntries.Departure(change.id(), left, step).row(), step, out);
-        }
+      } else if (change.after() == null) {
+        // Issues only order departures, and the old ones are not kept.
+        send(new EntityEntries.Departure(change.id(), left, step).row(), step, out);
       }
     }
 
+    private boolean reverts(int step) {
+      return step < changes.steps().size() && changes.steps().get(step).reversed();
+    }
+
+    /** The value starts with the step's rank, whose last bit is set for a revert. */
     private void send(KeyedRow row, int step, RowSender out) {
       ByteWriter value = new ByteWriter(32);
-      value.writeInt(Integer.reverseBytes(~step));
+      value.writeInt(Integer.reverseBytes(2 * ~step + (reverts(step) ? 1 : 0)));
       row.value().write(value);
       out.send(entities, row.with(ByteSlice.of(value)));
     }
@@ -124,12 +133,16 @@ record LastMembers(LayeredTable table, ShardRange entities, int shard) implement
   private void sendFormer(RowCursor leavers, KeyedRow latest, RowSender out) {
     LastingId id = LastingId.ofKey(latest.key());
     int rank = latest.value().reader().readInt();
+    boolean reverted = (Integer.reverseBytes(rank) & 1) == 1;
     leavers.forEachAt(
         latest,
         row -> {
           ByteReader in = row.value().reader();
           if (in.readInt() == rank) {
-            out.send(entities, EntityEntries.former(id, ByteSlice.read(in)));
+            ByteSlice member = ByteSlice.read(in);
+            out.send(
+                entities,
+                reverted ? EntityEntries.withdrawn(id, member) : EntityEntries.former(id, member));
           }
         });
   }
