@@ -291,11 +291,11 @@ Each entry in [bugs/](bugs) says who found the bug, how it showed, its cause, it
 | [Disks and stored files](bugs/lessons/storage.md) | Full and dead disks, and copies that counted but did not exist | 21 |
 | [Memory](bugs/lessons/memory.md) | Input within the limits that still filled a heap | 28 |
 | [Jobs, results and upgrades](bugs/lessons/jobs.md) | Uneven work, large components, and results of earlier releases | 23 |
-| [Commands, the API and `evaluate`](bugs/lessons/clients.md) | Exit codes after a save, time limits, output files, and guessed columns | 41 |
-| [Damaged dumps, and what a source is](bugs/lessons/dumps.md) | Damage that passed for withdrawals, and sources that were only names | 43 |
+| [Commands, the API and `evaluate`](bugs/lessons/clients.md) | Exit codes after a save, time limits, output files, and guessed columns | 42 |
+| [Damaged dumps, and what a source is](bugs/lessons/dumps.md) | Damage that passed for withdrawals, and sources that were only names | 44 |
 | [Recovery and identity](bugs/lessons/recovery-and-identity.md) | Files deleted on incomplete knowledge, and nodes that changed by themselves | 35 |
-| [Backups and buckets](bugs/lessons/confirmations.md) | Absences that were taken for facts | 13 |
-| [The catalogue, decisions and the page](bugs/lessons/catalogue.md) | Changes that did not name the state that they were meant for | 37 |
+| [Backups and buckets](bugs/lessons/confirmations.md) | Absences that were taken for facts | 14 |
+| [The catalogue, decisions and the page](bugs/lessons/catalogue.md) | Changes that did not name the state that they were meant for | 38 |
 | [The feed and merged records](bugs/lessons/feed.md) | Exports that did not name their publication, and one record that stopped all | 22 |
 | [Requests on a shared node](bugs/lessons/requests-on-a-shared-node.md) | Guessed memory, endless waits, and runs that outlived their readers | 29 |
 | [Reads, tables and training](bugs/lessons/defaults-that-answer.md) | Empty or unknown things that got a meaning | 26 |

@@ -12,6 +12,6 @@
 
 **Not taken.** Refusing before counting is not enough alone: a backup to another place, which the message advises, raises the counter too.
 
-**Limit.** Only the number guards a manifest from before 0.7.0, or a leader that was put back with its memory. `MomentsTest` has the first as a known issue. An older client also writes no epoch, so refusing such manifests would refuse sound places.
+**Limit.** Only the number guards a manifest that an older command wrote for this release's nodes, or a leader that was put back with its memory.
 
 **Cost.** One query for each backup, and one small entry in the metadata for each change of leader between backups.

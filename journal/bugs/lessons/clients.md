@@ -45,6 +45,7 @@ Entries:
 [quiet-pipe-fails-after-18-minutes](../quiet-pipe-fails-after-18-minutes.md),
 [steady-reader-is-cut-off](../steady-reader-is-cut-off.md),
 [steady-request-is-cut-off](../steady-request-is-cut-off.md),
+[reused-connection-garbles-a-request](../reused-connection-garbles-a-request.md),
 [streamed-multipart-load-is-reset](../streamed-multipart-load-is-reset.md),
 [two-exports-block-each-other](../two-exports-block-each-other.md).
 

@@ -57,6 +57,7 @@ Entries:
 [row-for-each-item-blocks-dumps](../row-for-each-item-blocks-dumps.md),
 [doubtful-note-refuses-its-file](../doubtful-note-refuses-its-file.md),
 [partition-ignores-its-stated-type](../partition-ignores-its-stated-type.md),
+[unnamed-index-level-is-a-field](../unnamed-index-level-is-a-field.md),
 [refused-listing-lets-names-become-sources](../refused-listing-lets-names-become-sources.md),
 [crafted-id-replaces-an-unchecked-row](../crafted-id-replaces-an-unchecked-row.md),
 [first-fixes-for-dumps-had-gaps](../first-fixes-for-dumps-had-gaps.md).

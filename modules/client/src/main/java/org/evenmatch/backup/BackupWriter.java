@@ -66,6 +66,7 @@ public final class BackupWriter {
       List<Offered> files) {}
 
   private static final int USUALLY_KEPT = 2;
+  private static final int FIRST_WITH_EPOCHS = 7;
 
   private final Client client;
   private final ObjectStore store;
@@ -158,7 +159,8 @@ public final class BackupWriter {
     ApiCall call = ApiCall.post("backups");
     return latest == null
         ? call
-        : call.with("after", latest.number()).with("epoch", latest.epoch());
+        : call.with("after", latest.number())
+            .with("epoch", latest.format() < FIRST_WITH_EPOCHS ? "none" : latest.epoch());
   }
 
   /**

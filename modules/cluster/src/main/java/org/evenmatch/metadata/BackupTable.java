@@ -2,6 +2,7 @@ package org.evenmatch.metadata;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -26,13 +27,15 @@ public final class BackupTable {
   }
 
   /**
-   * Asks whether this state comes after a backup's moment. Without an epoch, the number decides.
+   * Asks whether this state comes after a backup's moment. Its epoch is "none" if it is from before
+   * format 7. Without one, the number decides.
    */
   public record Follows(long moment, @Nullable String epoch) implements Query<Boolean> {
     @Override
     public Boolean read(ClusterState state) {
       BackupTable table = state.backups();
-      return moment <= table.moments && (epoch == null || epoch.equals(table.epochOf(moment)));
+      String known = Objects.requireNonNullElse(table.epochOf(moment), "none");
+      return moment <= table.moments && (epoch == null || epoch.equals(known));
     }
 
     @Override

@@ -127,7 +127,7 @@ paths:
       x-changes: true
       parameters:
         - {name: after, in: query, description: The number of an earlier moment. A cluster that was put back to before it answers 400., schema: {type: integer}}
-        - {name: epoch, in: query, description: The epoch of that moment., schema: {type: string}}
+        - {name: epoch, in: query, description: The epoch of that moment; `none` if its format is below 7., schema: {type: string}}
       responses:
         "200":
           description: OK
