@@ -17,6 +17,7 @@ final class Description {
   /** The properties that are sometimes left out. */
   private static final Set<String> OPTIONAL =
       Set.of(
+          "timeline[].takeover",
           "override",
           "lossy_originals",
           "publications[].sources",
