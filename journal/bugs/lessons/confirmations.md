@@ -6,6 +6,7 @@ A write now counts once the store shows it, and a file goes once every kept mani
 - [A backup deleted its own files, or could not be found, and exited 0](../backup-trusts-listings.md)
 - [A refused backup passed when repeated, and deleted the later state](../refused-backup-passes-when-repeated.md)
 - [A put-back cluster pruned the later backups of 0.6.0](../put-back-cluster-prunes-an-older-place.md)
+- [The new `backup` could not back up a cluster of 0.6.0](../new-backup-command-refused-by-older-nodes.md)
 - [A failed export left a partial folder without its mark](../failed-export-leaves-an-unmarked-folder.md)
 - [Two backups at once left one backup under `--keep 2`](../two-backups-leave-one.md)
 - [A later backup to a bucket did not read the files that it reused](../backup-trusts-etags.md)

@@ -155,12 +155,14 @@ public final class BackupWriter {
     return outcome(manifest);
   }
 
-  private static ApiCall momentAfter(@Nullable BackupManifest latest) {
+  /** The condition goes in a form, as nodes that await their upgrade refuse it in a query. */
+  static ApiCall momentAfter(@Nullable BackupManifest latest) {
     ApiCall call = ApiCall.post("backups");
     return latest == null
         ? call
         : call.with("after", latest.number())
-            .with("epoch", latest.format() < FIRST_WITH_EPOCHS ? "none" : latest.epoch());
+            .with("epoch", latest.format() < FIRST_WITH_EPOCHS ? "none" : latest.epoch())
+            .asForm();
   }
 
   /**

@@ -134,7 +134,7 @@ public record ApiCall(
   }
 
   /** Moves the parameters into the body, which holds far more of them than a URL. */
-  ApiCall asForm() {
+  public ApiCall asForm() {
     byte[] form = String.join("&", query).getBytes(StandardCharsets.US_ASCII);
     return new ApiCall("POST", path, List.of(), null, key)
         .sending("application/x-www-form-urlencoded", form);

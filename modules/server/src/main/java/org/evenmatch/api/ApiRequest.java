@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.Semaphore;
@@ -49,6 +50,7 @@ final class ApiRequest {
   private final RunningRequest running;
   private final Map<String, String> variables;
   private final @Nullable String callerSource;
+  private final Set<String> known;
 
   /** Not Jetty's Fields, which copy all values of a name for each one that is added. */
   private final MultiMap<String> parameters = new MultiMap<>();
@@ -66,16 +68,16 @@ final class ApiRequest {
     this.body = body;
     this.running = running;
     this.variables = variables;
+    known = route.parameters();
     decode(Objects.requireNonNullElse(request.getHttpURI().getQuery(), ""));
-    if (route.takesForm() && !route.parameters().contains("file")) {
-      decode(text());
+    if (route.takesForm() && !known.contains("file")) {
+      readForm();
     }
-    for (String name : parameters.keySet()) {
-      if (!route.parameters().contains(name)) {
-        throw Failure.badInput(
-            "unknown parameter '" + name + "'; known here: " + new TreeSet<>(route.parameters()));
-      }
-    }
+  }
+
+  /** Adds the parameters in the body to those of the query. */
+  void readForm() throws IOException {
+    decode(text());
   }
 
   private void decode(String encoded) {
@@ -83,6 +85,12 @@ final class ApiRequest {
       UrlEncoded.decodeUtf8To(encoded, 0, encoded.length(), parameters::add);
     } catch (IllegalArgumentException | IllegalStateException _) {
       throw Failure.badInput("the parameters are not percent-encoded UTF-8");
+    }
+    for (String name : parameters.keySet()) {
+      if (!known.contains(name)) {
+        throw Failure.badInput(
+            "unknown parameter '" + name + "'; known here: " + new TreeSet<>(known));
+      }
     }
   }
 

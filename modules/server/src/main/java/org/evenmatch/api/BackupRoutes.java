@@ -41,7 +41,8 @@ final class BackupRoutes {
         Route.post(RESTORE, this::finish).taking("credentials"));
   }
 
-  private Object open(ApiRequest request) {
+  private Object open(ApiRequest request) throws IOException {
+    request.readForm();
     long after = request.optional("after") == null ? 0 : whole(request, "after", Long.MAX_VALUE);
     return backups.open(after, request.optional("epoch"));
   }

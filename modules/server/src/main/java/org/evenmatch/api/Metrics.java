@@ -102,7 +102,7 @@ final class Metrics {
   }
 
   private Map<String, Long> storageNodes() {
-    return upAndDown(cluster.peers().stream().filter(peer -> peer.member().stores()));
+    return upAndDown(cluster.storage().stream());
   }
 
   private Map<String, Long> voters() {

@@ -124,6 +124,7 @@ paths:
     post:
       operationId: openBackup
       summary: Take one moment of the cluster, and hold its files for a minute
+      description: The parameters may also come as a form in the body.
       x-changes: true
       parameters:
         - {name: after, in: query, description: The number of an earlier moment. A cluster that was put back to before it answers 400., schema: {type: integer}}
