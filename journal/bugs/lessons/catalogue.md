@@ -35,6 +35,7 @@ Entries:
 [library-gets-no-series](../library-gets-no-series.md),
 [reverted-id-forwards-to-another-book](../reverted-id-forwards-to-another-book.md),
 [upgraded-id-follows-a-reverted-merge](../upgraded-id-follows-a-reverted-merge.md),
+- [A publication of 0.6.0 keeps that release's successors](../older-publication-keeps-its-successors.md)
 [id-retired-by-0-6-leads-to-the-other-book](../id-retired-by-0-6-leads-to-the-other-book.md),
 [replaced-entities-still-fail-backups](../replaced-entities-still-fail-backups.md),
 [unread-lost-entities-fail-backups](../unread-lost-entities-fail-backups.md),

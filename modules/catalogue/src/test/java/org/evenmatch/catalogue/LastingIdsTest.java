@@ -17,6 +17,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.evenmatch.base.KnownIssue;
 import org.evenmatch.catalogue.publish.PublishFlow;
 import org.evenmatch.catalogue.table.ByteSlice;
 import org.evenmatch.catalogue.table.HashSpan;
@@ -199,6 +200,25 @@ class LastingIdsTest {
         overlay(real, EntityEntries.retired(ids.getFirst(), ids.getLast()));
       }
     }
+
+    assertThat(real.latest().entity(ids.getFirst()).orElseThrow().id())
+        .as("the successor")
+        .isEqualTo(ids.getLast());
+  }
+
+  @Test
+  @KnownIssue(
+      value = "until the next publish, a publication of 0.6.0 keeps that release's successors",
+      failsAt = "the successor")
+  void anIdThatFormat6RetiredFollowsItsRecordAtOnce() {
+    TestCatalogue real = new TestCatalogue(scratch, 1 << 20);
+    List<LastingId> ids = new ArrayList<>();
+    for (int group : List.of(1, 0, 1)) {
+      real.load("a", List.of(TestCatalogue.row("a:0", 0, 0), TestCatalogue.row("a:1", group, 0)));
+      real.publish(100);
+      ids.add(real.latest().entityOf("a:1").orElseThrow());
+    }
+    overlay(real, EntityEntries.retired(ids.getFirst(), ids.get(1)));
 
     assertThat(real.latest().entity(ids.getFirst()).orElseThrow().id())
         .as("the successor")
