@@ -14,6 +14,7 @@ Entries:
 [used-key-ignores-run-full](../used-key-ignores-run-full.md),
 [old-receipt-confirms-any-load](../old-receipt-confirms-any-load.md),
 [upgraded-job-falsely-lacks-a-load](../upgraded-job-falsely-lacks-a-load.md),
+- [After an upgrade from 0.2.0, an older job could replace a newer one](../stale-job-of-an-early-release-is-published.md)
 [library-reads-a-dropped-data-set](../library-reads-a-dropped-data-set.md),
 [page-lands-a-given-up-override](../page-lands-a-given-up-override.md),
 [split-from-a-stale-page-hits-another-entity](../split-from-a-stale-page-hits-another-entity.md),

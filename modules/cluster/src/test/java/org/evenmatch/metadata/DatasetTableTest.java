@@ -12,9 +12,11 @@ import org.evenmatch.metadata.DatasetTable.Upload;
 import org.evenmatch.metadata.batch.PinPosition;
 import org.evenmatch.metadata.legacy.CommitBatch;
 import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 class DatasetTableTest {
-  private final DatasetTable datasets = new DatasetTable();
+  private DatasetTable datasets = new DatasetTable();
   private FileTable files = new FileTable();
 
   @Test
@@ -71,17 +73,33 @@ class DatasetTableTest {
 
   private void commit(Upload upload) {
     Batch batch = FakeBatches.of("s", 1, () -> new FileRef(upload.id() + ".1", 1, List.of("a")));
-    ClusterState state =
-        new ClusterState(
-            new ClusterState.Tables(
-                new MemberTable(),
-                files,
-                datasets,
-                new RunTable(),
-                new RequestTable(),
-                new CredentialTable(),
-                new BackupTable()));
-    new CommitBatch(upload, batch, 0, 0, null).apply(state);
+    new CommitBatch(upload, batch, 0, 0, null).apply(state());
+  }
+
+  private ClusterState state() {
+    return new ClusterState(
+        new ClusterState.Tables(
+            new MemberTable(),
+            files,
+            datasets,
+            new RunTable(),
+            new RequestTable(),
+            new CredentialTable(),
+            new BackupTable()));
+  }
+
+  @Test
+  void anOlderPinKnowsItsLastLoadWithoutTheOrderOfChanges() {
+    commit(begin("first"));
+    commit(begin("second"));
+    long loaded = datasets.sequence();
+    datasets.advance("other", null, loaded, false);
+    datasets.pin("job-1", new DatasetTable.Pin("d", datasets.sequence(), null));
+    ObjectNode stored = (ObjectNode) Wire.decode(Wire.encode(datasets), JsonNode.class);
+    assertThat(stored.remove("order")).isNotNull();
+    datasets = Wire.decode(Wire.encode(stored), DatasetTable.class);
+
+    assertThat(new PinPosition("job-1").read(state()).lastChange()).isEqualTo(loaded);
   }
 
   @Test

@@ -1,6 +1,7 @@
 package org.evenmatch.metadata.batch;
 
 import java.util.Objects;
+import org.evenmatch.metadata.BatchList;
 import org.evenmatch.metadata.ClusterState;
 import org.evenmatch.metadata.DatasetTable;
 import org.evenmatch.metadata.Query;
@@ -18,8 +19,19 @@ public record PinPosition(String id) implements Query<PinPosition.Answer> {
   @Override
   public Answer read(ClusterState state) {
     DatasetTable.Pin pin = state.datasets().requirePin(id);
-    long atMost = Math.min(pin.sequence(), state.datasets().changedAt(pin.dataset(), null));
-    return new Answer(pin.sequence(), Objects.requireNonNullElse(pin.lastChange(), atMost));
+    return new Answer(
+        pin.sequence(),
+        Objects.requireNonNullElseGet(pin.lastChange(), () -> atMost(state.datasets(), pin)));
+  }
+
+  /** Before format 4, only the batches tell when changes took effect. */
+  private static long atMost(DatasetTable table, DatasetTable.Pin pin) {
+    long changed =
+        table.batches(pin.dataset()).all().stream()
+            .mapToLong(BatchList.Entry::added)
+            .filter(added -> added <= pin.sequence())
+            .reduce(table.changedAt(pin.dataset(), null), Math::max);
+    return Math.min(pin.sequence(), changed);
   }
 
   @Override
