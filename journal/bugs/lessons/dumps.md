@@ -6,6 +6,11 @@ A sound structure does not show that a record is one record. Let every reader re
 
 Entries:
 [hole-in-a-dump-removes-records](../hole-in-a-dump-removes-records.md),
+- [A packed dump that ended inside a row removed records](../packed-dump-cut-inside-a-row.md)
+- [A sound incremental tar was called damaged](../sound-tar-is-called-damaged.md)
+- [An archive's own name became a field](../archive-name-becomes-a-field.md)
+- [Partitions that were not named in UTF-8 became one value](../partition-names-lose-their-letters.md)
+- [A zip left out a file with a Japanese name](../zip-skips-a-file-with-a-japanese-name.md)
 [stray-quotes-remove-records](../stray-quotes-remove-records.md),
 [usual-rejects-block-a-source](../usual-rejects-block-a-source.md),
 [first-dump-after-the-upgrade-excuses-damage](../first-dump-after-the-upgrade-excuses-damage.md),

@@ -6,6 +6,7 @@ import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
 import java.time.format.DateTimeParseException;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +14,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.commons.codec.DecoderException;
 import org.apache.commons.codec.net.PercentCodec;
+import org.evenmatch.base.Failure;
 
 /** The columns that a partitioned table keeps in the names of its folders, as in year=2004/. */
 public final class HivePartitions {
@@ -67,6 +69,11 @@ public final class HivePartitions {
     for (int i = 0; i < names.length - 1; i++) {
       int sign = names[i].indexOf('=');
       if (sign > 0) {
+        if (!isUtf8(names[i])) {
+          throw Failure.badInput(
+              "%s: the name of the partition %s is not UTF-8; rename the folder"
+                  .formatted(path, names[i]));
+        }
         String value = names[i].substring(sign + 1);
         // DuckDB writes NULL.
         boolean missing = value.equals(MISSING) || value.equals("NULL");
@@ -76,13 +83,29 @@ public final class HivePartitions {
     return columns;
   }
 
+  /** A file's path, escaped so that it can stand before other names without being a partition. */
+  public static String asPlainFolder(String path) {
+    int name = path.lastIndexOf('/') + 1;
+    return path.substring(0, name) + path.substring(name).replace("=", "%3D");
+  }
+
+  /** Whoever decoded the path has left U+FFFD for other bytes. */
+  private static boolean isUtf8(String name) {
+    return !name.contains("\uFFFD")
+        && Arrays.equals(bytesOf(name), unescaped(name).getBytes(StandardCharsets.UTF_8));
+  }
+
   private static String unescaped(String name) {
+    return new String(bytesOf(name), StandardCharsets.UTF_8);
+  }
+
+  private static byte[] bytesOf(String name) {
+    byte[] escaped = name.getBytes(StandardCharsets.UTF_8);
     try {
-      byte[] bytes = new PercentCodec().decode(name.getBytes(StandardCharsets.UTF_8));
-      return new String(bytes, StandardCharsets.UTF_8);
+      return new PercentCodec().decode(escaped);
     } catch (DecoderException _) {
       // A percent sign that escapes nothing.
-      return name;
+      return escaped;
     }
   }
 }

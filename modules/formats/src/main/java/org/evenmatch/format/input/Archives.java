@@ -18,6 +18,7 @@ import org.evenmatch.base.Failure;
 import org.evenmatch.format.InputLimits;
 import org.evenmatch.format.RecordSink;
 import org.evenmatch.format.Reject;
+import org.evenmatch.format.chunk.HivePartitions;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the files of a zip or tar archive in their order. An archive that is not whole fails. */
@@ -26,6 +27,11 @@ public final class Archives {
 
   /** Most writers fill the archive up to this size, and the others not at all. */
   private static final int TAR_RECORD = 20 * TAR_BLOCK;
+
+  // GNU tar's own types of entry.
+  private static final byte TAR_LISTING = 'D';
+  private static final byte TAR_CONTINUATION = 'M';
+  private static final byte TAR_LABEL = 'V';
 
   private static final Set<String> OFFICE_FILES = Set.of("[Content_Types].xml", "mimetype");
   private static final Pattern OAI_PAGE = Pattern.compile("<(\\w+:)?OAI-PMH[\\s>]");
@@ -154,13 +160,21 @@ public final class Archives {
     if (!entry.isCheckSumOK()) {
       throw archive.damage("tar", new IOException("wrong checksum of a header"));
     }
+    // The library gives a question mark for bytes that are not UTF-8.
+    String name = entry.getName().replace('?', '\uFFFD');
+    if (entry.getLinkFlag() == TAR_LISTING) {
+      throw refused(name, "is the listing of an incremental backup, which may leave out files");
+    }
+    if (entry.getLinkFlag() == TAR_CONTINUATION) {
+      throw refused(name, "goes on from another volume");
+    }
     InputStream content = archive.unpacked(tar, "tar", entry.isSparse());
-    if (!isWanted(entry.getName()) || entry.isDirectory()) {
+    if (entry.getLinkFlag() == TAR_LABEL || !isWanted(name) || entry.isDirectory()) {
       content.transferTo(OutputStream.nullOutputStream());
     } else if (entry.isLink() || entry.isSymbolicLink()) {
-      throw refused(entry.getName(), "is a link");
+      throw refused(name, "is a link");
     } else {
-      readMember(entry.getName(), content);
+      readMember(name, content);
     }
     return true;
   }
@@ -176,7 +190,8 @@ public final class Archives {
   }
 
   private void readMember(String name, InputStream in) throws IOException {
-    try (UnpackedInput member = new UnpackedInput(archive.fileName() + "/" + name, in, archive)) {
+    String path = HivePartitions.asPlainFolder(archive.fileName()) + "/" + name;
+    try (UnpackedInput member = new UnpackedInput(path, in, archive)) {
       if (isArchive(member)) {
         throw refused(name, "is an archive itself");
       }

@@ -188,12 +188,20 @@ final class ZipDirectory {
     return bytes.flip();
   }
 
-  /** Windows programs may write backslashes between folders. */
+  /**
+   * Windows programs may write backslashes between folders. In a name that is not UTF-8, the same
+   * byte can also end a character of two bytes.
+   */
   private static String name(ByteBuffer bytes, int start, int length) {
     byte[] name = new byte[length];
     bytes.get(start, name);
     String text = new String(name, StandardCharsets.UTF_8);
-    return text.contains("/") ? text : text.replace('\\', '/');
+    if (text.contains("/")) {
+      return text;
+    }
+    return text.contains("\uFFFD")
+        ? text.replaceAll("(?<!\\P{ASCII})\\\\", "/")
+        : text.replace('\\', '/');
   }
 
   private static long unsigned(ByteBuffer bytes, int place) {

@@ -140,6 +140,11 @@ public final class RecordFiles {
     readStream(piece, in, records, true);
     if (records.faults().isOpen() && upload.isPlain()) {
       sink.endedOpen(piece.file());
+    } else if (records.faults().isOpen()) {
+      // Packing shows that no transfer cut the file, but its writer may have died.
+      records
+          .faults()
+          .habit("its end", "no line end follows the last row (in .mrk text, no blank line)");
     }
   }
 

@@ -1,5 +1,6 @@
 package org.evenmatch.format.input;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -9,11 +10,13 @@ import static org.evenmatch.format.Loaded.records;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
@@ -49,12 +52,26 @@ class ArchivesTest {
     "{\"id\":2}"
   };
   private static final String LONG_NAME = "././@LongLink";
+  private static final Map<String, Byte> TAR_TYPES =
+      Map.of(
+          LONG_NAME,
+          TarConstants.LF_GNUTYPE_LONGNAME,
+          "label",
+          (byte) 'V',
+          "listing/",
+          (byte) 'D',
+          "rest.csv",
+          (byte) 'M');
   private static final List<String> RECORDS = List.of("1 t=[a]", "2");
 
   /** The files are pairs of a name and a text. */
   private static byte[] zip(String... files) throws IOException {
+    return zip(UTF_8, files);
+  }
+
+  private static byte[] zip(Charset names, String... files) throws IOException {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-    try (ZipOutputStream zip = new ZipOutputStream(bytes)) {
+    try (ZipOutputStream zip = new ZipOutputStream(bytes, names)) {
       for (int i = 0; i < files.length; i += 2) {
         zip.putNextEntry(new ZipEntry(files[i]));
         zip.write(files[i + 1].getBytes(UTF_8));
@@ -64,12 +81,16 @@ class ArchivesTest {
   }
 
   private static byte[] tar(String... files) throws IOException {
+    return tar(UTF_8, files);
+  }
+
+  private static byte[] tar(Charset names, String... files) throws IOException {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-    try (TarArchiveOutputStream tar = new TarArchiveOutputStream(bytes)) {
+    try (TarArchiveOutputStream tar = new TarArchiveOutputStream(bytes, names.name())) {
       for (int i = 0; i < files.length; i += 2) {
         TarArchiveEntry entry =
-            files[i].equals(LONG_NAME)
-                ? new TarArchiveEntry(LONG_NAME, TarConstants.LF_GNUTYPE_LONGNAME)
+            TAR_TYPES.containsKey(files[i])
+                ? new TarArchiveEntry(files[i], TAR_TYPES.get(files[i]))
                 : new TarArchiveEntry(files[i]);
         entry.setSize(files[i + 1].getBytes(UTF_8).length);
         tar.putArchiveEntry(entry);
@@ -369,6 +390,49 @@ class ArchivesTest {
     assertThat(records(path, "id\n1\n")).containsExactly("1 town=[São+5%] year=[2004]");
     assertThat(records(path, "id,year\n1,\n2,1999"))
         .containsExactly("1 town=[São+5%]", "2 town=[São+5%] year=[1999]");
+  }
+
+  @Test
+  void anArchivesOwnNameIsNoPartition() throws IOException {
+    assertThat(records("town=Ulm/get?id=5.zip", zip("year=2004/a.jsonl", "{\"id\":1}")))
+        .containsExactly("1 town=[Ulm] year=[2004]");
+  }
+
+  /** In Shift JIS, the second byte of each first character is a backslash's. */
+  @Test
+  void aNameInACodePageHidesNoFile() throws IOException {
+    byte[] zip =
+        zip(Charset.forName("Shift_JIS"), "表.csv", "id\n1\n", "能_A.csv", "id\n2\n", "十a\\.b", "");
+    assertThat(records("a.zip", zip)).containsExactly("1", "2");
+  }
+
+  @Test
+  void aPartitionThatIsNotUtf8IsRefused() throws IOException {
+    String[] file = {"city=Münster/a.csv", "id\n1\n"};
+    Map<String, byte[]> inputs =
+        Map.of(
+            "a.zip", zip(ISO_8859_1, file),
+            "a.tar", tar(ISO_8859_1, file),
+            "city=M%FCnster/a.csv", file[1].getBytes(UTF_8));
+
+    inputs.forEach(
+        (name, bytes) ->
+            assertThatThrownBy(() -> records(name, bytes)).hasMessageContaining("not UTF-8"));
+    assertThat(records("a.tar", tar(file))).containsExactly("1 city=[Münster]");
+    assertThat(records("a.tar", tar(ISO_8859_1, "Münster/a.csv", file[1]))).hasSize(1);
+    assertThat(records("city=%EF%BF%BD/a.csv", file[1])).containsExactly("1 city=[\uFFFD]");
+  }
+
+  @Test
+  void aTarsLabelIsNoFile() throws IOException {
+    assertThat(records("a.tar", tar("label", "", "a.csv", "id\n1\n"))).containsExactly("1");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"listing/,incremental", "rest.csv,volume"})
+  void aTarThatMayBeOnlyAPartIsRefusedAsSuch(String name, String cause) throws IOException {
+    byte[] tar = tar(name, "", "a.csv", "id\n2\n");
+    assertThatThrownBy(() -> records("a.tar", tar)).hasMessageContaining(cause);
   }
 
   @Test

@@ -7,6 +7,7 @@ import static org.evenmatch.service.load.BatchCountsTest.rows;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +15,7 @@ import java.util.Objects;
 import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.zip.GZIPOutputStream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.format.MarcSamples;
 import org.evenmatch.format.ReadOptions;
@@ -96,6 +98,24 @@ class DamagedDumpsTest extends DatasetsFixture {
       assertThatThrownBy(() -> dump(cut)).hasMessageContainingAll("no line end", "lacks: 2\n");
     }
     assertThat(dump("0,v\n1,v\n2,v").live()).isEqualTo(3);
+  }
+
+  @Test
+  void packingExcusesAnOpenEndOnlyAsTheWritersHabit() throws IOException {
+    packedDump("0,v\n1,v\n2,v\n3,v\n");
+    assertThatThrownBy(() -> packedDump("0,v\n1,v\n2,"))
+        .hasMessageContainingAll("no line end", "lacks: 3\n");
+
+    packedDump("0,v\n1,v\n2,v\n3,w");
+    assertThat(packedDump("0,v\n1,v\n2,v").removed()).isOne();
+  }
+
+  private BatchReceipt packedDump(String rows) throws IOException {
+    ByteArrayOutputStream packed = new ByteArrayOutputStream();
+    try (GZIPOutputStream out = new GZIPOutputStream(packed)) {
+      out.write(("id,v\n" + rows).getBytes(ISO_8859_1));
+    }
+    return dump("d", "a.csv.gz", packed.toString(ISO_8859_1));
   }
 
   @Test

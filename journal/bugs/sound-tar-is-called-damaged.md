@@ -1,0 +1,11 @@
+# A sound incremental tar was called damaged
+
+**Found by** an independent test of archives.
+
+**How it showed.** An archive by `tar -g` was refused for a wrong checksum, and the label of `tar -V` was taken for a file.
+
+**Cause.** GNU tar has entries of its own. A folder's listing has content, which was read as the next header.
+
+**Fix.** A label is skipped. A listing, or a file that goes on from another volume, is refused with that cause. Skipping listings would have let a later level, which has only the changed files, replace a whole source.
+
+**Test.** `ArchivesTest.aTarThatMayBeOnlyAPartIsRefusedAsSuch` and `aTarsLabelIsNoFile`.
