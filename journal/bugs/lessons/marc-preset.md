@@ -44,4 +44,7 @@ Entries:
 [preset-runs-numbers-together](../preset-runs-numbers-together.md),
 [preset-veto-above-apart-below](../preset-veto-above-apart-below.md),
 [preset-vetoes-miss](../preset-vetoes-miss.md),
+[years-hide-a-longer-volume-name](../years-hide-a-longer-volume-name.md),
+[contracted-edition-is-a-veto](../contracted-edition-is-a-veto.md),
+[preset-errors-that-are-rates](../preset-errors-that-are-rates.md),
 [preset-vetoes-widescreen-version](../preset-vetoes-widescreen-version.md).

@@ -23,6 +23,9 @@ final class EditionNormalizers {
   private static final WordList ROUTINE =
       Lexicon.wordList("edition.revised", "edition.editions", "edition.routine");
 
+  /** Short forms that need no period, as in "Gov't", whose apostrophe is gone by now. */
+  private static final List<String> CONTRACTIONS = Lexicon.words("edition.contractions");
+
   private static final List<String> NAMES = Lexicon.words("edition.variant-names");
 
   /** Words at the same place in their lists mean the same. */
@@ -181,7 +184,7 @@ final class EditionNormalizers {
 
   /**
    * Folds a statement and gives the same, with the words' count, so that "Virginia" is no part of
-   * "West Virginia". A short word that no period shortens is also given whole, so that "India" is
+   * "West Virginia". A short word that is no abbreviation is also given whole, so that "India" is
    * no part of "Indiana".
    */
   static Normalizer name() {
@@ -189,7 +192,9 @@ final class EditionNormalizers {
     Normalizer ofFolded =
         Words.normalizer(
             words -> {
-              int count = keepWords(words, word -> !shortened.contains(word));
+              int count =
+                  keepWords(
+                      words, word -> !shortened.contains(word) && !CONTRACTIONS.contains(word));
               if (count > 0) {
                 words.add("#" + count);
               }

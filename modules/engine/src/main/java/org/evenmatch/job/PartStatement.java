@@ -26,12 +26,10 @@ final class PartStatement {
   /** A name's words are cut to each length, so that an abbreviation is part of the whole word. */
   private static final int[] STEMS = {2, 4, 6};
 
-  /** Each end of a name multiplies the readings. */
-  private static final int MOST_ENDS = 3;
-
   private static final WordList JOINERS = Lexicon.wordList("part.joiners");
   private static final WordList ADDERS = Lexicon.wordList("part.adders", "part.remarks");
   private static final List<String> REMARKS = Lexicon.words("part.remarks");
+  private static final List<String> RANGE_STARTS = Lexicon.words("part.range-starts");
 
   private static final Pattern UMLAUT_E = Pattern.compile("(?<=[aou])e");
   private static final Pattern BEFORE_E = Pattern.compile("[ao](?=e)");
@@ -45,11 +43,8 @@ final class PartStatement {
   /** Marks a numbering that has words before it, as in "Workbook 2". */
   private String heading = "";
 
-  /**
-   * The counts of the name's words up to its first commas, colons, years or remarks, as copies may
-   * leave out the rest. So "Virginia" is no part of "Virginia Beach".
-   */
-  private final BitSet nameEnds = new BitSet();
+  /** The counts of the name's words at its commas, semicolons and colons, and at its end. */
+  private final BitSet clauseEnds = new BitSet();
 
   private boolean numbered;
   private boolean adding;
@@ -91,18 +86,53 @@ final class PartStatement {
     }
   }
 
-  /** The whole name is always one of the readings, so its punctuation parts no copies. */
+  /**
+   * One reading has the name's length, and another has all its ends. So a name is part of a longer
+   * one only if that can end where it does, and "Virginia" is no part of "Virginia Beach".
+   */
   private void addNamed(
       byte[][] kinds, String numbers, String name, boolean areNew, FieldBuilder results) {
-    if (wholeWords && !nameWords.isEmpty()) {
-      nameEnds.set(nameWords.size());
-      for (int end : nameEnds.stream().toArray()) {
-        // Years or a remark alone are no name, and may be part of any.
-        addReadings(kinds, numbers, end == 0 ? name : name + " #" + end, areNew, results);
-      }
-    } else {
-      addReadings(kinds, numbers, name, areNew, results);
+    BitSet ends = wholeWords ? ends() : new BitSet();
+    // Years or a remark alone have no length, and may be part of any name.
+    ends.clear(0);
+    addReadings(
+        kinds, numbers, ends.isEmpty() ? name : name + " #" + (ends.length() - 1), areNew, results);
+    if (ends.cardinality() > 1) {
+      StringBuilder all = new StringBuilder(name);
+      ends.stream().forEach(end -> all.append(" #").append(end));
+      addReadings(kinds, numbers, all.toString(), areNew, results);
     }
+  }
+
+  /**
+   * The places from which a copy may leave out the rest of the name: after a clause, and beside a
+   * date. The last is the name's length, without any remark.
+   */
+  private BitSet ends() {
+    BitSet ends = new BitSet();
+    BitSet ranges = rangeYears();
+    int place = 0;
+    for (int at = 0; at < nameWords.size() && !REMARKS.contains(nameWords.get(at)); at++) {
+      String word = nameWords.get(at);
+      if (clauseEnds.get(at)
+          || isYear(word)
+          || (at > 0 && isYear(nameWords.get(at - 1)))
+          || (ranges.get(at + 1) && RANGE_STARTS.contains(word))) {
+        ends.set(place);
+      }
+      place += ranges.get(at) ? 0 : 1;
+    }
+    ends.set(place);
+    return ends;
+  }
+
+  /** The name's words that are years of a range. They have no place, as it may stand anywhere. */
+  private BitSet rangeYears() {
+    BitSet years = new BitSet();
+    for (int at = 0; at < nameWords.size(); at++) {
+      years.set(at, isYear(nameWords.get(at)));
+    }
+    return hasRange || years.cardinality() > 1 ? years : new BitSet();
   }
 
   private void addReadings(
@@ -129,34 +159,19 @@ final class PartStatement {
 
   /**
    * The starts of the name's words without spare letters, each after a space. They carry their
-   * place, so that "Virginia" is no part of "West Virginia". A range of years may stand anywhere.
+   * place, so that "Virginia" is no part of "West Virginia".
    */
   private String stems(boolean keepsE) {
-    int years = 0;
-    for (String word : nameWords) {
-      years += isYear(word) ? 1 : 0;
-    }
+    BitSet ranges = rangeYears();
     StringBuilder stems = new StringBuilder(32 * nameWords.size());
-    for (int place = 0; place < nameWords.size(); place++) {
-      String word = nameWords.get(place);
+    for (int at = 0, place = 0; at < nameWords.size(); at++) {
       addStems(
-          withoutSpareLetters(word, keepsE),
-          (hasRange || years > 1) && isYear(word) ? "range" : Integer.toString(place),
+          withoutSpareLetters(nameWords.get(at), keepsE),
+          ranges.get(at) ? "range" : Integer.toString(place),
           stems);
+      place += wholeWords && ranges.get(at) ? 0 : 1;
     }
     return stems.toString();
-  }
-
-  /** Notes where the name may end in a clause that begins with this word of it. */
-  private void noteEnds(int first) {
-    for (int at = first; !nameWords.isEmpty() && at <= nameWords.size(); at++) {
-      if (nameEnds.cardinality() < MOST_ENDS
-          && (at == nameWords.size()
-              || isYear(nameWords.get(at))
-              || REMARKS.contains(nameWords.get(at)))) {
-        nameEnds.set(at);
-      }
-    }
   }
 
   /** Another spelling lacks the e of an umlaut, or else the a of "paediatrics". */
@@ -208,7 +223,6 @@ final class PartStatement {
   }
 
   private void read(Words words) {
-    int first = nameWords.size();
     boolean afterWord = false;
     for (int i = 0; i < words.count(); ) {
       int end = readNumber(words, i, afterWord);
@@ -218,7 +232,7 @@ final class PartStatement {
       }
       i = end;
     }
-    noteEnds(first);
+    clauseEnds.set(nameWords.size());
   }
 
   /** Reads any number that starts here, with its captions and its range. Returns where it ends. */

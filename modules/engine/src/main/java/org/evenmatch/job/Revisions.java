@@ -38,10 +38,10 @@ public record Revisions(SortedMap<String, Integer> byName) {
           Map.entry("date", 2),
           // A code has no spaces.
           Map.entry("metaphone", 2),
-          // Only a period makes a short word an abbreviation.
-          Map.entry("edition_name", 2),
-          // A name has the count of its words.
-          Map.entry("part_names", 2));
+          // A short word is whole, unless it has a period or is a known contraction.
+          Map.entry("edition_name", 3),
+          // A name has its length, and the places where it may end.
+          Map.entry("part_names", 3));
 
   public Revisions {
     byName = Collections.unmodifiableSortedMap(new TreeMap<>(byName));
