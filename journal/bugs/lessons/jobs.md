@@ -23,6 +23,7 @@ Entries:
 [apart-below-in-large-components](../apart-below-in-large-components.md),
 [explain-finds-no-chain](../explain-finds-no-chain.md),
 [explain-of-long-records-is-slow](../explain-of-long-records-is-slow.md),
+[explain-scores-all-pairs-of-two-giants](../explain-scores-all-pairs-of-two-giants.md),
 [explain-outlives-its-caller](../explain-outlives-its-caller.md).
 
 ## Earlier releases

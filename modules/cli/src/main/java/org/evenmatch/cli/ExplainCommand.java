@@ -127,7 +127,7 @@ final class ExplainCommand implements Runnable {
       return "Kept apart by " + override(conflict, "id_l", "id_r");
     }
     if (!conflict.hasNonNull("id_l")) {
-      return "Kept apart by %s, for a pair that an earlier release scored or that is too far away to find."
+      return "Kept apart by %s, for a pair that an earlier release scored or that is not among the billion pairs that explain scores."
           .formatted(conflict.path("rule").asString());
     }
     return "Kept apart by %s: %s and %s %s."

@@ -54,6 +54,9 @@ public record EntityExplainer(
    */
   private static final int FEW_MEMBERS = 10_000;
 
+  /** About the most pairs of two entities that are scored in search of a low score. */
+  static final long MOST_SCORED_PAIRS = 1_000_000_000;
+
   public static final Semaphore LARGE_SEARCHES =
       new Semaphore(Math.clamp(Runtime.getRuntime().maxMemory() / (120 << 20), 1, 64), true);
 
@@ -134,9 +137,14 @@ public record EntityExplainer(
             : _ -> false;
     Side first = side(spool, one);
     // The two entities may have no conflict, as a third lies between them. The one at which the
-    // chain leaves the first always has, so only that one is searched to its end.
+    // chain leaves the first always has, so that one gets the longer search.
     Conflict conflict =
-        conflict(sourced, first, side(spool, other), 1)
+        conflict(
+                sourced,
+                first,
+                side(spool, other),
+                MappedMembers.PAGE_MEMBERS,
+                MOST_SCORED_PAIRS / 10)
             .or(
                 () ->
                     StreamSupport.stream(chain.spliterator(), false)
@@ -144,7 +152,13 @@ public record EntityExplainer(
                         .filter(id -> !first.members().contains(id))
                         .findFirst()
                         .flatMap(
-                            id -> conflict(sourced, first, side(spool, id), Integer.MAX_VALUE)))
+                            id ->
+                                conflict(
+                                    sourced,
+                                    first,
+                                    side(spool, id),
+                                    Integer.MAX_VALUE,
+                                    MOST_SCORED_PAIRS)))
             .or(this::remainingRule)
             .orElse(null);
     return new EntityExplanation(left.id(), right.id(), false, true, listed(chain), conflict);
@@ -157,10 +171,14 @@ public record EntityExplainer(
 
   /** They are in id order if they fit one page. */
   private MappedMembers members(RunSpool spool, Listing listing, Entity group) {
-    Entity first = set.describe(files, listing, group.id(), MappedMembers.PAGE_MEMBERS);
-    return first.members().size() == first.size()
-        ? new MappedMembers(spool, each -> first.members().stream().map(IdView::of).forEach(each))
-        : new MappedMembers(spool, each -> set.forEachMember(files, listing, group.id(), each));
+    if (group.size() <= MappedMembers.PAGE_MEMBERS) {
+      Entity first = set.describe(files, listing, group.id(), MappedMembers.PAGE_MEMBERS);
+      if (first.members().size() == first.size()) {
+        return new MappedMembers(
+            spool, each -> first.members().stream().map(IdView::of).forEach(each));
+      }
+    }
+    return new MappedMembers(spool, each -> set.forEachMember(files, listing, group.id(), each));
   }
 
   /** A chain with the notes of its decisions, or none of it if it outgrows an answer. */
@@ -228,8 +246,8 @@ public record EntityExplainer(
   }
 
   /**
-   * The rule of a pair that was not found. Entities that an earlier release stored may rest on a
-   * score that only its normalizers gave.
+   * The rule of a pair that was not found. It may lie beyond {@link #MOST_SCORED_PAIRS}, or have a
+   * score that only an earlier release's normalizers gave.
    */
   private Optional<Conflict> remainingRule() {
     return rules.limitsScores()
@@ -237,8 +255,12 @@ public record EntityExplainer(
         : Optional.empty();
   }
 
-  /** A forbidden pair within so many pages of each entity, and the two records if they are one. */
-  private Optional<Conflict> conflict(Predicate<String> sourced, Side left, Side right, int pages) {
+  /**
+   * A forbidden pair, and the two records if they are one. Overrides and sources are checked for so
+   * many members of each entity, and scores for so many pairs.
+   */
+  private Optional<Conflict> conflict(
+      Predicate<String> sourced, Side left, Side right, int mostMembers, long mostPairs) {
     BiFunction<List<String>, List<String>, Optional<Conflict>> unscored =
         (some, others) -> decidedApart(some, others).or(() -> sameSource(sourced, some, others));
     List<String> one = List.of(left.record());
@@ -246,21 +268,33 @@ public record EntityExplainer(
     return unscored
         .apply(one, other)
         .or(() -> lowScore(one, other))
-        .or(() -> inPages(left, right, pages, unscored))
-        .or(() -> inPages(left, right, pages, this::lowScore));
+        .or(() -> inPages(left, mostMembers, right, mostMembers, unscored))
+        .or(() -> lowScoreAmong(left, right, mostPairs));
+  }
+
+  /** Of too many pairs, it scores each member of either entity with the first ones of the other. */
+  private Optional<Conflict> lowScoreAmong(Side left, Side right, long mostPairs) {
+    long lefts = left.members().size();
+    long rights = right.members().size();
+    if (lefts * rights <= mostPairs) {
+      return inPages(left, lefts, right, rights, this::lowScore);
+    }
+    return inPages(left, Math.ceilDiv(mostPairs / 2, rights), right, rights, this::lowScore)
+        .or(() -> inPages(left, lefts, right, Math.ceilDiv(mostPairs / 2, lefts), this::lowScore));
   }
 
   private static Optional<Conflict> inPages(
       Side left,
+      long lefts,
       Side right,
-      int pages,
+      long rights,
       BiFunction<List<String>, List<String>, Optional<Conflict>> search) {
     return left.members()
         .find(
             left.record(),
-            pages,
+            lefts,
             some ->
-                right.members().find(right.record(), pages, others -> search.apply(some, others)));
+                right.members().find(right.record(), rights, others -> search.apply(some, others)));
   }
 
   private Optional<Conflict> decidedApart(List<String> left, List<String> right) {

@@ -67,16 +67,17 @@ final class MappedMembers {
   }
 
   /**
-   * Searches up to so many pages of members, until one gives something.
+   * Searches up to so many members, page by page, until a page gives something.
    *
    * @param first the member with which each page starts
    */
-  <T> Optional<T> find(String first, int pages, Function<List<String>, Optional<T>> search) {
+  <T> Optional<T> find(String first, long most, Function<List<String>, Optional<T>> search) {
     Optional<T> found = Optional.empty();
-    for (int next = 0, left = pages; next < size && left > 0 && found.isEmpty(); left--) {
+    long end = Math.min(size, most);
+    for (int next = 0; next < end && found.isEmpty(); ) {
       List<String> page = new ArrayList<>(List.of(first));
       for (long bytes = 0;
-          next < size && page.size() < PAGE_MEMBERS && bytes < EntitySet.MOST_LIST_BYTES;
+          next < end && page.size() < PAGE_MEMBERS && bytes < EntitySet.MOST_LIST_BYTES;
           next++) {
         String id = id(next);
         if (!id.equals(first)) {

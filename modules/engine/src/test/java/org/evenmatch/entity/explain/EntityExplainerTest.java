@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
@@ -66,6 +67,47 @@ class EntityExplainerTest {
         .containsExactly(chain.id(12_001), chain.id(12_002), chain.id(12_003));
   }
 
+  @Test
+  void twoHugeEntitiesAreExplainedWithoutScoringAllTheirPairs() {
+    Chain chain = Chain.of(100_000, 0, _ -> null, _ -> 1);
+    Decision.Note note = new Decision.Note(Decision.Kind.APART, 0, "ann", "halves");
+    List<Decision> cut = List.of(Decision.of(chain.id(49_999), chain.id(50_000), note));
+    EntitySet set =
+        new Books(chain.books(), EntityRules.NONE, 1, cut).run(files, scratch, 1, 64 << 20);
+
+    for (int[] low : new int[][] {{49_000, 50_002}, {2, 99_000}, {49_000, 99_000}}) {
+      OneLowScore pairs =
+          new OneLowScore(chain, chain.id(low[0]), chain.id(low[1]), new AtomicLong());
+      EntityExplanation why =
+          new EntityExplainer(
+                  files, set, new EntityRules(-20, false), 1, pairs, _ -> List.of(), scratch)
+              .explain(chain.id(49_999), chain.id(50_000));
+
+      assertThat(pairs.scored().get()).isLessThan(1_200_000_000);
+      assertThat(why.keptApart())
+          .isEqualTo(
+              low[1] - low[0] == 50_000
+                  ? new Conflict("apart_below", null, null, null, null)
+                  : new Conflict("apart_below", pairs.one(), pairs.other(), -93.0, null));
+    }
+  }
+
+  /** Counts the pairs that a search scores in vain. */
+  private record OneLowScore(Chain chain, String one, String other, AtomicLong scored)
+      implements EntityExplainer.Pairs {
+    @Override
+    public void of(List<String> ids, double minScore, EntityExplainer.PairVisitor visitor) {
+      chain.of(ids, minScore, visitor);
+    }
+
+    @Override
+    public Optional<Match> firstBelow(List<String> left, List<String> right, double limit) {
+      boolean found = left.contains(one) && right.contains(other);
+      scored.addAndGet((long) (found ? left.indexOf(one) : left.size()) * right.size());
+      return found ? Optional.of(new Match(one, other, -93)) : Optional.empty();
+    }
+  }
+
   private EntityExplainer explainer(Chain chain, List<Decision> decisions) {
     EntitySet set = new Books(chain.books(), BOTH, 1, decisions).run(files, scratch, 1, 64 << 20);
     return new EntityExplainer(
@@ -80,13 +122,17 @@ class EntityExplainerTest {
 
   private record Chain(List<Book> books) implements EntityExplainer.Pairs {
     static Chain of(IntFunction<String> source, IntUnaryOperator edition) {
+      return of(COUNT, 1000, source, edition);
+    }
+
+    static Chain of(int count, int padding, IntFunction<String> source, IntUnaryOperator edition) {
       return new Chain(
-          IntStream.range(0, COUNT)
+          IntStream.range(0, count)
               .mapToObj(
                   i ->
                       Book.of(
                           source.apply(i),
-                          "%05d".formatted(i) + "x".repeat(1000),
+                          "%05d".formatted(i) + "x".repeat(padding),
                           i / 2,
                           (i + 1) / 2,
                           1,
@@ -100,7 +146,7 @@ class EntityExplainerTest {
       ids.stream()
           .mapToInt(Chain::number)
           .flatMap(i -> IntStream.of(i - 1, i))
-          .filter(i -> i >= 0 && i < LAST)
+          .filter(i -> i >= 0 && i < books.size() - 1)
           .distinct()
           .forEach(i -> visitor.accept(id(i), id(i + 1), 7));
     }
