@@ -135,9 +135,30 @@ class EngineTrainingTest {
   @Test
   void onePerSourceIsChosenOnlyWhileNoSourceHasDuplicates() {
     addAsTwoSources(people.households(1500, 2, 0.6));
-    assertThat(JobFile.parse(engine.train(JOB).jobFile()).entities().onePerSource()).isTrue();
+    String trained = engine.train(JOB).jobFile();
+    assertThat(JobFile.parse(trained).entities().onePerSource()).isTrue();
     add("dirty", people.households(200, 1, 0.3));
     assertThat(engine.train(JOB).onePerSource()).isFalse();
+    assertThat(engine.train(trained).onePerSource()).isFalse();
+  }
+
+  @Test
+  void theJobFileOrLabelsMustSayWhetherAFewMatchesWithinASourceAreDuplicates() throws IOException {
+    List<Map<String, String>> all = people.households(1500, 2, 0.6);
+    List<Map<String, String>> duplicates = people.households(3, 1, 1);
+    addAsTwoSources(all);
+    add("s0", duplicates);
+    Labels truth =
+        labels(
+            "id,entity_id",
+            Stream.concat(all.stream(), duplicates.stream())
+                .map(record -> id(record) + "," + InventedPeople.person(id(record))));
+
+    assertThat(catchThrowable(() -> engine.train(JOB)))
+        .hasMessageContainingAll("such as s0:", "one_per_source: false");
+    assertThat(engine.train(JOB + "entities: {one_per_source: false}").onePerSource()).isFalse();
+    assertThat(engine.train(JOB + "entities: {one_per_source: true}").onePerSource()).isTrue();
+    assertThat(engine.train(JOB, truth).onePerSource()).isFalse();
   }
 
   @Test

@@ -37,6 +37,11 @@ final class JobText {
     comparisons = new YamlEditor(text).root().list("compare");
   }
 
+  boolean statesOnePerSource() {
+    YamlEditor.Item entities = new YamlEditor(text).root().entries().get("entities");
+    return entities != null && entities.entries().containsKey("one_per_source");
+  }
+
   double weight(int comparison, int level) {
     Comparison own = model.comparisons().get(comparison);
     return isElse(comparison, level) ? own.otherwise() : own.levels().get(level).weight();

@@ -29,7 +29,8 @@ final class ModelFit {
   private static final double SURE = 0.9;
 
   /**
-   * A source is free of duplicates if at most this share of its matched records match within it.
+   * A source may be free of duplicates if at most this share of its matched records match within
+   * it.
    */
   private static final double MOST_OWN_MATCHES = 0.07;
 
@@ -74,7 +75,7 @@ final class ModelFit {
     matchCount =
         IntStream.range(0, pairs.size()).mapToDouble(pair -> matches[pairs.pattern(pair)]).sum();
     requireBothKinds();
-    onePerSource = sourcesAreClean();
+    onePerSource = chooseOnePerSource();
   }
 
   private boolean vetoed(LevelPattern pattern) {
@@ -95,11 +96,44 @@ final class ModelFit {
     }
   }
 
-  /** Listed pairs cannot show that a source has no duplicates, so they keep the job's setting. */
-  private boolean sourcesAreClean() {
+  /**
+   * A few matches within a source may be duplicates or look-alikes, so the job file must say which.
+   * Listed pairs cannot show that a source has no duplicates, so they keep the job's setting.
+   */
+  private boolean chooseOnePerSource() {
     if (labels != null && labels.listsPairs()) {
       return job.entities().onePerSource();
     }
+    if (text.statesOnePerSource()) {
+      return job.entities().onePerSource() && sourcesMayBeClean();
+    }
+    if (!sourcesMayBeClean()) {
+      return false;
+    }
+    int[] within =
+        IntStream.range(0, pairs.size())
+            .filter(pair -> pairs.patterns.get(pairs.pattern(pair)).sameSource() && isSure(pair))
+            .toArray();
+    if (labels == null && within.length > 0) {
+      throw Failure.badInput(
+          ("records of one source seem to match in %d of the sampled pairs, such as %s and %s; under 'entities', set"
+                  + " 'one_per_source: false' if a source can hold duplicates, or 'one_per_source: true' if none does")
+              .formatted(
+                  within.length,
+                  pairs.sample.ids().text(pairs.left(within[0])),
+                  pairs.sample.ids().text(pairs.right(within[0]))));
+    }
+    return within.length == 0;
+  }
+
+  private boolean isSure(int pair) {
+    return (labels == null
+            ? matches[pairs.pattern(pair)]
+            : labels.judge(pairs.left(pair), pairs.right(pair)))
+        >= SURE;
+  }
+
+  private boolean sourcesMayBeClean() {
     // Strangers in one source share its habits, so only strong matches count there.
     double[] evidence = pairs.patterns.stream().mapToDouble(baseline::evidence).toArray();
     double[] across =
@@ -118,7 +152,7 @@ final class ModelFit {
     for (int pair = 0; pair < pairs.size(); pair++) {
       int left = pairs.left(pair);
       int right = pairs.right(pair);
-      if ((labels == null ? matches[pairs.pattern(pair)] : labels.judge(left, right)) >= SURE) {
+      if (isSure(pair)) {
         boolean strong = labels != null || evidence[pairs.pattern(pair)] >= typical;
         BitSet kind = strong && pairs.sample.sameSource(left, right) ? within : matched;
         kind.set(left);
