@@ -14,6 +14,7 @@ Entries:
 [used-key-ignores-run-full](../used-key-ignores-run-full.md),
 [old-receipt-confirms-any-load](../old-receipt-confirms-any-load.md),
 [upgraded-job-falsely-lacks-a-load](../upgraded-job-falsely-lacks-a-load.md),
+- [After an upgrade from 0.2.0, an older job could replace a newer one](../stale-job-of-an-early-release-is-published.md)
 [library-reads-a-dropped-data-set](../library-reads-a-dropped-data-set.md),
 [page-lands-a-given-up-override](../page-lands-a-given-up-override.md),
 [split-from-a-stale-page-hits-another-entity](../split-from-a-stale-page-hits-another-entity.md),
@@ -35,6 +36,7 @@ Entries:
 [library-gets-no-series](../library-gets-no-series.md),
 [reverted-id-forwards-to-another-book](../reverted-id-forwards-to-another-book.md),
 [upgraded-id-follows-a-reverted-merge](../upgraded-id-follows-a-reverted-merge.md),
+- [A publication of 0.6.0 keeps that release's successors](../older-publication-keeps-its-successors.md)
 [id-retired-by-0-6-leads-to-the-other-book](../id-retired-by-0-6-leads-to-the-other-book.md),
 [replaced-entities-still-fail-backups](../replaced-entities-still-fail-backups.md),
 [unread-lost-entities-fail-backups](../unread-lost-entities-fail-backups.md),
