@@ -202,12 +202,10 @@ def write(folder, rows, blocking, compare):
                                                              for n, (of, _, record) in enumerate(rows) if of == source])
     with open(folder / "truth.csv", "w", newline="") as file:
         csv.writer(file).writerows([("id", "entity_id")] + [(f"s{row[0]}:{n}", f"e{row[1]}") for n, row in enumerate(rows)])
-    clean = len({row[:2] for row in rows}) == len(rows)
     prefixes = {field: field.split("_") for rule in blocking for field in rule if "_" in field}
     job = dict(dataset="test",
                fields={name: {"from": of, "normalize": [{"prefix": int(n)}]} for name, (of, n) in prefixes.items()},
                blocking=blocking,
-               entities=dict(one_per_source=clean),
                compare=[dict(field=field, levels=[{kind: value, "weight": 0} for kind, value in levels])
                         for field, levels in compare.items()])
     (folder / "job.yaml").write_text(json.dumps(job, indent=1))

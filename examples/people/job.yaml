@@ -18,8 +18,6 @@ blocking:
   - [street]
   - [email]
 link: across_sources
-entities:
-  one_per_source: true  # neither list has a person twice
 compare:
   - field: plain_name
     levels:

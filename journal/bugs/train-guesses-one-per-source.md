@@ -6,12 +6,11 @@
 
 **Cause.** Training guessed that a few matches within a source are look-alikes. DBLP's repeated editorials are, and a library's double records are not. Both are equal records in one source.
 
-**Fix.** A stated `false` stays. If the job file says nothing, the rule is set only if no sampled pair within a source is a sure match. With a few such pairs, labels turn the rule off.
-Without labels, training is refused until the job file says which holds.
+**Fix.** A stated `false` stays, and labelled duplicates turn an unstated rule off. Without labels or a statement the guess remains, as a known issue.
 
-**Test.** `EngineTrainingTest.theJobFileOrLabelsMustSayWhetherAFewMatchesWithinASourceAreDuplicates`.
+**Test.** `EngineTrainingTest.theJobFileOrLabelsSayWhetherAFewMatchesWithinASourceAreDuplicates`, and `aFewDuplicatesTurnOnePerSourceOff`, which is expected to fail.
 
-**What failed.** Leaving the rule off in doubt refuses nothing, but merges look-alikes in clean sources. These are the entities' precision and F1:
+**What failed.** Refusing until the job file says which holds stopped all four sets below, among them the manual's own example, so we took it out again. Leaving the rule off in doubt refuses nothing, but merges look-alikes in clean sources. These are the entities' precision and F1:
 
 | set | the rule on | off |
 | --- | --- | --- |
@@ -20,4 +19,4 @@ Without labels, training is refused until the job file says which holds.
 | music | 0.959, 0.804 | 0.867, 0.740 |
 | 30,000 voters | 0.989, 0.889 | 0.975, 0.882 |
 
-**Cost.** The job files of those four sets each need one more line. A stated `true` is still turned off above 7%, as an earlier training may have written it.
+**Cost.** A stated `true` is still turned off above 7%, as an earlier training may have written it.

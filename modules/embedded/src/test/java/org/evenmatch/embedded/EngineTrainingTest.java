@@ -143,7 +143,7 @@ class EngineTrainingTest {
   }
 
   @Test
-  void theJobFileOrLabelsMustSayWhetherAFewMatchesWithinASourceAreDuplicates() throws IOException {
+  void theJobFileOrLabelsSayWhetherAFewMatchesWithinASourceAreDuplicates() throws IOException {
     List<Map<String, String>> all = people.households(1500, 2, 0.6);
     List<Map<String, String>> duplicates = people.households(3, 1, 1);
     addAsTwoSources(all);
@@ -154,11 +154,18 @@ class EngineTrainingTest {
             Stream.concat(all.stream(), duplicates.stream())
                 .map(record -> id(record) + "," + InventedPeople.person(id(record))));
 
-    assertThat(catchThrowable(() -> engine.train(JOB)))
-        .hasMessageContainingAll("such as s0:", "one_per_source: false");
     assertThat(engine.train(JOB + "entities: {one_per_source: false}").onePerSource()).isFalse();
     assertThat(engine.train(JOB + "entities: {one_per_source: true}").onePerSource()).isTrue();
     assertThat(engine.train(JOB, truth).onePerSource()).isFalse();
+  }
+
+  @Test
+  @KnownIssue(value = "a few duplicates in a source pass for look-alikes", failsAt = "the rule")
+  void aFewDuplicatesTurnOnePerSourceOff() {
+    addAsTwoSources(people.households(1500, 2, 0.6));
+    add("s0", people.households(3, 1, 1));
+
+    assertThat(engine.train(JOB).onePerSource()).as("the rule").isFalse();
   }
 
   @Test

@@ -97,33 +97,22 @@ final class ModelFit {
   }
 
   /**
-   * A few matches within a source may be duplicates or look-alikes, so the job file must say which.
-   * Listed pairs cannot show that a source has no duplicates, so they keep the job's setting.
+   * A few matches within a source may be duplicates or look-alikes, unless the job file or labels
+   * say which. Listed pairs cannot show that a source has no duplicates, so they keep the job's
+   * setting.
    */
   private boolean chooseOnePerSource() {
     if (labels != null && labels.listsPairs()) {
       return job.entities().onePerSource();
     }
-    if (text.statesOnePerSource()) {
-      return job.entities().onePerSource() && sourcesMayBeClean();
-    }
-    if (!sourcesMayBeClean()) {
-      return false;
-    }
-    int[] within =
-        IntStream.range(0, pairs.size())
-            .filter(pair -> pairs.patterns.get(pairs.pattern(pair)).sameSource() && isSure(pair))
-            .toArray();
-    if (labels == null && within.length > 0) {
-      throw Failure.badInput(
-          ("records of one source seem to match in %d of the sampled pairs, such as %s and %s; under 'entities', set"
-                  + " 'one_per_source: false' if a source can hold duplicates, or 'one_per_source: true' if none does")
-              .formatted(
-                  within.length,
-                  pairs.sample.ids().text(pairs.left(within[0])),
-                  pairs.sample.ids().text(pairs.right(within[0]))));
-    }
-    return within.length == 0;
+    boolean wanted =
+        text.statesOnePerSource()
+            ? job.entities().onePerSource()
+            : labels == null
+                || IntStream.range(0, pairs.size())
+                    .filter(pair -> pairs.patterns.get(pairs.pattern(pair)).sameSource())
+                    .noneMatch(this::isSure);
+    return wanted && sourcesMayBeClean();
   }
 
   private boolean isSure(int pair) {
