@@ -47,6 +47,8 @@ Entries:
 [deletions-escape-the-disk-share](../deletions-escape-the-disk-share.md),
 [shares-advice-frees-nothing](../shares-advice-frees-nothing.md),
 [share-refuses-a-saved-loads-repeat](../share-refuses-a-saved-loads-repeat.md),
+[saved-key-lifts-the-disk-share](../saved-key-lifts-the-disk-share.md),
+[simultaneous-uploads-pass-the-disk-share](../simultaneous-uploads-pass-the-disk-share.md),
 [more-certificates-give-more-turns](../more-certificates-give-more-turns.md),
 [forgetting-answers-walks-all-sources](../forgetting-answers-walks-all-sources.md),
 [unread-answer-keeps-its-turn](../unread-answer-keeps-its-turn.md),

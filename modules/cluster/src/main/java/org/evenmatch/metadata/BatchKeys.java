@@ -12,19 +12,6 @@ import org.jspecify.annotations.Nullable;
 public final class BatchKeys {
   private BatchKeys() {}
 
-  /** Asks whether a key has saved a batch. */
-  public record HasSaved(String dataset, String key) implements Query<Boolean> {
-    @Override
-    public Boolean read(ClusterState state) {
-      return state.requests().answer(BATCH, request(dataset, key)) != null;
-    }
-
-    @Override
-    public Class<Boolean> answerType() {
-      return Boolean.class;
-    }
-  }
-
   public static Optional<BatchReceipt> receipt(ClusterState state, Upload upload) {
     return Optional.ofNullable(state.requests().answer(BATCH, request(upload)));
   }
@@ -68,10 +55,6 @@ public final class BatchKeys {
   }
 
   private static String request(Upload upload) {
-    return request(upload.dataset(), upload.key());
-  }
-
-  private static String request(String dataset, String key) {
-    return dataset + "/" + key;
+    return upload.dataset() + "/" + upload.key();
   }
 }

@@ -48,12 +48,20 @@ public record DiskSpace(long total, long free) {
    * a long file, as other threads are writing too.
    */
   public void require(long bytes) {
-    long reserve = Math.min(MAX_RESERVE, total / 20);
-    if (free - bytes < reserve) {
+    if (bytes > room()) {
       throw new Failure(
           Failure.Kind.DISK_FULL,
           "the disk is full: %,d of %,d bytes are free, %,d more are needed and %,d must stay free"
-              .formatted(free, total, bytes, reserve));
+              .formatted(free, total, bytes, reserve()));
     }
+  }
+
+  /** What is free beyond the reserve, which may be negative. */
+  public long room() {
+    return free - reserve();
+  }
+
+  private long reserve() {
+    return Math.min(MAX_RESERVE, total / 20);
   }
 }

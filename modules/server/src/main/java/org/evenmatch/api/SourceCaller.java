@@ -7,8 +7,6 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
-import java.util.OptionalLong;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import org.apache.commons.io.input.ProxyInputStream;
 import org.eclipse.jetty.http.HttpFields;
@@ -24,7 +22,6 @@ import org.evenmatch.metadata.reference.DroppedButPublished;
 import org.evenmatch.rpc.TlsRpc;
 import org.evenmatch.security.Credentials;
 import org.evenmatch.security.Role;
-import org.evenmatch.service.load.DiskShare;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,13 +32,11 @@ final class SourceCaller {
   private static final String KEY = "Idempotency-Key";
   private static final Duration RECHECK = Duration.ofSeconds(1);
 
-  private final Cluster cluster;
   private final Metadata metadata;
   private final String sha256;
   private final String source;
 
   private SourceCaller(Cluster cluster, String sha256, String source) {
-    this.cluster = cluster;
     this.metadata = cluster.metadata();
     this.sha256 = sha256;
     this.source = source;
@@ -88,13 +83,10 @@ final class SourceCaller {
       throws IOException {
     SourceRights.requireOpen(route, source);
     String dataset = variables.get("dataset");
-    DiskShare share = new DiskShare(cluster);
-    var held = new AtomicReference<>(OptionalLong.of(0));
-    Request keyed = withOwnKey(request);
     ApiRequest admitted =
         new ApiRequest(
-            keyed,
-            untilRevoked(route.changes() ? share.bound(body, held::get) : body),
+            withOwnKey(request),
+            untilRevoked(body),
             running,
             route,
             withOwnUpload(variables),
@@ -104,11 +96,6 @@ final class SourceCaller {
     if (dataset != null && metadata.query(new DroppedButPublished(dataset)).length > 0) {
       throw Failure.notFound(
           dataset + " has been dropped, and is closed to sources until an operator loads it again");
-    }
-    // Whether a deletion makes room is known only once its ids have been counted.
-    if (dataset != null && SourceRights.loads(route)) {
-      String key = keyed.getHeaders().get(KEY);
-      held.set(share.heldBesideLoad(source, dataset, admitted.flag("replace"), key));
     }
     return admitted;
   }

@@ -20,17 +20,12 @@ final class SourceRights {
         switch (access(route)) {
           case CLOSED -> false;
           case OPEN -> true;
-          case LOAD, OWN_SOURCE -> source.equals(request.optional("source"));
+          case OWN_SOURCE -> source.equals(request.optional("source"));
           case MERGED_EXPORT -> request.variable("export").startsWith(RecordExports.MERGED + "-");
         };
     if (!allowed) {
       throw refusal(source);
     }
-  }
-
-  /** Whether the route's body holds records to store. */
-  static boolean loads(Route route) {
-    return access(route) == Access.LOAD;
   }
 
   private static HttpFailure refusal(String source) {
@@ -44,7 +39,6 @@ final class SourceRights {
   private enum Access {
     CLOSED,
     OPEN,
-    LOAD,
     OWN_SOURCE,
     MERGED_EXPORT
   }
@@ -68,8 +62,9 @@ final class SourceRights {
           "GET /v1/datasets/{dataset}/find",
           "POST /v1/datasets/{dataset}/match" ->
           Access.OPEN;
-      case "POST /v1/datasets/{dataset}/batches" -> Access.LOAD;
-      case "POST /v1/datasets/{dataset}/deletions", "POST /v1/datasets/{dataset}/undo" ->
+      case "POST /v1/datasets/{dataset}/batches",
+          "POST /v1/datasets/{dataset}/deletions",
+          "POST /v1/datasets/{dataset}/undo" ->
           Access.OWN_SOURCE;
       // SourceCaller hides the uploads of other sources.
       case "POST /v1/datasets/{dataset}/uploads/{upload}" -> Access.OPEN;

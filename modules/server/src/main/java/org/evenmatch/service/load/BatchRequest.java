@@ -95,6 +95,13 @@ record BatchRequest(
     return new BatchRequest(options, replacement, null, rejects, input);
   }
 
+  UploadMeter.Kind kind() {
+    if (deleted != null) {
+      return UploadMeter.Kind.DELETION;
+    }
+    return replacement == null ? UploadMeter.Kind.LOAD : UploadMeter.Kind.DUMP;
+  }
+
   /** Reads the input and keeps nothing, for its rejects and its fingerprint. */
   Fingerprint readAgain(@Nullable String storedTitles, MemoryBudget budget) throws IOException {
     Fingerprint fingerprint = new Fingerprint(options, replacement);

@@ -80,15 +80,21 @@ final class BatchStager {
     pieces = new PieceService(rpc, storage, scratch, slots, active);
   }
 
-  StagedBatch write(BatchRequest request, Upload upload, boolean sourceExists) throws IOException {
+  StagedBatch write(BatchRequest request, Upload upload, boolean sourceExists, UploadMeter meter)
+      throws IOException {
     BatchLimit limit = new BatchLimit(cluster.peers().stream().map(Cluster.Peer::member).toList());
     FileSink files = storage.sink(upload.id());
     FileSink counted =
         (content, length) -> {
           limit.count();
+          meter.stored(length);
           return files.save(content, length);
         };
-    Consumer<StoredChunk> countPiece = _ -> limit.count();
+    Consumer<StoredChunk> countPiece =
+        piece -> {
+          limit.count();
+          meter.stored(piece.segment() == null ? 0 : piece.segment().file().size());
+        };
     try (ReusableRows reusable = sourceExists ? held(upload).open(request, 0) : null;
         BatchWriter writer = new BatchWriter(counted, scratch, slots, reusable);
         PieceDispatcher readers =

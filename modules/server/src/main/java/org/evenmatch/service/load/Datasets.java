@@ -16,6 +16,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import org.evenmatch.base.DiskSpace;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.MemoryBudget;
 import org.evenmatch.dataset.NameRules;
@@ -90,6 +91,7 @@ public final class Datasets {
   private final BatchStager stager;
   private final BatchCounter counter;
   private final BatchConfirmer confirmer;
+  private final DiskShare share;
   private final Path scratch;
   private final MemoryBudget budget;
   private final OwnUploads active = new OwnUploads();
@@ -116,8 +118,8 @@ public final class Datasets {
     ChunkSlots slots = new ChunkSlots(budget);
     StoredVersions stored = new StoredVersions(storage, scratch, slots);
     counter = new BatchCounter(cluster.metadata(), storage.files(), stored);
-    confirmer =
-        new BatchConfirmer(cluster.metadata(), counter, storage.restore(), new DiskShare(cluster));
+    share = new DiskShare(cluster, () -> DiskSpace.of(scratch));
+    confirmer = new BatchConfirmer(cluster.metadata(), counter, storage.restore(), share);
     stager =
         new BatchStager(cluster, rpc, storage, scratch, budget, slots, stored, counter, active);
     uploads = new UploadRunner(cluster, budget, active);
@@ -141,7 +143,11 @@ public final class Datasets {
       Iterator<File> input,
       @Nullable Consumer<Reject> rejects)
       throws IOException {
-    return store(dataset, caller, BatchRequest.load(options, replacement, input, rejects, scratch));
+    try (UploadMeter meter = share.meter(dataset, caller, options.source())) {
+      Iterator<File> files = meter.reading(input);
+      return store(
+          dataset, caller, meter, BatchRequest.load(options, replacement, files, rejects, scratch));
+    }
   }
 
   /**
@@ -176,6 +182,12 @@ public final class Datasets {
   /** Removes the ids that a list or a table holds, as one batch. */
   public BatchReceipt delete(
       String dataset, Caller caller, ReadOptions options, Iterator<File> files) throws IOException {
+    try (UploadMeter meter = share.meter(dataset, caller, options.source())) {
+      return store(dataset, caller, meter, deletion(options, meter.reading(files)));
+    }
+  }
+
+  private BatchRequest deletion(ReadOptions options, Iterator<File> files) {
     FirstIds first = new FirstIds();
     BatchRequest.Input input =
         (sink, fingerprint) -> {
@@ -211,7 +223,7 @@ public final class Datasets {
                 deletions);
           }
         };
-    return store(dataset, caller, new BatchRequest(options, null, first, null, input));
+    return new BatchRequest(options, null, first, null, input);
   }
 
   /** Confirms a batch that was {@link Overtaken}, at a newer position. Any node can. */
@@ -285,7 +297,7 @@ public final class Datasets {
     }
   }
 
-  private BatchReceipt store(String dataset, Caller caller, BatchRequest request)
+  private BatchReceipt store(String dataset, Caller caller, UploadMeter meter, BatchRequest request)
       throws IOException {
     NameRules.checkBatch(dataset, request.options().source());
     return uploads.run(
@@ -295,6 +307,7 @@ public final class Datasets {
         request.replacement() != null,
         (upload, begun) -> {
           BatchReceipt earlier = begun.earlier();
+          meter.begin(earlier != null ? UploadMeter.Kind.REPEAT : request.kind());
           if (earlier != null) {
             // The client may have lost the rejects along with the first answer.
             Fingerprint again = request.readAgain(earlier.storedTitles(), budget);
@@ -302,7 +315,7 @@ public final class Datasets {
           }
           StagedBatch staged;
           try {
-            staged = stager.write(request, upload, begun.before().sourceExists());
+            staged = stager.write(request, upload, begun.before().sourceExists(), meter);
           } catch (BatchRequest.Refused refused) {
             Fingerprint sent = refused.fingerprint;
             BatchReceipt saved =
@@ -311,6 +324,7 @@ public final class Datasets {
                     .orElseThrow(() -> refused.failure);
             return Fingerprint.check(saved, sent.value(), sent.digest());
           }
+          meter.end();
           BatchReceipt receipt =
               confirmer.confirm(staged, caller, request.deleted(), begun.before());
           return Fingerprint.check(receipt, staged.fingerprint(), staged.digest());

@@ -1,17 +1,16 @@
 package org.evenmatch.service.load;
 
-import java.io.IOException;
-import java.io.InputStream;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.OptionalLong;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
-import org.apache.commons.io.input.ProxyInputStream;
+import org.evenmatch.base.DiskSpace;
 import org.evenmatch.base.Failure;
 import org.evenmatch.dataset.Batch;
 import org.evenmatch.dataset.write.BatchEffect;
 import org.evenmatch.membership.Cluster;
-import org.evenmatch.metadata.BatchKeys;
 import org.evenmatch.metadata.batch.SourceHolding;
 import org.jspecify.annotations.Nullable;
 
@@ -19,50 +18,132 @@ import org.jspecify.annotations.Nullable;
  * A library may hold no more than the cluster has left, so it takes at most half of the room that
  * the others leave.
  */
-public final class DiskShare {
-  private static final int CHECK_BYTES = 64 << 10;
-
+final class DiskShare {
   private final Cluster cluster;
+  private final Supplier<DiskSpace> ownDisk;
+  private final Set<Claim> claims = new HashSet<>();
 
-  public DiskShare(Cluster cluster) {
+  /** Takes the disk on which this node spools its uploads. */
+  DiskShare(Cluster cluster, Supplier<DiskSpace> ownDisk) {
     this.cluster = cluster;
+    this.ownDisk = ownDisk;
   }
 
   /** What a library still holds after a batch for this data set, without that batch. */
-  public long heldBeside(String source, String dataset, boolean dump) {
+  long heldBeside(String source, String dataset, boolean dump) {
     return cluster.metadata().query(new SourceHolding(source, dataset, dump));
   }
 
-  /** The same for a load, or empty if it repeats a saved one, and so stores nothing. */
-  public OptionalLong heldBesideLoad(
-      String source, String dataset, boolean dump, @Nullable String key) {
-    return key != null && cluster.metadata().query(new BatchKeys.HasSaved(dataset, key))
-        ? OptionalLong.empty()
-        : OptionalLong.of(heldBeside(source, dataset, dump));
+  /** The meter of one upload. It stops none but a library's. */
+  UploadMeter meter(String dataset, Caller caller, @Nullable String source) {
+    return caller.library() ? new Claim(Objects.requireNonNull(source), dataset) : UploadMeter.NONE;
   }
 
-  /**
-   * A body that breaks off once it and {@code held} bytes, unless empty, are more than the share.
-   */
-  public InputStream bound(InputStream body, Supplier<OptionalLong> held) {
-    return new ProxyInputStream(body) {
-      private long read;
-      private long checked;
+  /** What an upload takes. It counts against its library's other uploads on this node. */
+  private final class Claim implements UploadMeter {
+    private static final int CHECK_BYTES = 64 << 10;
 
-      @Override
-      protected void afterRead(int count) throws IOException {
-        read += Math.max(0, count);
-        if (read - checked >= CHECK_BYTES) {
-          try {
-            held.get().ifPresent(bytes -> requireRoom(bytes + read));
-          } catch (Failure full) {
-            // As from a broken connection, so that no reader takes it for a bad record.
-            throw new IOException(full);
-          }
-          checked = read;
+    private final String source;
+    private final String dataset;
+    private final AtomicLong read = new AtomicLong();
+    private final AtomicLong stored = new AtomicLong();
+    private volatile Kind kind = Kind.LOAD;
+    private volatile long freeAtStart;
+    private volatile long held;
+    private volatile long checked;
+    private long taken;
+    private boolean closed;
+
+    Claim(String source, String dataset) {
+      this.source = source;
+      this.dataset = dataset;
+    }
+
+    @Override
+    public void begin(Kind kind) {
+      this.kind = kind;
+      freeAtStart = ownDisk.get().free();
+      countHolding();
+    }
+
+    /** Whether a deletion makes room is known only once its ids have been counted. */
+    private void countHolding() {
+      if (kind == Kind.LOAD || kind == Kind.DUMP) {
+        held = heldBeside(source, dataset, kind == Kind.DUMP);
+      }
+    }
+
+    @Override
+    public void read(long bytes) {
+      read.addAndGet(bytes);
+      checkIfGrown();
+    }
+
+    @Override
+    public void stored(long bytes) {
+      stored.addAndGet(bytes);
+      checkIfGrown();
+    }
+
+    @Override
+    public void end() {
+      if (checked > 0) {
+        countHolding();
+        check();
+      }
+    }
+
+    /** A body may be spooled whole, and a packed one may grow. */
+    private long size() {
+      return Math.max(read.get(), stored.get());
+    }
+
+    private void checkIfGrown() {
+      if (size() - checked >= CHECK_BYTES) {
+        check();
+      }
+    }
+
+    private void check() {
+      long size = size();
+      if (kind == Kind.REPEAT) {
+        // It stores nothing, and only the disk shows whether its format is one that is spooled.
+        DiskSpace disk = ownDisk.get();
+        long spooled = Math.min(size, freeAtStart - disk.free());
+        if (spooled >= CHECK_BYTES) {
+          take(spooled, Math.max(0, disk.room()));
+        }
+      } else {
+        take(size, room());
+      }
+      checked = size;
+    }
+
+    private void take(long bytes, long room) {
+      synchronized (claims) {
+        // A refused upload leaves at once, or it could take another with it.
+        claims.remove(this);
+        long others = claims.stream().filter(this::competes).mapToLong(it -> it.taken).sum();
+        require(held + others + bytes, room);
+        taken = bytes;
+        // A writer's thread may still report after a failure.
+        if (!closed) {
+          claims.add(this);
         }
       }
-    };
+    }
+
+    private boolean competes(Claim other) {
+      return other.source.equals(source) && (other.kind == Kind.REPEAT) == (kind == Kind.REPEAT);
+    }
+
+    @Override
+    public void close() {
+      synchronized (claims) {
+        closed = true;
+        claims.remove(this);
+      }
+    }
   }
 
   /**
@@ -82,6 +163,10 @@ public final class DiskShare {
   }
 
   void requireRoom(long held) {
+    require(held, room());
+  }
+
+  private long room() {
     List<Cluster.Peer> nodes = cluster.storage();
     // A node that a new leader has not heard from yet has no figure.
     double each =
@@ -90,7 +175,10 @@ public final class DiskShare {
             .filter(free -> free > 0)
             .average()
             .orElse(Double.POSITIVE_INFINITY);
-    long room = (long) (each * nodes.size() / (cluster.tolerate() + 1));
+    return (long) (each * nodes.size() / (cluster.tolerate() + 1));
+  }
+
+  private static void require(long held, long room) {
     if (held > room) {
       throw new Failure(
           Failure.Kind.DISK_FULL,

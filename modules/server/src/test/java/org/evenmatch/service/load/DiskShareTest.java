@@ -1,31 +1,41 @@
 package org.evenmatch.service.load;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.io.InputStream;
-import java.util.OptionalLong;
+import java.io.OutputStreamWriter;
+import java.io.Writer;
+import java.util.List;
+import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.apache.commons.io.input.NullInputStream;
+import java.util.zip.GZIPOutputStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.evenmatch.base.DiskSpace;
 import org.evenmatch.base.KnownIssue;
 import org.evenmatch.format.ReadOptions;
+import org.evenmatch.metadata.BatchReceipt;
+import org.evenmatch.service.load.UploadMeter.Kind;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Five nodes, and three copies. */
 class DiskShareTest extends DatasetsFixture {
+  private static final long MIB = 1 << 20;
   private static final long GIB = 1 << 30;
   private static final ReadOptions LIB = ReadOptions.DEFAULT.withSource("lib");
 
   private DiskShare share;
+  private DiskSpace disk = new DiskSpace(300 * MIB, 25 * MIB);
 
   @BeforeEach
   void addANode() {
-    share = new DiskShare(cluster.add("e", "e:1", network.node("e:1")));
+    share = new DiskShare(cluster.add("e", "e:1", network.node("e:1")), () -> disk);
   }
 
   @Test
@@ -47,30 +57,100 @@ class DiskShareTest extends DatasetsFixture {
   }
 
   @Test
-  void anUploadBreaksOffBeforeItsEnd() {
-    setFree(3 * GIB);
-    InputStream body = share.bound(new NullInputStream(GIB), () -> OptionalLong.of(5 * GIB));
-    refused(() -> body.readNBytes(1 << 20));
+  void anUploadBreaksOffBeforeItsEnd() throws IOException {
+    load("lib", true, lines(0, 20_000, ",x"));
+    setFree(share.heldBeside("lib", "d", false) / 2);
+    Datasets.File big = file("a.csv", "id\n" + lines(0, 1_000_000, ""));
+
+    refused(() -> datasets.load("d", library(), LIB, null, List.of(big).iterator(), null));
+
+    assertThat(big.bytes().available()).isPositive();
   }
 
   @Test
   void theRepeatOfASavedLoadDoesNot() throws IOException {
-    datasets.load("d", caller("saved").asLibrary(), LIB, null, csv("id\n1\n"), null);
+    String text = "id\n" + lines(0, 50_000, "");
+    BatchReceipt first =
+        datasets.load("d", caller("saved").asLibrary(), LIB, null, csv(text), null);
     setFree(1);
 
-    refused(() -> upload("new", 1 << 20).readAllBytes());
-    assertThat(upload("saved", 1 << 20).readAllBytes()).hasSize(1 << 20);
+    refused(() -> datasets.load("d", library(), LIB, null, csv(text), null));
+    assertThat(datasets.load("d", caller("saved").asLibrary(), LIB, null, csv(text), null))
+        .isEqualTo(first);
   }
 
   @Test
-  @KnownIssue(value = "simultaneous uploads do not count each other", failsAt = "the refusal")
-  void simultaneousUploadsHaveOneShare() throws IOException {
-    setFree(3 << 20);
-    assertThat(upload("one", GIB).readNBytes(4 << 20)).isNotEmpty();
+  void aRepeatSpoolsAtMostHalfOfTheRoomOnItsNode() {
+    UploadMeter repeat = begin(share, "lib", Kind.REPEAT);
+    repeat.read(GIB);
 
-    assertThat(catchThrowable(() -> upload("other", GIB).readNBytes(4 << 20)))
+    disk = new DiskSpace(disk.total(), 20 * MIB);
+    repeat.read(MIB);
+    disk = new DiskSpace(disk.total(), 19 * MIB);
+    refused(() -> repeat.read(MIB));
+  }
+
+  @Test
+  void simultaneousUploadsHaveOneShare() {
+    setFree(3 * MIB);
+    try (UploadMeter one = begin(share, "lib", Kind.LOAD)) {
+      one.read(4 * MIB);
+
+      refused(() -> begin(share, "lib", Kind.DUMP).read(4 * MIB));
+      begin(share, "other", Kind.LOAD).read(4 * MIB);
+      one.read(MIB);
+    }
+    begin(share, "lib", Kind.LOAD).read(5 * MIB);
+  }
+
+  @Test
+  @KnownIssue(
+      value = "uploads to two nodes count each other only once saved",
+      failsAt = "the refusal")
+  void uploadsToTwoNodesHaveOneShare() {
+    DiskShare second = new DiskShare(cluster.add("f", "f:1", network.node("f:1")), () -> disk);
+    setFree(3 * MIB);
+    begin(share, "lib", Kind.LOAD).read(4 * MIB);
+
+    assertThat(catchThrowable(() -> begin(second, "lib", Kind.LOAD).read(4 * MIB)))
         .as("the refusal")
         .isNotNull();
+  }
+
+  @Test
+  void aDumpCountsWhatWasSavedDuringIt() throws IOException {
+    setFree(3 * MIB);
+    UploadMeter dump = share.meter("other", library(), "lib");
+    dump.begin(Kind.DUMP);
+    dump.read(5 * MIB);
+
+    load("lib", true, lines(0, 100, ",x"));
+
+    refused(dump::end);
+  }
+
+  @Test
+  void aPackedDumpCountsAsItIsStored() throws IOException {
+    // A value recurs within the reach of gzip, but is stored once in each of its columns.
+    Random random = new Random(1);
+    ByteArrayOutputStream packed = new ByteArrayOutputStream();
+    try (Writer out = new OutputStreamWriter(new GZIPOutputStream(packed), UTF_8)) {
+      out.write(
+          IntStream.range(0, 30)
+              .mapToObj(n -> ",c" + n)
+              .collect(Collectors.joining("", "id", "\n")));
+      for (int id = 0; id < 5000; id++) {
+        out.write(id + ("," + Long.toHexString(random.nextLong())).repeat(30) + "\n");
+      }
+    }
+    setFree(packed.size());
+    Datasets.File dump =
+        new Datasets.File("a.csv.gz", new ByteArrayInputStream(packed.toByteArray()));
+
+    refused(
+        () ->
+            datasets.load(
+                "d", library(), LIB, Replacement.DEFAULT, List.of(dump).iterator(), null));
   }
 
   @Test
@@ -119,9 +199,10 @@ class DiskShareTest extends DatasetsFixture {
     datasets.delete("d", library(), LIB, files("ids.txt", lines(from, to, "")));
   }
 
-  private InputStream upload(String key, long bytes) {
-    return share.bound(
-        new NullInputStream(bytes), () -> share.heldBesideLoad("lib", "d", false, key));
+  private UploadMeter begin(DiskShare node, String source, Kind kind) {
+    UploadMeter meter = node.meter("d", library(), source);
+    meter.begin(kind);
+    return meter;
   }
 
   private Caller library() {
