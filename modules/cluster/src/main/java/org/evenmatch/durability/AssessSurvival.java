@@ -53,10 +53,11 @@ public record AssessSurvival(Map<String, String> boots, Cluster.Votes votes)
       unreadable += placement.holdersAmong(boots.keySet()).isEmpty() ? placement.files() : 0;
     }
 
+    // A disk that is not mounted looks like one that has lost its files, so none is called lost.
     String advice =
         peers.stream().allMatch(peer -> live.contains(peer.member().id()))
                 && members.expired().isEmpty()
-            ? " lost; load the records again and drop the jobs that need them, or restore a backup"
+            ? " on no node, although none is down; look for a disk that is not mounted, or a data folder that was replaced"
             : " on no live node; start the nodes that are down";
     String unhealed = unreadable > 0 ? filesAre(unreadable) + advice : policy.votesLack(voting);
     if (unhealed.isEmpty() && votes.seats() > policy.voters()) {

@@ -53,7 +53,22 @@ class AssessSurvivalTest {
     fleet.save(1, ids("a3 b1 c1"));
     fleet.kill("a3 b1 c1");
     ids("a3 b1 c1").forEach(node -> RemoveDrained.remove(node, fleet.state));
-    assertThat(assess(SPREAD).unhealed()).startsWith("1 file is lost;");
+    assertThat(assess(SPREAD).unhealed())
+        .startsWith("1 file is on no node, although none is down;");
+  }
+
+  @Test
+  void theFilesOfReplacedFoldersAreNotCalledLost() {
+    fleet.save(1, ids("a3 b1 c1"));
+    for (String name : ids("a3 b1 c1")) {
+      String id = name + "-empty";
+      new AdmitMember(new Member(id, name, name, name.substring(0, 1), 1, 1)).apply(fleet.state);
+      fleet.report(id, List.of(), List.of());
+    }
+
+    assertThat(assess(SPREAD).unhealed())
+        .contains("1 file is on no node", "not mounted")
+        .doesNotContain("lost", "drop");
   }
 
   @Test
