@@ -9,6 +9,7 @@ Entries:
 [choosing-another-log-is-refused](../choosing-another-log-is-refused.md),
 [recover-returns-to-the-abandoned-history](../recover-returns-to-the-abandoned-history.md),
 [recovery-deletes-files-of-the-lost-history](../recovery-deletes-files-of-the-lost-history.md),
+[recover-forces-unasked](../recover-forces-unasked.md),
 [checkpoints-ignore-zones](../checkpoints-ignore-zones.md),
 [dropped-data-returns-without-its-files](../dropped-data-returns-without-its-files.md),
 [full-disks-free-files-without-a-checkpoint](../full-disks-free-files-without-a-checkpoint.md),

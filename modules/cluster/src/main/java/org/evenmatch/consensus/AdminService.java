@@ -13,7 +13,15 @@ public final class AdminService {
   public record Create(String cluster, List<String> addresses, int tolerate) {}
 
   /** Restarts the voters from the best log on these nodes and on the voters that they name. */
-  public record Recover(List<String> addresses, boolean dryRun) {}
+  public record Recover(List<String> addresses, Mode mode) {}
+
+  /** How far a recovery may go. */
+  public enum Mode {
+    DRY_RUN,
+    /** It is refused if it could lose a confirmed change. */
+    SAFE,
+    FORCED
+  }
 
   /**
    * What a recovery found.

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import org.evenmatch.base.Failure;
+import org.evenmatch.consensus.AdminService.Mode;
 import org.evenmatch.consensus.AdminService.Recover;
 import org.evenmatch.consensus.AdminService.Recovery;
 import org.evenmatch.membership.DataFolder;
@@ -15,7 +16,7 @@ import org.evenmatch.membership.Threads;
 import org.evenmatch.metadata.batch.DatasetPosition;
 import org.evenmatch.rpc.Rpc;
 
-/** A node's side of {@code cluster recover}: a restart from the best log in reach, safe or not. */
+/** A node's side of {@code cluster recover}: a restart from the best log in reach. */
 record RecoveryService(Rpc rpc, DataFolder folder, LeaderClient link, GroupBootstrap bootstrap) {
   private static final Duration ANSWER = Duration.ofSeconds(3);
   private static final Duration WAIT_FOR_VERDICT = Duration.ofSeconds(40);
@@ -36,11 +37,16 @@ record RecoveryService(Rpc rpc, DataFolder folder, LeaderClient link, GroupBoots
       return rpc.call(
           holder.address(),
           AdminService.RECOVER,
-          new Recover(found.addresses(), request.dryRun()),
+          new Recover(found.addresses(), request.mode()),
           RaftNodeManager.TIMEOUT.multipliedBy(3));
     }
     String findings = verdict.describe() + "; the most advanced log is on " + holder.name();
-    if (!request.dryRun()) {
+    if (request.mode() == Mode.SAFE && !verdict.safe()) {
+      throw Failure.badInput(
+          "a restart could lose confirmed changes, so none was made. Start more"
+              + " nodes, or accept the risks with `evenmatch cluster recover --force`");
+    }
+    if (request.mode() != Mode.DRY_RUN) {
       GroupBootstrap.Outcome outcome = bootstrap.restart(verdict, !verdict.safe());
       if (outcome == GroupBootstrap.Outcome.SEARCH_AGAIN) {
         return recover(request);

@@ -183,7 +183,7 @@ public final class AdminClient {
   }
 
   /** One request to the nodes. {@link AdminRecovery} is the whole procedure. */
-  public AdminService.Recovery recover(boolean dryRun) {
+  public AdminService.Recovery recover(AdminService.Mode mode) {
     ClusterReport report = report();
     if (report.answers().isEmpty()) {
       throw Failure.notNow(report.trouble() + "; start the nodes that are left, and recover then");
@@ -195,7 +195,7 @@ public final class AdminClient {
             .member()
             .address();
     AdminService.Recover recover =
-        new AdminService.Recover(List.copyOf(report.answers().keySet()), dryRun);
+        new AdminService.Recover(List.copyOf(report.answers().keySet()), mode);
     return calls.call(first, AdminService.RECOVER, recover, LONG_CALL);
   }
 

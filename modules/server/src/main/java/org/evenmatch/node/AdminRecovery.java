@@ -10,6 +10,7 @@ import java.util.function.Consumer;
 import java.util.stream.Gatherers;
 import org.evenmatch.base.Failure;
 import org.evenmatch.consensus.AdminService;
+import org.evenmatch.consensus.AdminService.Mode;
 import org.evenmatch.consensus.NodeStatus;
 import org.evenmatch.membership.ClusterIds;
 import org.evenmatch.membership.Threads;
@@ -96,9 +97,9 @@ public final class AdminRecovery {
 
   /**
    * With {@code discard}, late nodes are taken in although they may have confirmed more, and the
-   * files of that are given up.
+   * files of that are given up. Only with {@code force} do too few voters restart.
    */
-  public void run(boolean discard, Files files) throws IOException {
+  public void run(boolean force, boolean discard, Files files) throws IOException {
     Optional<String> objection = discard ? Optional.empty() : objection();
     if (objection.isPresent()) {
       throw Failure.badInput(objection.get());
@@ -108,7 +109,7 @@ public final class AdminRecovery {
     takeInLateNodes();
     AdminService.Recovery planned = needed();
     if (planned.needed()) {
-      AdminService.Recovery done = admin.recover(false);
+      AdminService.Recovery done = admin.recover(force ? Mode.FORCED : Mode.SAFE);
       if (!done.findings().equals(planned.findings())) {
         notes.accept(done.findings() + ".");
       }
@@ -146,7 +147,7 @@ public final class AdminRecovery {
   }
 
   private AdminService.Recovery needed() {
-    AdminService.Recovery found = admin.recover(true);
+    AdminService.Recovery found = admin.recover(Mode.DRY_RUN);
     if (found.needed()) {
       notes.accept(found.findings() + ".");
       notes.accept(found.safe() ? "That is enough for a safe start." : RISKS);

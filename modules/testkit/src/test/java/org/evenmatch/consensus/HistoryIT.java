@@ -14,6 +14,7 @@ import java.util.stream.IntStream;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.evenmatch.base.KnownIssue;
+import org.evenmatch.consensus.AdminService.Mode;
 import org.evenmatch.membership.DataFolder;
 import org.evenmatch.membership.Threads;
 import org.evenmatch.metadata.Mark;
@@ -39,7 +40,7 @@ final class HistoryIT extends LiveClusterFixture {
 
     start(0, 3, 4);
     await("the voters to give up", () -> node(3).trouble().contains("2 of 3 voters"));
-    admin(0).recover(false);
+    admin(0).recover(Mode.FORCED);
 
     assertThat(has(0, "late")).isTrue();
   }
@@ -102,7 +103,7 @@ final class HistoryIT extends LiveClusterFixture {
     start(2);
     await("its refusal", () -> node(2).trouble().contains("lacks what this node has seen"));
 
-    assertThat(admin(0, 2).recover(true).needed()).isFalse();
+    assertThat(admin(0, 2).recover(Mode.DRY_RUN).needed()).isFalse();
 
     DataFolder voter = Objects.requireNonNull(running.get(0)).data();
     assertThat(voter.disowns(voter.ancestry().get().last().generation())).isFalse();
@@ -132,7 +133,7 @@ final class HistoryIT extends LiveClusterFixture {
     stopAll();
 
     start(0);
-    assertThat(admin(0).recover(false).safe()).isFalse();
+    assertThat(admin(0).recover(Mode.FORCED).safe()).isFalse();
     assertThat(has(0, "kept")).isTrue();
   }
 
@@ -213,7 +214,7 @@ final class HistoryIT extends LiveClusterFixture {
     metadata(1).submit(Mark.of("late"));
     stopAll();
     start(0);
-    admin(0).recover(false);
+    admin(0).recover(Mode.FORCED);
     assertThat(has(0, "late")).isFalse();
     start(1);
     recover(admin(0, 1), true);
@@ -230,7 +231,7 @@ final class HistoryIT extends LiveClusterFixture {
       Files.move(log, kept.resolveSibling(log.getFileName()));
     }
     start(0, 1);
-    admin(0, 1).recover(false);
+    admin(0, 1).recover(Mode.FORCED);
 
     assertThat(has(0, "late")).isTrue();
   }

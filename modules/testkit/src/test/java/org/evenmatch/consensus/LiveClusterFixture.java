@@ -74,7 +74,9 @@ abstract class LiveClusterFixture {
     IntStream.of(nodes).forEach(node -> Threads.get(node(node).joined()));
   }
 
-  /** Runs {@code cluster recover} through these nodes, and returns the id that it ends with. */
+  /**
+   * Runs {@code cluster recover --force} through these nodes, and returns the id that it ends with.
+   */
   String recover(int... nodes) throws IOException {
     return recover(admin(nodes));
   }
@@ -85,7 +87,8 @@ abstract class LiveClusterFixture {
 
   static String recover(AdminClient admin, boolean discard) throws IOException {
     List<String> written = new ArrayList<>();
-    new AdminRecovery(admin, _ -> {}).run(discard, (cluster, _) -> written.add(cluster));
+    new AdminRecovery(admin, _ -> {})
+        .run(/* force= */ true, discard, (cluster, _) -> written.add(cluster));
     return written.getLast();
   }
 

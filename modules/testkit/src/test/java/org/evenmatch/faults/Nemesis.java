@@ -341,7 +341,7 @@ final class Nemesis {
       lost.get(2).begin();
       recovered =
           new Deadline(history, STALL, "the loss of three voters")
-              .await("`cluster recover` succeeds", testbed::recover);
+              .await("`cluster recover` succeeds", () -> testbed.recover("--force"));
     }
     lost.get(0).end();
     var after = new Deadline(history, STALL, "a recovery");

@@ -61,7 +61,7 @@ final class RecoveryIT {
     Path oldFiles = cluster.node(voters.getFirst()).dir().resolve("store/files");
     TestCluster.system("find", oldFiles.toString(), "-type", "f", "-delete");
     assertThat(cluster.cluster("start").err()).contains("cluster recover");
-    var recovery = cluster.cluster("recover");
+    var recovery = cluster.cluster("recover", "--force");
     recovery.ok();
     assertThat(recovery.err()).contains("a later checkpoint was used instead of that log");
 

@@ -160,7 +160,14 @@ final class VoterFailureIT {
     assertThat(start.exit()).isEqualTo(3);
     assertThat(start.err()).contains("2 of 5 voters", "cluster recover");
 
-    TestCluster.Result recover = cluster.cluster("recover");
+    for (TestCluster.Result refused :
+        List.of(cluster.cluster("recover"), cluster.cluster("recover", "--discard"))) {
+      assertThat(refused.exit()).isEqualTo(2);
+      assertThat(refused.err()).contains("2 of 5 voters", "lost for good", "--force");
+    }
+    assertThat(cluster.nodes("leader")).isEmpty();
+
+    TestCluster.Result recover = cluster.cluster("recover", "--force");
     recover.ok();
     assertThat(recover.err()).contains("lost for good");
   }

@@ -27,6 +27,11 @@ final class ClusterRecoverCommand implements Callable<Integer> {
   private boolean dryRun;
 
   @Option(
+      names = "--force",
+      description = "Accept those risks. Without it, such a restart is refused.")
+  private boolean force;
+
+  @Option(
       names = "--discard",
       description =
           "Take in nodes that were away, and free the files of what only they have confirmed.")
@@ -39,7 +44,7 @@ final class ClusterRecoverCommand implements Callable<Integer> {
       recovery.explain();
     } else {
       String former = recovery.cluster();
-      recovery.run(discard, (cluster, addresses) -> updateFiles(former, cluster, addresses));
+      recovery.run(force, discard, (cluster, addresses) -> updateFiles(former, cluster, addresses));
       if (!recovery.cluster().equals(former)) {
         System.err.println(ClusterResumeCommand.ADVICE);
       }

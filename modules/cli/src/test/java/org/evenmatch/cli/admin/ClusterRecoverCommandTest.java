@@ -79,10 +79,12 @@ final class ClusterRecoverCommandTest {
     node.serve(
         AdminService.RECOVER,
         request -> {
-          id.set(request.dryRun() ? "c1" : recovered);
+          id.set(request.mode() == AdminService.Mode.DRY_RUN ? "c1" : recovered);
           return new AdminService.Recovery(true, false, "a log", id.get());
         });
-    assertThat(CommandLine.populateCommand(new ClusterRecoverCommand(), "--cluster=" + file).call())
+    assertThat(
+            CommandLine.populateCommand(new ClusterRecoverCommand(), "--force", "--cluster=" + file)
+                .call())
         .isZero();
   }
 
