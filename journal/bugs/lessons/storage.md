@@ -27,6 +27,7 @@ Entries:
 [dead-disk-is-never-healed](../dead-disk-is-never-healed.md),
 [files-stay-in-two-zones](../files-stay-in-two-zones.md),
 [leader-with-stalled-disk-stops-cluster](../leader-with-stalled-disk-stops-cluster.md),
+[stalled-leader-waits-for-an-election](../stalled-leader-waits-for-an-election.md),
 [load-hangs-on-node-with-stalled-disk](../load-hangs-on-node-with-stalled-disk.md),
 [new-holders-count-as-lost](../new-holders-count-as-lost.md),
 [scrubber-reads-the-cache](../scrubber-reads-the-cache.md),

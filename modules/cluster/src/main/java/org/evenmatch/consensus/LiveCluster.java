@@ -45,7 +45,7 @@ public final class LiveCluster implements Cluster, AutoCloseable {
   private final GroupBootstrap bootstrap;
   private final FastElection fastElection;
   private final List<Thread> threads = new ArrayList<>();
-  private boolean steppedDown;
+  private final Abdication abdication = new Abdication();
 
   /**
    * Starts to look for the cluster.
@@ -154,19 +154,13 @@ public final class LiveCluster implements Cluster, AutoCloseable {
         .ifPresent(replica -> fastElection.step(replica, heartbeatSender.inContact()));
   }
 
-  /**
-   * A leader that cannot write commits nothing, yet its heartbeats would prevent an election.
-   * Stepping down needs no disk. A node that wins again can still store its vote, and would win
-   * every time, so it names a successor.
-   */
+  /** A leader that cannot write commits nothing, yet its heartbeats would prevent an election. */
   private void watchDisk() {
     RaftReplica replica = replica().orElse(null);
     if (replica == null || folder.disk().fault() == null) {
-      steppedDown = false;
+      abdication.reset();
     } else if (replica.division().getInfo().isLeader()) {
-      List<Voters.Voter> successors = steppedDown ? new Followers(replica).caughtUp() : List.of();
-      steppedDown = successors.isEmpty();
-      replica.handOver(steppedDown ? null : successors.getFirst());
+      replica.handOver(abdication.next(new Followers(replica)::caughtUp).orElse(null));
     }
   }
 
