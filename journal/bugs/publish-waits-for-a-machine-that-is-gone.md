@@ -10,7 +10,7 @@
 
 **Test.** `AbsentHolderIT`. It takes the place of a case of `ReferencesTest`, which wanted the plain removal to pass.
 
-A second case was to show that stored entities out of reach are not replaced. It passed without the rule, as the moved file came back before the kill, so it is gone. Only `ReplicaReportTest` covers the rule.
+`entitiesOutOfReachAreNotReplaced` at first passed without its rule, as the moved file came back before the kill. The set-up now has the old holders lose the files first, and asserts that some are stranded.
 
 **Not chosen.** That plain removal. The node may only be restarting, and it has the only copy of what `merged`, `find` and `revert` read. The last job pins the same files, too. Nor can `publish` go on by itself: it would count unchanged records as edited after each slow restart.
 

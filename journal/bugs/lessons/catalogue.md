@@ -38,6 +38,9 @@ Entries:
 [id-retired-by-0-6-leads-to-the-other-book](../id-retired-by-0-6-leads-to-the-other-book.md),
 [replaced-entities-still-fail-backups](../replaced-entities-still-fail-backups.md),
 [unread-lost-entities-fail-backups](../unread-lost-entities-fail-backups.md),
+[verify-misses-lost-analysis](../verify-misses-lost-analysis.md),
+[verify-misses-a-doubled-pair](../verify-misses-a-doubled-pair.md),
 [status-asks-for-nodes-that-are-up](../status-asks-for-nodes-that-are-up.md),
+[status-calls-an-unmounted-disks-files-lost](../status-calls-an-unmounted-disks-files-lost.md),
 [merged-table-holds-an-entitys-ids](../merged-table-holds-an-entitys-ids.md),
 [parquet-changes-do-not-fit-an-earlier-export](../parquet-changes-do-not-fit-an-earlier-export.md).

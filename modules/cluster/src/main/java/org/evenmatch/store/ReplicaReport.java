@@ -33,12 +33,20 @@ public record ReplicaReport(List<FileRef> files, int required, List<Fault> fault
 
   /** Whether a file is proven lost: it has no good copy, and none that is only out of reach. */
   public boolean anyDestroyed() {
+    return !destroyed().isEmpty();
+  }
+
+  /** The names of those files. */
+  public List<String> destroyed() {
     Set<String> away =
         faults.stream()
             .filter(fault -> fault.problem == Problem.UNREACHABLE)
             .map(Fault::file)
             .collect(Collectors.toSet());
-    return files.stream().anyMatch(file -> file.holders().isEmpty() && !away.contains(file.name()));
+    return files.stream()
+        .filter(file -> file.holders().isEmpty() && !away.contains(file.name()))
+        .map(FileRef::name)
+        .toList();
   }
 
   /** The names of the files of which a holder had no copy. */

@@ -85,7 +85,7 @@ public final class Node implements AutoCloseable {
                 new ReadLeases(cluster),
                 new Results(committed, calls),
                 entities,
-                new Verifier(store, files -> store.check(files).describeFaults(), committed, calls),
+                new Verifier(store, store::check, committed, calls),
                 new Publisher(cluster, store, runs, committed, entities),
                 publications));
     own(api);

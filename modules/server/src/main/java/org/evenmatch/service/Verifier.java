@@ -3,6 +3,7 @@ package org.evenmatch.service;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -11,18 +12,23 @@ import java.util.SplittableRandom;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.evenmatch.base.Failure;
 import org.evenmatch.base.Packed;
 import org.evenmatch.base.Parallel;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSource;
 import org.evenmatch.files.FileWork;
 import org.evenmatch.job.LinkedSources;
+import org.evenmatch.match.ChangedVersions;
+import org.evenmatch.match.MatchResult;
+import org.evenmatch.match.StoredAnalysis;
 import org.evenmatch.result.FileAudit;
 import org.evenmatch.result.Histogram;
 import org.evenmatch.result.Manifest;
 import org.evenmatch.result.MaskedFile;
 import org.evenmatch.result.MatchDigest;
 import org.evenmatch.result.ScoreSummary;
+import org.evenmatch.store.ReplicaReport;
 
 /** Reads a stored result back and checks it. */
 public final class Verifier {
@@ -34,7 +40,7 @@ public final class Verifier {
   private static final long BYTES_PER_CALL = 16 << 20;
 
   private final FileSource files;
-  private final Function<List<FileRef>, List<String>> checkCopies;
+  private final Function<List<FileRef>, ReplicaReport> checkCopies;
   private final CommittedJobs committed;
   private final ResultCalls calls;
 
@@ -69,10 +75,10 @@ public final class Verifier {
     }
   }
 
-  /** {@code checkCopies} has each holder check its copy, and describes those that are not sound. */
+  /** {@code checkCopies} has each holder check its copy. */
   public Verifier(
       FileSource files,
-      Function<List<FileRef>, List<String>> checkCopies,
+      Function<List<FileRef>, ReplicaReport> checkCopies,
       CommittedJobs committed,
       ResultCalls calls) {
     this.files = files;
@@ -84,9 +90,36 @@ public final class Verifier {
   public Verdict verify(String id) {
     CommittedJob job = committed.open(id);
     Manifest manifest = Manifest.read(files, job.result().manifest(), job.spec());
-    List<FileRef> all = new ArrayList<>(manifest.files());
-    all.add(job.result().manifest());
-    return verify(job, manifest, checkCopies.apply(all), calls, calls.forWholeFiles());
+    Map<String, FileRef> all = new LinkedHashMap<>();
+    manifest.files().forEach(file -> all.put(file.name(), file));
+    all.put(job.result().manifest().name(), job.result().manifest());
+    Set<String> ofResult = Set.copyOf(all.keySet());
+    analysisFiles(job.result()).forEach(file -> all.putIfAbsent(file.name(), file));
+    ReplicaReport copies = checkCopies.apply(List.copyOf(all.values()));
+    Verdict verdict = verify(job, manifest, copies.describeFaults(), calls, calls.forWholeFiles());
+    for (String name : copies.destroyed()) {
+      if (!ofResult.contains(name)) {
+        throw Failure.damaged(
+            "every copy of file %s is lost or damaged; it holds no pairs, but backups of %s need it"
+                .formatted(name, id));
+      }
+    }
+    return verdict;
+  }
+
+  /** What the job keeps for later jobs and for its entities. */
+  private List<FileRef> analysisFiles(MatchResult result) {
+    MatchResult.Analysis analysis = result.analysis();
+    if (analysis == null) {
+      return List.of();
+    }
+    return Stream.of(
+            Stream.of(analysis.file(), analysis.changes(), analysis.commonValues())
+                .filter(Objects::nonNull),
+            StoredAnalysis.read(files, analysis.file()).stream().flatMap(it -> it.files().stream()),
+            ChangedVersions.read(files, result).pieces().stream().map(it -> it.segment().file()))
+        .flatMap(Function.identity())
+        .toList();
   }
 
   static Verdict verify(

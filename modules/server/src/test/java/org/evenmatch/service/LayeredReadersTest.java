@@ -10,6 +10,12 @@ import java.util.Random;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.evenmatch.base.ByteWriter;
+import org.evenmatch.base.KnownIssue;
+import org.evenmatch.dataset.Snapshot;
+import org.evenmatch.dataset.TestSnapshots;
+import org.evenmatch.dataset.TestSnapshots.Row;
 import org.evenmatch.files.FileWork;
 import org.evenmatch.files.MemoryFiles;
 import org.evenmatch.job.JobFile;
@@ -23,13 +29,18 @@ import org.evenmatch.metadata.Command;
 import org.evenmatch.metadata.Metadata;
 import org.evenmatch.metadata.Query;
 import org.evenmatch.metadata.run.CountCompactions;
+import org.evenmatch.record.Column;
 import org.evenmatch.result.Manifest;
 import org.evenmatch.result.Mask;
+import org.evenmatch.result.MaskedFile;
+import org.evenmatch.result.PackedIds;
 import org.evenmatch.result.PairBatch;
 import org.evenmatch.result.PairScan;
 import org.evenmatch.result.PairScans;
+import org.evenmatch.result.ResultFile;
 import org.evenmatch.runtime.LocalFlows;
 import org.evenmatch.task.Flow;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -85,11 +96,7 @@ class LayeredReadersTest {
       assertThat(result.origin().parent()).isEqualTo(parent == null ? null : "job");
       CommittedJob job =
           open(history, Manifest.read(files, result.manifest(), JobFile.parse(history.job())));
-      List<String> all = new ArrayList<>();
-      reader(job)
-          .accept(
-              PairScans.ofAll(job.manifest().sources(), Double.NEGATIVE_INFINITY),
-              batch -> RandomCatalog.describe(batch, all));
+      List<String> all = allPairs(job, job.manifest());
       for (int count : new int[] {2, 20, 60}) {
         // Unknown ids spread the others over several groups.
         int spread = count == 60 ? 100 : 1;
@@ -101,6 +108,62 @@ class LayeredReadersTest {
       parent = new IncrementalFlow.Parent("job", history.job(), result, history.snapshot());
       history.night(records / 4);
     }
+  }
+
+  @Test
+  @KnownIssue(value = "verify can miss a pair that is stored twice", failsAt = "the faults")
+  void aDoubledPairIsAFault() {
+    String yaml = "{dataset: d, blocking: [[v]]}";
+    List<Row> rows = IntStream.range(0, 200).mapToObj(i -> new Row("r" + i, "k" + i / 2)).toList();
+    Snapshot snapshot =
+        new Snapshot(List.of(TestSnapshots.batch(files, scratch, "s", false, rows, 200)));
+    MatchResult result =
+        (MatchResult) new LocalFlows(1, files).run(new MatchFlow(yaml, snapshot)).commit().result();
+    StoredResult stored = StoredResult.open(files, yaml, result);
+    Manifest sound = stored.manifest();
+    List<Manifest.Part> parts = new ArrayList<>(sound.parts());
+    parts.set(0, withFirstPairTwice(sound.source(0)));
+    Manifest doubled =
+        new Manifest(
+            sound.revisions(),
+            parts,
+            sound.layers(),
+            sound.mask(),
+            sound.outcomes(),
+            sound.scores());
+    CommittedJob job = open(stored, snapshot);
+    assertThat(Verifier.verify(job, sound, List.of(), runner, runner).faults()).isEmpty();
+    assertThat(Set.copyOf(allPairs(job, doubled))).hasSize(99).isSubsetOf(allPairs(job, sound));
+
+    assertThat(Verifier.verify(job, doubled, List.of(), runner, runner).faults())
+        .as("the faults")
+        .isNotEmpty();
+  }
+
+  /** A file of blocks of two, whose second block has the members of the first. */
+  private Manifest.Part withFirstPairTwice(MaskedFile part) {
+    ResultFile.Section section = ResultFile.read(files, part).sections().getFirst();
+    Column ids = section.ids();
+    int[] order = IntStream.range(0, ids.rows()).map(row -> row < 4 ? row % 2 : row).toArray();
+    byte[] stored = files.read(part.file());
+    ByteWriter out = new ByteWriter();
+    out.writeByte(stored[0]);
+    out.writeSized(section.packedIds(), 0, section.packedIds().length);
+    int pages = out.size();
+    out.truncate(1);
+    byte[] packed = PackedIds.pack(ids.select(order, 0, order.length));
+    out.writeSized(packed, 0, packed.length);
+    out.write(stored, pages, stored.length - pages);
+    return new Manifest.Part(files.save(out), part.pairs());
+  }
+
+  private List<String> allPairs(CommittedJob job, Manifest manifest) {
+    List<String> all = new ArrayList<>();
+    reader(job)
+        .accept(
+            PairScans.ofAll(manifest.sources(), Double.NEGATIVE_INFINITY),
+            batch -> RandomCatalog.describe(batch, all));
+    return all;
   }
 
   private static List<String> filtered(List<String> pairs, Set<String> ids, double least) {
@@ -143,6 +206,13 @@ class LayeredReadersTest {
 
   private static CommittedJob open(LayeredHistory history, Manifest manifest) {
     String yaml = history.job();
+    return open(
+        new StoredResult(
+            yaml, JobFile.parse(yaml), history.outcomes(), history.fullResult(), manifest, null, 0),
+        history.snapshot());
+  }
+
+  private static CommittedJob open(StoredResult result, Snapshot snapshot) {
     Metadata leader =
         new Metadata() {
           @Override
@@ -152,15 +222,9 @@ class LayeredReadersTest {
 
           @Override
           public <R> R query(Query<R> query) {
-            return query
-                .answerType()
-                .cast(query instanceof CountCompactions ? 0L : history.snapshot());
+            return query.answerType().cast(query instanceof CountCompactions ? 0L : snapshot);
           }
         };
-    return new CommittedJob(
-        "job",
-        new StoredResult(
-            yaml, JobFile.parse(yaml), history.outcomes(), history.fullResult(), manifest, null, 0),
-        new JobSnapshot(leader, "job"));
+    return new CommittedJob("job", result, new JobSnapshot(leader, "job"));
   }
 }

@@ -11,8 +11,12 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.evenmatch.base.Wire;
+import org.evenmatch.files.FileRef;
 import org.evenmatch.local.TestCluster;
+import org.evenmatch.match.MatchResult;
 import org.evenmatch.metadata.file.FindFiles;
+import org.evenmatch.metadata.run.GetRun;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -54,6 +58,22 @@ class AbsentHolderIT {
   }
 
   @Test
+  void entitiesOutOfReachAreNotReplaced() throws IOException {
+    String job = loadAndRun();
+    ok("entities", job);
+    List<String> stored = runs("entities-", "committed");
+    byte[] result = cluster.metadataAt("node1").query(new GetRun(stored.getFirst())).result();
+    String directory = Wire.decode(result, FileRef.class).name();
+    strand(name -> name.startsWith("entities-") && !name.equals(directory));
+
+    CompletableFuture<String> publishing = beginToPublish(job);
+    cluster.cluster("start").ok();
+
+    assertThat(publishing.join()).isEqualTo("1");
+    assertThat(runs("entities-", "committed")).isEqualTo(stored);
+  }
+
+  @Test
   void aBackupThatMeetsLostEntitiesHasThemComputedAgain() throws IOException {
     String job = loadAndRun();
     ok("entities", job);
@@ -64,6 +84,22 @@ class AbsentHolderIT {
     assertThat(cluster.run("backup", "place").err()).contains("back up again");
 
     ok("backup", "place");
+  }
+
+  @Test
+  void aJobWhoseAnalysisIsLostIsNotSound() throws IOException {
+    String job = loadAndRun();
+    byte[] result = cluster.metadataAt("node1").query(new GetRun(job)).result();
+    String analysis = Wire.decode(result, MatchResult.class).analysis().file().name();
+    ok("verify", job);
+
+    for (String node : List.of("node1", "node2")) {
+      move(store(node), scratch, analysis::equals);
+    }
+
+    TestCluster.Result verdict = cluster.run("verify", job);
+    assertThat(verdict.exit()).isOne();
+    assertThat(verdict.err()).contains(analysis);
   }
 
   /**
@@ -81,6 +117,8 @@ class AbsentHolderIT {
     move(aside, store("node1"), _ -> true);
     startUntilHeld(moved, 1);
     cluster.kill("node2");
+    assertThat(names(store("node2"), chosen)).as("the stranded files").isNotEmpty();
+    assertThat(names(store("node1"), chosen)).as("those left within reach").isEmpty();
   }
 
   private void startUntilHeld(List<String> names, int copies) {
@@ -98,12 +136,16 @@ class AbsentHolderIT {
 
   private static List<String> move(Path from, Path to, Predicate<String> chosen)
       throws IOException {
-    try (Stream<Path> all = Files.list(from)) {
-      List<String> names = all.map(file -> file.getFileName().toString()).filter(chosen).toList();
-      for (String name : names) {
-        Files.move(from.resolve(name), to.resolve(name), StandardCopyOption.REPLACE_EXISTING);
-      }
-      return names;
+    List<String> names = names(from, chosen);
+    for (String name : names) {
+      Files.move(from.resolve(name), to.resolve(name), StandardCopyOption.REPLACE_EXISTING);
+    }
+    return names;
+  }
+
+  private static List<String> names(Path folder, Predicate<String> chosen) throws IOException {
+    try (Stream<Path> all = Files.list(folder)) {
+      return all.map(file -> file.getFileName().toString()).filter(chosen).toList();
     }
   }
 
