@@ -8,9 +8,11 @@
 
 **Fix.** An upload counts the larger of what it has read and what it has stored (`UploadMeter`), together with its library's other uploads on that node. At its end it counts the library's holding again, so it sees what other nodes have saved meanwhile.
 
-**Test.** `DiskShareTest`: `simultaneousUploadsHaveOneShare`, `aPackedDumpCountsAsItIsStored` and `aDumpCountsWhatWasSavedDuringIt`.
+On a real node that was not enough: 5 MiB of gzip stored 58 MiB in two seconds, before the nodes' figures fell. So an upload also takes what it has stored off the room that it began with.
 
-**Cost.** One more query at the end of a library's load of over 64 KiB.
+**Test.** `DiskShareTest`: `simultaneousUploadsHaveOneShare`, `aPackedDumpCountsAsItIsStored`, `whatAnUploadHasStoredIsNotFreeAlthoughTheFiguresLag` and `aDumpCountsWhatWasSavedDuringIt`.
+
+**Cost.** One more query at the end of a library's load of over 64 KiB. Room that is freed during an upload helps only the next one.
 
 **Still open.** Uploads to different nodes see each other only as free space that falls, until one is saved (`uploadsToTwoNodesHaveOneShare`). Two that end in the same moment can both be saved. A common count would need each node to report its uploads to the leader; that was not tried.
 

@@ -49,6 +49,7 @@ final class DiskShare {
     private final AtomicLong stored = new AtomicLong();
     private volatile Kind kind = Kind.LOAD;
     private volatile long freeAtStart;
+    private volatile long roomAtStart;
     private volatile long held;
     private volatile long checked;
     private long taken;
@@ -63,6 +64,7 @@ final class DiskShare {
     public void begin(Kind kind) {
       this.kind = kind;
       freeAtStart = ownDisk.get().free();
+      roomAtStart = room();
       countHolding();
     }
 
@@ -114,7 +116,8 @@ final class DiskShare {
           take(spooled, Math.max(0, disk.room()));
         }
       } else {
-        take(size, room());
+        // The nodes' figures lag behind a fast upload.
+        take(size, Math.min(room(), Math.max(0, roomAtStart - stored.get())));
       }
       checked = size;
     }

@@ -118,6 +118,15 @@ class DiskShareTest extends DatasetsFixture {
   }
 
   @Test
+  void whatAnUploadHasStoredIsNotFreeAlthoughTheFiguresLag() {
+    setFree(6 * MIB);
+    UploadMeter load = begin(share, "lib", Kind.LOAD);
+    load.stored(5 * MIB);
+
+    refused(() -> load.stored(MIB));
+  }
+
+  @Test
   void aDumpCountsWhatWasSavedDuringIt() throws IOException {
     setFree(3 * MIB);
     UploadMeter dump = share.meter("other", library(), "lib");
