@@ -1,4 +1,4 @@
-# A crafted id makes compaction bring back a record that an older release deleted (partly open)
+# A crafted id makes compaction bring back a record that an older release deleted
 
 **Found by** an independent test of the new id indexes.
 
@@ -13,8 +13,13 @@ A large merge now writes its deletions before its rows: spread over all its batc
 
 **Cost.** An old deletion whose record was loaded again keeps its 21 bytes for as long as other deletions do.
 
-**Still open.** Carrying every old deletion is wrong. A merge moves entries past batches of another source, or of none, and the deletion would end a record that one of those has loaded again.
-So it is dropped there, and a crafted id in such a batch still brings the record back (`itOutlivesAnIdWithItsHashInABatchThatItIsMovedPast`).
-The deletion has no id by which to tell the two cases apart. Never moving it would keep everything before it from being merged, in every upgraded data set of that kind.
+**What failed.** Carrying every old deletion is wrong. A merge moves entries past batches of another source, or of none, and the deletion would end a record that one of those has loaded again.
+So it was dropped there, and a crafted id in such a batch still brought the record back. Never moving a deletion kept alternating batches from ever being merged.
 
-**Not tried.** The deleted row still has its check, in a batch before the merge. So the merge could write a checked deletion for each earlier row with that hash and another id. Its plan would have to list and pin those earlier indexes, in every data set with batches both with and without a source, as no entry tells that a deletion is old.
+**The second fix.** The deleted row still has its check, in a batch before the merge. So where an old deletion would pass a live row with its hash, the merge writes a checked deletion for each id that it ended.
+The plan lists the earlier indexes whenever any deletion is moved past another batch, as no entry tells that it is old. They are read only if such a row turns up.
+Such a merge waits while an earlier batch lacks checks. A crafted id that the old release itself had loaded after the deletion dropped it too, and no longer does.
+
+Five cases of `OlderDeletionsTest` failed before, and `CompactionTest` passed with 400 seeds. I also tried random histories with old deletions and later crafted ids. They passed with and without the fix, so I did not keep them.
+
+**Its cost.** Those plans are larger, and start again if a dump frees an earlier index. While an undo could bring back a dump from before 0.5.0, deletions that may concern it are not moved past other batches, so some batches stay apart until that source's next load.

@@ -7,7 +7,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
-import org.evenmatch.base.KnownIssue;
 import org.evenmatch.dataset.TestSnapshots;
 import org.evenmatch.dataset.TestSnapshots.Row;
 import org.evenmatch.dataset.index.CraftedIds;
@@ -28,15 +27,28 @@ class OlderDeletionsTest {
 
   @BeforeEach
   void loadAndDelete() {
+    start(false);
+  }
+
+  private void start(boolean unchecked) {
     fixture = new CompactionFixture(scratch);
     List<Row> holding = new ArrayList<>(rows(20_000, "dump"));
     holding.add(new Row(DELETED, "deleted"));
-    fixture.load(sink -> TestSnapshots.batch(sink, scratch, null, false, holding, 30_000));
-    List<Row> deletion = List.of(new Row(DELETED, null), new Row("!", null), new Row("~", null));
+    if (unchecked) {
+      loadUnchecked(holding);
+    } else {
+      fixture.load(sink -> TestSnapshots.batch(sink, scratch, null, false, holding, 30_000));
+    }
+    loadUnchecked(List.of(new Row(DELETED, null), new Row("!", null), new Row("~", null)));
+  }
+
+  private void loadUnchecked(List<Row> rows) {
     fixture.load(
         sink ->
             CraftedIds.unchecked(
-                TestSnapshots.batch(sink, scratch, null, false, deletion, 7), fixture.files, sink));
+                TestSnapshots.batch(sink, scratch, null, false, rows, 30_000),
+                fixture.files,
+                sink));
   }
 
   @ParameterizedTest
@@ -69,14 +81,35 @@ class OlderDeletionsTest {
     mergeTwice(WHOLE, Map.of(DELETED, "of a source"));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, WHOLE})
+  void itOutlivesAnIdWithItsHashInABatchThatItIsMovedPast(int maxEntries) {
+    loadAsASource(CRAFTED);
+
+    mergeTwice(maxEntries, Map.of(CRAFTED, "of a source"));
+  }
+
   @Test
-  @KnownIssue(
-      value = "an older deletion is not moved past a batch that has an id with its hash",
-      failsAt = "live records")
-  void itOutlivesAnIdWithItsHashInABatchThatItIsMovedPast() {
+  void andSparesItsRecordThereToo() {
+    fixture.load("s", false, List.of(new Row(DELETED, "again")));
+    loadAsASource(CRAFTED);
+
+    mergeTwice(WHOLE, Map.of(CRAFTED, "of a source", DELETED, "again"));
+  }
+
+  @Test
+  void alsoIfItsRecordHasNoCheckYet() {
+    start(true);
     loadAsASource(CRAFTED);
 
     mergeTwice(WHOLE, Map.of(CRAFTED, "of a source"));
+  }
+
+  @Test
+  void itOutlivesAnIdWithItsHashThatTheOlderReleaseLoaded() {
+    loadUnchecked(List.of(new Row(CRAFTED, "other")));
+
+    mergeTwice(WHOLE, Map.of(CRAFTED, "other"));
   }
 
   /** The next batch of the source, which no undo can then pass, comes after a mergeable one. */
@@ -91,9 +124,11 @@ class OlderDeletionsTest {
       fixture.load(null, false, rows(8, "later"));
       fixture.load(null, false, rows(8, "latest"));
       Map<String, String> before = fixture.read(fixture.current());
+      int batches = fixture.current().batches().size();
 
       fixture.compact(maxEntries);
 
+      assertThat(maxEntries < WHOLE || fixture.current().batches().size() < batches).isTrue();
       assertThat(fixture.lookUp(fixture.current(), List.of(DELETED, CRAFTED)))
           .as("live records")
           .isEqualTo(expected);

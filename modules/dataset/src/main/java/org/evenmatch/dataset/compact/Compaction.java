@@ -34,9 +34,18 @@ public record Compaction(
    * @param inputs the inputs, by their places in {@code batches}
    * @param between other batches that lie between the inputs and may have the same ids
    * @param keepsDeletions whether an earlier batch may hold rows that the inputs delete
+   * @param earlier the indexes of those batches, if a deletion is moved past one that lies between
    */
   public record Merge(
-      List<String> names, List<Integer> inputs, List<Integer> between, boolean keepsDeletions) {}
+      List<String> names,
+      List<Integer> inputs,
+      List<Integer> between,
+      boolean keepsDeletions,
+      List<List<IndexFile>> earlier) {
+    public Merge {
+      earlier = Objects.requireNonNullElse(earlier, List.of());
+    }
+  }
 
   /** A batch with an index of version 1, and the name by which the data set knows it. */
   public record Unchecked(String name, Batch batch) {}
@@ -77,7 +86,13 @@ public record Compaction(
   /** The names of the files that it reads. */
   public List<String> reads() {
     Stream<Batch> read = Stream.concat(batches.stream(), unchecked.stream().map(Unchecked::batch));
-    return Stream.concat(read.flatMap(batch -> batch.parts().stream()), loose.stream())
+    Stream<Part> earlier =
+        merges.stream()
+            .flatMap(merge -> merge.earlier().stream())
+            .flatMap(List::stream)
+            .map(IndexFile::part);
+    return Stream.of(read.flatMap(batch -> batch.parts().stream()), earlier, loose.stream())
+        .flatMap(parts -> parts)
         .map(Part::file)
         .map(FileRef::name)
         .distinct()

@@ -150,6 +150,7 @@ public final class CompactionFlow implements Flow {
     Batch input = plan.batches().get(merge.inputs().getFirst());
     List<Batch> batches = all.stream().map(plan.batches()::get).toList();
     return new MergeBatches.Deletions(
+        merge.earlier().stream().map(range::filesOf).toList(),
         batches.stream().map(batch -> range.filesOf(batch.index())).toList(),
         batches.stream().map(batch -> Objects.equals(batch.source(), input.source())).toList(),
         range);

@@ -70,7 +70,8 @@ public final class CompactionPlanner {
   public record Candidate(
       String name, long number, Batch batch, State state, boolean current, boolean inUse) {}
 
-  private record Choice(List<Integer> inputs, List<Integer> between, boolean keepsDeletions) {}
+  private record Choice(
+      List<Integer> inputs, List<Integer> between, boolean keepsDeletions, List<Integer> earlier) {}
 
   private final List<Candidate> all;
 
@@ -149,12 +150,21 @@ public final class CompactionPlanner {
     long tierRows = 0;
     long planBytes = 0;
     boolean crosses = false;
+    int lastMovedDeletion = -1;
     for (int at = end - 1; at >= first; at--) {
       int place = related.get(at);
       planBytes += planBytes(batch(place));
       if (!isOf(source, place)) {
         crosses = true;
         continue;
+      }
+      if (crosses && lastMovedDeletion < 0 && batch(place).deletions() > 0) {
+        // CarriedDeletions may need the checks of all earlier rows.
+        if (related.subList(0, end).stream().anyMatch(other -> batch(other).lacksChecks())) {
+          break;
+        }
+        lastMovedDeletion = at;
+        planBytes += indexPlanBytes(related.subList(0, at));
       }
       // Moved later, a whole holding would end the records that came in between.
       if (planBytes > room || (crosses && batch(place).replaces())) {
@@ -174,7 +184,8 @@ public final class CompactionPlanner {
       }
     }
     if (start < end) {
-      add(source, related.subList(start, end), start > 0);
+      List<Integer> earlier = related.subList(0, start <= lastMovedDeletion ? start : 0);
+      add(source, related.subList(start, end), start > 0, earlier);
     }
   }
 
@@ -200,10 +211,12 @@ public final class CompactionPlanner {
     return starts;
   }
 
-  private void add(@Nullable String source, List<Integer> places, boolean followsOthers) {
+  private void add(
+      @Nullable String source, List<Integer> places, boolean followsOthers, List<Integer> earlier) {
     List<Integer> inputs = places.stream().filter(place -> isOf(source, place)).toList();
     List<Integer> between = places.stream().filter(place -> !isOf(source, place)).toList();
-    choices.add(new Choice(inputs, between, followsOthers || !between.isEmpty()));
+    choices.add(new Choice(inputs, between, followsOthers || !between.isEmpty(), earlier));
+    room -= indexPlanBytes(earlier);
     inputs.forEach(merged::set);
     for (int place : places) {
       room -= planBytes(batch(place));
@@ -270,7 +283,10 @@ public final class CompactionPlanner {
                         choice.inputs().stream().map(place -> all.get(place).name()).toList(),
                         choice.inputs().stream().map(numbers::get).toList(),
                         choice.between().stream().map(numbers::get).toList(),
-                        choice.keepsDeletions()))
+                        choice.keepsDeletions(),
+                        choice.earlier().stream()
+                            .map(place -> batch(place).withFiles(located).index())
+                            .toList()))
             .toList();
     List<Part> loose =
         looseParts().stream()
@@ -313,6 +329,10 @@ public final class CompactionPlanner {
   private static long planBytes(Batch batch) {
     return PART_PLAN_BYTES * (1L + batch.segments().size() + batch.index().size())
         + batch.fieldBytes().keySet().stream().mapToLong(field -> field.length() + 6).sum();
+  }
+
+  private long indexPlanBytes(List<Integer> places) {
+    return PART_PLAN_BYTES * places.stream().mapToLong(place -> batch(place).index().size()).sum();
   }
 
   private @Nullable IdRange span(List<Integer> places) {

@@ -1,10 +1,12 @@
 package org.evenmatch.dataset.compact;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.evenmatch.base.Packed;
 import org.evenmatch.dataset.Batch;
 import org.evenmatch.dataset.IdRange;
@@ -43,9 +45,15 @@ record MergeBatches(List<Output> outputs) implements Work<MergeBatches.Written> 
   /**
    * The deletions in a slice of the hash range that still count.
    *
-   * @param merged for each index, whether its deletions are wanted; the others only override
+   * @param earlier see {@link Compaction.Merge#earlier}
+   * @param merged for each of {@code indexes}, whether its deletions are wanted; the others only
+   *     override
    */
-  record Deletions(List<List<IndexFile>> indexes, List<Boolean> merged, HashRange range) {}
+  record Deletions(
+      List<List<IndexFile>> earlier,
+      List<List<IndexFile>> indexes,
+      List<Boolean> merged,
+      HashRange range) {}
 
   /** The batches, with the {@link Packer}'s stand-ins for their files. */
   record Written(List<Batch> batches) implements Packed {}
@@ -121,13 +129,26 @@ record MergeBatches(List<Output> outputs) implements Work<MergeBatches.Written> 
     }
 
     private void carry(Deletions wanted, FileSource files) {
-      CarriedDeletions carried = new CarriedDeletions(wanted.merged(), spool);
-      IndexMerge.run(files, wanted.indexes(), wanted.range(), carried);
+      CarriedDeletions carried = collect(wanted, List.of(), files);
+      if (carried.splitAny() && !wanted.earlier().isEmpty()) {
+        carried = collect(wanted, wanted.earlier(), files);
+      }
       runs.addAll(0, carried.finish());
       deletions = carried.count();
       if (deletions > 0 && like.ids() != null) {
         widen(like.ids());
       }
+    }
+
+    private CarriedDeletions collect(
+        Deletions wanted, List<List<IndexFile>> earlier, FileSource files) {
+      List<Boolean> merged = new ArrayList<>(Collections.nCopies(earlier.size(), false));
+      merged.addAll(wanted.merged());
+      CarriedDeletions carried = new CarriedDeletions(merged, spool);
+      List<List<IndexFile>> indexes =
+          Stream.concat(earlier.stream(), wanted.indexes().stream()).toList();
+      IndexMerge.run(files, indexes, wanted.range(), carried);
+      return carried;
     }
 
     private void widen(IdRange range) {
