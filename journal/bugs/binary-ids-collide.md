@@ -14,4 +14,7 @@
 
 **What I rejected.** Another spelling would change the ids that are stored. A later batch names the record by that spelling, as a deletion must.
 
+**Still open.** The text `0041` in a column of text, or in a later batch, replaces the record with the bytes `00 41` (`AmbiguousInputsTest.aTextIsNotTheBinaryIdThatItSpells`).
+Those are [the very bytes of a change](inputs-that-cannot-be-told-apart.md) to that record. No other spelling helps: whatever text an export gives as the id, a table can hold it too.
+
 **What failed.** The first fix judged each row group alone. Other nodes read row groups too, so the lengths now travel in the reader's state, and are judged at each file's end.

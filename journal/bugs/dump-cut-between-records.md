@@ -14,4 +14,4 @@ withdrew those records, under the same options and on the same holding. One of t
 holding's last ids would not help: dumps come in any order, and the newest records can be withdrawn too. A gzipped dump is
 checked, and `undo` survives a second run.
 
-**Test.** `BatchCountsTest.aDumpThatLacksItsLastRecordsRemovesNothing`, a known issue.
+**Test.** `AmbiguousInputsTest.aCutDumpRemovesNothing`, a known issue.

@@ -6,6 +6,6 @@
 
 **Cause.** The JDK's decoders count the following character as part of the fault, so the line end was replaced too.
 
-**Fix.** `NarrowFaults` makes every fault one code unit long.
+**Fix.** The decoder, now `UndecodedBytes`, makes every fault one code unit long.
 
 **Test.** `DamageTest.halfACharacterBeforeALineEndHarmsNoOtherRow`.

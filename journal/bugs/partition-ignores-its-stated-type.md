@@ -11,3 +11,6 @@
 **Test.** `ParquetReaderTest.aZonedDateKeepsItsDayAsAPartition` and `aPartitionThatPandasCallsTextStaysText`.
 
 **Cost.** Such tables must be loaded again. Other writers state no type.
+
+**Tables of text.** A cell `2.0` of CSV is only that text, but the folder `v=2.0/` above it also gave `2`. So a partitioned table had pairs that the same table in one file lacked.
+Above CSV and TSV, a folder now gives its text alone (`AmbiguousInputsTest.aFoldersTextStaysText`). Above JSON and Parquet [two inputs stay alike](inputs-that-cannot-be-told-apart.md).

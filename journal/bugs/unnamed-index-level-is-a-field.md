@@ -6,7 +6,7 @@
 
 **Cause.** The reader dropped unnamed levels only from the end of the columns.
 
-**Fix.** It skips them anywhere. One of a nested type, such as intervals, is still dropped only at the end.
+**Fix.** It skips them anywhere. At first one of a nested type, such as intervals, was dropped only at the end, as the reader counted the skipped columns itself. Each field now takes its column's number from the schema.
 
 **Test.** `ParquetReaderTest.anUnnamedIndexLevelBeforeANamedOneIsNoField`.
 

@@ -30,6 +30,8 @@ Entries:
 [continued-record-loses-its-id](../continued-record-loses-its-id.md),
 [marcxml-drops-short-text](../marcxml-drops-short-text.md),
 [unused-fields-are-decoded-by-other-rules](../unused-fields-are-decoded-by-other-rules.md),
+[originals-lose-undecodable-bytes](../originals-lose-undecodable-bytes.md),
+[marcxml-export-drops-text-before-subfields](../marcxml-export-drops-text-before-subfields.md),
 [record-is-taken-for-a-header](../record-is-taken-for-a-header.md),
 [dos-end-mark-changes-an-id](../dos-end-mark-changes-an-id.md),
 [unchosen-order-of-files-decides](../unchosen-order-of-files-decides.md),

@@ -308,7 +308,7 @@ final class LoadCommand implements Callable<Integer> {
   static String losses(long records, String first) {
     return records == 0
         ? ""
-        : " Undecodable bytes or malformed parts were lost from the whole MARC of %s, first of %s; matching is not affected."
+        : " The whole MARC of %s has undecodable bytes, or has lost malformed parts, first that of %s; matching is not affected."
             .formatted(Display.count(records, "record"), first);
   }
 

@@ -3,8 +3,8 @@ package org.evenmatch.record;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The MARC records of a load whose originals lack something of the file: bytes that could not be
- * decoded, or a malformed part. No derived field depends on what they lack.
+ * The MARC records of a load whose originals have bytes that could not be decoded, or lack a
+ * malformed part. No derived field depends on either.
  *
  * @param first the id of the first such record
  */

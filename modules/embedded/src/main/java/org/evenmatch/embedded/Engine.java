@@ -81,7 +81,7 @@ public final class Engine implements AutoCloseable {
    * @param records displaced ones included
    * @param displaced the records that a later row of the same load replaced or deleted
    * @param rejects the unreadable records that it skipped
-   * @param lossyOriginals the MARC records that lost undecodable bytes or malformed parts
+   * @param lossyOriginals the MARC records that have undecodable bytes, or lost malformed parts
    * @param firstLossy the id of the first of those
    */
   public record Loaded(

@@ -88,6 +88,11 @@ public enum Format {
     return this == MARC || this == MARCXML || this == MARC_JSON || this == MRK;
   }
 
+  /** Whether its values may be numbers or times, and not only text. */
+  public boolean hasTypes() {
+    return this == JSONL || this == JSON || this == PARQUET;
+  }
+
   private List<String> extensions() {
     return List.of(extensions.split(" "));
   }

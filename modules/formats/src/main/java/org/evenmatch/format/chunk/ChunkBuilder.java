@@ -110,7 +110,9 @@ public final class ChunkBuilder {
     records.fromParquet = piece.format() == Format.PARQUET;
     records.rowsBefore = piece.state().count();
     if (!piece.format().isMarc()) {
-      records.folderFields.addAll(piece.file());
+      records.folderFields.addAll(
+          piece.file(),
+          piece.format().hasTypes() ? HivePartitions.Type.UNKNOWN : HivePartitions.Type.TEXT);
     }
     return records;
   }

@@ -23,19 +23,17 @@ final class FolderFields {
     used = state.count() > 0;
   }
 
-  void addAll(String path) {
+  void addAll(String path, HivePartitions.Type type) {
     try {
-      HivePartitions.of(path).forEach((name, text) -> add(records.register(name), text));
+      HivePartitions.of(path).forEach((name, text) -> add(records.register(name), text, type));
     } catch (BadRecord e) {
       throw records.unreadable("its path", e.reason());
     }
   }
 
-  private void add(Field field, String text) {
+  private void add(Field field, String text, HivePartitions.Type type) {
     if (!field.isNamed()) {
-      supplied.putIfAbsent(
-          field,
-          field.equals(records.id()) ? List.of(text) : HivePartitions.Type.UNKNOWN.values(text));
+      supplied.putIfAbsent(field, field.equals(records.id()) ? List.of(text) : type.values(text));
     }
   }
 

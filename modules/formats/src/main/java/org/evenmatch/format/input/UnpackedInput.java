@@ -8,7 +8,6 @@ import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.io.OutputStream;
 import java.nio.charset.Charset;
-import java.nio.charset.CodingErrorAction;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import org.apache.commons.io.ByteOrderMark;
@@ -30,9 +29,6 @@ import org.jspecify.annotations.Nullable;
 public final class UnpackedInput implements Closeable {
   private static final int BUFFER_BYTES = 1 << 16;
   private static final int LOOK_AHEAD_BYTES = 8 << 20;
-
-  /** Stands for undecodable bytes. It is never valid text, so the record that holds it is found. */
-  private static final String LONE_SURROGATE = "\uDFFF";
 
   /** Enough to hold a tar header. */
   private static final int HEAD_BYTES = 512;
@@ -139,13 +135,7 @@ public final class UnpackedInput implements Closeable {
   }
 
   public static BufferedReader decoded(InputStream in, Charset charset) {
-    return new BufferedReader(
-        new InputStreamReader(
-            in,
-            NarrowFaults.decoder(charset)
-                .onMalformedInput(CodingErrorAction.REPLACE)
-                .onUnmappableCharacter(CodingErrorAction.REPLACE)
-                .replaceWith(LONE_SURROGATE)));
+    return new BufferedReader(new InputStreamReader(in, new UndecodedBytes(charset)));
   }
 
   /** Runs a parser and reads what it left. A failure to get the bytes goes before the parser's. */

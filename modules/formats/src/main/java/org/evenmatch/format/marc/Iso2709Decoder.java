@@ -18,6 +18,7 @@ import org.evenmatch.format.Marc8Evidence;
 import org.evenmatch.format.Marc8Evidence.Verdict;
 import org.evenmatch.format.ReadOptions;
 import org.evenmatch.format.chunk.Utf8Check;
+import org.evenmatch.format.input.UndecodedBytes;
 import org.jspecify.annotations.Nullable;
 import org.marc4j.Constants;
 
@@ -27,7 +28,7 @@ import org.marc4j.Constants;
  * to marc4j as MARC-8, if the {@link Marc8Detector} finds signs of it in them, or in enough of
  * their file's records.
  *
- * <p>Only the used fields can reject a record. In the others, undecodable bytes become U+FFFD.
+ * <p>Only the used fields can reject a record. In the others, undecodable bytes are marked.
  */
 final class Iso2709Decoder {
   private static final char UNDECODED = '\uFFFD';
@@ -213,6 +214,8 @@ final class Iso2709Decoder {
         boolean spelled = text.contains(UNDEFINED_BYTE);
         text = converter().content(bytes, layout, field, stripped);
         broken = text.indexOf(UNDECODED) >= 0 || (!spelled && text.contains(UNDEFINED_BYTE));
+      } else if (broken) {
+        text = markedText(bytes, layout, field);
       }
       if (broken) {
         original.markLossy();
@@ -231,6 +234,11 @@ final class Iso2709Decoder {
 
   private String text(byte[] bytes, Iso2709Layout layout, int field) {
     return layout.text(bytes, field, charset == null ? UTF_8 : charset);
+  }
+
+  private String markedText(byte[] bytes, Iso2709Layout layout, int field) {
+    return UndecodedBytes.text(
+        bytes, layout.start(field), layout.end(field), charset == null ? UTF_8 : charset);
   }
 
   /** By how many the valid special characters outnumber the others. */

@@ -7,6 +7,7 @@ import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.evenmatch.base.ByteWriter;
+import org.evenmatch.format.input.UndecodedBytes;
 import org.marc4j.Constants;
 import org.marc4j.ConverterErrorHandler;
 import org.marc4j.MarcPermissiveStreamReader;
@@ -54,8 +55,33 @@ final class Marc8Converter extends MarcPermissiveStreamReader {
       ansel.setTranslateNCR(false);
       return ansel.convert(raw.toCharArray());
     } catch (RuntimeException _) {
-      return raw.replaceAll("\\P{ASCII}", "\uFFFD");
+      return unconverted(raw);
     }
+  }
+
+  private static String unconverted(String raw) {
+    return UndecodedBytes.text(
+        raw.getBytes(StandardCharsets.ISO_8859_1), 0, raw.length(), StandardCharsets.US_ASCII);
+  }
+
+  /**
+   * In Chinese, Japanese or Korean text, marc4j turns an undefined byte into a zero. This puts the
+   * bytes' marks in place of the zeros, or gives the text unconverted if they do not pair up.
+   */
+  String withUndefinedBytes(String raw, String converted) {
+    String[] between = converted.split("\0", -1);
+    if (between.length == 1 || raw.indexOf(0) >= 0) {
+      return converted;
+    }
+    int[] undefined = raw.chars().filter(ansel::lacks).toArray();
+    if (undefined.length != between.length - 1) {
+      return unconverted(raw);
+    }
+    StringBuilder text = new StringBuilder(between[0]);
+    for (int i = 0; i < undefined.length; i++) {
+      text.append(UndecodedBytes.mark(undefined[i])).append(between[i + 1]);
+    }
+    return text.toString();
   }
 
   static boolean hasScriptWithBar(String raw) {
@@ -144,6 +170,11 @@ final class Marc8Converter extends MarcPermissiveStreamReader {
               return table.getChar(character, mode);
             }
           };
+    }
+
+    /** Whether it is a byte over 0x7F that gives no character in the usual set, which is E. */
+    boolean lacks(int raw) {
+      return raw > 0x7F && ct.getChar(raw, 'E') == 0;
     }
 
     @Override

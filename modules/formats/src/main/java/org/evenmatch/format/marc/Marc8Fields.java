@@ -99,7 +99,7 @@ final class Marc8Fields {
 
   /**
    * The content of any field, with its delimiters. Only a field in another script is mended, and a
-   * subfield that does not convert keeps its ASCII.
+   * subfield that does not convert keeps its bytes.
    *
    * @param stripped see {@link #withLostEscape}
    */
@@ -116,7 +116,7 @@ final class Marc8Fields {
           add(mended.getLast(), record);
           String text = record.content(0);
           if (!lostEscapes || raw.contains(LOST_ESCAPE) || wasAllScript(raw, text)) {
-            return text;
+            return converter.withUndefinedBytes(raw, text);
           }
         }
       } catch (BadRecord _) {
@@ -128,7 +128,7 @@ final class Marc8Fields {
       int code = i > 0 && !parts[i].isEmpty() && parts[i].charAt(0) <= '~' ? 1 : 0;
       parts[i] = parts[i].substring(0, code) + converter.text(parts[i].substring(code));
     }
-    return String.join("\u001F", parts);
+    return converter.withUndefinedBytes(raw, String.join("\u001F", parts));
   }
 
   /** marc4j drops what looks like an escape, even where it finds no script after that. */

@@ -110,7 +110,7 @@ public final class MarcJsonReader {
           switch (name) {
             case "ind1" -> indicators[0] = first(json.getValueAsString(""));
             case "ind2" -> indicators[1] = first(json.getValueAsString(""));
-            case "subfields" -> listedMembers(json, code -> subfields.add(subfield(json, code)));
+            case "subfields" -> listedMembers(json, code -> addSubfield(json, code, subfields));
             default -> {
               hasOthers[0] = true;
               records
@@ -132,12 +132,25 @@ public final class MarcJsonReader {
     subfields.forEach(subfield -> record.addSubfield(subfield.code(), subfield.text()));
   }
 
-  private WholeField.Subfield subfield(JsonParser json, String code) {
+  /** In a field that is not used, each text of a list or an object repeats the subfield. */
+  private void addSubfield(JsonParser json, String code, List<WholeField.Subfield> subfields) {
     checkSize(json);
     require(
         code.codePointCount(0, code.length()) <= 1,
         "a subfield's key is its code, as in {\"a\": \"text\"}");
-    return new WholeField.Subfield(first(code), text(json));
+    String text = text(json);
+    if (!json.currentToken().isStructStart()) {
+      subfields.add(new WholeField.Subfield(first(code), text));
+      return;
+    }
+    for (int depth = 1; depth > 0; ) {
+      JsonToken token = json.nextToken();
+      checkSize(json);
+      depth += token.isStructStart() ? 1 : token.isStructEnd() ? -1 : 0;
+      if (token.isScalarValue() && token != JsonToken.VALUE_NULL) {
+        subfields.add(new WholeField.Subfield(first(code), json.getValueAsString("")));
+      }
+    }
   }
 
   private void listedMembers(JsonParser json, Consumer<String> member) {

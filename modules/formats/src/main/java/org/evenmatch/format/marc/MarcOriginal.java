@@ -5,10 +5,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.evenmatch.base.ByteReader;
 import org.evenmatch.base.ByteSearch;
 import org.evenmatch.base.ByteWriter;
+import org.evenmatch.format.input.UndecodedBytes;
 import org.evenmatch.format.whole.WholeField;
 import org.evenmatch.format.whole.WholeRecord;
 import org.marc4j.Constants;
@@ -20,8 +22,10 @@ import org.marc4j.Constants;
  *
  * <p>Bytes that UTF-8 lacks stand for what the form could not hold otherwise.
  *
- * <p>0xFC starts a tag that is not three ASCII characters, and 0x1F ends that tag. In text, 0xFD
- * stands for undecodable bytes, 0xFE for 0x1E and 0xFF for 0x1F. A field ends with 0x1E.
+ * <p>0xFC starts a tag that is not three ASCII characters, and 0x1F ends that tag. In text, 0xFE
+ * stands for 0x1E and 0xFF for 0x1F. 0xFD starts an undecodable byte, whose halves follow, each
+ * plus 0x80. Alone it stands for half a character, or before format 7 for any undecodable bytes. A
+ * field ends with 0x1E.
  */
 public final class MarcOriginal {
   static final int TAG_BYTES = 3;
@@ -37,8 +41,11 @@ public final class MarcOriginal {
 
   private static final byte DELIMITER_IN_TEXT = (byte) 0xFF;
 
-  /** How all readers mark undecodable bytes in a text. */
-  private static final char LONE_SURROGATE = '\uDFFF';
+  /**
+   * An undecodable byte is written out as this private-use character plus the byte. One character
+   * moves no indicator, code or position of a control field.
+   */
+  private static final char FIRST_RAW_BYTE = '\uEF00';
 
   private static final List<String> TAGS =
       IntStream.range(1000, 2000)
@@ -56,7 +63,7 @@ public final class MarcOriginal {
       String tag;
       if (original[at] == ODD_TAG) {
         start = ByteSearch.indexOf(original, Constants.US, at, end) + 1;
-        tag = text(original, at + 1, start - 1, "\uFFFD", "\u001F");
+        tag = text(original, at + 1, start - 1, MarcOriginal::shown, "\u001F");
       } else {
         int number = Iso2709Layout.number(original, at, TAG_BYTES);
         tag = number < 0 ? new String(original, at, TAG_BYTES, ISO_8859_1) : TAGS.get(number);
@@ -65,7 +72,8 @@ public final class MarcOriginal {
           nextStandIn(original, start, end) == end
               ? new WholeField(tag, original, start, end)
               : WholeField.of(
-                  tag, text(original, start, end, "\uFFFD", WholeField.quote("\u001F"))));
+                  tag,
+                  text(original, start, end, MarcOriginal::shown, WholeField.quote("\u001F"))));
       at = end + 1;
     }
     return new WholeRecord(new String(original, 0, MarcLeader.LENGTH, ISO_8859_1), fields);
@@ -102,6 +110,11 @@ public final class MarcOriginal {
             c == Constants.FT
                 ? TERMINATOR_IN_TEXT
                 : c == Constants.US ? DELIMITER_IN_TEXT : UNDECODED);
+        int undecoded = UndecodedBytes.byteOf(c);
+        if (undecoded >= 0) {
+          out.writeByte(0x80 + (undecoded >> 4));
+          out.writeByte(0x80 + (undecoded & 0xF));
+        }
         decoded &= !Character.isSurrogate(c);
         from = at + 1;
       }
@@ -112,10 +125,20 @@ public final class MarcOriginal {
 
   /** The text that {@link #writeText} was given. */
   static String text(byte[] bytes, int from, int to) {
-    return text(bytes, from, to, "" + LONE_SURROGATE, "\u001F");
+    return text(bytes, from, to, MarcOriginal::marked, "\u001F");
   }
 
-  private static String text(byte[] bytes, int from, int to, String undecoded, String delimiter) {
+  private static int marked(int undecoded) {
+    return undecoded < 0 ? UndecodedBytes.UNKNOWN : UndecodedBytes.mark(undecoded);
+  }
+
+  private static int shown(int undecoded) {
+    return undecoded < 0 ? '\uFFFD' : FIRST_RAW_BYTE + undecoded;
+  }
+
+  /** {@code undecoded} gives the character for an undecodable byte, or for -1 if none is kept. */
+  private static String text(
+      byte[] bytes, int from, int to, IntUnaryOperator undecoded, String delimiter) {
     int at = nextStandIn(bytes, from, to);
     String first = new String(bytes, from, at - from, UTF_8);
     if (at == to) {
@@ -123,11 +146,16 @@ public final class MarcOriginal {
     }
     StringBuilder text = new StringBuilder(first);
     while (at < to) {
-      text.append(
-          bytes[at] == UNDECODED
-              ? undecoded
-              : bytes[at] == DELIMITER_IN_TEXT ? delimiter : "\u001E");
       int start = at + 1;
+      if (bytes[at] != UNDECODED) {
+        text.append(bytes[at] == DELIMITER_IN_TEXT ? delimiter : "\u001E");
+      } else if (start < to && (bytes[start] & 0xC0) == 0x80) {
+        int value = ((bytes[start] & 0xF) << 4) + (bytes[start + 1] & 0xF);
+        text.appendCodePoint(undecoded.applyAsInt(value));
+        start += 2;
+      } else {
+        text.appendCodePoint(undecoded.applyAsInt(-1));
+      }
       at = nextStandIn(bytes, start, to);
       text.append(new String(bytes, start, at - start, UTF_8));
     }

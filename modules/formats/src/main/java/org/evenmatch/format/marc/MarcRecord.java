@@ -92,7 +92,7 @@ final class MarcRecord {
     lossy |= !MarcOriginal.writeText(text, bytes);
   }
 
-  /** Notes that something of the file's record is not in this one. */
+  /** Notes that something of the file's record is not in this one, or not as text. */
   void markLossy() {
     lossy = true;
   }

@@ -88,7 +88,7 @@ final class MarcXmlRecord {
     endGap();
     element = name;
     String stated = attributes.getValue("tag");
-    tag = stated == null ? "" : stated.strip();
+    tag = stated == null ? "" : XmlSource.marked(stated.strip());
     boolean data = name.equals("datafield");
     valueDepth = data ? 0 : 1;
     hasSubfields = false;
@@ -108,8 +108,9 @@ final class MarcXmlRecord {
   void characters(char[] chars, int start, int length) {
     text.append(chars, start, length);
     if (text.length() > PIECE && valueDepth > 0 && element.endsWith("field")) {
-      // The last character stays, as markup looks at it, and a surrogate pair stays whole.
+      // The last character stays, as markup looks at it, and a pair stays whole.
       int end = text.offsetByCodePoints(text.length(), -1);
+      end -= XmlSource.startsMark(text.charAt(end - 1)) ? 1 : 0;
       keep(XmlSource.marked(text.substring(0, end)));
       text.delete(0, end);
       continued = true;
@@ -217,7 +218,8 @@ final class MarcXmlRecord {
     if (value == null || value.isEmpty()) {
       return ' ';
     }
-    leaveOut(value.substring(1));
-    return value.charAt(0);
+    String marked = XmlSource.marked(value);
+    leaveOut(marked.substring(1));
+    return marked.charAt(0);
   }
 }

@@ -11,20 +11,28 @@ import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
 import org.apache.commons.io.input.XmlStreamReader;
+import org.evenmatch.format.input.UndecodedBytes;
 import org.evenmatch.format.input.UnpackedInput;
 import org.jspecify.annotations.Nullable;
 
 /** The text of an XML file, which one parser can hand over to the next at the end of a tag. */
 final class XmlSource extends Reader {
-  /** Stands for undecodable bytes. XML allows it, and Unicode keeps it out of all text. */
+  /**
+   * Passes the parser in place of a lone surrogate: this plus a half of its byte, and this plus 16
+   * and the other half. XML allows these characters, and Unicode keeps them out of all text.
+   */
   private static final char UNDECODED = '\uFDD0';
+
+  private static final Pattern HALVES = Pattern.compile("[\\uFDD0-\\uFDDF][\\uFDE0-\\uFDEF]");
+  private static final int READ_CHARS = 1 << 13;
 
   private static final int DECLARATION_BYTES = 1024;
 
   private final Reader in;
   private final int stretch;
-  private final char[] buffer = new char[1 << 13];
+  private final char[] buffer = new char[2 * READ_CHARS];
   private int start;
   private int end;
   private char last;
@@ -81,7 +89,21 @@ final class XmlSource extends Reader {
 
   /** Parsed text, with undecodable bytes marked as in all other formats. */
   static String marked(String text) {
-    return text.replace(UNDECODED, '\uDFFF');
+    for (int at = 0; at < text.length(); at++) {
+      if (startsMark(text.charAt(at))) {
+        return HALVES.matcher(text).replaceAll(pair -> mark(pair.group()));
+      }
+    }
+    return text;
+  }
+
+  /** Whether {@link #marked} must see the next character with this one. */
+  static boolean startsMark(char parsed) {
+    return (parsed & ~0xF) == UNDECODED;
+  }
+
+  private static String mark(String halves) {
+    return "" + UndecodedBytes.mark((halves.charAt(0) << 4) + (halves.charAt(1) & 0xF));
   }
 
   /** Whether the parser has had its stretch, and has nothing past the end of this element. */
@@ -127,12 +149,18 @@ final class XmlSource extends Reader {
 
   private boolean fill() throws IOException {
     start = 0;
-    end = Math.max(0, in.read(buffer));
-    for (int i = 0; i < end; i++) {
-      if (Character.isLowSurrogate(buffer[i]) && !Character.isHighSurrogate(last)) {
-        buffer[i] = UNDECODED;
+    end = 0;
+    // The text is read into the second half, as it may double.
+    int count = in.read(buffer, READ_CHARS, READ_CHARS);
+    for (int i = 0; i < count; i++) {
+      char next = buffer[READ_CHARS + i];
+      if (Character.isLowSurrogate(next) && !Character.isHighSurrogate(last)) {
+        buffer[end++] = (char) (UNDECODED + ((next >> 4) & 0xF));
+        buffer[end++] = (char) (UNDECODED + 16 + (next & 0xF));
+      } else {
+        buffer[end++] = next;
       }
-      last = buffer[i];
+      last = next;
     }
     return end > 0;
   }

@@ -217,21 +217,11 @@ final class ParquetReader {
   }
 
   private void findFields(ParquetFile file) {
-    List<SchemaNode> columns = new ArrayList<>(file.schema().children());
-    // An index comes last.
-    while (columns.size() > 1 && isRowLabels(file, columns.getLast())) {
-      columns.removeLast();
-    }
-    int skipped = 0;
-    for (SchemaNode column : columns) {
-      if (columns.size() > 1 && column instanceof PrimitiveNode && isRowLabels(file, column)) {
-        skipped++;
-      } else {
-        findFields(column, column.name(), 1);
-      }
-      while (leaves.size() < fields.size()) {
-        leaves.add(leaves.size() + skipped);
-      }
+    List<SchemaNode> all = file.schema().children();
+    List<SchemaNode> data = all.stream().filter(column -> !isRowLabels(file, column)).toList();
+    // Rows are counted in a column.
+    for (SchemaNode column : data.isEmpty() ? all : data) {
+      findFields(column, column.name(), 1);
     }
     PandasIndex.NamedRange named = file.frame().index().range();
     range = named == null || fields.contains(records.field(named.name())) ? null : named;
@@ -248,12 +238,13 @@ final class ParquetReader {
           "a column is over the limit of " + InputLimits.NESTING + " levels of nesting");
     }
     switch (node) {
-      case PrimitiveNode _ -> {
+      case PrimitiveNode leaf -> {
         Field field = records.field(name);
         if (fields.contains(field)) {
           throw ChunkBuilder.sameName(field, name);
         }
         fields.add(field);
+        leaves.add(leaf.columnIndex());
       }
       case GroupNode group when group.isVariant() ->
           throw new BadRecord(

@@ -51,6 +51,11 @@ final class MarcXmlEncoder {
       }
     }
     out.write(TAG_END);
+    if (at < first && isText(field, at, first)) {
+      markup("<subfield code=\"?\">", out);
+      text(field.bytes, at, first, out);
+      out.write(SUBFIELD_END);
+    }
     for (at = first; at < field.to; ) {
       int end = field.nextDelimiter(at + 1);
       if (end > at + 1) {
@@ -62,6 +67,12 @@ final class MarcXmlEncoder {
       }
       at = end;
     }
+  }
+
+  /** Whether what follows the indicators is text, and not the third one of some systems. */
+  private static boolean isText(WholeField field, int from, int to) {
+    String rest = new String(field.bytes, from, to - from, UTF_8).strip();
+    return rest.length() > (to < field.to ? 1 : 0);
   }
 
   /** Writes the character at {@code from}, and returns its end. */

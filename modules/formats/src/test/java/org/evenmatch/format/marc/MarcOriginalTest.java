@@ -7,20 +7,24 @@ import static org.evenmatch.format.MarcSamples.book;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.evenmatch.base.ByteWriter;
 import org.evenmatch.format.Loaded;
 import org.evenmatch.format.MarcSamples;
+import org.evenmatch.format.whole.MarcFormat;
 import org.evenmatch.format.whole.WholeField;
 import org.evenmatch.format.whole.WholeRecord;
 import org.evenmatch.record.LossyOriginals;
 import org.evenmatch.record.RecordChunk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.marc4j.marc.Record;
 
@@ -64,11 +68,69 @@ class MarcOriginalTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"a.mrc", "a.xml", "a.marc.json", "a.mrk"})
-  void anUndecodableByteInANoteIsMarked(String name) throws IOException {
+  void undecodableBytesOfUnusedFieldsAreKept(String name) throws IOException {
+    for (char raw = 0x80; raw <= 0xFF; raw++) {
+      String[] fields = {
+        "009 t~z",
+        "245 10$aŁódź",
+        "590 ~1$aM~ller$qb~",
+        "591   $a" + "~-".repeat(raw == 0xE2 ? 70_000 : 1)
+      };
+      String file = new String(MarcSamples.file(name, book("7", fields)), ISO_8859_1);
+      // The samples' writer takes no such code, so q stands for it.
+      assertThat(
+              originals(
+                  name, file.replaceAll("q(?=b|\")", "~").replace('~', raw).getBytes(ISO_8859_1)))
+          .containsExactly(
+              "001 7\n"
+                  + String.join("\n", fields)
+                      .replace('q', '~')
+                      .replace('~', (char) (0xEF00 + raw)));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a.mrc", "a.xml", "a.marc.json", "a.mrk"})
+  void soIsEachByteOfACutCharacter(String name) throws IOException {
     String file =
-        new String(MarcSamples.file(name, book("7", TITLE, "500   $aM~ller")), ISO_8859_1);
-    assertThat(originals(name, file.replace('~', 'ü').getBytes(ISO_8859_1)))
-        .containsExactly("001 7\n" + TITLE + "\n500   $aM\uFFFDller");
+        new String(MarcSamples.file(name, book("7", TITLE, "590   $a~^, é~^")), ISO_8859_1);
+    assertThat(originals(name, file.replace("~^", "\u00E6\u009D").getBytes(ISO_8859_1)).getFirst())
+        .endsWith("$a\uEFE6\uEF9D, é\uEFE6\uEF9D");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "M~ller",
+        "\u001B(Nab~c\u001B(B",
+        "\u001B$1!2H~!?5\u001B(B",
+        "\u001B$1!2H!~5!?5\u001B(B"
+      })
+  void soAreThoseThatMarc8Lacks(String note) throws IOException {
+    String file =
+        new String(
+                MarcSamples.utf8(
+                    book("7", "245 10$aH\u001Bb2\u001BsO", "590   $a" + note.replace('$', '^'))),
+                ISO_8859_1)
+            .replace('^', '$');
+    List<String> both = new ArrayList<>();
+    for (char raw : new char[] {0xFC, 0xFF}) {
+      byte[] bytes = file.replace('~', raw).getBytes(ISO_8859_1);
+      both.addAll(originals("a.mrc", bytes));
+      assertThat(Loaded.withRejects("a.mrc", bytes, "source", "s").lossy).isNotNull();
+    }
+    assertThat(both)
+        .doesNotHaveDuplicates()
+        .allMatch(text -> text.contains("傲") == note.contains("!2H"));
+  }
+
+  @Test
+  void anEarlierReleasesSignForUndecodableBytesStillReads() {
+    byte[] stored =
+        "00000nam a2200000 a 4500590  \u001Fa\u00FD\u00C3\u00A9\u00FD\u001E".getBytes(ISO_8859_1);
+    assertThat(MarcOriginal.read(stored).fields())
+        .map(WholeField::toString)
+        .containsExactly("590   $a\uFFFDé\uFFFD");
   }
 
   @ParameterizedTest
@@ -105,6 +167,39 @@ class MarcOriginalTest {
             .replace('\'', '"');
     assertThat(Loaded.withRejects("a.marc.json", json.getBytes(UTF_8), "source", "s").lossy)
         .isEqualTo(new LossyOriginals(1, "s:7"));
+  }
+
+  @Test
+  void theTextsInAListUnderASubfieldsCodeAreKept() throws IOException {
+    String json =
+        """
+        {"leader": "00000nam a2200000 a 4500", "fields": [{"001": "7"},\
+         {"590": {"subfields": [{"a": ["x", [1, null], {"#text": "y"}]}, {"b": []}, {"c": "z"}]}}]}
+        """;
+    assertThat(originals("a.marc.json", json.getBytes(UTF_8)))
+        .containsExactly("001 7\n590   $ax$a1$ay$cz");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "10Bound with | 10$?Bound with",
+        "10é$aShelf | 10$aShelf",
+        "10é | 10$?é",
+        "10Bound with$aShelf | 10$?Bound with$aShelf"
+      })
+  void textBeforeANotesSubfieldsIsWrittenAsMarcXml(String content, String written)
+      throws IOException {
+    String text =
+        new String(MarcSamples.mrk(book("7", "590 10$aX")), UTF_8).replace("10$aX", content);
+    RecordChunk chunk =
+        Loaded.withRejects("a.mrk", text.getBytes(UTF_8), "source", "s").chunks.getFirst();
+    ByteWriter xml = new ByteWriter();
+    MarcFormat.MARCXML.write(
+        MarcOriginal.read(Objects.requireNonNull(chunk.originals().get(0))), "7", xml);
+    assertThat(originals("a.xml", Arrays.copyOf(xml.array(), xml.size())))
+        .containsExactly("001 7\n590 " + written);
   }
 
   @Test

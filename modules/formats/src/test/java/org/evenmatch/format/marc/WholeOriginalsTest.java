@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.evenmatch.base.KnownIssue;
 import org.evenmatch.format.Loaded;
 import org.evenmatch.format.MarcSamples;
 import org.evenmatch.format.whole.WholeRecords;
@@ -97,6 +98,12 @@ class WholeOriginalsTest {
             .replace("\"ind1\"", "\"b\":\"more\",\"ind1\"");
     assertThat(Loaded.withRejects("a.marc.json", json.getBytes(UTF_8), "source", "s").lossy)
         .isNotNull();
+  }
+
+  @Test
+  @KnownIssue(value = "an original lacks the parts for which MARC has no place", failsAt = "fields")
+  void textBetweenFieldsIsKept() throws IOException {
+    assertThat(lastFields(xml("Bound with"))).as("fields").anyMatch(f -> f.contains("Bound with"));
   }
 
   @Test

@@ -287,14 +287,15 @@ class ParquetReaderTest {
         .hasSize(3);
   }
 
-  /** Both are by pyarrow, and have a column whose values are Parquet files. */
-  @Test
-  void anUnnamedIndexLevelBeforeANamedOneIsNoField() throws IOException {
-    assertThat(Loaded.records("a.parquet", resource("pandas-two-levels.parquet")))
+  @ParameterizedTest
+  @ValueSource(strings = {"pandas-two-levels.parquet", "pandas-nested-level.parquet"})
+  void anUnnamedIndexLevelBeforeANamedOneIsNoField(String name) throws IOException {
+    assertThat(Loaded.records(name, resource(name)))
         .isEqualTo(
             Loaded.records("a.csv", "id,title\na,x\nb,y\n".getBytes(StandardCharsets.UTF_8)));
   }
 
+  /** Both are by pyarrow, and have a column whose values are Parquet files. */
   @Test
   void statisticsThatSpellAJointAreNone() throws IOException {
     for (String name : List.of("files-in-statistics.parquet", "files-in-index.parquet")) {

@@ -13,12 +13,14 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
 import org.evenmatch.base.KnownIssue;
 import org.evenmatch.format.Loaded;
 import org.evenmatch.format.MarcSamples;
 import org.evenmatch.format.ReadOptions;
+import org.evenmatch.format.marc.MarcOriginal;
 import org.evenmatch.format.read.SmallTables;
 import org.evenmatch.record.RecordChunk;
 import org.junit.jupiter.api.Test;
@@ -150,17 +152,38 @@ class AmbiguousInputsTest extends DatasetsFixture {
   }
 
   @Test
-  @KnownIssue(value = "an original loses undecodable bytes of unused fields", failsAt = "losses")
   void anOriginalKeepsEveryByte() throws IOException {
-    assertThat(latin1("245 10$aŁódź", "590   $aCh~teau").lossy).as("losses").isNull();
+    byte[] stored = latin1("245 10$aŁódź", "590   $aCh~teau").chunks.getFirst().originals().get(0);
+    assertThat(MarcOriginal.read(Objects.requireNonNull(stored)).control("590"))
+        .endsWith("Ch\uEFE2teau");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"2.0", "2004-05-06 00:00:00"})
+  void aFoldersTextStaysText(String text) throws IOException {
+    for (String name : List.of("a.csv", "a.tsv")) {
+      assertThat(Loaded.records("v=" + text + "/" + name, "id\n1\n"))
+          .isEqualTo(Loaded.records("a.csv", "id,v\n1," + text + "\n"));
+    }
   }
 
   @Test
   @KnownIssue(
-      value = "a folder's text that looks like a number is also that number",
+      value = "above typed files, a folder's text that looks like a number is also that number",
       failsAt = "values")
-  void aFoldersTextStaysText() throws IOException {
-    assertThat(Loaded.records("v=2.0/a.csv", "id\n1\n")).as("values").containsExactly("1 v=[2.0]");
+  void alsoAboveFilesThatHaveNumbers() throws IOException {
+    assertThat(Loaded.records("v=2.0/a.jsonl", "{\"id\":1}\n"))
+        .as("values")
+        .containsExactly("1 v=[2.0]");
+  }
+
+  @Test
+  @KnownIssue(value = "a binary id is the same as the text that spells it", failsAt = "records")
+  void aTextIsNotTheBinaryIdThatItSpells() throws IOException {
+    try (InputStream raw = Loaded.class.getResourceAsStream("binary-id-raw.parquet")) {
+      loadAll(new Datasets.File("a.parquet", raw));
+    }
+    assertThat(load(null, false, "0041,other\n").added()).as("records").isOne();
   }
 
   /** A tilde stands for the byte of â. */
