@@ -109,6 +109,19 @@ class EngineTrainingTest {
   }
 
   @Test
+  void anUnseenLevelTakesNothingFromAVeto() {
+    add(null, people.households(2000, 1, 0.3));
+    String job =
+        JOB
+            + "  - {field: passport, levels: [{exact: true, weight: 0}, {first_words: true, weight: 0}], else: ";
+
+    double unseen = weights(engine.train(job + "-100}"), "passport").get(1);
+
+    assertThat(unseen).isBetween(-10.0, 25.0);
+    assertThat(weights(engine.train(job + "-1000}"), "passport").get(1)).isEqualTo(unseen);
+  }
+
+  @Test
   void fixedWeightsAndVetoesStay() {
     add(null, people.households(2000, 1, 0.3));
     Training training =

@@ -256,13 +256,18 @@ final class ModelFit {
         capUnseenElse(fitted.levels()[c], seen[c], text.isRanked(c, baseline.otherwise(c)));
       }
     }
+    // A veto is a policy, so a level beside it goes by what the data says of the vetoed one.
+    double[][] evidence =
+        baseline.table(
+            (c, level) ->
+                text.isVeto(c, level) ? independent[c][level] : fitted.levels()[c][level]);
     return new WeightRegression.Weights(
         rounded(fitted.prior()),
         baseline.table(
             (c, level) ->
                 kept(seen, c, level)
                     ? text.weight(c, level)
-                    : rounded(interpolated(fitted.levels()[c], seen[c], level))));
+                    : rounded(interpolated(evidence[c], seen[c], level))));
   }
 
   /** An {@code else} that no pair reaches has only pseudo-counts, so it earns no reward. */
