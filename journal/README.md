@@ -296,7 +296,7 @@ Each entry in [bugs/](bugs) says who found the bug, how it showed, its cause, it
 | [Recovery and identity](bugs/lessons/recovery-and-identity.md) | Files deleted on incomplete knowledge, and nodes that changed by themselves | 36 |
 | [Backups and buckets](bugs/lessons/confirmations.md) | Absences that were taken for facts | 15 |
 | [The catalogue, decisions and the page](bugs/lessons/catalogue.md) | Changes that did not name the state that they were meant for | 43 |
-| [The feed and merged records](bugs/lessons/feed.md) | Exports that did not name their publication, and one record that stopped all | 22 |
+| [The feed and merged records](bugs/lessons/feed.md) | Exports that did not name their publication, and one record that stopped all | 23 |
 | [Requests on a shared node](bugs/lessons/requests-on-a-shared-node.md) | Guessed memory, endless waits, and runs that outlived their readers | 31 |
-| [Reads, tables and training](bugs/lessons/defaults-that-answer.md) | Empty or unknown things that got a meaning | 28 |
+| [Reads, tables and training](bugs/lessons/defaults-that-answer.md) | Empty or unknown things that got a meaning | 29 |
 | [A test must fail when what it claims did not happen](bugs/lessons/tests.md) | Faults that tests claimed and never made, and the bugs behind them | 7 |

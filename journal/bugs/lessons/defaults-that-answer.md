@@ -25,6 +25,7 @@ and a number of an unknown type passed for a plain one. Each such case now has a
 - [A date format that fitted no record gave no message](../unfit-date-format-is-silent.md)
 - [The coverage check saw only the id of a large record](../coverage-check-sees-only-ids.md)
 - [`85` and `1985` were a hundred years apart](../short-year-has-no-century.md)
+- [A result of 0.6.0 with a padded year could not be read](../padded-year-makes-a-result-unreadable.md)
 - [The date format `d/M/y` read `85` as the year 85](../single-y-reads-the-year-85.md)
 - [Training makes the MARC preset merge look-alikes (open)](../training-undoes-the-presets-guards.md)
 - [Without labels, `train` takes households for matches (open)](../households-pass-for-matches.md)

@@ -21,6 +21,7 @@ Rules that built fields anew lost what they did not know, and each refusal of on
 Entries:
 [merged-drops-numbers-of-010-and-035](../merged-drops-numbers-of-010-and-035.md),
 [merged-repeats-one-issn](../merged-repeats-one-issn.md),
+- [Merged MARC can have one number in two 035s](../number-in-two-035s.md)
 [long-link-numbers-mix](../long-link-numbers-mix.md),
 [library-reads-others-donors-and-prices](../library-reads-others-donors-and-prices.md),
 [one-long-field-stops-all-nightly-exports](../one-long-field-stops-all-nightly-exports.md),

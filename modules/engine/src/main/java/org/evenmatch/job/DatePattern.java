@@ -30,6 +30,7 @@ final class DatePattern {
 
   private static final Pattern QUOTE_OR_YEAR = Pattern.compile("'[^']*'|y+|u+");
   private static final Pattern QUOTE = Pattern.compile("'[^']*'");
+  private static final Pattern PAD = Pattern.compile("p+\\z");
   private static final int USUAL_FIRST_YEAR = 2000;
 
   private final String pattern;
@@ -52,9 +53,13 @@ final class DatePattern {
       if ((letters == 2 || (letters == 1 && stated)) && !part.group().startsWith("'")) {
         ChronoField year =
             part.group().startsWith("y") ? ChronoField.YEAR_OF_ERA : ChronoField.YEAR;
-        builder
-            .appendPattern(pattern.substring(read, part.start()))
-            .appendValueReduced(year, 2, letters == 2 ? 2 : 4, firstYear);
+        String before = pattern.substring(read, part.start());
+        String unpadded = PAD.matcher(before).replaceFirst("");
+        builder.appendPattern(unpadded);
+        if (unpadded.length() < before.length()) {
+          builder.padNext(before.length() - unpadded.length());
+        }
+        builder.appendValueReduced(year, 2, letters == 2 ? 2 : 4, firstYear);
         read = part.end();
       }
     }

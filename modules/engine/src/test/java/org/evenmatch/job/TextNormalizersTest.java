@@ -55,6 +55,7 @@ class TextNormalizersTest {
           {date: uMMdd};                  19700102;                  1
           {date: uMMdd};                  701012;                    ``
           {date: d/M/y G};                1/1/1 AD;                  -719162
+          {date: d/M/pppyy};              1/1/ 00;                   10957
           {date: d/M/y from 1930};        2/1/70;                    1
           {date: d/M/y from 1930};        2/1/1970;                  1
           {date: d/M/y from 1930};        1/1/2070;                  36525

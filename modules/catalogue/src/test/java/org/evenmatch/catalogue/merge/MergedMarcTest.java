@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.assertj.core.api.Assertions;
+import org.evenmatch.base.KnownIssue;
 import org.evenmatch.format.whole.MarcFormat;
 import org.evenmatch.format.whole.WholeRecord;
 import org.evenmatch.format.whole.WholeRecords;
@@ -230,6 +231,15 @@ class MergedMarcTest {
                 member("b", "035   $a(B)2", "035   $z(D)4")))
         .filteredOn(line -> !line.matches("00.*|.*\\(.\\)1"))
         .containsExactly("035   $z(A)3$9one$z(B)2$9two", "035   $9x$a(C)3$9y$z(D)4");
+  }
+
+  @Test
+  @KnownIssue(value = "a number in a field that is kept whole can repeat", failsAt = "its fields")
+  void aNumberWithTwoQualifiersComesOnce() {
+    assertThat(merge(member("a", "035   $a(X)5$z(X)6$9one"), member("b", "035   $a(X)5$9two")))
+        .filteredOn(line -> line.contains("(X)5"))
+        .as("its fields")
+        .hasSize(1);
   }
 
   @Test
