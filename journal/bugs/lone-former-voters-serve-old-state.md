@@ -16,7 +16,7 @@ If more are silent, the voters wait until one node that does not vote answers, o
 **What cannot be fixed.** Take five nodes, of which four start with whole logs and the fifth is silent. In one world, the power failed and the fifth is dead.
 In another, the operator recovered on the fifth, added new nodes, and all of those are now out of reach. The four have the same disks and get the same messages in both, so they do the same.
 The guarantees have them start in the first world, so they start in the second. The same holds for rolled-back voters whose successors all joined after their logs end.
-Waiting for all five would make one dead machine stop the cluster, and would still not stop three voters that never went down. `HistoryIT.formerVoterThatKnowsNoOtherMemberGivesNoOldAnswer` shows it.
+Waiting for all five would make one dead machine stop the cluster, and would still not stop three voters that never went down. `HistoryIT.formerVoterThatKnowsNoOtherMemberGivesNoOldAnswer` shows it for rolled-back voters, and `RecoveredIdIT.oldVotersOutOfReachGiveNoOldAnswer` for a recovery.
 
 **Left by choice.** One node that was cut off together with the old voters lets them start. To rule that out, all but F members would have to answer, and 1,000 machines would then seldom restart by themselves.
 

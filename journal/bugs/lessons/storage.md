@@ -6,6 +6,7 @@ The way out of a full disk needed space itself: for an election, a checkpoint, o
 
 Entries:
 [disk-stall-counts-other-waits](../disk-stall-counts-other-waits.md),
+[full-disks-fail-runs-one-by-one](../full-disks-fail-runs-one-by-one.md),
 [dropped-job-frees-nothing-on-full-disks](../dropped-job-frees-nothing-on-full-disks.md),
 [failed-snapshot-closes-the-raft-server](../failed-snapshot-closes-the-raft-server.md),
 [drops-free-nothing-after-compaction](../drops-free-nothing-after-compaction.md),

@@ -3,6 +3,8 @@ package org.evenmatch.schedule;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.stream.Stream;
+import org.evenmatch.base.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 /** When full disks end a run, in simulated time. */
@@ -86,6 +88,33 @@ class DiskStallTest {
       }
     }
     assertThat(runs).filteredOn(run -> run.failure() == null).hasSize(1);
+  }
+
+  @Test
+  void runsThatHaveStoredNothingDoNotFailOneByOne() {
+    assertThat(stallFourRuns(125)).allMatch(run -> run.failure() != null);
+  }
+
+  @Test
+  @KnownIssue(
+      value = "the first run to fail gives the others a second minute",
+      failsAt = "the runs")
+  void eachRunFailsAfterItsOwnMinute() {
+    assertThat(stallFourRuns(80)).as("the runs").allMatch(run -> run.failure() != null);
+  }
+
+  private List<RunSchedule> stallFourRuns(int seconds) {
+    List<RunSchedule> runs =
+        Stream.of("a", "b", "c", "d").map(id -> cluster.submit(id, 5)).toList();
+    for (int second = 1; second <= seconds; second++) {
+      for (RunSchedule run : runs) {
+        run.diskFull("full", second * UniformStage.SECOND);
+        if (run.failure() != null) {
+          cluster.scheduler.close(run.key().id());
+        }
+      }
+    }
+    return runs;
   }
 
   private static void fill(List<UniformStage.Machine> machines, String run) {
