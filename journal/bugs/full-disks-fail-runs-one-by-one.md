@@ -6,10 +6,10 @@
 
 **Cause.** The end of any run [started the others' 60 s again](../full-disks.md#when-a-job-can-never-fit), as it might free room.
 
-**Fix.** Of the runs that end without stored files, only the first does that. So any number of such runs fail within about two minutes.
+**Fix.** Of the runs that end without stored files, only the first does that. The four now fail after 64, 127, 127 and 127 s.
 
 **Test.** `DiskStallTest.runsThatHaveStoredNothingDoNotFailOneByOne`.
 
 **Cost.** Of three runs that block each other only by scratch files, all can fail where the last used to pass.
 
-**Not chosen.** Letting no such run count, which would end all after one minute. The leader does not know what scratch space their attempts take, so of two runs that block each other, both would fail.
+**Still open.** The manual says 60 s (`eachRunFailsAfterItsOwnMinute`). Letting no such run count would keep that. But the leader does not know what scratch space their attempts take, so of two runs that block each other, both would fail.
