@@ -288,7 +288,7 @@ Each entry in [bugs/](bugs) says who found the bug, how it showed, its cause, it
 | [Reading MARC](bugs/lessons/reading-marc.md) | Lenient parsers that dropped text, and encodings that only spelling tells apart | 23 |
 | [Loads and data sets](bugs/lessons/loads.md) | Ids salvaged from broken bytes, late requests, and repeats | 44 |
 | [Membership, recovery and restored copies](bugs/lessons/membership.md) | Telling a moved cluster from its copy by inference | 65 |
-| [Disks and stored files](bugs/lessons/storage.md) | Full and dead disks, and copies that counted but did not exist | 22 |
+| [Disks and stored files](bugs/lessons/storage.md) | Full and dead disks, and copies that counted but did not exist | 23 |
 | [Memory](bugs/lessons/memory.md) | Input within the limits that still filled a heap | 28 |
 | [Jobs, results and upgrades](bugs/lessons/jobs.md) | Uneven work, large components, and results of earlier releases | 24 |
 | [Commands, the API and `evaluate`](bugs/lessons/clients.md) | Exit codes after a save, time limits, output files, and guessed columns | 42 |

@@ -1,15 +1,14 @@
-# On full disks, runs failed one a minute
+# On full disks, runs fail one a minute
 
 **Found by** an independent test of the core.
 
 **How it showed.** Four jobs that had stored nothing failed after 64, 125, 185 and 251 s, and kept their snapshots meanwhile.
 
-**Cause.** The end of any run [started the others' 60 s again](../full-disks.md#when-a-job-can-never-fit), as it might free room.
+**Cause.** The end of any run [starts the others' 60 s again](../full-disks.md#when-a-job-can-never-fit), as it might free room.
 
-**Fix.** Of the runs that end without stored files, only the first does that. The four now fail after 64, 127, 127 and 127 s.
+**Fix.** None; it is a known issue, and costs only time.
 
-**Test.** `DiskStallTest.runsThatHaveStoredNothingDoNotFailOneByOne`.
+**Test.** `DiskStallTest.eachRunFailsAfterItsOwnMinute`, expected to fail.
 
-**Cost.** Of three runs that block each other only by scratch files, all can fail where the last used to pass.
-
-**Still open.** The manual says 60 s (`eachRunFailsAfterItsOwnMinute`). Letting no such run count would keep that. But the leader does not know what scratch space their attempts take, so of two runs that block each other, both would fail.
+**What failed.** The leader does not know what scratch space a run's attempts take. So if runs without stored files did not count, two runs that block each other would both fail.
+We tried letting only the first such run count. The four jobs then failed after 64, 127, 127 and 127 s. But of three runs that block each other, all could fail where the last passes today, so we took it out.

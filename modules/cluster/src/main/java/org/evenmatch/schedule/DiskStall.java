@@ -24,9 +24,6 @@ final class DiskStall {
   /** The runs that were active when the stall began. Later ones cannot prolong it. */
   private List<RunKey> rivals = List.of();
 
-  /** The first of them that has ended without stored files. */
-  private @Nullable RunKey firstEmpty;
-
   private long lastRefusal;
   private long stalledNanos;
   private boolean mayRecover;
@@ -38,28 +35,11 @@ final class DiskStall {
 
   void end() {
     rivals = List.of();
-    firstEmpty = null;
     refusedAt.clear();
   }
 
   void progressed(RunKey other) {
     mayRecover |= rivals.contains(other);
-  }
-
-  /**
-   * A run without stored files may still have held scratch space. But only one such run gets the
-   * benefit of that doubt, or each would add its time to all others.
-   */
-  void ended(RunSchedule other) {
-    if (!rivals.contains(other.key())) {
-      return;
-    }
-    if (storedBytes(other) > 0) {
-      mayRecover = true;
-    } else if (firstEmpty == null || firstEmpty.equals(other.key())) {
-      firstEmpty = other.key();
-      mayRecover = true;
-    }
   }
 
   /** Notes a refusal, of a worker's task or of the leader. */
@@ -88,21 +68,17 @@ final class DiskStall {
         && (last == null || now - last > LIMIT.toNanos() / 2);
   }
 
-  private static List<AcceptedAttempt> done(RunSchedule run) {
-    return run.tasks().stream().map(task -> task.result).filter(Objects::nonNull).toList();
-  }
-
-  private static long storedBytes(RunSchedule run) {
-    return done(run).stream()
-        .flatMap(attempt -> attempt.files().stream())
-        .mapToLong(file -> (long) file.size() * file.holders().size())
-        .sum();
-  }
-
   private String verdict(String refusal) {
+    List<TaskState> tasks = run.tasks();
+    List<AcceptedAttempt> done =
+        tasks.stream().map(task -> task.result).filter(Objects::nonNull).toList();
+    long bytes =
+        done.stream()
+            .flatMap(attempt -> attempt.files().stream())
+            .mapToLong(file -> (long) file.size() * file.holders().size())
+            .sum();
     return ("it does not fit on the disks. With %,d of %,d planned tasks done it had stored %,d bytes, and found no more room for %d s; %s."
             + " Its space is freed. Drop jobs or data sets, add disks, or use narrower blocking rules")
-        .formatted(
-            done(run).size(), run.tasks().size(), storedBytes(run), LIMIT.toSeconds(), refusal);
+        .formatted(done.size(), tasks.size(), bytes, LIMIT.toSeconds(), refusal);
   }
 }

@@ -395,16 +395,11 @@ public final class RunSchedule {
     stall.refused(null, refusal, now);
   }
 
-  /** Tells all runs that this one has got further, and so will free space. */
-  private void noteProgress() {
+  /** Tells all runs that this one has got further or has ended, which may free space. */
+  void noteProgress() {
     for (RunSchedule run : scheduler.runs()) {
       run.stall.progressed(key);
     }
-  }
-
-  /** Tells all runs that this one has ended, which may free space. */
-  void noteEnd() {
-    scheduler.runs().forEach(run -> run.stall.ended(this));
   }
 
   List<TaskState> tasks() {
@@ -437,7 +432,7 @@ public final class RunSchedule {
   public void fail(Failure.Kind kind, String why) {
     if (failure == null) {
       failure = new Failure(kind, why);
-      noteEnd();
+      noteProgress();
       scheduler.listener.runChanged(key.id());
     }
   }

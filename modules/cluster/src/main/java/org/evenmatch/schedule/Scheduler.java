@@ -94,7 +94,7 @@ public final class Scheduler {
       for (WorkerState worker : workers.all()) {
         worker.held.stream().filter(a -> a.run.equals(run)).toList().forEach(this::takeBack);
       }
-      run.noteEnd();
+      run.noteProgress();
       runsChanged();
     }
   }

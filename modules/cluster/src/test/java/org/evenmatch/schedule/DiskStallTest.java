@@ -91,14 +91,7 @@ class DiskStallTest {
   }
 
   @Test
-  void runsThatHaveStoredNothingDoNotFailOneByOne() {
-    assertThat(stallFourRuns(125)).allMatch(run -> run.failure() != null);
-  }
-
-  @Test
-  @KnownIssue(
-      value = "the first run to fail gives the others a second minute",
-      failsAt = "the runs")
+  @KnownIssue(value = "each run that fails gives the others another minute", failsAt = "the runs")
   void eachRunFailsAfterItsOwnMinute() {
     assertThat(stallFourRuns(80)).as("the runs").allMatch(run -> run.failure() != null);
   }
