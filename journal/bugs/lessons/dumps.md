@@ -32,6 +32,9 @@ Entries:
 [unused-fields-are-decoded-by-other-rules](../unused-fields-are-decoded-by-other-rules.md),
 [originals-lose-undecodable-bytes](../originals-lose-undecodable-bytes.md),
 [marcxml-export-drops-text-before-subfields](../marcxml-export-drops-text-before-subfields.md),
+[marc8-accent-breaks-a-reference](../marc8-accent-breaks-a-reference.md),
+[marc8-script-lowers-subfield-codes](../marc8-script-lowers-subfield-codes.md),
+[late-title-parts-an-exported-record](../late-title-parts-an-exported-record.md),
 [record-is-taken-for-a-header](../record-is-taken-for-a-header.md),
 [dos-end-mark-changes-an-id](../dos-end-mark-changes-an-id.md),
 [unchosen-order-of-files-decides](../unchosen-order-of-files-decides.md),

@@ -3,9 +3,11 @@ package org.evenmatch.format.marc;
 import java.io.ByteArrayInputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.evenmatch.base.ByteWriter;
 import org.evenmatch.format.input.UndecodedBytes;
 import org.marc4j.Constants;
@@ -13,7 +15,9 @@ import org.marc4j.ConverterErrorHandler;
 import org.marc4j.MarcPermissiveStreamReader;
 import org.marc4j.converter.impl.AnselToUnicode;
 import org.marc4j.converter.impl.CodeTableInterface;
+import org.marc4j.marc.DataField;
 import org.marc4j.marc.Record;
+import org.marc4j.marc.Subfield;
 
 /** marc4j's forgiving reader of MARC-8, kept from looping and from mending what is sound. */
 final class Marc8Converter extends MarcPermissiveStreamReader {
@@ -21,6 +25,8 @@ final class Marc8Converter extends MarcPermissiveStreamReader {
 
   private static final Pattern WIDE_REFERENCE =
       Pattern.compile("&#x0*(10\\p{XDigit}{4}(?=;)|[1-9A-Fa-f]\\p{XDigit}{4})(?:%x)?;?");
+
+  private static final Pattern PARTED_REFERENCE = Pattern.compile("&(\\p{M}++)(#x\\p{XDigit}++;)");
 
   /** The escapes to Cyrillic and to Chinese, Japanese and Korean. */
   private static final Pattern TO_SCRIPT_WITH_BAR = Pattern.compile("\\e(?:([(,]N)|[(,]?\\$)");
@@ -30,6 +36,9 @@ final class Marc8Converter extends MarcPermissiveStreamReader {
 
   private final Feed feed;
   private final Ending ansel = new Ending(this);
+
+  /** The latest data field, with only its true delimiters. */
+  private byte[] lastField = {};
 
   Marc8Converter() {
     this(new Feed());
@@ -53,10 +62,15 @@ final class Marc8Converter extends MarcPermissiveStreamReader {
     }
     try {
       ansel.setTranslateNCR(false);
-      return ansel.convert(raw.toCharArray());
+      return withWholeReferences(ansel.convert(raw.toCharArray()));
     } catch (RuntimeException _) {
       return unconverted(raw);
     }
+  }
+
+  /** marc4j moves a mark behind the next character, even if that only starts a reference. */
+  static String withWholeReferences(String converted) {
+    return PARTED_REFERENCE.matcher(converted).replaceAll("&$2$1");
   }
 
   private static String unconverted(String raw) {
@@ -99,6 +113,7 @@ final class Marc8Converter extends MarcPermissiveStreamReader {
    */
   @Override
   public void cleanupBadFieldSeperators(byte[] field, Record record) {
+    lastField = field;
     String text = new String(field, StandardCharsets.ISO_8859_1);
     if (text.indexOf(ESCAPE) < 0) {
       super.cleanupBadFieldSeperators(field, record);
@@ -122,6 +137,27 @@ final class Marc8Converter extends MarcPermissiveStreamReader {
         System.arraycopy(stretch, 0, field, start, at - start);
         start = at;
         suspect = false;
+      }
+    }
+  }
+
+  /**
+   * Gives the last field that was converted its capital codes back, which marc4j makes small. Local
+   * fields use $A and $a for different things.
+   */
+  void restoreCodes(DataField last) {
+    Iterator<String> written =
+        Stream.of(new String(lastField, StandardCharsets.ISO_8859_1).split("[\\x1E\\x1F]"))
+            .skip(1)
+            .filter(subfield -> subfield.length() > 1)
+            .iterator();
+    for (Subfield subfield : last.getSubfields()) {
+      while (!subfield.getData().isEmpty() && written.hasNext()) {
+        char code = written.next().charAt(0);
+        if (Character.toLowerCase(code) == Character.toLowerCase(subfield.getCode())) {
+          subfield.setCode(code);
+          break;
+        }
       }
     }
   }

@@ -113,6 +113,7 @@ final class Marc8Fields {
         List<DataField> mended = convert(bytes, layout, fields, lostEscapes).getDataFields();
         if (mended.size() == fields.length) {
           MarcRecord record = new MarcRecord(MarcRecord.Syntax.MARKUP);
+          converter.restoreCodes(mended.getLast());
           add(mended.getLast(), record);
           String text = record.content(0);
           if (!lostEscapes || raw.contains(LOST_ESCAPE) || wasAllScript(raw, text)) {

@@ -32,8 +32,9 @@ public final class MarcTextReader {
   /** A number in braces is text, but for the bytes that mark what sorting skips. */
   private static final Pattern MNEMONIC = Pattern.compile("\\{(?:8[89]|(?![0-9]+})\\w{2,10})}");
 
-  /** In MARC-8 a mark stands before its letter, as in "{acute}e". */
-  private static final Pattern MNEMONICS = Pattern.compile("(?:" + MNEMONIC + "){1,8}[A-Za-z]?");
+  /** In MARC-8 a mark stands before its letter or sign, as in "{acute}e". */
+  private static final Pattern MNEMONICS =
+      Pattern.compile("(?:" + MNEMONIC + "){1,8}(?:&#x\\p{XDigit}++;|[ -z&&[^\\\\]])?");
 
   /** MARC-8's subscripts, superscripts and Greek symbols. */
   private static final Pattern SMALL_SET =
@@ -262,7 +263,7 @@ public final class MarcTextReader {
     if (bytes.indexOf('\u001B') >= 0) {
       throw new BadRecord("the record spells another script with {esc}; save the file as UTF-8");
     }
-    return Matcher.quoteReplacement(marc8.convert(bytes));
+    return Matcher.quoteReplacement(Marc8Converter.withWholeReferences(marc8.convert(bytes)));
   }
 
   private MarcRecord open(LineReader lines) {

@@ -1,6 +1,7 @@
 package org.evenmatch.format.whole;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -14,6 +15,7 @@ final class Iso2709Writer {
   private static final char RECORD_END = 0x1D;
   private static final char FIELD_END = 0x1E;
   private static final int ENTRY_BYTES = 12;
+  private static final int TITLE = 245;
   static final int MOST_FIELD_BYTES = 9_999;
 
   /** What a record has for its fields and their directory entries. */
@@ -34,7 +36,7 @@ final class Iso2709Writer {
     }
     // As library systems do, each continuation repeats the leader and the 001.
     List<WholeField> id = fields.stream().filter(f -> f.tag().equals("001")).limit(1).toList();
-    Iterator<WholeField> own = descriptionFirst(fields).iterator();
+    Iterator<WholeField> own = titleFirst(descriptionFirst(fields)).iterator();
     List<WholeField> ahead = new ArrayList<>();
     for (boolean first = true; ; first = false) {
       for (long size = size(ahead); size <= 2 * ROOM && (own.hasNext() || more.hasNext()); ) {
@@ -77,6 +79,18 @@ final class Iso2709Writer {
     }
     first.addAll(last);
     return first;
+  }
+
+  /** A later part with a 245 would be a record of its own. */
+  private static List<WholeField> titleFirst(List<WholeField> fields) {
+    int place = 0;
+    int most = endOfRoom(fields, 0, ROOM / 2);
+    while (place < most && fields.get(place).number() <= TITLE) {
+      place++;
+    }
+    List<WholeField> sorted = new ArrayList<>(fields);
+    sorted.subList(place, sorted.size()).sort(Comparator.comparing(f -> f.number() != TITLE));
+    return sorted;
   }
 
   private static WholeField writable(WholeField field, String name) {

@@ -132,12 +132,34 @@ class WholeOriginalsTest {
     assertThat(fields.get(3)).endsWith("张玲.");
   }
 
-  /** Each character is a byte, and a tilde stands for a dollar sign. */
+  @Test
+  void capitalCodesStayInAFieldWithAnotherScript() throws IOException {
+    assertThat(
+            binary(' ', "245 10$aA", "952   $aPG$b\u001B(NDAR\u001B(B^A^aHall^AMain^BTop")
+                .getLast())
+        .isEqualTo("952   $aPG$bдар$aHall$AMain$BTop");
+    assertThat(binary('a', "245 10$a~1!2H!?5(B", "880 1 $a~1'=G!K>(B^BStack").getLast())
+        .endsWith("张玲$BStack");
+  }
+
+  @Test
+  void aMarkFollowsTheWholeReferenceThatItStoodBefore() throws IOException {
+    String note = "590   $aM&#x0254;\u0303n 23\u0304";
+    assertThat(
+            binary(' ', "245 10$aH\u001Bb2\u001BsO", "590   $aM\u00E4&#x0254;n 2\u00E53").getLast())
+        .isEqualTo(note);
+    byte[] text = MarcSamples.mrk(book("1", "590   $aM{tilde}&#x0254;n 2{macr}3"));
+    assertThat(lastFields(Loaded.withRejects("a.mrk", text, "source", "s")).getLast())
+        .isEqualTo(note);
+  }
+
+  /** Each character is a byte, a tilde stands for a dollar sign, and a caret for a delimiter. */
   private static List<String> binary(char coding, String... fields) throws IOException {
     Record record = book("1", fields);
     ByteArrayOutputStream out = new ByteArrayOutputStream();
     new MarcStreamWriter(out, "ISO8859_1").write(record);
-    byte[] bytes = out.toString(ISO_8859_1).replace('~', '$').getBytes(ISO_8859_1);
+    byte[] bytes =
+        out.toString(ISO_8859_1).replace('~', '$').replace('^', '\u001F').getBytes(ISO_8859_1);
     bytes[9] = (byte) coding;
     return lastFields(Loaded.withRejects("a.mrc", bytes, "source", "s"));
   }

@@ -12,6 +12,7 @@ import org.evenmatch.base.ByteWriter;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.marc4j.MarcReader;
 import org.marc4j.MarcStreamReader;
 import org.marc4j.MarcXmlReader;
@@ -65,6 +66,18 @@ class MarcFormatTest {
     assertThat(lines(parts.getFirst())).contains("245 10$aTitle");
     assertThat(parts.stream().flatMap(part -> lines(part).stream().skip(1)).sorted().toList())
         .isEqualTo(lines.stream().skip(1).sorted().toList());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"952", "ITM", "240"})
+  void alsoIfTheTitleComesLast(String tag) {
+    List<String> lines = new ArrayList<>(List.of("001 e7"));
+    for (int i = 0; i < 8000; i++) {
+      lines.add(tag + "   $alibrary" + i);
+    }
+    lines.addAll(List.of("245 10$aTitle", "245 10$aAnother"));
+    List<Record> parts = readBack(MarcFormat.MARC, WholeRecords.of(lines));
+    assertThat(parts).map(part -> part.getVariableFields("245").size()).containsExactly(2, 0, 0);
   }
 
   @Test

@@ -1,0 +1,11 @@
+# A long record with a late title was exported in parts that did not join
+
+**Found by** an independent test of the clients and connectors.
+
+**How it showed.** A record with 2,000 items before its 245 was written as ISO 2709, and loaded again with 509 of them.
+
+**Cause.** The 245 fell into the second part, which a reader takes for a new record. The writer moved only surplus numbers behind the title.
+
+**Fix.** In a record that is continued, every 245 goes before the first field with a higher tag, and into the first half of the first part.
+
+**Test.** `MarcFormatTest.alsoIfTheTitleComesLast`.
