@@ -6,6 +6,8 @@
 
 **Cause.** Some Windows programs put backslashes between folders, so every byte 0x5C became a slash. It is also the second byte of 表, which left a hidden file `.csv`.
 
-**Fix.** In a name that is not UTF-8, 0x5C after a byte beyond ASCII is part of the name. A zip does not state its code page, and this reading can only make a hidden file count.
+**Fix.** A zip does not state its code page, so 0x5C after a byte beyond ASCII has two readings. They matter before a dot. If only an extension follows, the byte ends a letter. Otherwise the zip is refused with that cause.
 
 **Test.** `ArchivesTest.aNameInACodePageHidesNoFile`.
+
+**What failed.** We first took every such byte for part of a letter, and thought that harmless. A test of the fix put true backslashes after a Cyrillic folder: `_temporary` went unseen, and a hidden folder's stale records replaced the new ones.

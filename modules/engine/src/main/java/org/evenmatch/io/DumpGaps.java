@@ -3,6 +3,7 @@ package org.evenmatch.io;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -27,12 +28,18 @@ public final class DumpGaps {
   private static final int MOST_ID_CHARS = 16 << 20;
   private static final int LONGEST_TEXT = 200;
 
+  // The stored hashes of open ends. They are one habit only if every file of the dump has one.
+  private static final long ALL_ENDS_OPEN = 1;
+  private static final long ONE_END_OPEN = 2;
+
   private final Set<String> ids = new HashSet<>();
   private final FlawList flaws = new FlawList();
   private final LongSet habits = new LongOpenHashSet();
   private final Set<Long> harmless = new TreeSet<>();
   private final LongSet enclosed = new LongOpenHashSet();
   private final Harvest harvest = new Harvest();
+  private final List<String> openEnds = new ArrayList<>();
+  private int files;
   private int idChars;
   private @Nullable String damage;
 
@@ -81,10 +88,20 @@ public final class DumpGaps {
     damage(message(place));
   }
 
-  void endedOpen(String file) {
-    damage(
+  /** Packing shows that no transfer has cut a file, but its writer may still have died. */
+  void endedOpen(String file, boolean packed) {
+    String message =
         NameRules.shorten(file, LONGEST_TEXT)
-            + " has no line end after its last row (in .mrk text, no blank line), as if cut short");
+            + " has no line end after its last row (in .mrk text, no blank line), as if cut short";
+    if (packed) {
+      openEnds.add(message);
+    } else {
+      damage(message);
+    }
+  }
+
+  void fileEnded() {
+    files++;
   }
 
   /** Ends the dump. Throws BAD_INPUT if it is a harvest that broke off. */
@@ -95,6 +112,11 @@ public final class DumpGaps {
           last
               + " is the last page but has a resumption token or a next position, so the harvest broke off, and --replace would remove the records that it lacks;"
               + " finish the harvest, and give its pages in order or as a folder");
+    }
+    if (files > 0 && openEnds.size() == files) {
+      flaws.add(ALL_ENDS_OPEN, openEnds.getLast());
+    } else {
+      openEnds.forEach(message -> flaws.add(ONE_END_OPEN, message));
     }
     harvest.gap().ifPresent(gap -> damage(NameRules.shorten(gap, 2 * LONGEST_TEXT)));
   }

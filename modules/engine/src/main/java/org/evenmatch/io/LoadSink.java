@@ -256,9 +256,9 @@ public final class LoadSink implements RecordSink {
   }
 
   @Override
-  public void endedOpen(String file) {
+  public void endedOpen(String file, boolean packed) {
     if (gaps != null) {
-      gaps.endedOpen(file);
+      gaps.endedOpen(file, packed);
     }
   }
 
@@ -269,6 +269,9 @@ public final class LoadSink implements RecordSink {
       throw Failure.badInput(
           file
               + " is empty; leave it out if it is meant to be. To remove all of a source's records, use --replace --max-shrink 100 with a CSV file that has only the header 'id'");
+    }
+    if (gaps != null) {
+      gaps.fileEnded();
     }
     hasMarc |= format.isMarc() && seen > 0;
     seen = 0;

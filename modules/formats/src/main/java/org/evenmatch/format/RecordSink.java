@@ -106,8 +106,8 @@ public interface RecordSink {
   /** Hears that an archive ends in zeros, which may stand in the place of files. */
   default void endedInZeros(Reject place) {}
 
-  /** Hears that nothing ends a plain file's last record. Some are written so, and others cut. */
-  default void endedOpen(String file) {}
+  /** Hears that nothing ends a file's last record. Some are written so, and others cut. */
+  default void endedOpen(String file, boolean packed) {}
 
   /** Hears that a file's records are about to come. */
   default void begins(String file, boolean inArchive) {}

@@ -127,7 +127,7 @@ public final class Loaded implements RecordSink {
   }
 
   @Override
-  public void endedOpen(String file) {
+  public void endedOpen(String file, boolean packed) {
     mayBeCut = true;
   }
 }

@@ -87,7 +87,7 @@ public final class Archives {
       forEachEntry(
           unpack("zip", () -> new ZipDirectory(file)),
           entry -> {
-            if (OFFICE_FILES.contains(entry.name())) {
+            if (OFFICE_FILES.contains(entry.name().path())) {
               throw workbook(archive);
             }
           });
@@ -104,18 +104,22 @@ public final class Archives {
   }
 
   private void readEntry(ZipDirectory zip, ZipDirectory.Entry entry) throws IOException {
-    if (!isWanted(entry.name()) || entry.name().endsWith("/")) {
+    String name = entry.name().path();
+    if (entry.name().unclear()) {
+      throw refused(name, "may or may not be hidden, as its name is not UTF-8");
+    }
+    if (!isWanted(name) || name.endsWith("/")) {
       return;
     }
     if (!entry.isReadable()) {
-      throw refused(entry.name(), "is encrypted, or packed by an unusual method");
+      throw refused(name, "is encrypted, or packed by an unusual method");
     }
     CRC32 sum = new CRC32();
     try (InputStream in = unpack("zip", () -> zip.open(entry))) {
-      readMember(entry.name(), archive.unpacked(new CheckedInputStream(in, sum), "zip", true));
+      readMember(name, archive.unpacked(new CheckedInputStream(in, sum), "zip", true));
     }
     if (sum.getValue() != entry.crc()) {
-      throw archive.damage("zip", new IOException("wrong checksum of " + entry.name()));
+      throw archive.damage("zip", new IOException("wrong checksum of " + name));
     }
   }
 
@@ -162,7 +166,7 @@ public final class Archives {
     }
     // The library gives a question mark for bytes that are not UTF-8.
     String name = entry.getName().replace('?', '\uFFFD');
-    if (entry.getLinkFlag() == TAR_LISTING) {
+    if (entry.getLinkFlag() == TAR_LISTING || entry.getExtraPaxHeader("GNU.dumpdir") != null) {
       throw refused(name, "is the listing of an incremental backup, which may leave out files");
     }
     if (entry.getLinkFlag() == TAR_CONTINUATION) {

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ZipDirectory {
   /** A file, and the place of its packed bytes. */
-  record Entry(String name, boolean encrypted, int method, long crc, long start, long length) {
+  record Entry(ZipName name, boolean encrypted, int method, long crc, long start, long length) {
     boolean isReadable() {
       return !encrypted && METHODS.contains(method);
     }
@@ -131,11 +131,11 @@ final class ZipDirectory {
     require(
         local.getInt(0) == LOCAL
             && local.getChar(26) == nameBytes
-            && name.equals(name(local, LOCAL_BYTES, nameBytes))
+            && ZipName.of(name).equals(ZipName.of(name(local, LOCAL_BYTES, nameBytes)))
             && numbers[1] >= 0
             && numbers[1] <= start - data);
     return new Entry(
-        name,
+        ZipName.of(name),
         (central.getChar(8) & 1) != 0,
         central.getChar(10),
         unsigned(central, 16),
@@ -188,20 +188,10 @@ final class ZipDirectory {
     return bytes.flip();
   }
 
-  /**
-   * Windows programs may write backslashes between folders. In a name that is not UTF-8, the same
-   * byte can also end a character of two bytes.
-   */
   private static String name(ByteBuffer bytes, int start, int length) {
     byte[] name = new byte[length];
     bytes.get(start, name);
-    String text = new String(name, StandardCharsets.UTF_8);
-    if (text.contains("/")) {
-      return text;
-    }
-    return text.contains("\uFFFD")
-        ? text.replaceAll("(?<!\\P{ASCII})\\\\", "/")
-        : text.replace('\\', '/');
+    return new String(name, StandardCharsets.UTF_8);
   }
 
   private static long unsigned(ByteBuffer bytes, int place) {

@@ -138,13 +138,8 @@ public final class RecordFiles {
       throws IOException {
     ChunkBuilder records = ChunkBuilder.of(piece, sink);
     readStream(piece, in, records, true);
-    if (records.faults().isOpen() && upload.isPlain()) {
-      sink.endedOpen(piece.file());
-    } else if (records.faults().isOpen()) {
-      // Packing shows that no transfer cut the file, but its writer may have died.
-      records
-          .faults()
-          .habit("its end", "no line end follows the last row (in .mrk text, no blank line)");
+    if (records.faults().isOpen()) {
+      sink.endedOpen(piece.file(), !upload.isPlain());
     }
   }
 

@@ -401,9 +401,17 @@ class ArchivesTest {
   /** In Shift JIS, the second byte of each first character is a backslash's. */
   @Test
   void aNameInACodePageHidesNoFile() throws IOException {
+    Charset japanese = Charset.forName("Shift_JIS");
     byte[] zip =
-        zip(Charset.forName("Shift_JIS"), "表.csv", "id\n1\n", "能_A.csv", "id\n2\n", "十a\\.b", "");
+        zip(japanese, "表.csv", "id\n1\n", "能_A.csv", "id\n2\n", "十a\\.b", "", "図書\\README", "");
     assertThat(records("a.zip", zip)).containsExactly("1", "2");
+
+    for (String unclear : List.of("表.2024.csv", "図書\\.old\\a.csv")) {
+      assertThatThrownBy(() -> records("a.zip", zip(japanese, "a.csv", "id\n1\n", unclear, "id\n")))
+          .hasMessageContaining("may or may not be hidden");
+    }
+    assertThatThrownBy(() -> records("a.zip", zip(japanese, "図書\\_temporary\\a.csv", "id\n1\n")))
+        .hasMessageContaining("not finished");
   }
 
   @Test
@@ -433,6 +441,19 @@ class ArchivesTest {
   void aTarThatMayBeOnlyAPartIsRefusedAsSuch(String name, String cause) throws IOException {
     byte[] tar = tar(name, "", "a.csv", "id\n2\n");
     assertThatThrownBy(() -> records("a.tar", tar)).hasMessageContaining(cause);
+  }
+
+  @Test
+  void anIncrementalTarIsRefusedInThePosixFormatToo() throws IOException {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    try (TarArchiveOutputStream tar = new TarArchiveOutputStream(bytes)) {
+      TarArchiveEntry folder = new TarArchiveEntry("d/");
+      folder.addPaxHeader("GNU.dumpdir", "Na.csv\0\0");
+      tar.putArchiveEntry(folder);
+      tar.closeArchiveEntry();
+    }
+    assertThatThrownBy(() -> records("a.tar", bytes.toByteArray()))
+        .hasMessageContaining("incremental");
   }
 
   @Test

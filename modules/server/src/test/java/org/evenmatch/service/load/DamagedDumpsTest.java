@@ -3,6 +3,7 @@ package org.evenmatch.service.load;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.evenmatch.service.load.BatchCountsTest.rows;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
@@ -15,8 +16,10 @@ import java.util.Objects;
 import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.zip.GZIPOutputStream;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipOutputStream;
 import org.evenmatch.base.Failure;
+import org.evenmatch.base.KnownIssue;
 import org.evenmatch.format.MarcSamples;
 import org.evenmatch.format.ReadOptions;
 import org.evenmatch.format.read.RecordFiles;
@@ -110,12 +113,34 @@ class DamagedDumpsTest extends DatasetsFixture {
     assertThat(packedDump("0,v\n1,v\n2,v").removed()).isOne();
   }
 
-  private BatchReceipt packedDump(String rows) throws IOException {
+  @Test
+  void oneFilesOpenEndExcusesNoOthers() throws IOException {
+    packedDump("0,v", "1,v\n2,v\n3,v\n4,v\n");
+    assertThatThrownBy(() -> packedDump("0,v", "1,v\n2,")).hasMessageContaining("lacks: 3, 4\n");
+    assertThat(packedDump("0,v", "1,v\n2,v\n3,v\n").removed()).isOne();
+
+    packedDump("0,v", "1,v\n2,v\n3,v");
+    assertThat(packedDump("0,v", "1,v", "2,v").removed()).isOne();
+  }
+
+  @Test
+  @KnownIssue(value = "a packed dump's cut excuses the next one's", failsAt = "the refusal")
+  void aCutAmongNewRecordsIsNoHabit() throws IOException {
+    packedDump("0,v\n1,v\n");
+    packedDump("0,v\n1,v\n2,");
+
+    assertThat(catchThrowable(() -> packedDump("0,v\n1,"))).as("the refusal").isNotNull();
+  }
+
+  private BatchReceipt packedDump(String... rowsOfFiles) throws IOException {
     ByteArrayOutputStream packed = new ByteArrayOutputStream();
-    try (GZIPOutputStream out = new GZIPOutputStream(packed)) {
-      out.write(("id,v\n" + rows).getBytes(ISO_8859_1));
+    try (ZipOutputStream out = new ZipOutputStream(packed)) {
+      for (int file = 0; file < rowsOfFiles.length; file++) {
+        out.putNextEntry(new ZipEntry(file + ".csv"));
+        out.write(("id,v\n" + rowsOfFiles[file]).getBytes(ISO_8859_1));
+      }
     }
-    return dump("d", "a.csv.gz", packed.toString(ISO_8859_1));
+    return dump("d", "a.zip", packed.toString(ISO_8859_1));
   }
 
   @Test
