@@ -6,7 +6,6 @@ import java.nio.charset.Charset;
 import java.nio.charset.CharsetDecoder;
 import java.nio.charset.CoderResult;
 import java.nio.charset.CodingErrorAction;
-import java.nio.charset.StandardCharsets;
 
 /**
  * A decoder that keeps each undecodable byte as a <em>mark</em>: the lone surrogate U+DC00 plus the
@@ -20,11 +19,8 @@ public final class UndecodedBytes extends CharsetDecoder {
 
   private final CharsetDecoder decoder;
 
-  /**
-   * The most bytes of one fault. But for UTF-8's, the JDK's decoders count the next character as
-   * part of half a one, which would swallow a line end or a quotation mark.
-   */
-  private final int faultBytes;
+  /** The bytes of a code unit. */
+  private final int unit;
 
   /** The bytes of the latest fault that have no mark yet. */
   private int unmarked;
@@ -37,8 +33,7 @@ public final class UndecodedBytes extends CharsetDecoder {
     super(decoder.charset(), decoder.averageCharsPerByte(), decoder.maxCharsPerByte());
     this.decoder = decoder;
     String name = charset().name();
-    boolean utf8 = charset().equals(StandardCharsets.UTF_8);
-    faultBytes = utf8 || name.contains("UTF-32") ? 4 : name.contains("UTF-16") ? 2 : 1;
+    unit = name.contains("UTF-32") ? 4 : name.contains("UTF-16") ? 2 : 1;
     onMalformedInput(CodingErrorAction.REPLACE).replaceWith(String.valueOf(UNKNOWN));
   }
 
@@ -77,8 +72,28 @@ public final class UndecodedBytes extends CharsetDecoder {
       if (!result.isError()) {
         return result;
       }
-      unmarked = Math.min(faultBytes, result.length());
+      unmarked = faultBytes(in, result.length());
     }
+  }
+
+  /**
+   * The JDK's decoders may count the next character as part of half a one, which would swallow a
+   * line end or a quotation mark. But a fault that ends inside a character puts the rest out of
+   * step. So it goes on over printable bytes of its own half of the code table.
+   */
+  private int faultBytes(ByteBuffer in, int reported) {
+    if (unit > 1) {
+      return Math.min(unit, reported);
+    }
+    boolean high = in.get(in.position()) < 0;
+    int length = 1;
+    for (; length < reported; length++) {
+      byte next = in.get(in.position() + length);
+      if (high ? next >= 0 : next <= ' ') {
+        break;
+      }
+    }
+    return length;
   }
 
   @Override

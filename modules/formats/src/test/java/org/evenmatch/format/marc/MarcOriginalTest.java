@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.evenmatch.format.MarcSamples.book;
 
 import java.io.IOException;
+import java.nio.charset.Charset;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -17,6 +18,7 @@ import java.util.stream.IntStream;
 import org.evenmatch.base.ByteWriter;
 import org.evenmatch.format.Loaded;
 import org.evenmatch.format.MarcSamples;
+import org.evenmatch.format.input.UndecodedBytes;
 import org.evenmatch.format.whole.MarcFormat;
 import org.evenmatch.format.whole.WholeField;
 import org.evenmatch.format.whole.WholeRecord;
@@ -122,6 +124,17 @@ class MarcOriginalTest {
     assertThat(both)
         .doesNotHaveDuplicates()
         .allMatch(text -> text.contains("傲") == note.contains("!2H"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"EUC-JP, 0xA9, 0xA1", "ISO-2022-JP, 0x29, 0x21"})
+  void theTextAfterAnUnknownWideCharacterStaysInStep(Charset charset, int first, int second) {
+    byte[] bytes = "日本中文".getBytes(charset);
+    int at = new String(bytes, ISO_8859_1).startsWith("\u001B") ? 5 : 2;
+    bytes[at] = (byte) first;
+    bytes[at + 1] = (byte) second;
+    assertThat(UndecodedBytes.text(bytes, 0, bytes.length, charset))
+        .isEqualTo("日" + UndecodedBytes.mark(first) + UndecodedBytes.mark(second) + "中文");
   }
 
   @Test
