@@ -91,6 +91,16 @@ class DiskShareTest extends DatasetsFixture {
   }
 
   @Test
+  @KnownIssue(value = "a repeat is charged with what others write", failsAt = "the refusal")
+  void aRepeatThatSpoolsNothingIsNotRefused() {
+    UploadMeter repeat = begin(share, "lib", Kind.REPEAT);
+    DiskSpace afterAnotherLoad = new DiskSpace(disk.total(), 16 * MIB);
+    disk = afterAnotherLoad;
+
+    assertThat(catchThrowable(() -> repeat.read(20 * MIB))).as("the refusal").isNull();
+  }
+
+  @Test
   void simultaneousUploadsHaveOneShare() {
     setFree(3 * MIB);
     try (UploadMeter one = begin(share, "lib", Kind.LOAD)) {
