@@ -8,4 +8,4 @@
 
 **Fix.** A `=` in the archive's name is escaped in its members' paths.
 
-**Test.** `ArchivesTest.anArchivesOwnNameIsNoPartition`.
+**Test.** `ArchiveEntriesTest.anArchivesOwnNameIsNoPartition`.

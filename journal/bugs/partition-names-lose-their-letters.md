@@ -8,6 +8,6 @@
 
 **Fix.** `HivePartitions.of`, which every path passes, refuses such a partition. Other names may stay in any code page.
 
-**Test.** `ArchivesTest.aPartitionThatIsNotUtf8IsRefused`.
+**Test.** `ArchiveEntriesTest.aPartitionThatIsNotUtf8IsRefused`.
 
 **Cost.** The tar library replaces bytes by `?`, so a partition in a tar with a real, unescaped `?` is refused too. So is one with a real, unescaped U+FFFD.

@@ -8,6 +8,6 @@
 
 **Fix.** A label is skipped. A listing, or a file that goes on from another volume, is refused with that cause. Skipping listings would have let a later level, which has only the changed files, replace a whole source.
 
-**Test.** `ArchivesTest.aTarThatMayBeOnlyAPartIsRefusedAsSuch` and `aTarsLabelIsNoFile`.
+**Test.** `ArchiveEntriesTest.aTarThatMayBeOnlyAPartIsRefusedAsSuch` and `aTarsLabelIsNoFile`.
 
 A test of the fix found that the posix format has the listing in a header, `GNU.dumpdir`. A later level then loaded and removed the unchanged file's records, as in 0.6.0. It is refused too (`anIncrementalTarIsRefusedInThePosixFormatToo`).

@@ -8,6 +8,6 @@
 
 **Fix.** A zip does not state its code page, so 0x5C after a byte beyond ASCII has two readings. They matter before a dot. If only an extension follows, the byte ends a letter. Otherwise the zip is refused with that cause.
 
-**Test.** `ArchivesTest.aNameInACodePageHidesNoFile`.
+**Test.** `ArchiveEntriesTest.aNameInACodePageHidesNoFile`.
 
 **What failed.** We first took every such byte for part of a letter, and thought that harmless. A test of the fix put true backslashes after a Cyrillic folder: `_temporary` went unseen, and a hidden folder's stale records replaced the new ones.

@@ -1,6 +1,5 @@
 package org.evenmatch.format.input;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -65,11 +64,11 @@ class ArchivesTest {
   private static final List<String> RECORDS = List.of("1 t=[a]", "2");
 
   /** The files are pairs of a name and a text. */
-  private static byte[] zip(String... files) throws IOException {
+  static byte[] zip(String... files) throws IOException {
     return zip(UTF_8, files);
   }
 
-  private static byte[] zip(Charset names, String... files) throws IOException {
+  static byte[] zip(Charset names, String... files) throws IOException {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     try (ZipOutputStream zip = new ZipOutputStream(bytes, names)) {
       for (int i = 0; i < files.length; i += 2) {
@@ -80,11 +79,11 @@ class ArchivesTest {
     return bytes.toByteArray();
   }
 
-  private static byte[] tar(String... files) throws IOException {
+  static byte[] tar(String... files) throws IOException {
     return tar(UTF_8, files);
   }
 
-  private static byte[] tar(Charset names, String... files) throws IOException {
+  static byte[] tar(Charset names, String... files) throws IOException {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     try (TarArchiveOutputStream tar = new TarArchiveOutputStream(bytes, names.name())) {
       for (int i = 0; i < files.length; i += 2) {
@@ -390,70 +389,6 @@ class ArchivesTest {
     assertThat(records(path, "id\n1\n")).containsExactly("1 town=[São+5%] year=[2004]");
     assertThat(records(path, "id,year\n1,\n2,1999"))
         .containsExactly("1 town=[São+5%]", "2 town=[São+5%] year=[1999]");
-  }
-
-  @Test
-  void anArchivesOwnNameIsNoPartition() throws IOException {
-    assertThat(records("town=Ulm/get?id=5.zip", zip("year=2004/a.jsonl", "{\"id\":1}")))
-        .containsExactly("1 town=[Ulm] year=[2004]");
-  }
-
-  /** In Shift JIS, the second byte of each first character is a backslash's. */
-  @Test
-  void aNameInACodePageHidesNoFile() throws IOException {
-    Charset japanese = Charset.forName("Shift_JIS");
-    byte[] zip =
-        zip(japanese, "表.csv", "id\n1\n", "能_A.csv", "id\n2\n", "十a\\.b", "", "図書\\README", "");
-    assertThat(records("a.zip", zip)).containsExactly("1", "2");
-
-    for (String unclear : List.of("表.2024.csv", "図書\\.old\\a.csv")) {
-      assertThatThrownBy(() -> records("a.zip", zip(japanese, "a.csv", "id\n1\n", unclear, "id\n")))
-          .hasMessageContaining("may or may not be hidden");
-    }
-    assertThatThrownBy(() -> records("a.zip", zip(japanese, "図書\\_temporary\\a.csv", "id\n1\n")))
-        .hasMessageContaining("not finished");
-  }
-
-  @Test
-  void aPartitionThatIsNotUtf8IsRefused() throws IOException {
-    String[] file = {"city=Münster/a.csv", "id\n1\n"};
-    Map<String, byte[]> inputs =
-        Map.of(
-            "a.zip", zip(ISO_8859_1, file),
-            "a.tar", tar(ISO_8859_1, file),
-            "city=M%FCnster/a.csv", file[1].getBytes(UTF_8));
-
-    inputs.forEach(
-        (name, bytes) ->
-            assertThatThrownBy(() -> records(name, bytes)).hasMessageContaining("not UTF-8"));
-    assertThat(records("a.tar", tar(file))).containsExactly("1 city=[Münster]");
-    assertThat(records("a.tar", tar(ISO_8859_1, "Münster/a.csv", file[1]))).hasSize(1);
-    assertThat(records("city=%EF%BF%BD/a.csv", file[1])).containsExactly("1 city=[\uFFFD]");
-  }
-
-  @Test
-  void aTarsLabelIsNoFile() throws IOException {
-    assertThat(records("a.tar", tar("label", "", "a.csv", "id\n1\n"))).containsExactly("1");
-  }
-
-  @ParameterizedTest
-  @CsvSource({"listing/,incremental", "rest.csv,volume"})
-  void aTarThatMayBeOnlyAPartIsRefusedAsSuch(String name, String cause) throws IOException {
-    byte[] tar = tar(name, "", "a.csv", "id\n2\n");
-    assertThatThrownBy(() -> records("a.tar", tar)).hasMessageContaining(cause);
-  }
-
-  @Test
-  void anIncrementalTarIsRefusedInThePosixFormatToo() throws IOException {
-    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-    try (TarArchiveOutputStream tar = new TarArchiveOutputStream(bytes)) {
-      TarArchiveEntry folder = new TarArchiveEntry("d/");
-      folder.addPaxHeader("GNU.dumpdir", "Na.csv\0\0");
-      tar.putArchiveEntry(folder);
-      tar.closeArchiveEntry();
-    }
-    assertThatThrownBy(() -> records("a.tar", bytes.toByteArray()))
-        .hasMessageContaining("incremental");
   }
 
   @Test
