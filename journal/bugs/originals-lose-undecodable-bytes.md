@@ -20,6 +20,7 @@ That one used to demand that the load count no loss. It now looks at the stored 
 
 **What failed.** The decoder first ended each fault of a legacy encoding after one byte, as the readers of text did. An independent test of this fix showed that an unknown character of EUC-JP then put the sound text after it out of step, which binary MARC had been spared.
 A fault now has all of such a character, but still no line end or quotation mark (`MarcOriginalTest.theTextAfterAnUnknownWideCharacterStaysInStep`). In Shift JIS and GB2312 the JDK itself may report one byte, as it always has.
+The same test found that a ligature or a second undefined byte outside the Chinese text left the whole field unconverted, and that a bad byte in a tag was not counted. Both are mended (`WholeOriginalsTest`).
 
 **What I rejected.** `\xE2` is easier to read, but four characters would shift indicators, codes and the positions of a control field, and could push a field past 9,999 bytes.
 `&#xDCE2;` would become half a character in any program that resolves MARC's references.

@@ -31,6 +31,10 @@ final class Marc8Converter extends MarcPermissiveStreamReader {
   /** The escapes to Cyrillic and to Chinese, Japanese and Korean. */
   private static final Pattern TO_SCRIPT_WITH_BAR = Pattern.compile("\\e(?:([(,]N)|[(,]?\\$)");
 
+  /** In a field with escapes, a stretch that is not Chinese, Japanese or Korean. */
+  private static final Pattern NARROW_TEXT =
+      Pattern.compile("^[^\\e]*+(?=\\e)|\\e(?![(,]?\\$|[)-])[^\\e]*+");
+
   /** The escapes that change only what the bytes over 0x7F mean. */
   private static final Pattern TO_UPPER_HALF = Pattern.compile("\\e[)-]");
 
@@ -87,7 +91,8 @@ final class Marc8Converter extends MarcPermissiveStreamReader {
     if (between.length == 1 || raw.indexOf(0) >= 0) {
       return converted;
     }
-    int[] undefined = raw.chars().filter(ansel::lacks).toArray();
+    int[] undefined =
+        NARROW_TEXT.matcher(raw).replaceAll("").chars().filter(ansel::lacks).toArray();
     if (undefined.length != between.length - 1) {
       return unconverted(raw);
     }

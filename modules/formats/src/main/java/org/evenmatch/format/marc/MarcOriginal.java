@@ -79,18 +79,19 @@ public final class MarcOriginal {
     return new WholeRecord(new String(original, 0, MarcLeader.LENGTH, ISO_8859_1), fields);
   }
 
-  static void writeTag(String tag, ByteWriter out) {
+  /** Returns whether all of it was decoded. */
+  static boolean writeTag(String tag, ByteWriter out) {
     boolean usual = tag.length() == TAG_BYTES;
     for (int i = 0; usual && i < TAG_BYTES; i++) {
       usual = tag.charAt(i) >= ' ' && tag.charAt(i) <= '~';
     }
     if (usual) {
-      writeText(tag, out);
-    } else {
-      out.writeByte(ODD_TAG);
-      writeText(tag, out);
-      out.writeByte(Constants.US);
+      return writeText(tag, out);
     }
+    out.writeByte(ODD_TAG);
+    boolean decoded = writeText(tag, out);
+    out.writeByte(Constants.US);
+    return decoded;
   }
 
   /**

@@ -83,7 +83,7 @@ final class MarcRecord {
 
   /** Starts a field, whose content follows. */
   void startField(String tag) {
-    MarcOriginal.writeTag(tag, bytes);
+    lossy |= !MarcOriginal.writeTag(tag, bytes);
     startContent();
   }
 

@@ -153,6 +153,21 @@ class WholeOriginalsTest {
         .isEqualTo(note);
   }
 
+  @Test
+  void anUndefinedByteInChineseLeavesTheRestConverted() throws IOException {
+    String note = "590   $a\u00EBt\u00ECs \u001B~1!2H\u00FC!?5\u001B(B \u00FF";
+    assertThat(binary(' ', "245 10$aH\u001Bb2\u001BsO", note).getLast())
+        .contains("傲\uEFFC慢", "<U+00FF>");
+  }
+
+  @Test
+  void anUndecodableByteInATagCounts() throws IOException {
+    String xml =
+        new String(MarcSamples.file("a.xml", book("1", "590   $aA")), UTF_8).replace("590", "59ü");
+    assertThat(Loaded.withRejects("a.xml", xml.getBytes(ISO_8859_1), "source", "s").lossy)
+        .isNotNull();
+  }
+
   /** Each character is a byte, a tilde stands for a dollar sign, and a caret for a delimiter. */
   private static List<String> binary(char coding, String... fields) throws IOException {
     Record record = book("1", fields);
