@@ -20,6 +20,8 @@ and a number of an unknown type passed for a plain one. Each such case now has a
 - [One giant block made `train` take relatives for duplicates](../train-misled-by-a-giant-block.md)
 - [`train` set `one_per_source` although a source had duplicates](../train-guesses-one-per-source.md)
 - [`train` turned a level that no pair reached into a veto](../unseen-level-becomes-a-veto.md)
+- [`fixed: false` changed what `train` fitted](../fixed-false-changes-the-fit.md)
+- [Pairs of two sources were read as entities](../two-sources-under-a-header-of-entities.md)
 - [A later job with few changes passed 1.25 times the mean](../later-job-is-uneven.md)
 - [One lost node failed a job with `rarer_than` on nodes of unequal memory](../counting-depends-on-memory.md)
 - [A date format that fitted no record gave no message](../unfit-date-format-is-silent.md)

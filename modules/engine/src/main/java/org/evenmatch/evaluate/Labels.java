@@ -373,6 +373,11 @@ public final class Labels {
     }
     header = row;
     columns = LabelColumns.of(names).orElseThrow(() -> inDoubt(line));
+    if (columns.kind() == Kind.ENTITIES && sources.stream().distinct().count() > 1) {
+      throw Failure.badInput(
+          "%s: two sources need pairs of ids, but the column '%s' is named like entities; head the file id_l,id_r, or give one source at most"
+              .formatted(file, row.get(columns.label())));
+    }
     String label = names.get(columns.label());
     if (columns.kind() == Kind.LABELLED_PAIRS
         && !LabelColumns.LABELS.contains(label)

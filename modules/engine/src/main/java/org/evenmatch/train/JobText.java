@@ -63,7 +63,7 @@ final class JobText {
   boolean isRanked(int comparison, int level) {
     Set<String> keys = comparisons.get(comparison).list("levels").get(level - 1).entries().keySet();
     boolean plain =
-        keys.size() == 2
+        keys.stream().filter(key -> !key.equals("fixed")).count() == 2
             && (isElse(comparison, level)
                 || model.comparisons().get(comparison).levels().get(level).otherField() == null);
     return (plain || isWiderBand(comparison, level))

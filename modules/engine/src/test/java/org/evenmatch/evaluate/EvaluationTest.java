@@ -212,4 +212,11 @@ class EvaluationTest {
     assertThatThrownBy(() -> evaluate("l,r\n1,2\n", List.of(), "s:1 2", "1"))
         .hasMessageContaining("the labels' id 1 may be 1 or s:1");
   }
+
+  @Test
+  void twoSourcesAreRefusedUnderAHeaderOfEntities() {
+    assertThatThrownBy(
+            () -> evaluate("customer_id,legal_entity_id\n1,2\n", List.of("x", "y"), "x:1 y:2"))
+        .hasMessageContainingAll("'legal_entity_id'", "id_l,id_r");
+  }
 }

@@ -85,4 +85,13 @@ class JobTextTest {
     return JobText.withRules(
         text.withWeights(-10, new double[][] {{2.25, -3}, {40, -5}}), 1, RULES);
   }
+
+  @Test
+  void aLevelThatSaysItIsNotFixedKeepsItsRank() {
+    String job =
+        HEAD
+            + "compare: [{field: a, levels: [{exact: true, weight: 0, fixed: false}, {levenshtein: 1, weight: 0}]}]";
+
+    assertThat(new JobText(job, JobFile.parse(job).model()).isRanked(0, 1)).isTrue();
+  }
 }
