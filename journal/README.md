@@ -295,7 +295,7 @@ Each entry in [bugs/](bugs) says who found the bug, how it showed, its cause, it
 | [Damaged dumps, and what a source is](bugs/lessons/dumps.md) | Damage that passed for withdrawals, and sources that were only names | 54 |
 | [Recovery and identity](bugs/lessons/recovery-and-identity.md) | Files deleted on incomplete knowledge, and nodes that changed by themselves | 36 |
 | [Backups and buckets](bugs/lessons/confirmations.md) | Absences that were taken for facts | 15 |
-| [The catalogue, decisions and the page](bugs/lessons/catalogue.md) | Changes that did not name the state that they were meant for | 43 |
+| [The catalogue, decisions and the page](bugs/lessons/catalogue.md) | Changes that did not name the state that they were meant for | 44 |
 | [The feed and merged records](bugs/lessons/feed.md) | Exports that did not name their publication, and one record that stopped all | 23 |
 | [Requests on a shared node](bugs/lessons/requests-on-a-shared-node.md) | Guessed memory, endless waits, and runs that outlived their readers | 31 |
 | [Reads, tables and training](bugs/lessons/defaults-that-answer.md) | Empty or unknown things that got a meaning | 31 |

@@ -41,6 +41,7 @@ Entries:
 [replaced-entities-still-fail-backups](../replaced-entities-still-fail-backups.md),
 [unread-lost-entities-fail-backups](../unread-lost-entities-fail-backups.md),
 [verify-misses-lost-analysis](../verify-misses-lost-analysis.md),
+- [`verify` called a job sound whose records had lost a file](../verify-misses-lost-input.md)
 [verify-misses-a-doubled-pair](../verify-misses-a-doubled-pair.md),
 [status-asks-for-nodes-that-are-up](../status-asks-for-nodes-that-are-up.md),
 [status-calls-an-unmounted-disks-files-lost](../status-calls-an-unmounted-disks-files-lost.md),

@@ -268,7 +268,7 @@ final class ApiRequest {
   }
 
   /** Whether the body has the type that curl gives it, with -d as with --data-binary. */
-  private boolean isTypedAsForm() {
+  boolean isTypedAsForm() {
     return contentType().toLowerCase(Locale.ROOT).startsWith("application/x-www-form-urlencoded");
   }
 

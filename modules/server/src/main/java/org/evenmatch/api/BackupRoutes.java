@@ -42,7 +42,9 @@ final class BackupRoutes {
   }
 
   private Object open(ApiRequest request) throws IOException {
-    request.readForm();
+    if (request.isTypedAsForm()) {
+      request.readForm();
+    }
     long after = request.optional("after") == null ? 0 : whole(request, "after", Long.MAX_VALUE);
     return backups.open(after, request.optional("epoch"));
   }

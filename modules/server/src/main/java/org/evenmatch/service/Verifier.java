@@ -95,6 +95,7 @@ public final class Verifier {
     all.put(job.result().manifest().name(), job.result().manifest());
     Set<String> ofResult = Set.copyOf(all.keySet());
     analysisFiles(job.result()).forEach(file -> all.putIfAbsent(file.name(), file));
+    requireInput(job);
     ReplicaReport copies = checkCopies.apply(List.copyOf(all.values()));
     Verdict verdict = verify(job, manifest, copies.describeFaults(), calls, calls.forWholeFiles());
     for (String name : copies.destroyed()) {
@@ -105,6 +106,26 @@ public final class Verifier {
       }
     }
     return verdict;
+  }
+
+  /** Fails if the job's records have lost a file. The sample would meet that only by chance. */
+  private void requireInput(CommittedJob job) {
+    List<String> lost = checkCopies.apply(inputFiles(job)).destroyed();
+    // A compaction may have replaced a file meanwhile.
+    for (FileRef file : lost.isEmpty() ? List.<FileRef>of() : inputFiles(job)) {
+      if (lost.contains(file.name())) {
+        throw Failure.damaged(
+            "every copy of file %s is lost or damaged; it holds records of %s"
+                .formatted(file.name(), job.id()));
+      }
+    }
+  }
+
+  private static List<FileRef> inputFiles(CommittedJob job) {
+    return job.snapshot().get().batches().stream()
+        .flatMap(batch -> batch.files().stream())
+        .distinct()
+        .toList();
   }
 
   /** What the job keeps for later jobs and for its entities. */

@@ -102,6 +102,23 @@ class AbsentHolderIT {
     assertThat(verdict.err()).contains(analysis);
   }
 
+  @Test
+  void aJobWhoseInputIsLostIsNotSound() throws IOException {
+    Files.writeString(scratch.resolve("b.csv"), "id,title\n1,alone\n");
+    ok("load", "d", "b.csv", "--source=b");
+    List<String> lone = names(store("node1"), name -> name.startsWith("batch-"));
+    String job = loadAndRun();
+    ok("verify", job);
+
+    for (String node : List.of("node1", "node2")) {
+      move(store(node), scratch, lone::contains);
+    }
+
+    TestCluster.Result verdict = cluster.run("verify", job);
+    assertThat(verdict.exit()).isOne();
+    assertThat(verdict.err()).containsAnyOf(lone.toArray(String[]::new)).contains(job);
+  }
+
   /**
    * Leaves node2 dead with just these files, and all others on node1. Their old holders must lose
    * them first, or they could fetch them back.
