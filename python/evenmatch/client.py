@@ -3,9 +3,11 @@
 import json
 import os
 import uuid
+import warnings
 from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
 from typing import Any, Self
+from urllib.parse import unquote
 
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -149,6 +151,8 @@ class Client:
         response = self._connection.send(
             method, path, {"format": "parquet", **query}, body, table=True
         )
+        if warning := response.headers.get("Evenmatch-Warning"):
+            warnings.warn(unquote(warning), stacklevel=3)
         return pq.ParquetFile(pa.BufferReader(response.content)).read()
 
 

@@ -56,6 +56,14 @@ def test_two_nights_from_tables_to_changes(client):
     assert client.changes("books.v1", since=0).num_rows == 2
 
 
+def test_match_warns_of_dates_that_fit_no_format(client):
+    client.load("born", {"id": [1], "title": ["1950-03-09"]})
+    day = {"name": {"from": "title", "normalize": [{"date": ["yyyy-MM-dd"]}]}}
+    client.publish(client.run({**job_file("born"), "fields": day}))
+    with pytest.warns(UserWarning, match="In 1 of 1 records, a date in 'name' fits none"):
+        assert client.match("born", {"id": [2], "title": ["3/9/1950"]}).num_rows == 0
+
+
 def test_one_id_is_not_taken_for_its_letters(client):
     client.load("letters", {"id": ["1", "2", "12"], "title": ["a", "b", "c"]})
     client.delete("letters", "12")

@@ -23,6 +23,9 @@ and a number of an unknown type passed for a plain one. Each such case now has a
 - [A later job with few changes passed 1.25 times the mean](../later-job-is-uneven.md)
 - [One lost node failed a job with `rarer_than` on nodes of unequal memory](../counting-depends-on-memory.md)
 - [A date format that fitted no record gave no message](../unfit-date-format-is-silent.md)
+- [`match` gave no warning for dates that fit no format](../match-drops-unfit-dates-silently.md)
+- [`oclc` kept only the first digits of a formatted number](../oclc-cuts-a-formatted-number.md)
+- [`initial` took a no-break space for the forename's first letter](../initial-takes-a-sign-for-the-letter.md)
 - [The coverage check saw only the id of a large record](../coverage-check-sees-only-ids.md)
 - [`85` and `1985` were a hundred years apart](../short-year-has-no-century.md)
 - [A result of 0.6.0 with a padded year could not be read](../padded-year-makes-a-result-unreadable.md)

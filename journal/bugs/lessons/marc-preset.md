@@ -46,5 +46,7 @@ Entries:
 [preset-vetoes-miss](../preset-vetoes-miss.md),
 [years-hide-a-longer-volume-name](../years-hide-a-longer-volume-name.md),
 [contracted-edition-is-a-veto](../contracted-edition-is-a-veto.md),
+[contraction-merges-other-editions](../contraction-merges-other-editions.md),
+[word-before-the-years-is-a-veto](../word-before-the-years-is-a-veto.md),
 [preset-errors-that-are-rates](../preset-errors-that-are-rates.md),
 [preset-vetoes-widescreen-version](../preset-vetoes-widescreen-version.md).

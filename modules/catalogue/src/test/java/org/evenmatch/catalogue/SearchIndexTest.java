@@ -135,7 +135,8 @@ class SearchIndexTest {
         new ByteArrayInputStream(table),
         scratch,
         MemoryPlan.of(256 << 20, 1).libraryBudget(1));
-    return column(1, out -> MatchSearch.write(published, records, null, TableFormat.CSV, out));
+    return column(
+        1, out -> MatchSearch.write(published, records, null, TableFormat.CSV, out, _ -> {}));
   }
 
   private static List<String> column(int number, Consumer<OutputStream> table) {

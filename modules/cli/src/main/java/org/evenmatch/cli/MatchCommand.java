@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import org.evenmatch.cli.output.Display;
 import org.evenmatch.client.ApiCall;
 import org.evenmatch.client.Client;
 import org.evenmatch.client.Export;
@@ -67,6 +68,7 @@ final class MatchCommand implements Callable<Integer> {
     try (UploadBody body = new UploadBody(files);
         Client client = connection.client()) {
       output.write(new Export(client, body.in(call), format, null));
+      client.warnings().forEach(Display::warn);
     }
     return 0;
   }

@@ -7,8 +7,12 @@ import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
-/** A node's answer. Reading a body that broke off throws; it never reads as ended. */
-public record ApiResponse(int status, String contentType, InputStream body) {
+/**
+ * A node's answer. Reading a body that broke off throws; it never reads as ended.
+ *
+ * @param warning empty if it has none
+ */
+public record ApiResponse(int status, String contentType, InputStream body, String warning) {
   JsonNode json() throws IOException {
     byte[] bytes = body.readAllBytes();
     try {

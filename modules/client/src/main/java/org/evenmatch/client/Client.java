@@ -7,6 +7,8 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.zip.CRC32C;
 import javax.net.ssl.SSLContext;
 import org.apache.commons.io.function.Uncheck;
@@ -62,6 +64,7 @@ public final class Client implements AutoCloseable {
   private final Dialer dialer;
   private final Duration patience;
   private final Duration firstContact;
+  private final Set<String> warnings = new CopyOnWriteArraySet<>();
 
   /** Keeps the addresses that it learns in the file {@code learned}, if any, for later clients. */
   public Client(SSLContext tls, List<String> addresses, @Nullable Path learned, Duration patience) {
@@ -156,6 +159,11 @@ public final class Client implements AutoCloseable {
     repeat(nodes, new Download(call, sink));
   }
 
+  /** The warnings that have come beside tables, each once. */
+  public List<String> warnings() {
+    return List.copyOf(warnings);
+  }
+
   private <T> T repeat(List<String> nodes, Attempts<T> attempts) {
     long progress = 0;
     long since = System.nanoTime();
@@ -224,6 +232,9 @@ public final class Client implements AutoCloseable {
     boolean kept = false;
     try {
       ApiResponse response = dialer.exchange(connection, call);
+      if (!response.warning().isEmpty()) {
+        warnings.add(response.warning());
+      }
       // A repeated DELETE finds nothing if only the answer to an earlier one was lost. A change
       // at a position has a key against that, and its reader takes the news that it was overtaken.
       if (response.status() == 200

@@ -7,6 +7,8 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.net.URLDecoder;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -110,10 +112,12 @@ final class NodeConnection implements AutoCloseable {
               id == null ? "" : id.getValue(),
               nodes == null ? List.of() : List.of(nodes.getValue().split(", ")));
       Header type = response.getFirstHeader("Content-Type");
+      Header warning = response.getFirstHeader("Evenmatch-Warning");
       return new ApiResponse(
           response.getCode(),
           type == null ? "" : type.getValue(),
-          new Counted(response.getEntity().getContent()));
+          new Counted(response.getEntity().getContent()),
+          warning == null ? "" : URLDecoder.decode(warning.getValue(), StandardCharsets.UTF_8));
     } catch (HttpException e) {
       throw new IOException(e.getMessage(), e);
     } catch (IOException e) {

@@ -40,12 +40,16 @@ import org.evenmatch.format.output.RowWriter;
 import org.evenmatch.format.output.TableFormat;
 import org.evenmatch.io.ResultTables;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * An {@link Engine}'s publications, which follow the rules of a cluster's. They last until the
  * engine is closed. Any thread may call it, and each read sees one publication. Streams stay open.
  */
 public final class EngineCatalogue {
+  private static final Logger LOG = LoggerFactory.getLogger(EngineCatalogue.class);
+
   /** A published entity, with its members' ids in UTF-8 byte order. */
   public record Entity(String id, List<String> members) {}
 
@@ -239,7 +243,8 @@ public final class EngineCatalogue {
 
   /**
    * Writes {@code id}, {@code match_id}, {@code entity_id} and {@code score} for the published
-   * records that a file's records would match. It saves nothing.
+   * records that a file's records would match. It saves nothing, and logs a warning if dates fit no
+   * format.
    *
    * @param minScore null for the published job's threshold
    */
@@ -252,7 +257,7 @@ public final class EngineCatalogue {
       throws IOException {
     try (InputStream in = Files.newInputStream(file)) {
       MatchSearch.write(
-          searchable(), newRecords(file.toString(), in, options), minScore, format, out);
+          searchable(), newRecords(file.toString(), in, options), minScore, format, out, LOG::warn);
     }
   }
 
@@ -267,7 +272,7 @@ public final class EngineCatalogue {
     NewRecords read =
         newRecords(
             "records", new JsonLinesStream(records.iterator()), JsonLinesStream.options(source));
-    MatchSearch.write(searchable(), read, minScore, format, out);
+    MatchSearch.write(searchable(), read, minScore, format, out, LOG::warn);
   }
 
   private NewRecords newRecords(String name, InputStream in, ReadOptions options)

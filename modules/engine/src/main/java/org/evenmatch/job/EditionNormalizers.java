@@ -24,7 +24,9 @@ final class EditionNormalizers {
       Lexicon.wordList("edition.revised", "edition.editions", "edition.routine");
 
   /** Short forms that need no period, as in "Gov't", whose apostrophe is gone by now. */
-  private static final List<String> CONTRACTIONS = Lexicon.words("edition.contractions");
+  private static final WordList CONTRACTIONS = Lexicon.wordList("edition.contractions");
+
+  private static final List<String> SPELLED_OUT = Lexicon.words("edition.spelled-out");
 
   private static final List<String> NAMES = Lexicon.words("edition.variant-names");
 
@@ -179,7 +181,7 @@ final class EditionNormalizers {
 
   /** The first letters of the words that give no number and are not routine. */
   static void words(Words words) {
-    var _ = keepWords(words, _ -> false);
+    var _ = keepWords(words, false, _ -> false);
   }
 
   /**
@@ -192,9 +194,7 @@ final class EditionNormalizers {
     Normalizer ofFolded =
         Words.normalizer(
             words -> {
-              int count =
-                  keepWords(
-                      words, word -> !shortened.contains(word) && !CONTRACTIONS.contains(word));
+              int count = keepWords(words, true, word -> !shortened.contains(word));
               if (count > 0) {
                 words.add("#" + count);
               }
@@ -218,7 +218,7 @@ final class EditionNormalizers {
   }
 
   /** Returns how many it keeps, but for countries and letters. */
-  private static int keepWords(Words words, Predicate<String> isWhole) {
+  private static int keepWords(Words words, boolean spellsOut, Predicate<String> isWhole) {
     int count = 0;
     for (int i = 0, end = end(words); i < end; i++) {
       int country = words.find(i, INITIALS) == 1 ? words.find(i + 1, INITIALS) : 0;
@@ -236,13 +236,19 @@ final class EditionNormalizers {
           && !words.isIn(i, ROUTINE)
           && NumberNormalizers.numeral(words, i) == 0) {
         boolean compound = words.isIn(i + 1, SCREEN);
-        String word = compound ? words.text(i) + words.text(i + 1) : words.text(i);
+        String first = spellsOut ? spelledOut(words, i) : words.text(i);
+        String word = compound ? first + words.text(i + 1) : first;
         keepStems(words, i, word, isWhole.test(word));
         i += compound ? 1 : 0;
         count++;
       }
     }
     return count;
+  }
+
+  private static String spelledOut(Words words, int i) {
+    int contraction = words.find(i, CONTRACTIONS);
+    return contraction == 0 ? words.text(i) : SPELLED_OUT.get(contraction - 1);
   }
 
   /** A long word gives more, so that "Miss." is part of "Missouri", which is not "Mississippi". */
@@ -270,7 +276,11 @@ final class EditionNormalizers {
   static void variant(Words words) {
     long found = 0;
     for (int i = 0, end = end(words); i < end; i++) {
-      found |= 1L << words.find(i, VARIANTS);
+      found |=
+          1L
+              << (words.isIn(i, CONTRACTIONS)
+                  ? NAMES.indexOf(spelledOut(words, i)) + 1
+                  : words.find(i, VARIANTS));
     }
     for (int variant = 1; variant <= NAMES.size(); variant++) {
       if ((found >> variant & 1) != 0) {

@@ -10,9 +10,23 @@ import java.util.regex.Pattern;
 
 /** Brings standard numbers to one spelling. Each gives "" for a value that is not such a number. */
 public final class Identifiers {
-  private static final Pattern OCLC =
-      Pattern.compile(
-          "(?i)\\s*(?:\\(OCoLC\\))?\\s*(?:ocl7|ocl|ocm|ocn|on)?\\s*0*([1-9][0-9]{0,11})(?![0-9]).*");
+  /** What an OCLC number's digits and any remark follow. */
+  private static final Pattern OCLC_PREFIX =
+      Pattern.compile("(?i)\\s*(?:\\(OCoLC\\))?\\s*(?:ocl7|ocl|ocm|ocn|on)?\\s*(?=0*[1-9])");
+
+  private static final Pattern OCLC = Pattern.compile("0*([1-9][0-9]{0,11})(?![0-9]).*");
+
+  /** A whole number as spreadsheets and programs print it, as in 1,234,567 and 1.234567E6. */
+  private static final Pattern GROUPED =
+      Pattern.compile("([0-9]{1,3}([,.'’ ])[0-9]{3}(?:\\2[0-9]{3}){0,2})(?:(?!\\2)[.,]0+)?\\s*");
+
+  private static final Pattern SCIENTIFIC =
+      Pattern.compile("([1-9][.,]([0-9]+))[Ee]\\+?([0-9]{1,3})\\s*");
+
+  /** First digits that are only a piece of a number, which very many others share. */
+  private static final Pattern PIECE =
+      Pattern.compile("[0-9]{1,4}(?![.,](?:00?|0{4,})\\s*$)(?:[-,.'’_ ]|[Ee][-+]?)[0-9]");
+
   private static final Pattern LCCN =
       Pattern.compile("([a-z]{0,3}(?:[0-9]{2}|[0-9]{4}))(?:-([0-9]{1,6})|([0-9]{6}))(?![0-9]).*");
 
@@ -68,8 +82,26 @@ public final class Identifiers {
   }
 
   public static String oclc(String text) {
-    Matcher number = OCLC.matcher(plain(text));
+    String plain = plain(text);
+    Matcher prefix = OCLC_PREFIX.matcher(plain);
+    Matcher number =
+        OCLC.matcher(prefix.lookingAt() ? unformatted(plain.substring(prefix.end())) : "");
     return number.matches() ? number.group(1) : "";
+  }
+
+  /** With a formatted number as plain digits, or "" if it does not show all of them. */
+  private static String unformatted(String text) {
+    if (!PIECE.matcher(text).lookingAt()) {
+      return text;
+    }
+    Matcher grouped = GROUPED.matcher(text);
+    if (grouped.matches()) {
+      return grouped.group(1).replace(grouped.group(2), "");
+    }
+    Matcher power = SCIENTIFIC.matcher(text);
+    return power.matches() && power.group(2).length() == Integer.parseInt(power.group(3))
+        ? power.group(1).charAt(0) + power.group(2)
+        : "";
   }
 
   /** The prefix, the year and a serial number of six digits. */

@@ -3,6 +3,7 @@ package org.evenmatch.job;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -118,6 +119,17 @@ public record JobSpec(
   /** The formats of the {@code date} steps through which the used fields pass. */
   public List<String> dateFormats() {
     return DatePattern.formatsOf(usedFields(), fields);
+  }
+
+  /** Says that so many of the records lose a field, as it fits no {@code date} format. */
+  public String undatedWarning(long undated, long records) {
+    return String.format(
+        Locale.ROOT,
+        "In %,d of %,d records, a date in '%s' fits none of the formats %s, so it counts as missing.",
+        undated,
+        records,
+        String.join("' or '", dateFields()),
+        dateFormats());
   }
 
   public List<String> dateFormats(String field) {

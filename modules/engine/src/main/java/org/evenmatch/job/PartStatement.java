@@ -117,13 +117,19 @@ final class PartStatement {
       if (clauseEnds.get(at)
           || isYear(word)
           || (at > 0 && isYear(nameWords.get(at - 1)))
-          || (ranges.get(at + 1) && RANGE_STARTS.contains(word))) {
+          || leadsToRange(at, ranges)) {
         ends.set(place);
       }
       place += ranges.get(at) ? 0 : 1;
     }
     ends.set(place);
     return ends;
+  }
+
+  /** Whether only words such as "for the years" stand from here up to a range. */
+  private boolean leadsToRange(int at, BitSet ranges) {
+    int range = ranges.nextSetBit(at);
+    return range > at && RANGE_STARTS.containsAll(nameWords.subList(at, range));
   }
 
   /** The name's words that are years of a range. They have no place, as it may stand anywhere. */

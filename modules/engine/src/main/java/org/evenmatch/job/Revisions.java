@@ -38,7 +38,16 @@ public record Revisions(SortedMap<String, Integer> byName) {
           Map.entry("date", 2),
           // A code has no spaces.
           Map.entry("metaphone", 2),
-          // A short word is whole, unless it has a period or is a known contraction.
+          // A number may have separators or an exponent.
+          Map.entry("oclc", 2),
+          // Only a letter is an initial.
+          Map.entry("initial", 2),
+          // A no-break space may stand beside "Anonymous".
+          Map.entry("surname", 2),
+          Map.entry("person", 2),
+          // Contractions are spelled out.
+          Map.entry("edition_variant", 2),
+          // The same, and a short word without a period is whole.
           Map.entry("edition_name", 3),
           // A name has its length, and the places where it may end.
           Map.entry("part_names", 3));

@@ -96,12 +96,17 @@ final class SpellingNormalizers {
     results.add(utf8, run, end - run);
   }
 
-  /** One character's spelling, or {@link #SAME}. */
-  private static byte[] plain(byte[] utf8, int at, int width) {
+  private static int codePoint(byte[] utf8, int at, int width) {
     int c = width == 1 ? utf8[at] & 0x7F : utf8[at] & (0x7F >>> width);
     for (int i = 1; i < width; i++) {
       c = (c << 6) | (utf8[at + i] & 0x3F);
     }
+    return c;
+  }
+
+  /** One character's spelling, or {@link #SAME}. */
+  private static byte[] plain(byte[] utf8, int at, int width) {
+    int c = codePoint(utf8, at, width);
     boolean isKept = c >= 0 && c < SPELLINGS.length();
     byte[] spelling = isKept ? SPELLINGS.getAcquire(c) : null;
     if (spelling == null) {
@@ -230,13 +235,20 @@ final class SpellingNormalizers {
 
   /** A name written "Surname, Forename", up to the forename's first letter. */
   static void initial(byte[] utf8, int offset, int length, FieldBuilder results) {
-    int end = comma(utf8, offset, length);
-    while (end < length && utf8[offset + end] >= 0 && !Character.isLetter(utf8[offset + end])) {
-      end++;
+    for (int at = offset + comma(utf8, offset, length), end = offset + length; at < end; ) {
+      int width = Prefix.length(utf8, at, end - at, 1);
+      if (isInitial(codePoint(utf8, at, width))) {
+        results.add(utf8, offset, at + width - offset);
+        return;
+      }
+      at += width;
     }
-    if (end < length) {
-      results.add(utf8, offset, end + Prefix.length(utf8, offset + end, length - end, 1));
-    }
+  }
+
+  /** A letter, or the stand-in for an undecodable one. The mark in "ʻAli" is none. */
+  private static boolean isInitial(int c) {
+    return c == 0xFFFD
+        || (Character.isLetter(c) && Character.getType(c) != Character.MODIFIER_LETTER);
   }
 
   private static int comma(byte[] utf8, int offset, int length) {
@@ -255,6 +267,7 @@ final class SpellingNormalizers {
             .replace(".", "")
             .replace("[", "")
             .replace("]", "")
+            .replace('\u00A0', ' ')
             .strip()
             .toLowerCase(Locale.ROOT);
     return bare.equals("anonymous") || bare.equals("anon") || bare.equals("unknown");

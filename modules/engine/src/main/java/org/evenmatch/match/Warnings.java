@@ -44,14 +44,7 @@ public final class Warnings {
               found.truncated() == 1 ? "" : "s"));
     }
     if (found.undated() != null && found.undated() > 0) {
-      warnings.add(
-          String.format(
-              Locale.ROOT,
-              "In %,d of %,d records, a date in '%s' fits none of the formats %s, so it counts as missing.",
-              found.undated(),
-              found.records(),
-              String.join("' or '", job.dateFields()),
-              job.dateFormats()));
+      warnings.add(job.undatedWarning(found.undated(), found.records()));
     }
     if (found.olderMarc() != null) {
       warnings.add(found.olderMarc().warning());

@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -18,6 +20,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import org.eclipse.jetty.http.HttpFields;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.http.HttpHeaderValue;
@@ -49,6 +52,10 @@ final class ApiHandler extends JsonHandler {
 
   private static final Duration LINGER = Duration.ofSeconds(2);
   private static final String CLUSTER = "Evenmatch-Cluster";
+  private static final Pattern UNFIT_FOR_HEADER = Pattern.compile("[^ -~]|[%+]");
+
+  /** So a warning fits among the headers even if each character is escaped. */
+  private static final int MOST_WARNING_CHARS = 500;
 
   /** Hears of every answered request. */
   interface Observer {
@@ -220,6 +227,7 @@ final class ApiHandler extends JsonHandler {
           source == null
               ? new ApiRequest(request, body, running, match.route(), match.variables(), null)
               : source.admit(request, body, running, match.route(), match.variables());
+      apiRequest.onWarning(text -> warn(response, text));
       if (!match.route().changes()) {
         running.endWithCaller();
       }
@@ -253,6 +261,17 @@ final class ApiHandler extends JsonHandler {
       observer.served(template, response.getStatus(), System.nanoTime() - start);
     }
     linger(request, rawBody);
+  }
+
+  private static void warn(Response response, String text) {
+    // A search that starts again has warned already.
+    if (!response.isCommitted()) {
+      String escaped =
+          UNFIT_FOR_HEADER
+              .matcher(text.substring(0, Math.min(text.length(), MOST_WARNING_CHARS)))
+              .replaceAll(sign -> URLEncoder.encode(sign.group(), StandardCharsets.UTF_8));
+      response.getHeaders().put("Evenmatch-Warning", escaped);
+    }
   }
 
   /** Credentials do not tell, as several clusters can share them. */

@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.apache.commons.io.IOUtils;
 import org.eclipse.jetty.http.HttpHeader;
@@ -55,6 +56,8 @@ final class ApiRequest {
   /** Not Jetty's Fields, which copy all values of a name for each one that is added. */
   private final MultiMap<String> parameters = new MultiMap<>();
 
+  private Consumer<String> warning = _ -> {};
+
   ApiRequest(
       Request request,
       InputStream body,
@@ -73,6 +76,17 @@ final class ApiRequest {
     if (route.takesForm() && !known.contains("file")) {
       readForm();
     }
+  }
+
+  void onWarning(Consumer<String> listener) {
+    warning = listener;
+  }
+
+  /**
+   * Gives the caller the one warning of an answer that has no place for it. It precedes the body.
+   */
+  void warn(String text) {
+    warning.accept(text);
   }
 
   /** Adds the parameters in the body to those of the query. */

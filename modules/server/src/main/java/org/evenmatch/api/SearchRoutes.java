@@ -81,7 +81,8 @@ final class SearchRoutes {
                 read(files, new NewRecords(options, published), request.budget()),
                 minScore,
                 format,
-                out));
+                out,
+                request::warn));
   }
 
   private static NewRecords read(CopiedFiles files, NewRecords records, MemoryBudget budget) {

@@ -993,7 +993,7 @@ paths:
     post:
       operationId: match
       summary: The published records that the files' records would match, as id, match_id, entity_id and score
-      description: Nothing is saved. The files may hold 10,000 records.
+      description: Nothing is saved. The files may hold 10,000 records. If their dates fit no format, the header Evenmatch-Warning says so, in percent-encoded UTF-8.
       parameters:
         - $ref: "#/components/parameters/dataset"
         - $ref: "#/components/parameters/file_name"

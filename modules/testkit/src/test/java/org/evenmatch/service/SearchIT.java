@@ -119,6 +119,26 @@ class SearchIT {
   }
 
   @Test
+  void matchWarnsOfDatesThatFitNoFormat() throws IOException {
+    String fitting = write("born.csv", "id,name,born\n1,ann,1950-03-09\n");
+    ok("load", "b", fitting);
+    String job =
+        """
+        dataset: b
+        fields: {day: {from: born, normalize: [{date: [yyyy-MM-dd, "yyyy'年+%'M-d"]}]}}
+        blocking: [[name]]
+        compare: [{field: day, levels: [{exact: true, weight: 5}], else: -100}]
+        """;
+    ok("publish", ok("run", write("born.yaml", job)));
+
+    assertThat(call("match", "b", fitting).err()).isEmpty();
+    TestCluster.Result mixed =
+        call("match", "b", write("mixed.csv", "id,name,born\n7,bob,3/9/1960\n8,ann,1950-03-09\n"));
+    assertThat(mixed.ok()).contains("8,1,");
+    assertThat(mixed.err()).contains("In 1 of 2 records, a date in 'day' fits none", "'年+%'");
+  }
+
+  @Test
   void findGivesThePublishedRecordsWithAllWordsInPages() throws IOException {
     ok(
         "load",

@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BiPredicate;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.evenmatch.analysis.Key;
 import org.evenmatch.base.Failure;
@@ -39,8 +40,8 @@ public final class MatchSearch {
   private MatchSearch() {}
 
   /**
-   * Writes the matches in the order of the new records, and the best of each first. Any refusal
-   * comes before the first byte. The stream stays open.
+   * Writes the matches in the order of the new records, and the best of each first. Any refusal or
+   * warning comes before the first byte. The stream stays open.
    *
    * @param minScore null for the job's threshold
    */
@@ -49,10 +50,11 @@ public final class MatchSearch {
       NewRecords records,
       @Nullable Double minScore,
       TableFormat format,
-      OutputStream out) {
+      OutputStream out,
+      Consumer<String> warning) {
     try (WorkingMemory memory = new WorkingMemory("matching so many records at once")) {
       memory.add(COPIES_OF_RECORDS * records.bytes());
-      write(published, records, minScore, memory, format, out);
+      write(published, records, minScore, memory, format, out, warning);
     }
   }
 
@@ -62,7 +64,8 @@ public final class MatchSearch {
       @Nullable Double minScore,
       WorkingMemory memory,
       TableFormat format,
-      OutputStream out) {
+      OutputStream out,
+      Consumer<String> warning) {
     JobSpec job = published.rules().job();
     List<RecordChunk> chunks = records.live();
     requireFields(job, chunks);
@@ -72,6 +75,9 @@ public final class MatchSearch {
     memory.add((long) BYTES_PER_KEY * scorer.keys().size());
     List<Found> matches =
         matches(published, scorer, Objects.requireNonNullElse(minScore, job.threshold()), memory);
+    if (scorer.undated() > 0) {
+      warning.accept(job.undatedWarning(scorer.undated(), ids.size()));
+    }
     RowWriter rows = format.open(List.of("id", "match_id", "entity_id"), "score", out);
     for (Found match : matches) {
       rows.text(ids.get(match.record()));

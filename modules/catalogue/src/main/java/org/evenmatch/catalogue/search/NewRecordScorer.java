@@ -42,6 +42,7 @@ final class NewRecordScorer {
   private final Map<Key, IntArrayList> blocks = new HashMap<>();
   private final List<Column> compared;
   private int recordCount;
+  private int undated;
   private long keyCount;
   private long pairCount;
 
@@ -73,6 +74,7 @@ final class NewRecordScorer {
     if (keyCount > MOST_KEYS) {
       throw NewRecords.tooMuch(MOST_KEYS, "blocking keys");
     }
+    undated += prepared.undatedRows();
     Keys keys = prepared.keys();
     for (int row = 0; row < some.rows(); row++) {
       for (int key = keys.rowStarts()[row]; key < keys.rowStarts()[row + 1]; key++) {
@@ -82,6 +84,11 @@ final class NewRecordScorer {
       }
       recordCount++;
     }
+  }
+
+  /** How many new records lose a field because it fits no {@code date} format. */
+  int undated() {
+    return undated;
   }
 
   Set<Key> keys() {
