@@ -42,7 +42,16 @@ public record Revisions(SortedMap<String, Integer> byName) {
           Map.entry("oclc", 2),
           // Only a letter is an initial.
           Map.entry("initial", 2),
-          // A no-break space may stand beside "Anonymous".
+          // A tab or a no-break space is a space.
+          Map.entry("squeeze", 2),
+          Map.entry("clauses", 2),
+          Map.entry("proper_names", 2),
+          Map.entry("subunits", 2),
+          Map.entry("pages", 2),
+          Map.entry("pagination", 2),
+          Map.entry("volumes", 2),
+          Map.entry("span", 2),
+          Map.entry("part_kinds", 2),
           Map.entry("surname", 2),
           Map.entry("person", 2),
           // Contractions are spelled out.

@@ -267,7 +267,6 @@ final class SpellingNormalizers {
             .replace(".", "")
             .replace("[", "")
             .replace("]", "")
-            .replace('\u00A0', ' ')
             .strip()
             .toLowerCase(Locale.ROOT);
     return bare.equals("anonymous") || bare.equals("anon") || bare.equals("unknown");
