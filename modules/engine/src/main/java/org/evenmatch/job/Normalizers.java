@@ -32,11 +32,11 @@ final class Normalizers {
           Map.entry("unillustrated", () -> Statements::unillustrated),
           Map.entry("class_stem", () -> Statements::classStem),
           Map.entry("signs", SpellingNormalizers::signs),
-          Map.entry("squeeze", () -> SpellingNormalizers::squeeze),
+          spaced("squeeze", () -> SpellingNormalizers::squeeze),
           Map.entry("umlauts", SpellingNormalizers::umlauts),
-          Map.entry("person", () -> SpellingNormalizers::person),
-          Map.entry("surname", () -> SpellingNormalizers::surname),
-          Map.entry("clauses", () -> Clauses::join),
+          spaced("person", () -> SpellingNormalizers::person),
+          spaced("surname", () -> SpellingNormalizers::surname),
+          spaced("clauses", () -> Clauses::join),
           Map.entry("initial", () -> SpellingNormalizers::initial),
           Map.entry("articles", () -> WordNormalizers::articles),
           words("keywords", WordNormalizers::keywords),
@@ -45,7 +45,7 @@ final class Normalizers {
           words("repeats", WordNormalizers::repeats),
           words("outline", WordNormalizers::outline),
           words("publisher", WordNormalizers::publisher),
-          words("proper_names", WordNormalizers::properNames),
+          spaced("proper_names", () -> Words.normalizer(WordNormalizers::properNames)),
           Map.entry("isbn", IdentifierScan::isbn),
           text("nation", Normalizers::nation),
           Map.entry("local_id", () -> Normalizers::localId),
@@ -57,19 +57,19 @@ final class Normalizers {
           Map.entry("scale", () -> new NormalizerCache(Normalizer.ofTexts(MapScales::ratios))),
           Map.entry(
               "scale_units", () -> new NormalizerCache(Normalizer.ofTexts(MapScales::withUnits))),
-          Map.entry("subunits", ExtentScan::subunits),
+          spaced("subunits", ExtentScan::subunits),
           Map.entry("year", () -> NormalizerCache.ofText(NumberNormalizers::year)),
-          Map.entry("pages", ExtentScan::pages),
-          Map.entry("pagination", ExtentScan::pagination),
-          Map.entry("volumes", ExtentScan::volumes),
-          Map.entry("span", ExtentScan::span),
+          spaced("pages", ExtentScan::pages),
+          spaced("pagination", ExtentScan::pagination),
+          spaced("volumes", ExtentScan::volumes),
+          spaced("span", ExtentScan::span),
           words("numerals", NumberNormalizers::numerals),
           words("cardinals", NumberNormalizers::cardinals),
           Map.entry("numbers", NumberNormalizers::numbers),
           Map.entry("thousands", NumberNormalizers::thousands),
           words("captions", NumberNormalizers::captions),
-          Map.entry("part_kinds", () -> new NormalizerCache(PartStatement.normalizer(false))),
-          Map.entry("part_names", () -> new NormalizerCache(PartStatement.normalizer(true))),
+          spaced("part_kinds", () -> new NormalizerCache(PartStatement.normalizer(false))),
+          spaced("part_names", () -> new NormalizerCache(PartStatement.normalizer(true))),
           cachedWords("designation", Designations::designation),
           cachedWords("meeting", Designations::meeting),
           text("venue", Designations::venue),
@@ -119,6 +119,12 @@ final class Normalizers {
   private static Map.Entry<String, Supplier<Normalizer>> text(
       String name, UnaryOperator<String> rewrite) {
     return Map.entry(name, () -> Normalizer.ofText(rewrite));
+  }
+
+  /** For a normalizer that looks for spaces in a text that may not be folded. */
+  private static Map.Entry<String, Supplier<Normalizer>> spaced(
+      String name, Supplier<Normalizer> normalizer) {
+    return Map.entry(name, () -> new PlainSpaces(normalizer.get()));
   }
 
   private static Map.Entry<String, Supplier<Normalizer>> words(
