@@ -283,7 +283,7 @@ Each entry in [bugs/](bugs) says who found the bug, how it showed, its cause, it
 
 | lessons | what recurred | entries |
 | --- | --- | --- |
-| [The MARC preset](bugs/lessons/marc-preset.md) | Each fix for one wording traded a false merge for a missed match | 37 |
+| [The MARC preset](bugs/lessons/marc-preset.md) | Each fix for one wording traded a false merge for a missed match | 39 |
 | [Reading tables, JSON and Parquet](bugs/lessons/reading-tables.md) | Guesses about quotes and ids, and libraries that read damage without an error | 50 |
 | [Reading MARC](bugs/lessons/reading-marc.md) | Lenient parsers that dropped text, and encodings that only spelling tells apart | 23 |
 | [Loads and data sets](bugs/lessons/loads.md) | Ids salvaged from broken bytes, late requests, and repeats | 44 |
@@ -292,11 +292,11 @@ Each entry in [bugs/](bugs) says who found the bug, how it showed, its cause, it
 | [Memory](bugs/lessons/memory.md) | Input within the limits that still filled a heap | 28 |
 | [Jobs, results and upgrades](bugs/lessons/jobs.md) | Uneven work, large components, and results of earlier releases | 24 |
 | [Commands, the API and `evaluate`](bugs/lessons/clients.md) | Exit codes after a save, time limits, output files, and guessed columns | 42 |
-| [Damaged dumps, and what a source is](bugs/lessons/dumps.md) | Damage that passed for withdrawals, and sources that were only names | 54 |
+| [Damaged dumps, and what a source is](bugs/lessons/dumps.md) | Damage that passed for withdrawals, and sources that were only names | 56 |
 | [Recovery and identity](bugs/lessons/recovery-and-identity.md) | Files deleted on incomplete knowledge, and nodes that changed by themselves | 36 |
 | [Backups and buckets](bugs/lessons/confirmations.md) | Absences that were taken for facts | 15 |
 | [The catalogue, decisions and the page](bugs/lessons/catalogue.md) | Changes that did not name the state that they were meant for | 44 |
 | [The feed and merged records](bugs/lessons/feed.md) | Exports that did not name their publication, and one record that stopped all | 23 |
 | [Requests on a shared node](bugs/lessons/requests-on-a-shared-node.md) | Guessed memory, endless waits, and runs that outlived their readers | 31 |
-| [Reads, tables and training](bugs/lessons/defaults-that-answer.md) | Empty or unknown things that got a meaning | 31 |
+| [Reads, tables and training](bugs/lessons/defaults-that-answer.md) | Empty or unknown things that got a meaning | 34 |
 | [A test must fail when what it claims did not happen](bugs/lessons/tests.md) | Faults that tests claimed and never made, and the bugs behind them | 7 |

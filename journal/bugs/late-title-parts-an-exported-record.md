@@ -6,6 +6,8 @@
 
 **Cause.** The 245 fell into the second part, which a reader takes for a new record. The writer moved only surplus numbers behind the title.
 
-**Fix.** In a record that is continued, every 245 goes before the first field with a higher tag, and into the first half of the first part.
+**Fix.** In a record that is continued, every 245 and every control field goes before the first field with a higher tag, and into the first half of the first part.
 
 **Test.** `MarcFormatTest.alsoIfTheTitleComesLast`.
+
+**What failed.** At first only the 245 moved. A test of that fix left a late 008 in the last part, so the record loaded again without its year and language (`lateControlFieldsGoIntoTheFirstPartToo`).

@@ -39,6 +39,8 @@ Entries:
 [marcxml-export-drops-text-before-subfields](../marcxml-export-drops-text-before-subfields.md),
 [marc8-accent-breaks-a-reference](../marc8-accent-breaks-a-reference.md),
 [marc8-script-lowers-subfield-codes](../marc8-script-lowers-subfield-codes.md),
+- [In MARC-8 with an open script, a subfield can run into the one before it](../open-script-swallows-a-subfield.md)
+- [An unknown wide character can garble the text after it](../wide-text-out-of-step.md)
 [late-title-parts-an-exported-record](../late-title-parts-an-exported-record.md),
 [record-is-taken-for-a-header](../record-is-taken-for-a-header.md),
 [dos-end-mark-changes-an-id](../dos-end-mark-changes-an-id.md),

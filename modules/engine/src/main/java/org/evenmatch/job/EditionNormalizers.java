@@ -276,11 +276,7 @@ final class EditionNormalizers {
   static void variant(Words words) {
     long found = 0;
     for (int i = 0, end = end(words); i < end; i++) {
-      found |=
-          1L
-              << (words.isIn(i, CONTRACTIONS)
-                  ? NAMES.indexOf(spelledOut(words, i)) + 1
-                  : words.find(i, VARIANTS));
+      found |= 1L << words.find(i, VARIANTS);
     }
     for (int variant = 1; variant <= NAMES.size(); variant++) {
       if ((found >> variant & 1) != 0) {

@@ -54,9 +54,7 @@ public record Revisions(SortedMap<String, Integer> byName) {
           Map.entry("part_kinds", 2),
           Map.entry("surname", 2),
           Map.entry("person", 2),
-          // Contractions are spelled out.
-          Map.entry("edition_variant", 2),
-          // The same, and a short word without a period is whole.
+          // Contractions are spelled out, and a short word without a period is whole.
           Map.entry("edition_name", 3),
           // A name has its length, and the places where it may end.
           Map.entry("part_names", 3));

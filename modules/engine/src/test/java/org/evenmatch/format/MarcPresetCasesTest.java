@@ -145,6 +145,14 @@ class MarcPresetCasesTest {
   }
 
   @Test
+  @KnownIssue(value = "the preset knows a variant edition only in full", failsAt = "the score")
+  void aShortenedVariantMatchesItsCopy() throws IOException {
+    assertThat(scoreOfChanged("250 $aInt'l ed.", "250 $aInternational ed.", "020 $a9781900000611"))
+        .as("the score")
+        .isNotNegative();
+  }
+
+  @Test
   @KnownIssue(value = "the preset parts copies of a reworded volume", failsAt = "the score")
   void aRewordedVolumeMatchesItsCopy() throws IOException {
     String volume = "245 $aMills.$nVol. 2,$p";

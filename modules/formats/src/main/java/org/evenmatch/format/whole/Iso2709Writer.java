@@ -81,7 +81,7 @@ final class Iso2709Writer {
     return first;
   }
 
-  /** A later part with a 245 would be a record of its own. */
+  /** A later part with a 245 would be a record of its own, and its control fields are not read. */
   private static List<WholeField> titleFirst(List<WholeField> fields) {
     int place = 0;
     int most = endOfRoom(fields, 0, ROOM / 2);
@@ -89,8 +89,12 @@ final class Iso2709Writer {
       place++;
     }
     List<WholeField> sorted = new ArrayList<>(fields);
-    sorted.subList(place, sorted.size()).sort(Comparator.comparing(f -> f.number() != TITLE));
+    sorted.subList(place, sorted.size()).sort(Comparator.comparing(f -> !leads(f)));
     return sorted;
+  }
+
+  private static boolean leads(WholeField field) {
+    return field.number() == TITLE || field.tag().startsWith("00");
   }
 
   private static WholeField writable(WholeField field, String name) {

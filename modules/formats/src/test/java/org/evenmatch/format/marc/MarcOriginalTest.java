@@ -16,6 +16,7 @@ import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.evenmatch.base.ByteWriter;
+import org.evenmatch.base.KnownIssue;
 import org.evenmatch.format.Loaded;
 import org.evenmatch.format.MarcSamples;
 import org.evenmatch.format.input.UndecodedBytes;
@@ -135,6 +136,19 @@ class MarcOriginalTest {
     bytes[at + 1] = (byte) second;
     assertThat(UndecodedBytes.text(bytes, 0, bytes.length, charset))
         .isEqualTo("日" + UndecodedBytes.mark(first) + UndecodedBytes.mark(second) + "中文");
+  }
+
+  @Test
+  @KnownIssue(
+      value = "an unknown wide character can put the text after it out of step",
+      failsAt = "the text")
+  void alsoIfItsFirstByteIsUnused() {
+    byte[] bytes = "図書館".getBytes(Charset.forName("Shift_JIS"));
+    bytes[0] = (byte) 0x87;
+    bytes[1] = (byte) 0x8A;
+    assertThat(UndecodedBytes.text(bytes, 0, bytes.length, Charset.forName("Shift_JIS")))
+        .as("the text")
+        .endsWith("書館");
   }
 
   @Test

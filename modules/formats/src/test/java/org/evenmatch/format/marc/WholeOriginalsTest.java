@@ -143,6 +143,16 @@ class WholeOriginalsTest {
   }
 
   @Test
+  @KnownIssue(
+      value = "a delimiter in a script that was left open can pass for a letter",
+      failsAt = "the subfields")
+  void aCapitalCodeEndsAScriptThatWasLeftOpen() throws IOException {
+    assertThat(binary(' ', "245 10$aA", "952   $a\u001B(NDAR^B\u001B(BStack").getLast())
+        .as("the subfields")
+        .isEqualTo("952   $aдар$BStack");
+  }
+
+  @Test
   void aMarkFollowsTheWholeReferenceThatItStoodBefore() throws IOException {
     String note = "590   $aM&#x0254;\u0303n 23\u0304";
     assertThat(

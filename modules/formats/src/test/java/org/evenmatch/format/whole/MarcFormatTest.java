@@ -81,6 +81,17 @@ class MarcFormatTest {
   }
 
   @Test
+  void lateControlFieldsGoIntoTheFirstPartToo() {
+    List<String> lines = new ArrayList<>();
+    for (int i = 0; i < 8000; i++) {
+      lines.add("952   $alibrary" + i);
+    }
+    lines.addAll(List.of("001 e7", "008 900101s1990", "245 10$aTitle"));
+    List<Record> parts = readBack(MarcFormat.MARC, WholeRecords.of(lines));
+    assertThat(parts).map(part -> part.getControlFields().size()).containsExactly(2, 1, 1);
+  }
+
+  @Test
   void linkedHoldingsStayInOnePart() {
     List<String> lines = new ArrayList<>(List.of("001 e7"));
     for (int i = 10; i < 9000; i++) {
