@@ -56,6 +56,7 @@ class CatalogNormalizersTest {
         "oclc | 1·001·234 |",
         "oclc | 1٬001٬234 |",
         "oclc | 1.E+06 |",
+        "oclc | 1234、5678 | 1234",
         "oclc | b1234 |",
         "lccn | 85-2 | 85000002",
         "lccn | n 78890351 /AC/r932 | n78890351",

@@ -1,11 +1,12 @@
 package org.evenmatch.format.whole;
 
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.evenmatch.base.ByteSearch;
 import org.evenmatch.base.ByteWriter;
 import org.evenmatch.base.Failure;
@@ -73,7 +74,7 @@ final class Iso2709Writer {
     Map<String, Integer> counts = new HashMap<>();
     for (WholeField field : fields) {
       // Holdings keep their order, as one field says where the next ones are.
-      boolean number = field.tag().startsWith("0");
+      boolean number = field.tag().startsWith("0") && !field.isControl();
       boolean late = number && counts.merge(field.tag(), 1, Integer::sum) > MOST_IN_PLACE;
       (late ? last : first).add(field);
     }
@@ -81,20 +82,30 @@ final class Iso2709Writer {
     return first;
   }
 
-  /** A later part with a 245 would be a record of its own, and its control fields are not read. */
+  /**
+   * A later part with a 245 would be a record of its own, and its control fields are not read. So
+   * the titles move ahead, with the id and the first of each control field before them. Other
+   * control fields may be those of holdings.
+   */
   private static List<WholeField> titleFirst(List<WholeField> fields) {
     int place = 0;
     int most = endOfRoom(fields, 0, ROOM / 2);
     while (place < most && fields.get(place).number() <= TITLE) {
       place++;
     }
-    List<WholeField> sorted = new ArrayList<>(fields);
-    sorted.subList(place, sorted.size()).sort(Comparator.comparing(f -> !leads(f)));
-    return sorted;
-  }
-
-  private static boolean leads(WholeField field) {
-    return field.number() == TITLE || field.tag().startsWith("00");
+    List<WholeField> first = new ArrayList<>();
+    List<WholeField> last = new ArrayList<>();
+    Set<Integer> seen = new HashSet<>();
+    for (int at = 0; at < fields.size(); at++) {
+      WholeField field = fields.get(at);
+      boolean ownControl =
+          seen.add(field.number())
+              && field.isControl()
+              && (field.tag().equals("001") || !seen.contains(TITLE));
+      (at < place || ownControl || field.number() == TITLE ? first : last).add(field);
+    }
+    first.addAll(last);
+    return first;
   }
 
   private static WholeField writable(WholeField field, String name) {

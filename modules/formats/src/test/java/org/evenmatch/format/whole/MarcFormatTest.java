@@ -2,10 +2,12 @@ package org.evenmatch.format.whole;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.within;
 
 import java.io.ByteArrayInputStream;
 import java.io.InputStream;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
 import org.evenmatch.base.ByteWriter;
@@ -89,6 +91,29 @@ class MarcFormatTest {
     lines.addAll(List.of("001 e7", "008 900101s1990", "245 10$aTitle"));
     List<Record> parts = readBack(MarcFormat.MARC, WholeRecords.of(lines));
     assertThat(parts).map(part -> part.getControlFields().size()).containsExactly(2, 1, 1);
+  }
+
+  @Test
+  void theControlFieldsOfHoldingsStayInPlace() {
+    List<String> lines = new ArrayList<>(List.of("001 e7", "245 10$aTitle"));
+    for (int i = 0; i < 4000; i++) {
+      lines.addAll(List.of("852   $alibrary" + i, "008 holding" + i));
+    }
+    List<Record> parts = readBack(MarcFormat.MARC, WholeRecords.of(lines));
+    assertThat(parts).hasSizeGreaterThan(1);
+    for (Record part : parts) {
+      assertThat(part.getVariableFields("008").size())
+          .isCloseTo(part.getVariableFields("852").size(), within(1));
+    }
+  }
+
+  @Test
+  void manyControlFieldsLeaveTheTitleInTheFirstPart() {
+    List<String> lines = new ArrayList<>(List.of("001 e7"));
+    lines.addAll(Collections.nCopies(100, "009 " + "x".repeat(1100)));
+    lines.addAll(List.of("008 900101s1990", "245 10$aTitle"));
+    Record first = readBack(MarcFormat.MARC, WholeRecords.of(lines)).getFirst();
+    assertThat(first.getVariableFields(new String[] {"008", "245"})).hasSize(2);
   }
 
   @Test
