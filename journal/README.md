@@ -292,7 +292,7 @@ Each entry in [bugs/](bugs) says who found the bug, how it showed, its cause, it
 | [Memory](bugs/lessons/memory.md) | Input within the limits that still filled a heap | 28 |
 | [Jobs, results and upgrades](bugs/lessons/jobs.md) | Uneven work, large components, and results of earlier releases | 24 |
 | [Commands, the API and `evaluate`](bugs/lessons/clients.md) | Exit codes after a save, time limits, output files, and guessed columns | 42 |
-| [Damaged dumps, and what a source is](bugs/lessons/dumps.md) | Damage that passed for withdrawals, and sources that were only names | 56 |
+| [Damaged dumps, and what a source is](bugs/lessons/dumps.md) | Damage that passed for withdrawals, and sources that were only names | 57 |
 | [Recovery and identity](bugs/lessons/recovery-and-identity.md) | Files deleted on incomplete knowledge, and nodes that changed by themselves | 36 |
 | [Backups and buckets](bugs/lessons/confirmations.md) | Absences that were taken for facts | 15 |
 | [The catalogue, decisions and the page](bugs/lessons/catalogue.md) | Changes that did not name the state that they were meant for | 44 |

@@ -11,7 +11,9 @@
 **Test.** The `oclc` rows of `CatalogNormalizersTest`.
 
 **Not taken.** `1.00123E+09` may be rounded, and padding it with zeros would merge thousands of books. Dropping every value with two runs of digits would lose `ocl70012345 820315` and lists.
-My first rule took `12,000` for 12 with a fraction of zeros. It also knew only the usual separators, so a test of the fix still got 1 from `1·001·234` and `1.E+06`. Taking any sign beyond ASCII for a separator then dropped the list `1234、5678`, so it counts only before a group of three. `1, 001, 234` still reads as a list.
+My first rule took `12,000` for 12 with a fraction of zeros. It also knew only the usual separators, so a test of the fix still got 1 from `1·001·234` and `1.E+06`.
+
+**Still open.** Any sign beyond ASCII now counts as a separator, which drops the list `1234、5678` (`aShortOclcNumberMayStartAWideList`, expected to fail). Counting it only before a group of three made `1．00123E+09` the number 1 again, which is worse, so we took that back. `1, 001, 234` reads as a list.
 
 **The same mistake elsewhere.** `isbn` and `issn` need their length and check digit, and `lccn` its year and a hyphen or six more digits. They drop such values.
 

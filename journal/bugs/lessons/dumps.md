@@ -42,6 +42,7 @@ Entries:
 - [In MARC-8 with an open script, a subfield can run into the one before it](../open-script-swallows-a-subfield.md)
 - [An unknown wide character can garble the text after it](../wide-text-out-of-step.md)
 [late-title-parts-an-exported-record](../late-title-parts-an-exported-record.md),
+- [A continuation loses a control field that equals one of the first part](../continuation-drops-equal-control-fields.md)
 [record-is-taken-for-a-header](../record-is-taken-for-a-header.md),
 [dos-end-mark-changes-an-id](../dos-end-mark-changes-an-id.md),
 [unchosen-order-of-files-decides](../unchosen-order-of-files-decides.md),

@@ -26,7 +26,7 @@ public final class Identifiers {
   /** First digits that are only a piece of a number, which very many others share. */
   private static final Pattern PIECE =
       Pattern.compile(
-          "[0-9]{1,4}(?![.,](?:00?|0{4,})\\s*$)(?:[-,.'’_ ]|[^\\p{ASCII}\\p{L}](?=[0-9]{3}(?![0-9]))|\\.?[Ee][-+]?)[0-9]");
+          "[0-9]{1,4}(?![.,](?:00?|0{4,})\\s*$)(?:[-,.'_ ]|[^\\p{ASCII}\\p{L}]|\\.?[Ee][-+]?)[0-9]");
 
   private static final Pattern LCCN =
       Pattern.compile("([a-z]{0,3}(?:[0-9]{2}|[0-9]{4}))(?:-([0-9]{1,6})|([0-9]{6}))(?![0-9]).*");

@@ -84,8 +84,8 @@ final class Iso2709Writer {
 
   /**
    * A later part with a 245 would be a record of its own, and its control fields are not read. So
-   * the titles move ahead, with the id and the first of each control field before them. Other
-   * control fields may be those of holdings.
+   * the titles move ahead, with the first 001 and 008, and the first of each control field before a
+   * title. Other control fields may be those of holdings.
    */
   private static List<WholeField> titleFirst(List<WholeField> fields) {
     int place = 0;
@@ -101,7 +101,7 @@ final class Iso2709Writer {
       boolean ownControl =
           seen.add(field.number())
               && field.isControl()
-              && (field.tag().equals("001") || !seen.contains(TITLE));
+              && (field.tag().matches("00[18]") || !seen.contains(TITLE));
       (at < place || ownControl || field.number() == TITLE ? first : last).add(field);
     }
     first.addAll(last);

@@ -25,6 +25,9 @@ import org.marc4j.marc.Record;
 
 /** An original has all that its file had, or the load says so. */
 class WholeOriginalsTest {
+  private static final String PART = "=LDR  00000nam a2200000 a 4500\n=001  1\n";
+  private static final String FIRST_PART = PART + "=245  10$aGazette\n=852  01$aMain\n";
+
   @ParameterizedTest
   @ValueSource(strings = {"a.mrc", "a.xml", "a.marc.json", "a.mrk"})
   void anyPartOfAContinuedRecordMayHaveItsId(String name) throws IOException {
@@ -150,6 +153,32 @@ class WholeOriginalsTest {
     assertThat(binary(' ', "245 10$aA", "952   $a\u001B(NDAR^B\u001B(BStack").getLast())
         .as("the subfields")
         .isEqualTo("952   $aдар$BStack");
+  }
+
+  @Test
+  @KnownIssue(
+      value = "a continuation's control field passes for a repeat of the first part's",
+      failsAt = "the fields")
+  void equalControlFieldsOfHoldingsStayInAContinuation() throws IOException {
+    Loaded joined = text(FIRST_PART + "=007  ta\n\n" + PART + "=852  01$aAnnex\n=007  ta\n");
+    assertThat(lastFields(joined))
+        .filteredOn(field -> field.startsWith("007"))
+        .isNotEmpty()
+        .as("the fields")
+        .hasSize(2);
+  }
+
+  @Test
+  @KnownIssue(value = "a continuation's control fields are not read", failsAt = "the fields")
+  void aCarrierMayStandInAContinuation() throws IOException {
+    Loaded joined = text(FIRST_PART + "\n" + PART + "=007  cr\n");
+    Loaded whole = text(FIRST_PART + "=007  cr\n");
+    assertThat(joined.rejects).isEmpty();
+    assertThat(joined.rows().getLast()).as("the fields").isEqualTo(whole.rows().getLast());
+  }
+
+  private static Loaded text(String records) throws IOException {
+    return Loaded.withRejects("a.mrk", (records + "\n").getBytes(UTF_8), "source", "s");
   }
 
   @Test

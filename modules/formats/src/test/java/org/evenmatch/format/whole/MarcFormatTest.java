@@ -82,13 +82,15 @@ class MarcFormatTest {
     assertThat(parts).map(part -> part.getVariableFields("245").size()).containsExactly(2, 0, 0);
   }
 
-  @Test
-  void lateControlFieldsGoIntoTheFirstPartToo() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 8002})
+  void lateControlFieldsGoIntoTheFirstPartToo(int title) {
     List<String> lines = new ArrayList<>();
     for (int i = 0; i < 8000; i++) {
       lines.add("952   $alibrary" + i);
     }
-    lines.addAll(List.of("001 e7", "008 900101s1990", "245 10$aTitle"));
+    lines.addAll(List.of("001 e7", "008 900101s1990"));
+    lines.add(title, "245 10$aTitle");
     List<Record> parts = readBack(MarcFormat.MARC, WholeRecords.of(lines));
     assertThat(parts).map(part -> part.getControlFields().size()).containsExactly(2, 1, 1);
   }
