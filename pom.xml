@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>org.evenmatch</groupId>
   <artifactId>evenmatch</artifactId>
-  <version>0.7.0</version>
+  <version>0.8.0</version>
   <packaging>pom</packaging>
   <name>Evenmatch</name>
   <description>A cluster service that finds records describing the same thing.</description>
@@ -18,8 +18,14 @@
     <module>modules/core</module>
     <module>modules/runtime</module>
     <module>modules/formats</module>
+    <module>modules/table</module>
     <module>modules/dataset</module>
-    <module>modules/engine</module>
+    <module>modules/job</module>
+    <module>modules/scoring</module>
+    <module>modules/io</module>
+    <module>modules/matching</module>
+    <module>modules/entities</module>
+    <module>modules/training</module>
     <module>modules/catalogue</module>
     <module>modules/embedded</module>
     <module>modules/cluster</module>
@@ -52,6 +58,22 @@
       <dependency>
         <groupId>software.amazon.awssdk</groupId>
         <artifactId>s3</artifactId>
+        <version>${aws.version}</version>
+        <!-- The small client below replaces these. -->
+        <exclusions>
+          <exclusion>
+            <groupId>software.amazon.awssdk</groupId>
+            <artifactId>netty-nio-client</artifactId>
+          </exclusion>
+          <exclusion>
+            <groupId>software.amazon.awssdk</groupId>
+            <artifactId>apache5-client</artifactId>
+          </exclusion>
+        </exclusions>
+      </dependency>
+      <dependency>
+        <groupId>software.amazon.awssdk</groupId>
+        <artifactId>sts</artifactId>
         <version>${aws.version}</version>
         <!-- The small client below replaces these. -->
         <exclusions>
@@ -149,6 +171,11 @@
         <groupId>org.hipparchus</groupId>
         <artifactId>hipparchus-core</artifactId>
         <version>4.0.3</version>
+      </dependency>
+      <dependency>
+        <groupId>com.google.re2j</groupId>
+        <artifactId>re2j</artifactId>
+        <version>1.9</version>
       </dependency>
       <dependency>
         <groupId>com.ibm.icu</groupId>
@@ -417,6 +444,24 @@
   </build>
 
   <profiles>
+    <!-- A module waits for the tests of those that it depends on. Here, testkit runs them all side by side. -->
+    <profile>
+      <id>quick</id>
+      <properties>
+        <test.forks>0.5C</test.forks>
+        <skipITs>true</skipITs>
+      </properties>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-surefire-plugin</artifactId>
+            <configuration>
+              <skip>true</skip>
+            </configuration>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
     <!-- Formatter, Checkstyle, Error Prone and NullAway. Maven itself must run on JDK 25. -->
     <profile>
       <id>lint</id>
@@ -436,6 +481,9 @@
                 <arg>-XDcompilePolicy=simple</arg>
                 <arg>--should-stop=ifError=FLOW</arg>
                 <arg>-XDaddTypeAnnotationsToSymbol=true</arg>
+                <!-- Each compiler runs too briefly to repay more. -->
+                <arg>-J-XX:TieredStopAtLevel=1</arg>
+                <arg>-J-XX:+UseSerialGC</arg>
                 <arg>-J--add-exports=jdk.compiler/com.sun.tools.javac.api=ALL-UNNAMED</arg>
                 <arg>-J--add-exports=jdk.compiler/com.sun.tools.javac.file=ALL-UNNAMED</arg>
                 <arg>-J--add-exports=jdk.compiler/com.sun.tools.javac.main=ALL-UNNAMED</arg>

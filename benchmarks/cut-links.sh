@@ -106,7 +106,7 @@ for i in $(seq "$nodes"); do
 done
 "$evenmatch" cluster create --credentials "$dir/keys" --seeds "$seeds" --nodes "$nodes" >/dev/null
 "$evenmatch" generate --scale 0.00003 --out "$dir/night" >/dev/null
-"$evenmatch" load night "$dir"/night/records/* --source night
+"$evenmatch" load night "$dir"/night/records/* --source-pattern '([^/]+)-part[0-9]+[.]'
 
 for mode; do
   read -ra order < <(numbers)

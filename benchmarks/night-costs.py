@@ -5,35 +5,12 @@ A step lasts from its first start on any machine to its last end. The machines' 
 include the nodes', and also those of the generator, the clients and the network.
 """
 import argparse
-import bisect
 import gzip
 import json
 from pathlib import Path
 
+from machines import MACHINE, NODE, USAGE_WIDTH, around, rows, samples, seconds
 from summary import max_over_mean
-
-TICKS_A_SECOND = 100
-MACHINE, NODE = 1, 2
-
-
-def rows(file):
-    return [line.split() for line in gzip.decompress(file.read_bytes()).decode().splitlines()]
-
-
-def samples(file, width):
-    return [tuple(map(float, row)) for row in rows(file) if len(row) == width]
-
-
-def around(series, start, end):
-    """The samples from the last one before the start to the first one after the end."""
-    return series[max(bisect.bisect(series, (start,)) - 1, 0):bisect.bisect(series, (end,)) + 1]
-
-
-def seconds(usage, column, start, end):
-    """Ticks are spread evenly between two samples. A counter falls only when the node restarts."""
-    near = around(usage, start, end)
-    return sum(max(new[column] - old[column], 0) * (min(new[0], end) - max(old[0], start)) / (new[0] - old[0])
-               for old, new in zip(near, near[1:])) / TICKS_A_SECOND
 
 
 def peak_gb(disk, start, end):
@@ -51,7 +28,7 @@ def main():
     for folder in folders:
         for name, *times in rows(folder / "steps.gz"):
             steps.setdefault(name, []).extend(map(float, times))
-    usages = [samples(folder / "usage.gz", 4) for folder in folders]
+    usages = [samples(folder / "usage.gz", USAGE_WIDTH) for folder in folders]
     disks = [samples(folder / "disk.gz", 2) for folder in folders]
     reports = {file.name.removesuffix(".json.gz"): file for folder in folders for file in folder.glob("*.json.gz")}
     kills = [(float(time), folder.name) for folder in folders for file in folder.glob("killed") for time in file.read_text().split()]

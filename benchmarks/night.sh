@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # One machine's part in the Meridian night on a real cluster. Run a step on all machines at once,
-# or on one where it says so. night-costs.py then adds up the machines' --out folders. Linux only.
+# or on one where it says so. night-costs.py then adds up the machines' --out folders, and
+# night-phases.py shows where their time went. Linux only.
 set -euo pipefail
 shopt -s nullglob inherit_errexit
 export LC_ALL=C
@@ -18,15 +19,19 @@ Machines and nights are numbered from 0. Each later night changes --changes of t
   warm           all: wait for the end of the node's warm-up
   restart        any: restart the node, with EVENMATCH_JAVA_OPTS
   pipe           all: pipe this machine's parts of night 0 into load. A second call resumes.
+  loaded         one: wait until all machines have loaded night 0
   write:NIGHT    all: write this machine's part of night 0, or of a later night's changes
   load:NIGHT     all: load and remove those files
   full:NAME      one: run a full job, keep its report as NAME.json.gz, and check its pair count
   next:NAME      one: the same with a job that must build on an earlier job
   check          one: compare the last job's sampled pairs with the expected pairs
   lookups        one: time the API's pairs of each sampled record
+  entity         any: time look-ups of the sampled records' published entities
   verify         one: verify the last job
   entities       one: compute and store the last job's entities
   publish        one: publish the last job
+  day:FILE       a machine without a node: play the day with the options of current.sh in FILE.
+                 It prepares itself once the load has begun, and begins after the first publication.
   leader         one: print the leader, and the last job's busiest other worker
   die:SECONDS    any: kill the node so many seconds after the next job is seen to run
   collect        all: copy the machine's measurements and the end of the node's log to --out
@@ -88,10 +93,12 @@ fi
 mkdir -p "$data" "$out"
 export EVENMATCH_CLUSTER=$data/cluster.yaml
 
-api() {
+api_at() {
   curl -sSf --cacert "$credentials/ca.pem" --cert "$credentials/client.pem" \
-    --key "$credentials/client.key" "https://localhost:$port/$1" "${@:2}"
+    --key "$credentials/client.key" --connect-to "::$1:" "https://localhost:$port/$2" "${@:3}"
 }
+
+api() { api_at "$host" "$@"; }
 
 last_job() { cat "$data/job"; }
 
@@ -108,12 +115,14 @@ wait_until() {
   done
 }
 
-# Every second: the time, the machine's busy ticks, the node's ticks, and its memory pages.
+# Every second: the time, the machine's busy ticks, the node's ticks, its memory pages, its ticks outside
+# the kernel, and the machine's ticks of waiting for a disk, of idling, and of being denied a processor.
 watch_processor() {
-  local stat user nice system irq soft
+  local stat user nice system idle disk irq soft stolen
   while read -ra stat <"/proc/$1/stat"; do
-    read -r _ user nice system _ _ irq soft _ </proc/stat
-    echo "${EPOCHREALTIME%????} $((user + nice + system + irq + soft)) $((stat[13] + stat[14])) ${stat[23]}"
+    read -r _ user nice system idle disk irq soft stolen _ </proc/stat
+    echo "${EPOCHREALTIME%????} $((user + nice + system + irq + soft)) $((stat[13] + stat[14])) ${stat[23]}" \
+      "${stat[13]} $disk $idle $stolen"
     sleep 1
   done
 }
@@ -135,13 +144,18 @@ start_node() {
   watch_disk "$pid" </dev/null >>"$data/disk" 2>/dev/null &
 }
 
-step_start() {
+# Takes the machine that this one's clients call.
+connect() {
   chmod -R go= "$credentials"
+  printf 'addresses: ["%s"]\nauthority: %s/ca.pem\ncertificate: %s/client.pem\nkey: %s/client.key\n' \
+    "$1:$port" "$credentials" "$credentials" "$credentials" >"$EVENMATCH_CLUSTER"
+}
+
+step_start() {
   grep -m1 'model name' /proc/cpuinfo >"$out/processor" || true
   grep -m1 -oE 'avx512bw' /proc/cpuinfo >>"$out/processor" || true
   # Clients call this machine's node, which spreads the loads.
-  printf 'addresses: ["%s"]\nauthority: %s/ca.pem\ncertificate: %s/client.pem\nkey: %s/client.key\n' \
-    "$host:$port" "$credentials" "$credentials" "$credentials" >"$EVENMATCH_CLUSTER"
+  connect "$host"
   # The first command makes the launcher's cache.
   "$evenmatch" --version >/dev/null
   start_node
@@ -158,11 +172,12 @@ step_restart() {
   wait_until api ready
 }
 
+first_records() { python3 -c 'import json, sys; print(json.load(sys.stdin)["records"])' <"$expected/0.json"; }
+
 # A part has at most a million records, so that load can send a whole pipe again.
 step_pipe() {
-  local records parts part sources source
-  records=$(python3 -c 'import json, sys; print(json.load(sys.stdin)["records"])' <"$expected/0.json")
-  parts=$((count * (records / count / 1000000 + 1)))
+  local parts part sources source
+  parts=$((count * ($(first_records) / count / 1000000 + 1)))
   for ((part = index; part < parts; part += count)); do
     sources=$(generate 0 --parts "$parts" --part "$part" --sources)
     for source in $sources; do
@@ -172,6 +187,18 @@ step_pipe() {
       echo "$part $source" >>"$data/piped"
     done
   done
+  echo 0 >"$data/loaded"
+}
+
+has_all() {
+  api v1/datasets/night | python3 -c 'import json, sys
+sys.exit(sum(source["counts"]["records"] for source in json.load(sys.stdin)["sources"]) != int(sys.argv[1]))' "$1"
+}
+
+step_loaded() {
+  local records
+  records=$(first_records)
+  until has_all "$records" 2>/dev/null; do sleep 2; done
   echo 0 >"$data/loaded"
 }
 
@@ -231,12 +258,34 @@ step_lookups() {
   done <"$(tonight ids)" >"$out/lookups"
 }
 
+# One connection asks ten times for the entity of each sampled record.
+step_entity() {
+  local id urls=()
+  for _ in {1..10}; do
+    while read -r id; do
+      urls+=(-o /dev/null "https://localhost:$port/v1/datasets/night/entity?record=$id")
+    done <"$(tonight ids)"
+  done
+  api health -o /dev/null "${urls[@]}" -w '%{time_total}\n' | tail -n +2 >>"$out/entity"
+}
+
 step_verify() { "$evenmatch" verify "$(last_job)"; }
 
 step_entities() { api "v1/jobs/$(last_job)/entities/parts" -o /dev/null; }
 
 # The lines between the first and the last are about single sources.
 step_publish() { "$evenmatch" publish "$(last_job)" 2>&1 | sed -n '1p;$p'; }
+
+step_day() {
+  local day
+  read -ra day <"$1"
+  [[ $marc ]] || day=(--five-fields "${day[@]}")
+  connect "${seeds%%,*}"
+  # All nodes have joined by then.
+  until api_at "${seeds%%,*}" v1/datasets/night >/dev/null 2>&1; do sleep 2; done
+  "$here/current.sh" --cluster "$EVENMATCH_CLUSTER" --dataset night --loaded --job "$expected/job.yaml" \
+    "${day[@]}" 2>&1 | tee -a "$out/day"
+}
 
 step_leader() {
   api v1/cluster | python3 -c 'import json, sys
@@ -258,7 +307,9 @@ step_die() {
 step_collect() {
   local file
   for file in steps usage disk; do gzip <"$data/$file" >"$out/$file.gz"; done
-  tail -c 60000 "$data/node.log" | gzip >"$out/node.log.gz"
+  { grep 'RunningTask: ' "$data/node.log" || true; } | gzip >"$out/tasks.gz"
+  { grep -E 'job=|is committed' "$data/node.log" || true; } | { grep -v 'RunningTask: ' || true; } | gzip >"$out/stages.gz"
+  { grep -v ' DEBUG ' "$data/node.log" || true; } | tail -c 60000 | gzip >"$out/node.log.gz"
 }
 
 step_detach() {
@@ -290,5 +341,5 @@ while (($# > 0)); do
   [[ ! $step =~ ^(await|collect|die|leader) ]] || continue
   [[ ! $step =~ ^(check|lookups|verify|entities|publish)$ ]] || step+=:$(last_job)
   echo "$step $start $EPOCHREALTIME" >>"$data/steps"
-  ((index > 0)) && [[ $step =~ ^(start|warm|pipe|write|load) ]] || echo "$step: $((EPOCHSECONDS - ${start%.*})) s"
+  ((index > 0)) && [[ $step =~ ^(start|warm|pipe|write|load|entity$) ]] || echo "$step: $((EPOCHSECONDS - ${start%.*})) s"
 done

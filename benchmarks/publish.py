@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Prints what `publish` and `merged` cost warm local nodes, and how fast they answer look-ups. Linux only.
+"""Prints what `publish` and `merged` cost warm local nodes. Linux only.
 
 An input is options for `generate` in quotes, such as "--marc --scale 0.001", or a folder of MARC files.
 The figures are processor seconds, measured as by cost.py. The job's entities are charged apart.
@@ -13,7 +13,6 @@ import random
 import re
 import shutil
 import signal
-import subprocess
 import sys
 import tempfile
 from pathlib import Path
@@ -23,9 +22,6 @@ from cost import OWN_LAUNCHER, SOURCE_PATTERN, Cluster, call, record_files
 
 CHANGES = 0.001
 SAMPLED = 0.0005
-# Of ten seconds each. The nodes take about a minute to compile the path of a look-up.
-QUIET_WINDOWS = 7
-BUSY_WINDOWS = 2
 
 
 def source_of(file):
@@ -81,27 +77,7 @@ def play(cluster, dataset, source, nights, scratch):
         full_job = full_job or costs["job"]["nodes"]
         print(f"{source}, night {night}:",
               ", ".join(f"{step} {cost['nodes']:.1f} s ({cost['nodes'] / full_job:.0%})" for step, cost in costs.items()), flush=True)
-    return job_file, job, sample
-
-
-def serve(cluster, dataset, job_file, options, scratch):
-    """Looks up entities for a time, and goes on while full jobs run."""
-    table = scratch / "published.tsv"
-    cluster("published", dataset, "--out", table)
-    root = Path(cluster.launcher).parent.parent
-    jar = next(jar for jar in (root / "target/evenmatch.jar", root / "evenmatch.jar") if jar.exists())
-    command = [*(["taskset", "-c", options.client_cores] if options.client_cores else []),
-               Path(os.environ["JAVA_HOME"]) / "bin/java", "-XX:+UseSerialGC", "-cp", jar, Path(__file__).with_name("LookUpLoad.java"),
-               cluster.folder / "read-only.yaml", dataset, table, options.rate, QUIET_WINDOWS + BUSY_WINDOWS]
-    with subprocess.Popen(list(map(str, command)), stdout=subprocess.PIPE, text=True) as client:
-        for _ in range(QUIET_WINDOWS):
-            before = cluster.seconds()
-            print(client.stdout.readline().strip(), f"(nodes {cluster.seconds() - before:.0f} s)", flush=True)
-        while client.poll() is None:
-            cluster("drop", "job", cluster("run", "--full", "-", input=job_file).strip())
-        print("during jobs:", client.stdout.read(), sep="\n", end="", flush=True)
-    if client.returncode:
-        sys.exit("the look-ups failed")
+    return job, sample
 
 
 def main():
@@ -109,8 +85,6 @@ def main():
     parser.add_argument("inputs", nargs="+", metavar="INPUT")
     parser.add_argument("--launcher", default=OWN_LAUNCHER, help="another build's bin/evenmatch")
     parser.add_argument("--nights", type=int, default=1, help="after the first, each with 0.1%% changed")
-    parser.add_argument("--rate", type=int, help="then look up so many entities a second in the last input")
-    parser.add_argument("--client-cores", metavar="LIST", help="other cores for the client of --rate, as for taskset")
     parser.add_argument("--requests", type=int, help="with --nights 0, then time so many matches, and other requests, in the last input")
     parser.add_argument("--nodes", type=int, default=5, help="default: %(default)s")
     parser.add_argument("--threads", default=2, help="of each node; default: %(default)s")
@@ -129,11 +103,9 @@ def main():
             cluster.start("--base-port", options.port, "--nodes", options.nodes, "--tolerate", min(2, (options.nodes - 1) // 2),
                           "--threads", options.threads, "--memory", options.memory)
             for number, source in enumerate([options.warm, *options.inputs]):
-                job_file, job, sample = play(cluster, f"set{number}", source, options.nights, scratch)
+                job, sample = play(cluster, f"set{number}", source, options.nights, scratch)
             if options.requests:
                 latency.measure(cluster.folder, f"set{number}", job, sample[:options.requests])
-            if options.rate:
-                serve(cluster, f"set{number}", job_file, options, scratch)
         finally:
             cluster("cluster", "stop", "--dir", cluster.folder)
 

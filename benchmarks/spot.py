@@ -17,6 +17,7 @@ from summary import max_over_mean
 
 CORES = sorted(os.sched_getaffinity(0))
 ROUNDS = int(os.environ.get("ROUNDS", 3))
+SPARES = int(os.environ.get("SPARES", 8))
 
 
 class Machines:
@@ -78,7 +79,7 @@ class Machines:
         while time.monotonic() < end:
             if self.fleet.get(f"jobs/{job}").get("state") not in (None, "queued", "running"):
                 return True
-            time.sleep(0.3)
+            time.sleep(max(0, min(0.3, end - time.monotonic())))
         return False
 
 
@@ -106,6 +107,35 @@ def churn(fleet):
     machines.compare("job with churn", replace)
     if any(fleet.stored()[SEEDS:]):
         raise SystemExit("FAILED: a compute node holds a copy")
+
+
+def silent(fleet):
+    """Five nodes store. Every 3 s one of the others falls silent, and a warm spare that was frozen takes its place.
+    The job must last several times that: on 32 cores, use --nodes 29 --scale 0.008 --memory 1g."""
+    def send(node, how):
+        fleet.processes[node].send_signal(how)
+
+    def replace(job):
+        due = time.monotonic() + chance.uniform(0, 3)
+        while not machines.ends_within(job, due - time.monotonic()):
+            due += 3
+            spares.append(active.pop(chance.randrange(len(active))))
+            send(spares[-1], signal.SIGSTOP)
+            active.append(spares.pop(0))
+            send(active[-1], signal.SIGCONT)
+
+    chance = random.Random(1)
+    machines = Machines(fleet)
+    machines.pinned = False
+    fleet.create(SEEDS)
+    machines.add_compute_nodes(fleet.options.nodes - SEEDS + SPARES)
+    nodes = machines.compute_nodes()
+    until("the warm-up", lambda: all("warmed up" in (fleet.folder / f"n{node}.log").read_text() for node in nodes), 300)
+    active, spares = nodes[SPARES:], nodes[:SPARES]
+    for node in spares:
+        send(node, signal.SIGSTOP)
+    machines.await_members = lambda: until("the members", lambda: fleet.members("up") == {*range(SEEDS), *active})
+    machines.compare("job with silent nodes", replace)
 
 
 def vanish(fleet):
@@ -180,4 +210,4 @@ def slow(fleet):
 
 
 if __name__ == "__main__":
-    main(churn, vanish, herd, slow, description=__doc__)
+    main(churn, silent, vanish, herd, slow, description=__doc__)

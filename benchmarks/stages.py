@@ -16,11 +16,12 @@ ATTEMPT = re.compile(r"^(\S+)Z DEBUG node=(\S+) job=(\S+) task=(\S+)/\d+ Running
 Attempt = namedtuple("Attempt", "end start node stage ended steps")
 
 
-def attempts_by_job(folder):
+def attempts_by_job(logs):
+    """Takes the texts of logs."""
     jobs = defaultdict(list)
-    for log in folder.glob("*.log"):
-        for time, node, job, stage, how, millis, steps in ATTEMPT.findall(log.read_text()):
-            end = datetime.fromisoformat(time).timestamp()
+    for log in logs:
+        for time, node, job, stage, how, millis, steps in ATTEMPT.findall(log):
+            end = datetime.fromisoformat(time + "+00:00").timestamp()
             jobs[job].append(Attempt(end, end - int(millis) / 1000, node, stage, how == "ended", list(map(int, re.findall(r"\d+", steps)))))
     return jobs
 
@@ -44,7 +45,7 @@ if __name__ == "__main__":
     parser.add_argument("watched", help="a node's name")
     parser.add_argument("jobs", nargs="+")
     options = parser.parse_args()
-    found = attempts_by_job(options.logs)
+    found = attempts_by_job(log.read_text() for log in options.logs.glob("*.log"))
     for name in options.jobs:
         print(name)
         show(found[name], options.watched)

@@ -26,7 +26,12 @@
         <include>packaging/**</include>
         <include>docs/**</include>
         <include>examples/**</include>
+        <include>python/pyproject.toml</include>
+        <include>python/evenmatch/*</include>
       </includes>
+      <excludes>
+        <exclude>**/__pycache__</exclude>
+      </excludes>
     </fileSet>
   </fileSets>
   <dependencySets>

@@ -7,7 +7,7 @@ import org.evenmatch.embedded.Engine;
 import org.evenmatch.embedded.JobResult;
 import org.evenmatch.format.ReadOptions;
 
-/** Matches the books of the files that it is given with three of its own. See docs/library.md. */
+/** Matches the books of the files that it is given with three of its own. See docs/clients.md. */
 public class FindDuplicates {
   private static final String JOB =
       """

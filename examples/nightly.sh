@@ -1,22 +1,18 @@
 #!/usr/bin/env bash
 # Loads each source's full dump, matches, writes the entities, and drops its own old jobs.
 # With EXPORTS=FOLDER it also publishes, and writes merged MARC records and each source's changes.
-# USUAL_FLAWS=1 loads with --usual-flaws, for the first night after an upgrade.
-# Needs evenmatch on the PATH, and EVENMATCH_CLUSTER. See docs/operations.md.
+# The night's unreadable records are listed in ENTITIES_FILE.rejects.csv.
+# Needs evenmatch on the PATH, and EVENMATCH_CLUSTER. See nightly.md.
 set -euo pipefail
 
 if (($# < 4)); then
-  echo "usage: [KEEP=7] [EXPORTS=FOLDER] [USUAL_FLAWS=1] $0 DATASET JOB.yaml ENTITIES_FILE DUMP..." >&2
+  echo "usage: [KEEP=7] [EXPORTS=FOLDER] $0 DATASET JOB.yaml ENTITIES_FILE DUMP..." >&2
   exit 2
 fi
 dataset=$1 job_file=$2 entities=$3 keep=${KEEP:-7}
 shift 3
 if [[ ! $keep =~ ^[1-9][0-9]*$ ]]; then
   echo "KEEP is the number of committed jobs to keep, and must be 1 or more" >&2
-  exit 2
-fi
-if [[ ${USUAL_FLAWS:-0} != [01] ]]; then
-  echo "USUAL_FLAWS must be 1 or 0" >&2
   exit 2
 fi
 
@@ -122,8 +118,7 @@ datasets=$(evenmatch datasets)
   printf '%s\n' "$dataset" "$@" >"$entities.first"
   sync -- "$entities.first" "$(dirname -- "$entities")"
 }
-options=(--source-per-file --replace --json)
-[[ ${USUAL_FLAWS:-} != 1 ]] || options+=(--usual-flaws)
+options=(--source-per-file --replace --rejects "$entities.rejects.csv" --json)
 if [[ -e $entities.first && $(<"$entities.first") == "$(printf '%s\n' "$dataset" "$@")" ]]; then
   options+=(--new-sources)
 fi

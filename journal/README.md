@@ -20,6 +20,7 @@ of its day, and the [manual](../README.md#documentation) describes today's. The 
 | [one-exchange](one-exchange.md) | Records travel once, and blocks are counted where they land | For big blocks by [count-first](count-first.md) |
 | [pair-ownership](pair-ownership.md) | A pair belongs to its first key by rule and hash | In part: big keys now come first, see [count-first](count-first.md) |
 | [keys-first](keys-first.md) | A whole job sends bare keys first if its records have many | By [many-keys](many-keys.md) |
+| [scratch-of-a-marc-job](scratch-of-a-marc-job.md) | What a MARC job's partitions hold at their peak, and how it was lowered | |
 
 ## Scoring and results
 
@@ -57,29 +58,36 @@ of its day, and the [manual](../README.md#documentation) describes today's. The 
 | [marc-false-merges](marc-false-merges.md) | False merges that MARC 21 tells apart, and what each change costs in recall | |
 | [evaluating-entities](evaluating-entities.md) | Entities are judged by their sizes, and missed pairs by reading every pair | |
 | [normalizers-for-people](normalizers-for-people.md) | Dates, patterns, sounds and word lists from libraries | |
-| [training](training.md) | How `train` tells corrupted duplicates from relatives, and its figures beside Splink's | |
+| [training](training.md) | How `train` tells corrupted duplicates from relatives, and its figures beside Splink's | In part by [training-faults](training-faults.md) and [what-training-refuses](what-training-refuses.md) |
 | [linking-across-sources](linking-across-sources.md) | The source is one more earlier key, and a majority vote keeps the balance | |
 | [two-unexplained-differences](two-unexplained-differences.md) | Why Splink finds fewer matches, and an oracle for the entities of large components | |
 | [refitting-the-marc-preset](refitting-the-marc-preset.md) | The open date's giant block, missed copies by kind, and why trained weights were not taken | |
 | [generic-titles](generic-titles.md) | Telling generic titles without counting them, and why a fit under constraints misses F1 0.97 | |
 | [frequency](frequency.md) | Bands as levels, exact counts, and renewing only the records whose value changed its band | |
+| [training-faults](training-faults.md) | Four faults of training without labels, competing pairs, and a sample of records with all their pairs | |
+| [what-training-refuses](what-training-refuses.md) | A stated `one_per_source`, the least labels, the preset's look-alikes, and jobs without weights | |
+| [readings-of-a-part](readings-of-a-part.md) | A numbered part has three readings in place of 108 | |
+| [a-job-with-no-configuration](a-job-with-no-configuration.md) | How `suggest` chooses rules and levels for a table, and its figures beside Splink's | |
 
 ## Reading files
 
 | entry | decision | superseded |
 | --- | --- | --- |
 | [input-as-it-comes](input-as-it-comes.md) | Which everyday files to read, and which to refuse | For quotes, by [stray-quotes](stray-quotes.md). For OAI-PMH ids, by [oai-harvests](oai-harvests.md) |
-| [stray-quotes](stray-quotes.md) | Why no rule about stray quotes can be right, and the contract that replaces more rules | |
+| [stray-quotes](stray-quotes.md) | Why no rule about stray quotes can be right, and the contract that replaces more rules | By [one-rule-for-quotes](one-rule-for-quotes.md) |
 | [folders-and-their-names](folders-and-their-names.md) | What a folder's names may decide: the order of files, partitions and sources | |
 | [hardwood-behind-one-class](hardwood-behind-one-class.md) | One class holds all use of the Parquet library's internals | |
 | [undecodable-text](undecodable-text.md) | Finding the record that holds undecodable bytes | |
 | [reading-marc](reading-marc.md) | What marc4j does, and what had to be written around it | |
 | [latin1-or-marc8](latin1-or-marc8.md) | Telling Latin-1 from MARC-8 by spelling | |
 | [broken-dumps](broken-dumps.md) | An empty or cut dump must not replace a source | In part: a dump that shrinks is now refused too, see [counting-at-load](counting-at-load.md). For rejects and open ends, by [damaged-dumps](damaged-dumps.md) |
-| [damaged-dumps](damaged-dumps.md) | A damaged dump removes nothing, and recurring rejects are excused | |
-| [oai-harvests](oai-harvests.md) | The caller states the OAI-PMH prefix, and pages must form a whole list | |
+| [damaged-dumps](damaged-dumps.md) | A damaged dump removes nothing, and recurring rejects are excused | For refusals and usual flaws, by [held-records](held-records.md) |
+| [oai-harvests](oai-harvests.md) | The caller states the OAI-PMH prefix, and pages must form a whole list | For order and wholeness, by [harvests-by-datestamp](harvests-by-datestamp.md) |
 | [continuations-by-the-stored-record](continuations-by-the-stored-record.md) | The stored title tells a MARC continuation | |
 | [marc-on-bytes](marc-on-bytes.md) | One record of bytes for all four MARC readers | |
+| [one-rule-for-quotes](one-rule-for-quotes.md) | The weakest rule under which stray quotes hide no readable row | |
+| [what-cannot-be-read](what-cannot-be-read.md) | Stray text, open scripts, wide encodings, continuations and partitions: keep it, or ask | |
+| [harvests-by-datestamp](harvests-by-datestamp.md) | Datestamps and counts decide a harvest, and one file may not displace another unasked | |
 
 ## Loads and data sets
 
@@ -96,43 +104,72 @@ of its day, and the [manual](../README.md#documentation) describes today's. The 
 | [counting-at-load](counting-at-load.md) | Counting live records, and the limit on shrinking | For parts of one source, by [loads-on-many-machines](loads-on-many-machines.md) |
 | [changes-in-order](changes-in-order.md) | The client holds a position, so that a late request cannot undo a newer one | For requests without a position, by [no-implied-position](no-implied-position.md) |
 | [no-implied-position](no-implied-position.md) | A change without a position is older than all others | |
-| [one-request-table](one-request-table.md) | Six histories of request keys become one table that is bounded in bytes | |
+| [one-request-table](one-request-table.md) | Six histories of request keys become one table that is bounded in bytes | For the keys of loads, in part by [small-loads](small-loads.md) |
 | [compaction](compaction.md) | Merging batches, packing files, and undo | When to merge and to give way, by [loads-on-many-machines](loads-on-many-machines.md) |
 | [cheap-loads](cheap-loads.md) | Where a MARC load's time goes; larger bundles and a faster multipart search | |
+| [held-records](held-records.md) | A doubtful dump holds what it lacks, as copies in its own batch | |
+| [renamed-records](renamed-records.md) | How a record keeps its lasting id and overrides under a new record id | Its two tables, by [one-kind-of-table](one-kind-of-table.md) |
+| [small-loads](small-loads.md) | Small loads go through the leader in groups, with one file and one log entry | |
+| [marc-stored-once](marc-stored-once.md) | Why a load keeps both columns and originals, and smaller originals | |
+| [columns-that-cite](columns-that-cite.md) | A segment's text columns cite its originals, so a title is not stored twice | |
+| [syncing-feeds](syncing-feeds.md) | How far `sync` has come is saved with each batch | |
 
 ## The next night
 
 | entry | decision | superseded |
 | --- | --- | --- |
-| [next-night](next-night.md) | Comparing snapshots, choosing the parent, and falling back to a full job | |
-| [change-rounds](change-rounds.md) | One round for both kinds of change, with stored key hashes and giants | |
-| [masks-by-id](masks-by-id.md) | A mask lists ids by key, and applies on reading | |
+| [next-night](next-night.md) | Comparing snapshots, choosing the parent, and falling back to a full job | The comparison of whole sources and the limit on layers, by [rounds-without-scans](rounds-without-scans.md) |
+| [change-rounds](change-rounds.md) | One round for both kinds of change, with stored key hashes and giants | Its key hashes, by [job-tables](job-tables.md). Its reads of inherited files, by [rounds-without-scans](rounds-without-scans.md) |
+| [masks-by-id](masks-by-id.md) | A mask lists ids by key, and applies on reading | By [rounds-without-scans](rounds-without-scans.md) |
 | [new-weights](new-weights.md) | New weights and an exact histogram without comparing | |
-| [entities-from-changes](entities-from-changes.md) | The usual stages run on dirty components, and patches hold the rows that differ | |
+| [entities-from-changes](entities-from-changes.md) | The usual stages run on dirty components, and patches hold the rows that differ | For small changes, by [repairing-entities](repairing-entities.md) |
 | [unchanged-records](unchanged-records.md) | A dump lists its unchanged records again, with masks and a patched index | |
-| [checking-the-mask](checking-the-mask.md) | How the commit checks a mask, and why the pairs that went are still scored | |
+| [checking-the-mask](checking-the-mask.md) | How the commit checks a mask, and why the pairs that went are still scored | The check at each commit, by [rounds-without-scans](rounds-without-scans.md) |
 | [digests-for-text](digests-for-text.md) | Passing over unchanged records in MARCXML, tables and JSON Lines | |
 | [when-a-full-job-is-cheaper](when-a-full-job-is-cheaper.md) | When a later job gives way to a full one | |
-| [roofline-of-a-later-night](roofline-of-a-later-night.md) | A later job's fixed and growing costs, and what each change gained | |
-| [trimming-a-later-job](trimming-a-later-job.md) | Five trials on change rounds, folding by bytes, and giving way when most small blocks are touched | |
-| [fixed-costs-of-entities](fixed-costs-of-entities.md) | Fixed costs outweigh the passes over all ids | |
+| [roofline-of-a-later-night](roofline-of-a-later-night.md) | A later job's fixed and growing costs, and what each change gained | Its filter and excerpts, by [job-tables](job-tables.md) |
+| [trimming-a-later-job](trimming-a-later-job.md) | Five trials on change rounds, folding by bytes, and giving way when most small blocks are touched | Its folding, by [rounds-without-scans](rounds-without-scans.md) |
+| [fixed-costs-of-entities](fixed-costs-of-entities.md) | Fixed costs outweigh the passes over all ids | By [repairing-entities](repairing-entities.md) and [small-runs](small-runs.md) |
+| [inputs-and-kept-files](inputs-and-kept-files.md) | Stored digests decide what a job builds on, and a walk finds the files that it keeps | |
+| [job-tables](job-tables.md) | Look-ups in `rows` and `keys` replace the scan of key hashes | |
+| [rounds-without-scans](rounds-without-scans.md) | A later job stores a head, and reads only its changes and their partners | |
+| [repairing-entities](repairing-entities.md) | Entities and publications are repaired by look-ups, also inside a giant component | |
+| [rounds-on-a-large-cluster](rounds-on-a-large-cluster.md) | What would grow in a round's job on 210 nodes, and how each part was bounded | |
+| [rounds-at-full-size](rounds-at-full-size.md) | The same for a round's entities and publication | |
 
 ## The catalogue
 
 | entry | decision | superseded |
 | --- | --- | --- |
-| [publications](publications.md) | How lasting ids are paired, stored and looked up | |
-| [overrides](overrides.md) | Decisions are kept by position in the replicated state, and act as the rules do | |
-| [originals](originals.md) | Whole MARC records in compressed pages behind a segment's columns | |
-| [merged-marc](merged-marc.md) | What goes into a merged MARC record | |
+| [publications](publications.md) | How lasting ids are paired, stored and looked up | Its overlay, by [one-kind-of-table](one-kind-of-table.md). Its history, by [a-history-of-seconds](a-history-of-seconds.md) |
+| [overrides](overrides.md) | Decisions are kept by position in the replicated state, and act as the rules do | Its `--together` is now `--move`, see [joining-whole-entities](joining-whole-entities.md) |
+| [originals](originals.md) | Whole MARC records in compressed pages behind a segment's columns | The layout of its pages, by [marc-stored-once](marc-stored-once.md) |
+| [merged-marc](merged-marc.md) | What goes into a merged MARC record | In part by [merged-holders-and-copies](merged-holders-and-copies.md) |
 | [merged-flow](merged-flow.md) | How an entity's members are brought together | |
-| [searching-publications](searching-publications.md) | `find` and `match` as file tasks, without a run | |
-| [look-ups-without-the-log](look-ups-without-the-log.md) | How look-ups stay fresh without a log entry | |
+| [searching-publications](searching-publications.md) | `find` and `match` as file tasks, without a run | For spellings, by [search-spellings](search-spellings.md). For `match`, by [match-by-look-ups](match-by-look-ups.md) |
+| [a-short-chain-of-calls](a-short-chain-of-calls.md) | Which calls a look-up waits for on real machines | |
+| [look-ups-without-the-log](look-ups-without-the-log.md) | How look-ups stay fresh without a log entry | Its 5 ms, by [match-by-look-ups](match-by-look-ups.md) |
 | [source-credentials](source-credentials.md) | A client signs a library's certificate, and the cluster registers it | |
-| [search-index](search-index.md) | A publication keeps hash tables from words and keys to segments | |
+| [search-index](search-index.md) | A publication keeps hash tables from words and keys to segments | For `match`, by [match-by-look-ups](match-by-look-ups.md) |
 | [the-catalogues-readers](the-catalogues-readers.md) | Deletions for a source, the limit on exports, and look-ups on a job | |
 | [cataloguer-page](cataloguer-page.md) | Reasons in a cataloguer's words are found by trial | |
 | [look-ups-during-a-job](look-ups-during-a-job.md) | What a look-up costs, and why look-ups miss their target during a job | |
+| [joining-whole-entities](joining-whole-entities.md) | `--together` renames entities before they are saved | |
+| [what-a-decider-has-seen](what-a-decider-has-seen.md) | Rival splits, and a repeated key on the page | |
+| [importing-overrides](importing-overrides.md) | A table of decisions is added whole, and a second load changes nothing | |
+| [entity-change-times](entity-change-times.md) | When each entity last changed, and what else a merged record depends on | Its layers, by [one-kind-of-table](one-kind-of-table.md) |
+| [one-kind-of-table](one-kind-of-table.md) | Layers that merge geometrically, with filters, numbers as keys and one cache | |
+| [match-by-look-ups](match-by-look-ups.md) | `match` through the job's tables, and tiles against cached big blocks | Its shares of memory, by [searches-beside-everything](searches-beside-everything.md) |
+| [merged-holders-and-copies](merged-holders-and-copies.md) | Holders, copied records, links and valid MARCXML in merged records | |
+| [search-spellings](search-spellings.md) | Searches and the index share their spellings of words and numbers | |
+| [matching-a-list](matching-a-list.md) | `match` for tables without ids, with slips in their headings, or against MARC | |
+| [standing-orders](standing-orders.md) | `follow` is a row of the replicated state, whose rounds the leader runs and fences | |
+| [taking-over-ids](taking-over-ids.md) | A first publication pairs another system's ids with its entities | |
+| [serving-harvesters](serving-harvesters.md) | OAI-PMH and SRU from servers without state, with datestamps that miss nothing | |
+| [a-review-queue](a-review-queue.md) | A case is a pair of entities, and a decided one stays away | |
+| [health-of-sources](health-of-sources.md) | The log tells a source's last load, and a survey counts its duplicates and missing fields | |
+| [a-history-of-seconds](a-history-of-seconds.md) | Several publications a second: a day of whole ones, and an archive of changes | |
+| [searches-beside-everything](searches-beside-everything.md) | Searches have memory and turns of their own, and a publication is opened by what changed | |
 
 ## Scheduling
 
@@ -149,6 +186,8 @@ of its day, and the [manual](../README.md#documentation) describes today's. The 
 | [the-leader-at-1000](the-leader-at-1000.md) | The leader waits less between stages, and workers outlast its loss | |
 | [compute-nodes](compute-nodes.md) | Members with a role, which leave no trace and wait for the storage nodes on their own side | |
 | [stragglers](stragglers.md) | Comparing times stage by stage finds a slow worker early | |
+| [small-runs](small-runs.md) | A small run stays in the leader's process, and logs only its start and its commit | |
+| [silent-compute-nodes](silent-compute-nodes.md) | A silent compute node's partitions are made again at once | |
 
 ## The network
 
@@ -165,8 +204,9 @@ of its day, and the [manual](../README.md#documentation) describes today's. The 
 | [gateways](gateways.md) | A large cluster calls its leader through gateways | |
 | [crowds-at-the-voters](crowds-at-the-voters.md) | Waiting nodes leave the voters alone | |
 | [dead-links](dead-links.md) | A node that cannot reach some of the others is left out | In part: [failure-detector](failure-detector.md) decides when a link counts |
-| [failure-detector](failure-detector.md) | One state machine judges members, and overload does not mislead it | |
+| [failure-detector](failure-detector.md) | One state machine judges members, and overload does not mislead it | In part, by [slow-machines](slow-machines.md) and [silent-compute-nodes](silent-compute-nodes.md) |
 | [half-cut-leaders](half-cut-leaders.md) | A leader with poor links gives way | |
+| [slow-machines](slow-machines.md) | Slow machines are judged against their peers, and small transfers are hedged | |
 
 ## Consensus and storage
 
@@ -179,26 +219,34 @@ of its day, and the [manual](../README.md#documentation) describes today's. The 
 | [ratis-acknowledgements](ratis-acknowledgements.md) | A guard that lets a follower acknowledge only what is on its disk | By [patching-ratis](patching-ratis.md) |
 | [patching-ratis](patching-ratis.md) | The faults in Ratis, and why the build patches it | |
 | [copies-and-garbage](copies-and-garbage.md) | Deleting files without a grace period | |
-| [repair-by-priority](repair-by-priority.md) | Loads are spread evenly, and endangered files are repaired first | |
+| [repair-by-priority](repair-by-priority.md) | Loads are spread evenly, and endangered files are repaired first | Its speed, by [healing-speed](healing-speed.md) |
 | [named-references](named-references.md) | A file's life apart from its place, and references that outlive jobs | |
 | [checkpoints](checkpoints.md) | Garbage waits for a copy of the state, so that recovery survives compaction | |
 | [full-disks](full-disks.md) | Keeping a reserve, and getting out of a full disk | |
-| [backups-and-credentials](backups-and-credentials.md) | Cold backups, leaked credentials and the nightly script | Its restore, by [one-id-for-each-history](one-id-for-each-history.md) |
+| [backups-and-credentials](backups-and-credentials.md) | Cold backups, leaked credentials and the nightly script | Its restore, by [one-id-for-each-history](one-id-for-each-history.md). The stop after a leak, by [rotating-certificates](rotating-certificates.md) |
 | [one-id-for-each-history](one-id-for-each-history.md) | A forced recovery and a restore draw a new cluster id | |
 | [one-durability-policy](one-durability-policy.md) | What a confirmed file needs in zones, and what healed means | |
 | [balancing-and-expiry](balancing-and-expiry.md) | Four balancers that zones defeated, and why a dead member can expire after ten seconds | |
 | [two-delays](two-delays.md) | A short first time-out also cut each round of an election short, and a trim waited for a paused node | |
 | [backups](backups.md) | The caller copies the whole state and its files, and writers need no lock | |
+| [lists-of-files](lists-of-files.md) | A file may list others, so a commit keeps a layer by one name | |
+| [healing-speed](healing-speed.md) | Healing at the speed of the disks | |
+| [a-large-state](a-large-state.md) | Checkpoints and snapshots encode the state without its lock | |
 
-## Upgrades
+## Upgrades and deployment
 
 | entry | decision | superseded |
 | --- | --- | --- |
-| [upgrading-from-the-first-release](upgrading-from-the-first-release.md) | Stored data opens as it is, and running jobs start again | |
+| [upgrading-from-the-first-release](upgrading-from-the-first-release.md) | Stored data opens as it is, and running jobs start again | The full stop, by [rolling-upgrades](rolling-upgrades.md) |
 | [type-tags](type-tags.md) | Explicit tags for stored types, and stopping on anything unknown | |
 | [results-outlive-normalizers](results-outlive-normalizers.md) | Older results are read as stored when normalizers change | Its single version, by [revisions](revisions.md) |
 | [revisions](revisions.md) | A result records the revision of each normalizer and measure that it used | |
 | [older-batches](older-batches.md) | A batch records its MARC reader, and compaction gives old indexes their checks | |
+| [checking-against-old-releases](checking-against-old-releases.md) | An old release's own answers are stored with its folder | |
+| [rolling-upgrades](rolling-upgrades.md) | The version is in the log, and rises once every member runs the new release | |
+| [starting-and-stopping](starting-and-stopping.md) | A node is ready once it counts again, and hands over before it stops | |
+| [rotating-certificates](rotating-certificates.md) | Credentials are read again when they are used | |
+| [image-and-chart](image-and-chart.md) | An image from `scratch`, and a chart that is tested without a kubelet | |
 
 ## Clients
 
@@ -211,7 +259,8 @@ of its day, and the [manual](../README.md#documentation) describes today's. The 
 | [web-page](web-page.md) | A proxy with a secret path for the web page | |
 | [idle-cores-of-dedupe](idle-cores-of-dedupe.md) | `dedupe` reads its files side by side, and writes its tables on all cores | |
 | [where-dedupe-spends-its-time](where-dedupe-spends-its-time.md) | Long loops become short calls, and the JVM's options stay | |
-| [object-storage](object-storage.md) | A bucket is shown as read-only files, and the SDK's defaults are never used | |
+| [object-storage](object-storage.md) | A bucket is shown as read-only files, and the SDK's defaults are never used | Its growing parts, by <equal-parts-in-s3> |
+| [equal-parts-in-s3](equal-parts-in-s3.md) | Uploads have equal parts, by way of the disk | |
 
 ## Testing and measuring
 
@@ -219,8 +268,10 @@ of its day, and the [manual](../README.md#documentation) describes today's. The 
 | --- | --- | --- |
 | [simulation](simulation.md) | A simulation of the real state machine, scheduler and healing plan | |
 | [fault-harness](fault-harness.md) | Checking the promises from outside, and what that found | In part: [patching-ratis](patching-ratis.md) replaces its guard around Ratis |
+| [the-record-of-0.8](the-record-of-0.8.md) | What the manual promises, how the harness checks each promise, and its runs on this release | |
 | [outside-the-harness](outside-the-harness.md) | Scripts that checked what the harness leaves out | In part: [patching-ratis](patching-ratis.md) closes the gaps that it found in Ratis |
 | [promises-against-a-model](promises-against-a-model.md) | Later jobs, publications, overrides and backups under faults, against a model written from the manual | |
+| [following-under-faults](following-under-faults.md) | How `follow` was checked under faults, and what that found | |
 | [generator-by-construction](generator-by-construction.md) | A generator whose pair count needs no records | |
 | [the-marc-night](the-marc-night.md) | Unique stems give whole MARC records a known pair count | |
 | [later-nights](later-nights.md) | Each night touches a window of each source's shuffled records | |
@@ -233,6 +284,14 @@ of its day, and the [manual](../README.md#documentation) describes today's. The 
 | [outside-the-tiles](outside-the-tiles.md) | What a warm job still compiles, and two stalls of nodes with many threads | |
 | [the-whole-marc-night](the-whole-marc-night.md) | The whole night on 210 machines takes 26 core-hours, where its parts promised 30 | |
 | [later-nights-on-1000-machines](later-nights-on-1000-machines.md) | On 500 machines every job is exact, and misses its time; 1,000 remain an open question | |
+| [yardsticks-for-small-changes](yardsticks-for-small-changes.md) | Random histories against full jobs, and the benchmark of rounds and of the day | |
+| [always-current-measured](always-current-measured.md) | Rounds and the day on nine million records: every run, the missed targets and their causes | |
+| [the-day-on-real-machines](the-day-on-real-machines.md) | What a round costs when nearly no file is local, and when machines are lost | |
+| [the-leaders-cost-of-a-round](the-leaders-cost-of-a-round.md) | What the leader of a large cluster did for each round, and no longer does | |
+| [after-a-loss](after-a-loss.md) | Voters rehearse rounds, and a silent node is healed before it counts as down | |
+| [a-night-and-day-on-1000-machines](a-night-and-day-on-1000-machines.md) | On the 500 that were to be had, every checked answer is right and both times are missed; a scan for a warning is replaced | |
+| [cost-of-the-first-night](cost-of-the-first-night.md) | A full job with its tables beside 0.7.0, and what each change gains | |
+| [where-the-time-goes](where-the-time-goes.md) | Whether the machines of a whole night compute or wait, and what the tables cost there | |
 
 ## The code
 
@@ -240,6 +299,13 @@ of its day, and the [manual](../README.md#documentation) describes today's. The 
 | --- | --- | --- |
 | [modules-and-names](modules-and-names.md) | Maven modules that hold the direction of imports, and the field's usual names | |
 | [dividing-flat-packages](dividing-flat-packages.md) | Tables stay together and commands lie by subject; what had to become public | |
+| [rights-on-routes](rights-on-routes.md) | Each route states who may call it | |
+| [one-request-fingerprint](one-request-fingerprint.md) | The API makes a keyed request's fingerprint once, and a parameter counts unless it is excepted | |
+| [one-catalogue-reader](one-catalogue-reader.md) | The library and the server read publications through one reader | |
+| [limits-and-not-bugs](limits-and-not-bugs.md) | Which expected failures are rules, and why a moved folder needs the operator's word | |
+| [tests-side-by-side](tests-side-by-side.md) | One pool runs the unit tests of all modules | |
+| [long-tier](long-tier.md) | New seeds and the removal of safeguards, and what they found | |
+| [a-shorter-manual](a-shorter-manual.md) | Pages follow what a user does, and tests generate the references | |
 
 ## Old names
 
@@ -278,7 +344,7 @@ a scheduler's *lane* a worker's queue, the leader's *orders* are assignments, an
 
 ## Bugs
 
-Each entry in [bugs/](bugs) says who found the bug, how it showed, its cause, its fix and its test.
+Each entry in [bugs/](bugs) says who found the bug, how it showed, its cause, its fix and its test. [One page](bugs/README.md) has the rules that they taught.
 [One entry](cost-of-the-fixes.md) times the fixes of 0.7.0. These pages say which kinds of fault recurred and which rule ended them, and they link every entry.
 
 | lessons | what recurred | entries |

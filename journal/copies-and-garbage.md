@@ -73,7 +73,7 @@ then healed in 24 s, in one run on the same busy machine.
 
 A save returns once every copy and its folder entry are synced. The copies go to a *copyset*, which is a small fixed group of nodes.
 To form the copysets, the nodes are shuffled into four rings with their zones interleaved. A copyset is one node and its next neighbours in one ring,
-so a file's copies are in [as many zones as possible](../docs/durability.md#zones). In a cluster with [gateways](../docs/scheduling.md#gateways), the gateways and voters get a copy only if no other node would do as well.
+so a file's copies are in [as many zones as possible](../docs/deploy.md#zones). In a cluster with [gateways](../docs/architecture.md#scheduling), the gateways and voters get a copy only if no other node would do as well.
 
 A task's file has its first copy on the task's own node. The files of loads, compactions and sub-blocks are spread over the cluster instead:
 the writer gives the first copy to each live node in turn, and picks the copyset to which it has sent the fewest bytes.

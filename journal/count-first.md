@@ -81,15 +81,15 @@ failed with "expected 4769, found 4770". The expected figure now comes from the 
    that it drew more than once. A large segment ends with a copy of those records, so the rest is not read. The leader lists up to 1,024 *big keys*, whose blocks are worth splitting.
 4. **Keys.** Each record is normalized and written as one *entry* for each of its keys: its id, its compared
    fields and its earlier keys, in a prefix code that the sample has trained. A key that is short in that code travels as its values, and any other as its hash.
-   A field leaves out the prefix that the record's first key spells. [Large records](../docs/architecture.md#large-records) have another code, and send their keys first.
+   A field leaves out the prefix that the record's first key spells. [Large records](../docs/architecture.md#who-owns-a-pair) have another code, and send their keys first.
    Each part counts its entries for every big key. Those counts are the
-   **block distribution matrix**, which `preview --matrix` writes out. The stage `key-hashes` stores a hash of every key [for the next job](../docs/change-rounds.md).
+   **block distribution matrix**, which `preview --matrix` writes out. The stage `key-hashes` stores a hash of every key [for the next job](../docs/architecture.md#later-jobs).
 5. **Gather.** The matrix cuts each big block into *sorted runs* of up to about 65,536 records or 8 MiB, which different workers sort and store.
    A *sub-block* is one slice of each of up to four runs, and has about 4,096 records, or fewer in a small job. No block has to fit in memory.
    Beside it, `first-members` finds one member of each big block, from which a report can spell the key.
 6. **Plan and tiles.** A *tile* is a sub-block with itself or with another. Tiles are assigned greedily by owned
-   pairs, largest block first, in *patches*: the tiles among a few sub-blocks. Each worker gets an [equal number of pairs](../docs/scheduling.md#which-task-runs-where), from the
-   cheap blocks and from the costly ones. It [scores](../docs/scoring.md) them whenever it has nothing else to do, and stores the level codes of every pair.
+   pairs, largest block first, in *patches*: the tiles among a few sub-blocks. Each worker gets an [equal number of pairs](../docs/architecture.md#scheduling), from the
+   cheap blocks and from the costly ones. It [scores](../docs/architecture.md#scoring) them whenever it has nothing else to do, and stores the level codes of every pair.
 7. **Count and light.** Once the big blocks are gathered, all other entries travel to the buckets of their keys. Each shard of buckets is grouped into
    blocks, and the pairs that each owns are counted. *Light* tasks then score those blocks whole, where they were counted.
    Blocks that are tiny beside a worker's tiles need no plan, and are scored as soon as their shard is counted (`light-early`), if the workers' shards are about equal. The others are assigned greedily by pairs.
@@ -101,6 +101,6 @@ failed with "expected 4769, found 4770". The expected figure now comes from the 
 If the count finds a block that the sample missed and that cannot stay whole, its key is added to the list and steps 4 to 7
 are repeated. The tiles of the first round stay valid.
 
-These are the steps of a full job. A later job [builds on an earlier one](../docs/next-night.md#how-it-works), and takes them only for what has changed.
+These are the steps of a full job. A later job [builds on an earlier one](../docs/architecture.md#later-jobs), and takes them only for what has changed.
 
 `preview` counts and plans from keys and ids alone, and scores a small `size-sample` to estimate the size of the result.

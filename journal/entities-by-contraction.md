@@ -155,7 +155,7 @@ lookup reads one page of every part, which only the web page does.
 Every record has a *home*, the task that the hash of its id picks.
 
 A job stores a *match file* beside each large result file in which matches are rare. It lists that file's pairs at or above the job's `threshold`.
-A file gets none if its matches lie mostly in tiles that are not [factored](../docs/scoring.md), because the job would have to decode those.
+A file gets none if its matches lie mostly in tiles that are not [factored](../docs/architecture.md#scoring), because the job would have to decode those.
 `entities` and `pairs --min-score` read the match file in place of the result file, unless their limit is below the threshold. `verify` compares the two.
 
 | stage | what it does |
@@ -180,5 +180,5 @@ Overrides that join are added to `scan` as stars, after `live-overrides` has loo
 | `list-ids-small`, `locate-small`, `matches-small` | Only for a result that used earlier revisions: send the stored pairs of the small components. The large ones then get all their stored pairs from `matches`. |
 | `split` | Joins best first. It scores all pairs of a small component, and streams the matches of an open one from its disk. |
 
-Joining best first is sequential, so one thread splits a component. See the [limits](../docs/limits.md#entities)
+Joining best first is sequential, so one thread splits a component. See the [limits](../docs/reference/limits.md#entities)
 and the [timings](../docs/benchmarks.md#entities).

@@ -1,5 +1,7 @@
 # Entities from changes
 
+[Repairing entities](repairing-entities.md) has replaced this design.
+
 ## The problem
 
 Once a job cost only what had changed, its entities were the larger step: 17 processor seconds beside a job of 10, for nine million generated records.

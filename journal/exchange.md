@@ -93,5 +93,5 @@ Compression was costed and not built in: 7 ns a byte, to save 31% of about 15.
 ### The exchange
 
 A task's partitions stay on the node that made them. A reader fetches them with one request for each node,
-[directly or through relays](../docs/network.md). Each thread gets up to four shards, or more if the shards are large. It gets fewer if an answer to a fetch
+[directly or through relays](../docs/architecture.md#scheduling). Each thread gets up to four shards, or more if the shards are large. It gets fewer if an answer to a fetch
 would fall under 1 MiB, so the benchmarks' night has one shard a worker from about 160 workers on.

@@ -54,7 +54,7 @@ A killed process keeps its page cache, so kills say nothing about syncs.
 
 | option | verdict |
 | --- | --- |
-| Real machines | Used for the [final checks](../docs/testing.md#on-real-machines) and three times before, with 31, 29 and 59 jobs under faults and no violation. But they are scarce. |
+| Real machines | Used for the [final checks](../CONTRIBUTING.md#on-real-machines) and three times before, with 31, 29 and 59 jobs under faults and no violation. But they are scarce. |
 | A file system in user space that forgets unsynced writes | Not built: another program to install, and its own idea of what a sync covers. |
 | ext4's shutdown call on a loop device | Not built: on a wrong path it would stop the machine's own disk. |
 | Copy the loop device's image under the mounted file system, and mount the copy | Chosen. |
@@ -270,11 +270,11 @@ machines just after a confirmation, and two voters destroyed with their disks. T
 | One worker does over 1.25 times the mean | `ComparisonQuotaTest`, `SkewTest`, and `BalanceIT` on real nodes of unequal threads, as many as `-Dbalance.nodes` says |
 | A snapshot moves, or is dropped under its job | `DatasetsTest`, the harness |
 | A retry partitions or scores differently | `ExchangeServiceTest`, `VectorSizesIT`, `MembershipTrackerTest`, the simulation |
-| A late, doubled or lost message counts twice | The [simulation](../docs/testing.md#the-simulation), `DatasetsTest`, `TransportTest` |
+| A late, doubled or lost message counts twice | The [simulation](../CONTRIBUTING.md#the-simulation), `DatasetsTest`, `TransportTest` |
 | A request that was given up undoes a newer load, also one that compaction has merged | `LateRequestIT`, `PlainChangesIT`, `DatasetsTest`, `UploadCleanerTest` |
 | A broken stream or a full disk reads as the end | `ExchangeServiceTest`, `TlsRpcTest`, `RecordFilesTest`, `ExecutionServiceTest` |
 | Part of a result shows, or a time-out undoes a commit | `RunTableTest`, the simulation, the harness |
-| A deposed leader answers, or a voter forgets a promise | `VoterFailureIT`, `RecoveryQuorumTest`, `FollowerTest`, `FollowerSnapshotTest`, `RatisRacesTest`, [`RaftFaultsIT`](../docs/testing.md#raft-under-faults) |
+| A deposed leader answers, or a voter forgets a promise | `VoterFailureIT`, `RecoveryQuorumTest`, `FollowerTest`, `FollowerSnapshotTest`, `RatisRacesTest`, [`RaftFaultsIT`](../CONTRIBUTING.md#raft-under-faults) |
 | A change of voters allows two majorities, stays half done, or is forgotten | `VotersTest`, `RaftReplicaIT`, `StaleVoterIT`, `FollowerTest`, `TwoLeadersIT`, `RaftFaultsIT` |
 | A stage goes wrong when nodes die at its start or end, or a new leader replays it | `MatchFaultsTest`, `EntityFaultsTest`, `CompactionFaultsTest` |
 | Old voters, a damaged log or a restored copy replace newer state | `HistoryIT`, `RecoveredIdIT`, `RestoreIT`, `NodeGateTest`, `ForcedStartTest`, `DamagedSegmentTest` |
@@ -299,7 +299,7 @@ machines just after a confirmation, and two voters destroyed with their disks. T
 
 - Two writers load, replace and delete records in one data set after another. Some loads hold back their last row, and some are killed.
 - Three runners start, cancel, read and drop jobs. Jobs are dropped under reads. Data sets are dropped under running jobs, and then loaded again.
-- Half of the jobs may [build on an earlier one](../docs/next-night.md). Such a job must not start again in full, unless an inherited file is out of reach.
+- Half of the jobs may [build on an earlier one](../docs/matching.md#later-jobs). Such a job must not start again in full, unless an inherited file is out of reach.
 - One client follows each small batch of a further data set with a job that builds on the job before.
 - A quarter of the batches and jobs go to two nodes at once under one `Idempotency-Key`, and once more later.
 - One client has a job refused under its key, at every node at once, and then loads the data set that was missing. No attempt may run.
@@ -311,7 +311,7 @@ machines just after a confirmation, and two voters destroyed with their disks. T
 - A prober for each node asks that node alone for job states, so a deposed leader can give itself away.
 
 The data has two overlapping giant blocks, a long tail of small ones, lists, gaps, several scripts
-and awkward ids. A third of the data sets have [many keys a record](../docs/architecture.md#many-keys-a-record).
+and awkward ids. A third of the data sets have [many keys a record](../docs/architecture.md#who-owns-a-pair).
 A job has up to about a million pairs.
 
 ### Faults

@@ -116,7 +116,7 @@ directly. It reaches any other node through a *relay*, which is a neighbour of b
 | members | shape | hops | a worker's peers |
 | --- | --- | --- | --- |
 | up to 256 | one row | 1 | all |
-| more | a square | up to 2 | twice the square's side, 16 for its [copysets](../docs/store.md), and its three [gateways](../docs/scheduling.md#gateways) |
+| more | a square | up to 2 | twice the square's side, 16 for its [copysets](../docs/architecture.md#the-store), and its three [gateways](../docs/architecture.md#scheduling) |
 
 `-Devenmatch.directUpTo=N` in `EVENMATCH_JAVA_OPTS` on all nodes replaces the 256, and 0 always gives a square.
 Raise the number where connections are cheap and bandwidth is scarce, since a relayed byte crosses the network twice. You can change it one node at a time,

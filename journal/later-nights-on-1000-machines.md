@@ -1,6 +1,6 @@
 # Do the new placement, pages and layers work on 1,000 machines?
 
-This question has no result yet.
+This run was made on only 500 machines. [A later release](a-night-and-day-on-1000-machines.md) ran on 1,000.
 
 ## The question
 
@@ -29,3 +29,17 @@ A later night has only 900 changed records for each machine, so fixed costs shou
 3. Run a calm full job. Then run another, and kill the leader and a worker about 8 s into it.
 
 Each job must have the generator's pair count, and all pairs of 200 sampled records must equal a brute force.
+
+## The result on 500 machines
+
+Commit 306459e4 ran the night of five fields once at scale 0.5, on 500 VMs of one core. That gives each machine the work that it has among 1,000.
+All six jobs had the generator's pair count and the expected sampled pairs. The targets are those for 1,000 machines.
+
+| what | measured | target |
+| --- | --- | --- |
+| three full jobs | **23.4, 29.1 and 27.1 s** | 20 s |
+| two jobs after 0.1% changed | **21.8 and 53.5 s** | 10 s |
+| the leader and a worker killed | **38.0 s** | 6 s more |
+| max/mean comparisons | at most 1.17, and 1.22 with the loss | 1.25 |
+
+The later jobs took 22% and 43% of the first job's processor time. The slower one spent 25 s on finding replaced rows.

@@ -105,4 +105,4 @@ The node that takes a large file cuts it into pieces, and up to four idle nodes 
 | Parquet | By row groups, if each group fits in a sixteenth of the node's memory |
 | UTF-16, Spark's CSV, JSON arrays, MARCXML, MARC-in-JSON and `.mrk` | No |
 
-One thread reads the rest of a file after a changed header, a piece with over 2,000 rejects, or a MARC record that [may continue](../docs/marc.md#continuations) a stored record.
+One thread reads the rest of a file after a changed header, a piece with over 2,000 rejects, or a MARC record that [may continue](../docs/datasets.md#continuations) a stored record.

@@ -90,7 +90,7 @@ Stalls showed one more cause. A worker that held four tasks looked on time until
 from its first task took that column from 13.3 to 12.4 s.
 
 That stays, with the later help, the earlier second attempts, 16 victims and tasks of 0.6 s. Together
-they give [the manual's figures](../docs/scheduling.md#which-task-runs-where). Tasks that read partitions keep
+they give [the manual's figures](../docs/architecture.md#scheduling). Tasks that read partitions keep
 about the old threshold for a second attempt, because the model has no network that more fetching could slow.
 
 ## Dead workers
@@ -163,4 +163,10 @@ Speeds are measured over the last few seconds. To keep the promise that no worke
 - If a new stage would take a worker past 1.18, or past 1.24 once workers have come or gone, some of its tasks go to the workers with the fewest comparisons.
 
 So in a cluster with many slow machines, the fast machines may stand idle at the end of a job.
-[A simulation of 1,000 workers](moving-work.md#the-tile-stage-in-simulated-time) shows what that costs.
+[A simulation of 1,000 workers](#the-tile-stage-in-simulated-time) shows what that costs.
+
+## Workers outside the plan
+
+A later job plans for a few workers, and its balance counts those that scored pairs. Once in eight such jobs on five busy nodes, four planned workers had 52,662 to 59,157 comparisons and the fifth 4,209, which is 1.29 times the mean.
+The quota took its mean over all five. So the four seemed overloaded, and the fifth was allowed a share too small to carry its weight. Widening a small run also counted as a failure, with a looser limit.
+Without a failure, pairs now move only among the workers that were planned some, and the mean is theirs. A stuck worker's tasks still go to anyone. Admitting an outsider whenever the bound would hold was weighed, but that needs a scan of all workers for each offer.

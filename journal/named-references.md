@@ -33,7 +33,7 @@ Nothing here was timed. `ReferencesTest` compares 600 random steps with a model.
 A file's *owner* is the load or run that wrote it. The log opens an owner before its first file is
 written and closes it for ever. A file is garbage only if its owner is closed and nothing refers to
 the file, so no pause or change of leader can make a needed file look abandoned. A dropped job's files
-stay while it has [readers](../docs/api.md#readers).
+stay while it has [readers](../docs/clients.md#large-tables).
 
 A *named reference* keeps files, and the snapshot of a job, after the runs and loads that wrote them have gone.
 No command uses references yet. They follow these rules:

@@ -40,4 +40,4 @@ Only the first of these is measured, and only with pretend workers. The others a
 1. **The leader's core.** Workers stood idle 55% of the time above. The pretend workers' five cores may share the blame.
 2. **The direct exchange.** A node would keep 20,000 connections, which take four minutes to open. With the same work
    a machine, an answer would hold about 40 KB. Two hops would then probably be faster again.
-3. **The [limit on one change to the metadata](../docs/limits.md#stored-files-and-calls-between-nodes),** which allows a result 50 files a worker at that size.
+3. **The [limit on one change to the metadata](../docs/reference/limits.md#the-cluster),** which allows a result 50 files a worker at that size.

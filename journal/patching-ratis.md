@@ -63,7 +63,7 @@ Four more need a power cut, or a thread stopped between two lines. Their tests w
 `RaftScenario` runs real replicas over TLS, with time-outs of 200 to 400 ms, requests of as little as one entry, and a snapshot as often as every fourth.
 Its seed does not fix the timing, so a failure is repeated by running many seeds, not that one. A seed takes about 2 s of CPU.
 With release 0.5.0, seeds 4,000 to 4,299 passed, with 43,906 confirmed writes, 1,738 leaders and 941 changes of voters.
-Without the patch, at least 66 of the first 100 fail. [The guide](../docs/testing.md#raft-under-faults) says how to run them.
+Without the patch, at least 66 of the first 100 fail. [The guide](../CONTRIBUTING.md#raft-under-faults) says how to run them.
 
 | Ratis | seeds | failed | how |
 | --- | --- | --- | --- |

@@ -79,4 +79,4 @@ In an *audit*, a node compares its folder with the log, and so finds missing cop
 Damage is found by a read, by `verify`, or by the *scrubber*, which reads 8 MiB of a node's copies each second. The scrubber
 and `verify` bypass the page cache where the file system has direct I/O.
 
-`cluster status` tells [what is left to heal](../docs/durability.md#what-the-cluster-survives).
+`cluster status` tells [what is left to heal](../docs/operations.md#changing-the-cluster).

@@ -47,7 +47,18 @@ Not built:
 
 ## Where it stands
 
-The [benchmarks](../docs/benchmarks.md#later-nights) have the quiet machine's figures. They are one run, at a somewhat larger scale than before, with four clusters side by side instead of two.
+The quiet machine gave the following processor seconds at commit 1b7244ae, as shares of the first night's. They are one run, at a somewhat larger scale than before, with four clusters side by side instead of two.
+
+| step | MARC: 3.6 million records | target | five fields: 10.8 million records | target |
+| --- | --- | --- | --- | --- |
+| the job, with nothing changed | 0.4% | 2% | 0.5% | 2% |
+| the job, with 0.1% changed | **9 to 11%** | 5% | **10.2 to 12%** | 10% |
+| the job, with 1% changed, at commit 4e01a7fb | **24 to 27%** | 15% | 23 to 24% | 25% |
+| the job, with new weights alone | 7.7% | 10% | 0.9% | 10% |
+| entities, with 0.1% changed | 24 to **28%** | 25% | 27 to 33% | 33% |
+| whole dumps with 0.1% changed, from files to entities | 16% | 25% | 24% | 33% |
+| the store's growth in that night | 0.3% | 5% | 0.5% | 5% |
+| reading 30 layers, over a full result: all matches; 20 records' pairs | **2.7**; **1.8** | 1.5 | 1.5; **2.3** | 1.5 |
 
 | µs a record | full job: before; after | 0.1% | 1% |
 | --- | --- | --- | --- |

@@ -109,7 +109,7 @@ calls gave 3.6 s, with the same final speed. A later run under heavier load took
 
 A scorer fits itself to its task's memory. Level tables or lines take up to half of it, and strips
 shrink until they do. A page ends early if it would pass a sixteenth, and so does a result file. A task that needs more for very long texts
-or very many outcomes waits for [more memory](../docs/limits.md#memory).
+or very many outcomes waits for [more memory](../docs/reference/limits.md#memory).
 
 A task of tiles holds the sub-blocks that it will need again, in up to 42% of its memory. On a node with one thread, a task whose sub-blocks are large asks for the memory of all tasks, up to 128 MiB.
 

@@ -66,5 +66,5 @@ parallel reading. So `QuoteEvidence` is merged from piece to piece, and judged a
 Three sound files of the tests are now refused, all of two columns and one record: a note with twelve
 lines of prices, an address whose lines end in commas, and a JSON list of years. Each loads once another row needs its quotes.
 
-What is left is a contract in docs/input.md. Only refusing every value of several lines would close
+What is left is a contract in docs/datasets.md. Only refusing every value of several lines would close
 the kind, and that would refuse ordinary addresses.

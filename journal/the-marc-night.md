@@ -79,7 +79,7 @@ so the launcher is unchanged. Records are built as text and framed once; marc4j'
 
 ### The MARC night
 
-With `--marc`, the records are ISO 2709 in UTF-8, and `job.yaml` is the [preset](../docs/marc.md#the-preset).
+With `--marc`, the records are ISO 2709 in UTF-8, and `job.yaml` is the [preset](../docs/matching.md#the-marc-preset).
 All their text is invented. With seed 1:
 
 | scale | records | pairs | giant block | sources |
@@ -110,6 +110,6 @@ Every title and name starts with eight letters that no other block has, so no ke
 The pair count holds for the preset's blocking rules, also those of release 0.5.0.
 
 A record takes about 11 µs to make, after a few seconds in which the JVM compiles.
-The [journal](the-marc-night.md#is-it-as-hard-as-real-records) compares what these and real records cost to load and match.
+The [journal](#is-it-as-hard-as-real-records) compares what these and real records cost to load and match.
 
 `generate-marc` is a different command. It makes a small, plain sample for the [tutorial](../docs/tutorial.md), without a pair count.

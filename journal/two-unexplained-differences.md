@@ -20,7 +20,7 @@ Every loss has one cause. Names such as `salrul` and `sunlul` have a similarity 
 
 A random job had once differed from an oracle that could not apply `apart_below` to all pairs of so large a component. That job was not run again, so this is evidence and no proof.
 
-A new oracle was written from [the manual](../docs/entities.md). It sorts all matches, and before each join scores every pair across the two entities.
+A new oracle was written from [the manual](../docs/matching.md#entities). It sorts all matches, and before each join scores every pair across the two entities.
 It was compared with three real nodes on 24 random data sets, each with a full job and three later ones. Between jobs, records were changed and deleted, and overrides made and forgotten.
 
 The largest components had 9,447 to 39,830 records, and a job up to 11 million matches. They were chains, sparse graphs, Zipf-sized blocks and overlapping large blocks, under either rule or both.

@@ -75,7 +75,7 @@ Before the node reads a dump, the holders of the source's files verify every byt
 So loading a dump again repairs a source. If the source's id index is lost, add `--max-shrink 100`, because the limit on shrinking needs that index.
 
 The node keeps a table of the source's records in a temporary file. The table takes 24 bytes a record, and mostly also the ids. A very large dump loads fastest if the table fits in the machine's free memory.
-Other nodes [help to parse](../docs/datasets.md#large-files) a dump only while nearly all of its records are new.
+Other nodes [help to parse](../docs/datasets.md#formats) a dump only while nearly all of its records are new.
 
 The older files also hold the records that later dumps have changed or removed. Once those are an eighth of a file, a dump copies the file's other records, and no longer lists the file.
 One dump copies about 2% of its source in this way, and beyond that every file that is at least half unused. A dump also joins small files when its source has more than five of them.

@@ -67,9 +67,9 @@ messages open, so with its heartbeat it needs three connections. With [gateways]
 A node computes on `--threads` threads. Two or more further tasks fetch their input or save their files meanwhile.
 While only one run is active, a node also holds up to five seconds of tasks in advance, so that it stays busy during an election.
 A draining node takes no tasks. From 50 nodes on, the leader takes none, and from 200 nodes on, no voter or gateway does.
-Nodes that are down count in these sizes only up to a tenth of the live ones. Storage nodes also take no tasks beside [many compute nodes](../docs/compute-nodes.md#many-compute-nodes-on-few-storage-nodes).
+Nodes that are down count in these sizes only up to a tenth of the live ones. Storage nodes also take no tasks beside [many compute nodes](../docs/deploy.md#compute-nodes).
 
-Tasks reserve their memory from the node's [budget](../docs/limits.md#memory), so they get less while the node also loads or exports.
+Tasks reserve their memory from the node's [budget](../docs/reference/limits.md#memory), so they get less while the node also loads or exports.
 Otherwise they get these shares of the heap beyond its first 48 MiB:
 
 | share | use |

@@ -187,8 +187,66 @@ def scholar(count=30000):
     return rows, [["title_12"], ["authors_9"]], dict(title=TEXT, authors=TEXT, venue=TEXT[:3], year=EXACT)
 
 
-SETS = dict(febrl=febrl, febrl2=lambda count=5000: febrl(count, 2), historical=historical, voters=voters,
-            voters1=lambda count=150000: voters(count, 1), households=households, giant=giant, music=music, scholar=scholar)
+def books(count=10000):
+    """Fairly clean duplicates. Strangers reach loose levels by an author's pet word, a usual publisher or a series."""
+    vocabulary, publisher, surname, stock = words(20000, 200), words(2000, 50), words(1500, 10), words(30, 2)
+    series = skewed([dict(name=f"{vocabulary()} {vocabulary()}", house=publisher(), topic=vocabulary())
+                     for _ in range(3000)], 20, 0.8)
+    author = skewed([dict(name=f"{word()} {surname()}", pet=vocabulary(), house=publisher(), series=series())
+                     for _ in range(5000)], 30, 0.8)
+
+    def book():
+        by = author()
+        part_of = by["series"] if chance(0.1) else series()
+        title = [vocabulary() for _ in range(R.randint(1, 3))]
+        title += [extra for extra in (by["pet"], part_of["topic"]) if chance(0.25)]
+        return dict(title=stock() if chance(0.03) else " ".join(title), author=by["name"], series=part_of["name"],
+                    publisher=by["house"] if chance(0.25) else part_of["house"] if chance(0.3) else publisher(),
+                    year=str(R.randint(1980, 2020)), pages=str(R.randint(90, 500)))
+
+    rows = [(0, entity, corrupt(record, book, 0.02, 0.001, 0.3))
+            for entity, record in enumerate(book() for _ in range(count)) for _ in range(R.choice([1, 1, 1, 2, 2, 3, 4]))]
+    return rows, [["title_8"], ["author"], ["series"], ["year", "pages"]], dict(
+        title=EXACT + [("token_jaccard", 0.6), ("token_overlap", 0.3)], author=NAME[:2], series=NAME[:2],
+        publisher=NAME[:2], year=EXACT, pages=EXACT)
+
+
+def movers(count=3000, copies=(1,) * 12 + (2,)):
+    """Few duplicates, of which many have a new address."""
+    found, other = people(count, [1] * 6 + [2])
+    rows = []
+    for entity, record in enumerate(found):
+        for copy in range(R.choice(copies)):
+            elsewhere = other() if copy and chance(0.35) else record
+            moved = dict(record, **{field: elsewhere[field] for field in ("street", "suburb", "postcode")})
+            rows.append((0, entity, corrupt(moved, other, 0.08, 0.005, 0.03)))
+    return rows, [["last"], ["street"], ["born"]], dict(
+        first=NAME, last=NAME, born=CODE[:2], street=NAME[:2], suburb=NAME[:2], postcode=CODE[:2])
+
+
+def products(count=1500):
+    """Two shops without duplicates of their own. A product's variants differ in a few words and in their number."""
+    vocabulary, brand, kind, colour = words(2500, 10), words(250, 4), words(120, 5), words(15, 2)
+    rows, entity = [], 0
+    for _ in range(count):
+        make, sort, stem, price = brand(), kind(), word()[:3], R.lognormvariate(4, 1)
+        line = [vocabulary() for _ in range(R.randint(3, 7))]
+        for _ in range(R.choice([1, 1, 2, 3, 5, 8, 20])):
+            entity += 1
+            model, own = f"{stem}{R.randint(100, 9999)}", [colour(), f"{2 ** R.randint(1, 9)}gb"]
+            cost = price * R.uniform(0.7, 1.5)
+            for shop in R.choice([[1]] * 10 + [[0], [0, 1], [0, 1]]):
+                said = [each for each in line + own if shop or chance(0.75)] + [vocabulary() for _ in range(R.randint(0, 2))]
+                rows.append((shop, entity, dict(
+                    title=" ".join([make] + [model] * chance(0.4) + said), brand=make if chance(0.95) else "",
+                    category=sort if shop else sort[::-1], model=model if chance(0.7) else "",
+                    price=f"{cost * R.uniform(0.85, 1.15):.2f}")))
+    return rows, [["title_12"], ["model"]], dict(title=TEXT, brand=EXACT, category=EXACT, model=CODE, price=EXACT)
+
+
+SETS = dict(movers=movers, products=products, books=books, febrl=febrl, febrl2=lambda count=5000: febrl(count, 2), historical=historical, voters=voters,
+            voters1=lambda count=150000: voters(count, 1), households=households, giant=giant, music=music,
+            scholar=scholar)
 
 
 def write(folder, rows, blocking, compare):
@@ -208,6 +266,8 @@ def write(folder, rows, blocking, compare):
                blocking=blocking,
                compare=[dict(field=field, levels=[{kind: value, "weight": 0} for kind, value in levels])
                         for field, levels in compare.items()])
+    if len({row[0] for row in rows}) > 1:
+        job["entities"] = dict(one_per_source=len({row[:2] for row in rows}) == len(rows))
     (folder / "job.yaml").write_text(json.dumps(job, indent=1))
 
 

@@ -18,6 +18,7 @@ blocking:
   - [street]
   - [email]
 link: across_sources
+entities: {one_per_source: true}  # neither list has a person twice
 compare:
   - field: plain_name
     levels:

@@ -1,4 +1,4 @@
-# Training makes the MARC preset merge look-alikes (open)
+# Training makes the MARC preset merge look-alikes
 
 **Found by** [a refit of the preset](../refitting-the-marc-preset.md).
 
@@ -17,4 +17,6 @@
 **What failed.** I expected `fixed` marks in the preset to keep its guards. The last two rows show that they do not: the prior and the positive weights rise until the guards are outweighed.
 Fixing those too leaves nothing to train. Refusing to train the preset would stop users whose labels do hold look-alikes.
 
-**Test.** `EngineTrainingTest.theTrainedPresetStillPartsLookAlikes`, a known issue.
+**Fix.** Such a training [is refused](../what-training-refuses.md).
+
+**Test.** `EngineTrainingTest.aTrainedPresetThatWouldMergeLookAlikesIsRefused`.

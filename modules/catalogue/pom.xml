@@ -4,7 +4,7 @@
   <parent>
     <groupId>org.evenmatch</groupId>
     <artifactId>evenmatch</artifactId>
-    <version>0.7.0</version>
+    <version>0.8.0</version>
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>evenmatch-catalogue</artifactId>
@@ -13,7 +13,17 @@
   <dependencies>
     <dependency>
       <groupId>org.evenmatch</groupId>
-      <artifactId>evenmatch-engine</artifactId>
+      <artifactId>evenmatch-table</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.evenmatch</groupId>
+      <artifactId>evenmatch-entities</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.evenmatch</groupId>
+      <artifactId>evenmatch-io</artifactId>
       <version>${project.version}</version>
     </dependency>
 
@@ -53,7 +63,28 @@
     </dependency>
     <dependency>
       <groupId>org.evenmatch</groupId>
-      <artifactId>evenmatch-engine</artifactId>
+      <artifactId>evenmatch-job</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.evenmatch</groupId>
+      <artifactId>evenmatch-scoring</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.evenmatch</groupId>
+      <artifactId>evenmatch-matching</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.evenmatch</groupId>
+      <artifactId>evenmatch-entities</artifactId>
       <version>${project.version}</version>
       <type>test-jar</type>
       <scope>test</scope>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>org.evenmatch</groupId>
     <artifactId>evenmatch</artifactId>
-    <version>0.7.0</version>
+    <version>0.8.0</version>
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>evenmatch-cli</artifactId>
@@ -113,6 +113,9 @@
                   <resource>META-INF/evenmatch/file-tasks.properties</resource>
                 </transformer>
                 <transformer implementation="org.apache.maven.plugins.shade.resource.AppendingTransformer">
+                  <resource>META-INF/evenmatch/earlier-rows.properties</resource>
+                </transformer>
+                <transformer implementation="org.apache.maven.plugins.shade.resource.AppendingTransformer">
                   <resource>META-INF/evenmatch/queries.properties</resource>
                 </transformer>
                 <transformer implementation="org.apache.maven.plugins.shade.resource.AppendingTransformer">
@@ -147,4 +150,98 @@
       </plugin>
     </plugins>
   </build>
+
+  <profiles>
+    <!-- Writes the container image to target/evenmatch-image.tar. Maven itself must run on JDK 25. -->
+    <profile>
+      <id>image</id>
+      <properties>
+        <image.root>${project.build.directory}/image</image.root>
+        <image.architecture>amd64</image.architecture>
+      </properties>
+      <build>
+        <plugins>
+          <plugin>
+            <groupId>org.codehaus.mojo</groupId>
+            <artifactId>exec-maven-plugin</artifactId>
+            <version>3.6.4</version>
+            <executions>
+              <execution>
+                <phase>prepare-package</phase>
+                <goals>
+                  <goal>exec</goal>
+                </goals>
+                <configuration>
+                  <executable>${root}/packaging/image/make-root</executable>
+                  <arguments>
+                    <argument>${java.home}</argument>
+                    <argument>${image.root}</argument>
+                    <argument>${image.architecture}</argument>
+                  </arguments>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
+          <plugin>
+            <groupId>com.google.cloud.tools</groupId>
+            <artifactId>jib-maven-plugin</artifactId>
+            <version>3.5.2</version>
+            <executions>
+              <execution>
+                <phase>package</phase>
+                <goals>
+                  <goal>buildTar</goal>
+                </goals>
+              </execution>
+            </executions>
+            <configuration>
+              <from>
+                <image>scratch</image>
+                <platforms>
+                  <platform>
+                    <os>linux</os>
+                    <architecture>${image.architecture}</architecture>
+                  </platform>
+                </platforms>
+              </from>
+              <to>
+                <image>evenmatch:${project.version}</image>
+              </to>
+              <container>
+                <mainClass>org.evenmatch.cli.Main</mainClass>
+                <jvmFlags>
+                  <jvmFlag>--enable-native-access=ALL-UNNAMED</jvmFlag>
+                  <jvmFlag>--sun-misc-unsafe-memory-access=allow</jvmFlag>
+                  <jvmFlag>--add-exports=java.base/jdk.internal.module=ALL-UNNAMED</jvmFlag>
+                  <jvmFlag>-XX:-UsePerfData</jvmFlag>
+                </jvmFlags>
+                <environment>
+                  <PATH>/opt/java/bin</PATH>
+                  <LC_ALL>C.UTF-8</LC_ALL>
+                </environment>
+                <user>10001:10001</user>
+                <ports>7400-7401</ports>
+              </container>
+              <extraDirectories>
+                <paths>${image.root}</paths>
+                <permissions>
+                  <permission>
+                    <file>{/opt/java/bin/*,/opt/java/lib/jspawnhelper,/**/ld-linux*}</file>
+                    <mode>755</mode>
+                  </permission>
+                  <permission>
+                    <file>{/tmp,/var/lib/evenmatch}</file>
+                    <mode>777</mode>
+                  </permission>
+                </permissions>
+              </extraDirectories>
+              <outputPaths>
+                <tar>${root}/target/evenmatch-image.tar</tar>
+              </outputPaths>
+            </configuration>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+  </profiles>
 </project>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>org.evenmatch</groupId>
     <artifactId>evenmatch</artifactId>
-    <version>0.7.0</version>
+    <version>0.8.0</version>
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>evenmatch-cluster</artifactId>
@@ -89,6 +89,15 @@
 
   <!-- The patched classes of Ratis are compiled into this module, which precedes Ratis on every class path. -->
   <build>
+    <resources>
+      <resource>
+        <directory>src/main/resources</directory>
+      </resource>
+      <resource>
+        <directory>src/main/filtered</directory>
+        <filtering>true</filtering>
+      </resource>
+    </resources>
     <plugins>
       <plugin>
         <artifactId>maven-dependency-plugin</artifactId>

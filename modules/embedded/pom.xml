@@ -4,7 +4,7 @@
   <parent>
     <groupId>org.evenmatch</groupId>
     <artifactId>evenmatch</artifactId>
-    <version>0.7.0</version>
+    <version>0.8.0</version>
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>evenmatch-embedded</artifactId>
@@ -14,6 +14,11 @@
     <dependency>
       <groupId>org.evenmatch</groupId>
       <artifactId>evenmatch-catalogue</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.evenmatch</groupId>
+      <artifactId>evenmatch-training</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>org.evenmatch</groupId>
     <artifactId>evenmatch</artifactId>
-    <version>0.7.0</version>
+    <version>0.8.0</version>
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>evenmatch-testkit</artifactId>
@@ -53,7 +53,28 @@
     </dependency>
     <dependency>
       <groupId>org.evenmatch</groupId>
-      <artifactId>evenmatch-engine</artifactId>
+      <artifactId>evenmatch-job</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.evenmatch</groupId>
+      <artifactId>evenmatch-scoring</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.evenmatch</groupId>
+      <artifactId>evenmatch-matching</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.evenmatch</groupId>
+      <artifactId>evenmatch-entities</artifactId>
       <version>${project.version}</version>
       <type>test-jar</type>
       <scope>test</scope>
@@ -148,4 +169,77 @@
       </plugin>
     </plugins>
   </build>
+
+  <profiles>
+    <profile>
+      <id>quick</id>
+      <dependencies>
+        <dependency>
+          <groupId>org.evenmatch</groupId>
+          <artifactId>evenmatch-table</artifactId>
+          <version>${project.version}</version>
+          <type>test-jar</type>
+          <scope>test</scope>
+        </dependency>
+        <dependency>
+          <groupId>org.evenmatch</groupId>
+          <artifactId>evenmatch-io</artifactId>
+          <version>${project.version}</version>
+          <type>test-jar</type>
+          <scope>test</scope>
+        </dependency>
+        <dependency>
+          <groupId>org.evenmatch</groupId>
+          <artifactId>evenmatch-training</artifactId>
+          <version>${project.version}</version>
+          <type>test-jar</type>
+          <scope>test</scope>
+        </dependency>
+        <dependency>
+          <groupId>org.evenmatch</groupId>
+          <artifactId>evenmatch-catalogue</artifactId>
+          <version>${project.version}</version>
+          <type>test-jar</type>
+          <scope>test</scope>
+        </dependency>
+        <dependency>
+          <groupId>org.evenmatch</groupId>
+          <artifactId>evenmatch-embedded</artifactId>
+          <version>${project.version}</version>
+          <type>test-jar</type>
+          <scope>test</scope>
+        </dependency>
+        <dependency>
+          <groupId>org.evenmatch</groupId>
+          <artifactId>evenmatch-client</artifactId>
+          <version>${project.version}</version>
+          <type>test-jar</type>
+          <scope>test</scope>
+        </dependency>
+        <dependency>
+          <groupId>org.evenmatch</groupId>
+          <artifactId>evenmatch-cli</artifactId>
+          <version>${project.version}</version>
+          <type>test-jar</type>
+          <scope>test</scope>
+        </dependency>
+        <dependency>
+          <groupId>org.apache.commons</groupId>
+          <artifactId>commons-text</artifactId>
+          <scope>test</scope>
+        </dependency>
+      </dependencies>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-surefire-plugin</artifactId>
+            <configuration>
+              <skip>false</skip>
+              <dependenciesToScan>org.evenmatch:*:test-jar:tests</dependenciesToScan>
+            </configuration>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+  </profiles>
 </project>

@@ -1,6 +1,7 @@
-"""A client for Evenmatch clusters that takes and gives Arrow tables."""
+"""Finds the duplicates in Arrow tables, on an Evenmatch cluster or without one."""
 
 from .client import Client
 from .connection import EvenmatchError
+from .local import dedupe
 
-__all__ = ["Client", "EvenmatchError"]
+__all__ = ["Client", "EvenmatchError", "dedupe"]

@@ -12,9 +12,12 @@ from urllib.parse import unquote
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from .connection import Connection, EvenmatchError
+from .connection import Connection, EvenmatchError, Form
 
 _WAIT_SECONDS = 20
+
+# Its text, or a dictionary.
+JobFile = str | Mapping[str, Any]
 
 
 class Client:
@@ -55,34 +58,58 @@ class Client:
         id: str | None = None,
         replace: bool = False,
         max_shrink: float | None = None,
-        usual_flaws: bool = False,
+        whole: bool = False,
+        allow_lost_fields: bool = False,
         prefixed_ids: bool = False,
+        renamed: Any = None,
     ) -> dict[str, Any]:
-        """Saves a table as one batch, all or nothing, and returns its counts."""
+        """Saves a table as one batch, all or nothing, and returns its counts.
+
+        `renamed` is a table of `old_id` and `new_id`, which applies first.
+        """
         query = {"source": source, "id": id, "replace": replace, "max_shrink": max_shrink}
-        query["usual_flaws"] = usual_flaws or None
+        query["whole"] = whole or None
+        query["allow_lost_fields"] = allow_lost_fields or None
         query["prefixed_ids"] = prefixed_ids or None
-        return self._connection.change(
-            ["datasets", dataset, "batches"], {"format": "parquet", **query}, _parquet(table)
-        )
+        body = to_parquet(table)
+        if renamed is not None:
+            query["renamed"] = True
+            body = Form({"renamed.parquet": to_parquet(renamed), "request": body})
+        return self._batch(dataset, "batches", {"format": "parquet", **query}, body)
 
     def delete(self, dataset: str, ids: Any, *, source: str | None = None) -> dict[str, Any]:
         """Deletes some ids, or those in a table's column `id`, and returns the counts."""
         is_table = isinstance(ids, Mapping) or hasattr(ids, "columns")
         table = ids if is_table else {"id": _texts(ids) or pa.array([], pa.string())}
         query = {"format": "parquet", "source": source}
-        body = _parquet(table, only="id")
-        return self._connection.change(["datasets", dataset, "deletions"], query, body)
+        return self._batch(dataset, "deletions", query, to_parquet(table, only="id"))
 
-    def run(self, job: str | Mapping[str, Any], *, full: bool = False) -> str:
+    def suggest(self, dataset: str, *, link: bool | None = None, labels: Any = None) -> str:
+        """A trained job file. `link` states whether no source has duplicates of its own."""
+        body = None if labels is None else Form({"labels.parquet": to_parquet(labels)})
+        path = ["datasets", dataset, "suggestions"]
+        return str(self._ask(path, {"link": link}, body)["job_file"])
+
+    def train(self, job: JobFile, *, labels: Any = None, source: Iterable[str] = ()) -> str:
+        """The job file with fitted weights. `source` is that of the labels' ids."""
+        body = job_text(job)
+        if labels is not None:
+            body = Form({"job.yaml": body, "labels.parquet": to_parquet(labels)})
+        return str(self._ask(["trainings"], {"source": _texts(source)}, body)["job_file"])
+
+    def preview(self, job: JobFile) -> dict[str, Any]:
+        """The blocks and pairs that a job would have. It scores nothing."""
+        return self._ask(["previews"], {}, job_text(job))
+
+    def run(self, job: JobFile, *, full: bool = False) -> str:
         """Runs a job file, given as its text or as a dictionary. Returns its id once it commits."""
-        text = job if isinstance(job, str) else json.dumps(dict(job), ensure_ascii=False)
         send = self._connection.send
-        started = send("POST", ["jobs"], {"full": full}, text.encode(), str(uuid.uuid4()))
+        started = send("POST", ["jobs"], {"full": full}, job_text(job), str(uuid.uuid4()))
         job_id: str = started.json()["job"]
         while True:
             status = send("GET", ["jobs", job_id], {"wait": _WAIT_SECONDS}).json()
             if status["state"] == "committed":
+                _warn(self.report(job_id), stacklevel=3)
                 return job_id
             if status["state"] in ("failed", "cancelled"):
                 cause = status.get("error") or status["state"]
@@ -92,6 +119,27 @@ class Client:
         """A job's counts, times and warnings."""
         return dict(self._connection.send("GET", ["jobs", job, "report"]).json())
 
+    def explain(
+        self, job: str, id_l: str | int, id_r: str | int, *, min_score: float | None = None
+    ) -> dict[str, Any]:
+        """How two records got their score, and why they share an entity or do not."""
+        query = {"id_l": id_l, "id_r": id_r, "min_score": min_score}
+        return dict(self._connection.send("GET", ["jobs", job, "explanation"], query).json())
+
+    def evaluate(
+        self,
+        job: str,
+        labels: Any,
+        *,
+        source: Iterable[str] = (),
+        min_score: float | None = None,
+        sweep: bool = False,
+    ) -> dict[str, Any]:
+        """The precision and recall of a job's matches and entities, by a table of labels."""
+        query = {"source": _texts(source), "min_score": min_score, "sweep": sweep}
+        body = Form({"labels.parquet": to_parquet(labels)})
+        return self._ask(["jobs", job, "evaluations"], query, body)
+
     def pairs(self, job: str, *, min_score: float | None = None) -> pa.Table:
         """`id_l`, `id_r` and `score` of all pairs, or of those from `min_score` on."""
         return self._table(["jobs", job, "pairs"], min_score=min_score)
@@ -100,18 +148,36 @@ class Client:
         """`id` and `entity_id` of every record."""
         return self._table(["jobs", job, "entities"], min_score=min_score)
 
-    def records(self, dataset: str, *, source: str | None = None) -> pa.Table:
-        """The live records."""
-        return self._table(["datasets", dataset, "records"], source=source)
+    def records(self, dataset: str, *, source: str | None = None, held: bool = False) -> pa.Table:
+        """The live records, or only those that a dump lacked and that are held."""
+        return self._table(["datasets", dataset, "records"], source=source, held=held or None)
 
     def publish(self, job: str, *, max_churn: float | None = None) -> int:
         """Publishes a job's entities, and returns the publication's number."""
         dataset = self._connection.send("GET", ["jobs", job]).json()["dataset"]
-        listed = self._connection.send("GET", ["datasets", dataset, "publications"]).json()
+        listed = self._connection.send(
+            "GET", ["datasets", dataset, "publications"], {"limit": 1}
+        ).json()
         seen = max((each["publication"] for each in listed["publications"]), default=0)
         query = {"max_churn": max_churn, "seen": seen}
         answer = self._connection.change(["jobs", job, "publish"], query)
         return int(answer["publication"])
+
+    def follow(
+        self, job: JobFile, *, max_churn: float | None = None, keep: float | None = None
+    ) -> int:
+        """Has the cluster run and publish a job after each change. Returns the first number."""
+        query = {"max_churn": max_churn, "keep": keep}
+        placed = self._connection.change(["follow"], query, job_text(job))
+        path = ["datasets", placed["dataset"], "follow", str(placed["order"])]
+        while True:
+            first = self._connection.send("GET", path, {"wait": _WAIT_SECONDS}).json()
+            if first.get("publication") is not None:
+                return int(first["publication"])
+
+    def stop_following(self, dataset: str) -> None:
+        """Ends the data set's order. Its publications stay."""
+        self._connection.change(["datasets", dataset, "follow"], {}, method="DELETE")
 
     def published(self, dataset: str, *, source: str | None = None) -> pa.Table:
         """`id` and the lasting `entity_id` of every published record."""
@@ -144,7 +210,26 @@ class Client:
     ) -> pa.Table:
         """The published records that each row would match. It saves nothing."""
         query = {"input_format": "parquet", "source": source, "id": id, "min_score": min_score}
-        return self._table(["datasets", dataset, "match"], _parquet(table), **query)
+        return self._table(["datasets", dataset, "match"], to_parquet(table), **query)
+
+    def _ask(self, path: list[str], query: dict[str, Any], body: bytes | None) -> dict[str, Any]:
+        """For a request that saves nothing. Its key lets a repeat find the work under way."""
+        answer = dict(self._connection.send("POST", path, query, body, str(uuid.uuid4())).json())
+        _warn(answer, stacklevel=4)
+        return answer
+
+    def _batch(self, dataset: str, kind: str, query: dict[str, Any], body: bytes) -> dict[str, Any]:
+        receipt = self._connection.change(["datasets", dataset, kind], query, body)
+        held = receipt.get("held")
+        # A source's receipt lacks the count only if its dump held some.
+        if query.get("source") is not None and held != 0:
+            has = "may still have" if held is None else f"has {held:,}"
+            warnings.warn(
+                f"{query['source']} {has} held records, which a dump lacked; "
+                "records(held=True) lists them",
+                stacklevel=3,
+            )
+        return receipt
 
     def _table(self, path: Sequence[str], body: bytes | None = None, /, **query: Any) -> pa.Table:
         method = "GET" if body is None else "POST"
@@ -156,6 +241,15 @@ class Client:
         return pq.ParquetFile(pa.BufferReader(response.content)).read()
 
 
+def _warn(answer: Mapping[str, Any], stacklevel: int) -> None:
+    for warning in answer.get("warnings") or ():
+        warnings.warn(warning, stacklevel=stacklevel)
+
+
+def job_text(job: JobFile) -> bytes:
+    return (job if isinstance(job, str) else json.dumps(dict(job), ensure_ascii=False)).encode()
+
+
 def _texts(texts: Iterable[str | int]) -> list[str | int]:
     """One text stands for itself, and not for its letters."""
     if isinstance(texts, bytes | bytearray | memoryview):
@@ -163,7 +257,7 @@ def _texts(texts: Iterable[str | int]) -> list[str | int]:
     return [texts] if isinstance(texts, str) else list(texts)
 
 
-def _parquet(table: Any, *, only: str | None = None) -> bytes:
+def to_parquet(table: Any, *, only: str | None = None) -> bytes:
     """`only` names the column that will be read, if no other is."""
     arrow = pa.table(table)
     if isinstance(table, pa.Table | pa.RecordBatch | pa.RecordBatchReader):

@@ -35,6 +35,19 @@ class EvenmatchError(Exception):
         return type(self), (self.answer,), self.__dict__
 
 
+class Form(bytes):
+    """A body of several named files."""
+
+    content_type: str
+
+    def __new__(cls, files: Mapping[str, bytes]) -> "Form":
+        parts = [("file", file) for file in files.items()]
+        request = httpx.Request("POST", "/", files=parts)
+        form = super().__new__(cls, request.read())
+        form.content_type = request.headers["Content-Type"]
+        return form
+
+
 class Connection:
     """The nodes and the credential of a connection file."""
 
@@ -83,6 +96,9 @@ class Connection:
         # Dots are escaped too, so that a name such as ".." stays a name.
         target = "/".join(quote(segment, safe="").replace(".", "%2E") for segment in path)
         params = {name: it for name, it in (query or {}).items() if it is not None}
+        headers = {"Idempotency-Key": key} if key else {}
+        if isinstance(body, Form):
+            headers["Content-Type"] = body.content_type
         deadline = None
         tries = 0
         cut_by = None
@@ -92,7 +108,7 @@ class Connection:
             url = httpx.URL(f"https://{address}/v1/{target}", params=params)
             exchange = Exchange(self._own_http(), url, _GRACE_SECONDS * min(tries + 1, 4))
             try:
-                response = exchange.run(method, {"Idempotency-Key": key} if key else {}, body)
+                response = exchange.run(method, headers, body)
                 if response.is_success:
                     return response
                 failure = EvenmatchError(response.json())
@@ -112,11 +128,18 @@ class Connection:
             time.sleep(_PAUSE_SECONDS)
 
     def change(
-        self, path: Sequence[str], query: Mapping[str, Any], body: bytes | None = None
+        self,
+        path: Sequence[str],
+        query: Mapping[str, Any],
+        body: bytes | None = None,
+        method: str = "POST",
     ) -> dict[str, Any]:
         """Applies a change once, and so that it cannot land on a later one if it is given up."""
-        key = str(uuid.uuid4())
         position = self.send("GET", ["position"]).json()["position"]
+        key = str(uuid.uuid4())
+        if path[-1] in ("batches", "deletions") and not query.get("replace"):
+            # A key that states a position takes no room in the cluster for good.
+            key = f"position-{position}-{key}"
         upload = None
         deadline = None
         tries = 0
@@ -126,7 +149,7 @@ class Connection:
                 if upload:
                     staged = [*path[:-1], "uploads", upload]
                     return dict(self.send("POST", staged, at, key=key).json())
-                return dict(self.send("POST", path, {**query, **at}, body, key).json())
+                return dict(self.send(method, path, {**query, **at}, body, key).json())
             except EvenmatchError as failure:
                 tries += 1
                 deadline = deadline or time.monotonic() + self._patience

@@ -78,6 +78,8 @@ class Exchange:
     def _is_ready(self) -> bool:
         try:
             url = self._url.join("/ready")
-            return self._http.get(url, timeout=self._grace, extensions=_NODE_NAME).is_success
+            answer = self._http.get(url, timeout=self._grace, extensions=_NODE_NAME)
+            # A node that is stopping finishes its requests first.
+            return answer.is_success or "Evenmatch-Stopping" in answer.headers
         except httpx.TransportError:
             return False

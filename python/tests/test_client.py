@@ -11,6 +11,7 @@ import httpx
 import pyarrow as pa
 import pytest
 import yaml
+from people import people
 from relay import Relay
 
 from evenmatch import Client, EvenmatchError
@@ -37,6 +38,33 @@ def rows(table):
     return sorted((tuple(row.values()) for row in table.to_pylist()), key=lambda row: row[0])
 
 
+def test_from_a_table_to_a_followed_job(client):
+    table = people()
+    ids = table["id"].to_pylist()
+    labels = {"id": ids, "entity_id": [f"e{id // 10}" for id in ids]}
+    client.load("people", table)
+    suggested = client.suggest("people")
+    assert client.train(suggested) == suggested
+    assert client.suggest("people", labels=labels) == client.train(suggested, labels=labels)
+    job = client.run(suggested)
+    assert client.preview(suggested)["pairs"] == client.report(job)["pairs"]
+    assert client.evaluate(job, labels)["entities"]["f1"] == 1
+    assert client.explain(job, 0, 1)["score"] > client.explain(job, 0, 10)["score"]
+    assert client.follow(suggested) == 1
+    client.stop_following("people")
+    assert client.publish(client.run(suggested)) == 2
+
+
+def test_a_jobs_warnings_are_shown(client):
+    client.load("warned", BOOKS)
+    job = job_file("warned")
+    job["fields"]["long"] = {"from": "title", "normalize": [{"min_length": 99}]}
+    job["blocking"].append(["long"])
+    for call in (client.preview, client.run):
+        with pytest.warns(UserWarning, match="long"):
+            call(job)
+
+
 def test_two_nights_from_tables_to_changes(client):
     assert client.load("books.v1", BOOKS, source="a&b")["added"] == 3
     job = client.run(job_file("books.v1"))
@@ -49,11 +77,23 @@ def test_two_nights_from_tables_to_changes(client):
     assert client.merged("books.v1", prefer=["a&b"]).num_rows == 2
     found = client.match("books.v1", {"id": ["x"], "title": ["CANDIDE"]})
     assert rows(found) == [("x", "a&b:3", lasting["a&b:3"], 3.0)]
+    unnamed = client.match("books.v1", {"title": ["Zadig", "CANDIDE"]})
+    assert unnamed["id"].to_pylist() == ["#2"]
 
     assert client.delete("books.v1", [3], source="a&b")["removed"] == 1
     client.publish(client.run(job_file("books.v1")))
     assert rows(client.changes("books.v1", since=1)) == [("a&b:3", lasting["a&b:3"], "")]
     assert client.changes("books.v1", since=0).num_rows == 2
+
+
+def test_renamed_records_keep_their_lasting_ids(client):
+    client.load("moved", BOOKS, source="a")
+    client.publish(client.run(job_file("moved")))
+    lasting = dict(rows(client.published("moved")))
+    table = {"old_id": [3], "new_id": ["c"]}
+    assert client.load("moved", BOOKS[:1], source="a", renamed=table)["renamed"] == 1
+    client.publish(client.run(job_file("moved")))
+    assert dict(rows(client.published("moved")))["a:c"] == lasting["a:3"]
 
 
 def test_match_warns_of_dates_that_fit_no_format(client):
@@ -140,6 +180,14 @@ def test_a_node_that_falls_silent_is_left_before_the_timeout(tmp_path):
             relay.open.clear()
             with pytest.raises(EvenmatchError, match="stopped answering"):
                 client.records("silent")
+
+
+def test_a_cut_dump_holds_what_it_lacks(client):
+    client.load("held", {"id": ["1", "2"]}, source="s", replace=True)
+    with pytest.warns(UserWarning, match="1 held records"):
+        client.load("held", {"id": ["1"]}, source="s", replace=True)
+    assert rows(client.records("held", held=True)) == [("s:2",)]
+    assert client.load("held", {"id": ["1"]}, source="s", replace=True, whole=True)["removed"] == 1
 
 
 def test_a_steady_upload_outlasts_the_timeout(tmp_path):

@@ -1,14 +1,15 @@
 package org.evenmatch.catalogue;
 
-import java.math.BigDecimal;
-import java.util.Comparator;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
-import java.util.function.Predicate;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
+import org.evenmatch.dataset.Batch;
+import org.evenmatch.dataset.Snapshot;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSource;
 import org.jspecify.annotations.Nullable;
@@ -18,34 +19,99 @@ import org.jspecify.annotations.Nullable;
  * Whoever stores it must replace it atomically, and keep its {@link #files}.
  *
  * <p>A publication has a table of records and a table of entities. Each table is a large
- * <i>base</i> under a small <i>overlay</i> of later changes, so a night stores little more than
- * what changed. One log entry replaces the data set's list of publications, unless another change
- * got in first. A look-up first asks the leader whether any catalogue has changed, and so never
- * gives an old answer.
+ * <i>base</i> under a few small <i>layers</i> of later changes, so it stores little more than what
+ * changed. One log entry replaces the data set's list of publications, unless another change got in
+ * first. A look-up first asks the leader whether any catalogue has changed, and so never gives an
+ * old answer.
  *
  * @param lastNumber the highest number that was given out, also if all publications are dropped
- * @param publications those that are not trimmed, oldest first
- * @param editions that of the latest publication, and then that of the one before, if it is kept
+ * @param publications the recent ones, oldest first. {@link #history} has all.
+ * @param editions that of the latest publication, and then those of the ones before it, as far as
+ *     they are kept
  */
 public record Catalogue(
-    String dataset, long lastNumber, List<PublicationInfo> publications, List<Kept> editions) {
+    String dataset,
+    long lastNumber,
+    List<PublicationInfo> publications,
+    List<Kept> editions,
+    Archive archive) {
   /** The percentage of the published records that may leave or move, unless the user says more. */
   public static final double MAX_CHURN = 5;
 
-  /** So many may always leave or move. */
-  private static final long FREE_CHURN = 1_000;
+  /** The records of a publication are kept for so long after the next one. */
+  public static final long DAY_MILLIS = 86_400_000;
 
-  private static final int SOURCES_NAMED = 5;
+  /** MARC's 005 counts tenths of a second, and must tell two publications apart. */
+  public static final long LEAST_MILLIS_APART = 100;
 
   /**
-   * An edition that can be read. Its job's snapshot is kept with its file.
+   * An edition that can be read. A snapshot is kept with its file.
    *
    * @param withdrawals those of the later editions that were reverted to this one
+   * @param times null as formats before 8 stored it, but never in a catalogue
+   * @param earlier if it was made from a later edition, the {@link CatalogueFile.Overlay} that
+   *     turns that one's snapshot into its own
    */
-  public record Kept(PublishedJob job, FileRef file, List<FileRef> withdrawals) {}
+  public record Kept(
+      PublishedJob job,
+      FileRef file,
+      List<FileRef> withdrawals,
+      ChangeTimes.@Nullable Stored times,
+      @Nullable FileRef earlier) {
+    public Kept(
+        PublishedJob job,
+        FileRef file,
+        List<FileRef> withdrawals,
+        ChangeTimes.@Nullable Stored times) {
+      this(job, file, withdrawals, times, null);
+    }
+
+    public Kept with(ChangeTimes.@Nullable Stored other) {
+      return new Kept(job, file, withdrawals, other, earlier);
+    }
+
+    /** The same with one more {@link CatalogueFile.Withdrawals}. */
+    public Kept under(FileRef layer) {
+      List<FileRef> layers = Stream.concat(withdrawals.stream(), Stream.of(layer)).toList();
+      return new Kept(job, file, layers, times, earlier);
+    }
+
+    /** Its records, given those that are kept with its file. */
+    public Snapshot snapshot(FileSource files, Snapshot pinned) {
+      if (earlier == null) {
+        return pinned;
+      }
+      List<Batch> over = CatalogueFile.read(files, earlier, CatalogueFile.Overlay.class).batches();
+      return new Snapshot(Stream.concat(pinned.batches().stream(), over.stream()).toList());
+    }
+
+    private @Nullable FileRef timesFile() {
+      return times == null ? null : times.file();
+    }
+
+    private Stream<FileRef> files() {
+      return Stream.concat(Stream.of(file, timesFile(), earlier), withdrawals.stream());
+    }
+  }
+
+  /** A publication that stored no times counts as a change of every entity. */
+  public Catalogue {
+    List<Kept> timed = new ArrayList<>();
+    for (Kept kept : editions) {
+      long time = publications.get(publications.size() - 1 - timed.size()).time();
+      timed.add(kept.times() == null ? kept.with(new ChangeTimes.Stored(null, time)) : kept);
+    }
+    editions = List.copyOf(timed);
+    List<PublicationInfo> summed = new ArrayList<>();
+    publications.forEach(
+        each -> summed.add(each.after(summed.isEmpty() ? null : summed.getLast())));
+    publications = List.copyOf(summed);
+    // Formats before 8 have none.
+    archive = Objects.requireNonNullElse(archive, Archive.NONE);
+  }
 
   public static Catalogue empty(String dataset) {
-    return new Catalogue(dataset, 0, List.of(), List.of());
+    return new Catalogue(dataset, 0, List.of(), List.of(), Archive.NONE);
   }
 
   public boolean hasPublications() {
@@ -60,110 +126,75 @@ public record Catalogue(
     return publications.getLast();
   }
 
-  /** Throws NOT_FOUND for an unknown or trimmed publication. */
-  public PublicationInfo get(long number) {
-    return publications.get(indexOf(number));
+  public PublicationHistory history(FileSource files) {
+    return new PublicationHistory(this, files);
   }
 
-  int indexOf(long number) {
-    long last = latest().number();
-    return IntStream.range(0, publications.size())
-        .filter(at -> publications.get(at).number() == number)
-        .findAny()
-        .orElseThrow(
-            () ->
-                Failure.notFound(
-                    "%s has no publication %d: the oldest that is kept is %d, and the latest is %d"
-                        .formatted(dataset, number, publications.getFirst().number(), last)));
+  /** The number of the oldest publication that is kept. Throws NOT_FOUND if there is none. */
+  public long oldest() {
+    var _ = latest();
+    return archive.volumes().isEmpty() ? publications.getFirst().number() : archive.oldest();
   }
 
-  /** The edition of the latest publication, or of the one before. */
-  public Kept edition(long number) {
-    int age = publications.size() - 1 - indexOf(number);
-    if (age >= editions.size()) {
-      throw Failure.notFound(
-          "only the latest two publications of %s can be read, and %d is older; read the latest"
-              .formatted(dataset, number));
+  Failure unknown(long number) {
+    return Failure.notFound(
+        "%s has no publication %d: the oldest that is kept is %d, and the latest is %d"
+            .formatted(dataset, number, oldest(), latest().number()));
+  }
+
+  /** The editions that are kept whole, by their publications' numbers. */
+  public NavigableMap<Long, Kept> whole() {
+    NavigableMap<Long, Kept> all = new TreeMap<>();
+    archive.anchors().forEach(anchor -> all.put(anchor.number(), anchor.edition()));
+    for (int age = 0; age < editions.size(); age++) {
+      all.put(publications.get(publications.size() - 1 - age).number(), editions.get(age));
     }
-    return editions.get(age);
+    return all;
   }
 
-  /** Its {@link CatalogueFile}s, each once. */
+  /** The edition of a publication. Throws NOT_FOUND unless it is kept whole. */
+  public Kept edition(long number) {
+    Kept kept = number == latest().number() ? editions.getFirst() : whole().get(number);
+    if (kept == null) {
+      throw tooOld(number);
+    }
+    return kept;
+  }
+
+  /**
+   * The number of the edition from which a publication's records are read: its own, or a later one.
+   * Throws NOT_FOUND if they are no longer kept.
+   */
+  public long originOf(long number) {
+    Long origin = whole().ceilingKey(number);
+    boolean archived = number >= archive.rewindFrom() && number < publications.getFirst().number();
+    if (origin == null || (origin != number && !archived)) {
+      throw tooOld(number);
+    }
+    return origin;
+  }
+
+  private Failure tooOld(long number) {
+    return Failure.notFound(
+        "%s keeps the records of only its recent publications, and %d is older"
+            .formatted(dataset, number));
+  }
+
+  /** Its {@link CatalogueFile}s, each once. The latest edition's comes first. */
   public List<FileRef> files() {
-    Stream<FileRef> ofEditions =
-        editions.stream()
-            .flatMap(kept -> Stream.concat(Stream.of(kept.file()), kept.withdrawals().stream()));
-    return Stream.concat(ofEditions, publications.stream().map(PublicationInfo::changes))
+    return Stream.of(
+            whole().reversed().values().stream().flatMap(Kept::files),
+            publications.stream().map(PublicationInfo::changes),
+            archive.volumes().stream())
+        .flatMap(files -> files)
+        .filter(Objects::nonNull)
         .distinct()
         .toList();
   }
 
   /** The same publications, of which the next gets a number above this one. */
   public Catalogue skipping(long number) {
-    return new Catalogue(dataset, Math.max(number, lastNumber), publications, editions);
-  }
-
-  /**
-   * Whether a job is that of the latest publication. Throws BAD_INPUT if it is older than that job,
-   * and had other records or rules.
-   *
-   * @param sameRules whether an edition's job had the same job file and overrides as this one
-   */
-  public boolean hasPublished(PublishedJob job, Predicate<Kept> sameRules) {
-    if (!hasPublications()) {
-      return false;
-    }
-    PublishedJob published = editions.getFirst().job();
-    if (job.position() < published.lastChange()) {
-      throw Failure.badInput(
-          ("%s lacks a load, delete or undo that %s, the job of publication %d, saw; run a new job,"
-                  + " or use revert to go back")
-              .formatted(job.id(), published.id(), latest().number()));
-    }
-    if (job.startedBefore(published)
-        && !(job.revisions().equals(published.revisions())
-            && sameRules.test(editions.getFirst()))) {
-      throw Failure.badInput(
-          ("%s started before %s, which has been published, and had other overrides or rules; run"
-                  + " a new job, or use revert to go back")
-              .formatted(job.id(), published.latestId()));
-    }
-    return job.id().equals(published.id());
-  }
-
-  /**
-   * Throws BAD_INPUT if someone has gone back since a publication was the latest. Whoever set out
-   * to publish before that did not know of it.
-   *
-   * @param seen zero if there was none
-   */
-  public void requireNoneTakenBackSince(long seen) {
-    if ((seen != 0 && publications.stream().noneMatch(each -> each.number() == seen))
-        || publications.stream().anyMatch(each -> each.number() > seen && each.reverts() != null)) {
-      throw Failure.badInput(
-          ("publications of %s were reverted or removed while this one was under way. Nothing was"
-                  + " published; look at `evenmatch publications %s`, and publish again if it is right")
-              .formatted(dataset, dataset));
-    }
-  }
-
-  private void requireRevertOf(@Nullable Long named, @Nullable Long seen) {
-    PublicationInfo latest = latest();
-    long meant = named != null ? named : seen != null ? seen : latest.number();
-    if (meant != latest.number()) {
-      throw Failure.badInput(
-          "only the latest publication of %s can be reverted, and that is not %d but %d%s"
-              .formatted(
-                  dataset,
-                  meant,
-                  latest.number(),
-                  latest.reverts() == null ? "" : ", which took back " + latest.reverts()));
-    }
-    if (named == null && latest.reverts() != null) {
-      throw Failure.badInput(
-          "publication %1$d has taken back %2$d already; to publish %2$d again, give revert the number %1$d"
-              .formatted(latest.number(), latest.reverts()));
-    }
+    return new Catalogue(dataset, Math.max(number, lastNumber), publications, editions, archive);
   }
 
   /** Adds an edition that was prepared after the latest publication, unless it churns too much. */
@@ -172,27 +203,39 @@ public record Catalogue(
     PublicationInfo publication =
         new PublicationInfo(
             lastNumber + 1,
-            time,
+            timeOfNext(time),
             job.id(),
             null,
             next.records(),
             next.entities(),
             next.counts(),
             next.changes(),
-            false);
+            false,
+            null);
     Kept edition =
         new Kept(
             hasPublications() ? job.after(editions.getFirst().job()) : job,
             next.edition(),
-            List.of());
-    if (!hasPublications()) {
-      return with(publication, List.of(edition));
+            List.of(),
+            new ChangeTimes.Stored(next.times(), publication.time()));
+    List<Kept> kept = new ArrayList<>(editions);
+    if (hasPublications()) {
+      kept.set(0, kept.getFirst().under(next.withdrawals()));
     }
-    checkChurn(publication, maxChurn, files);
-    Kept before = editions.getFirst();
-    List<FileRef> withdrawals =
-        Stream.concat(before.withdrawals().stream(), Stream.of(next.withdrawals())).toList();
-    return with(publication, List.of(edition, new Kept(before.job(), before.file(), withdrawals)));
+    Catalogue after = with(publication, edition, kept);
+    new ChurnGuard(maxChurn).check(after, null, files);
+    return after;
+  }
+
+  /** The same, but its latest publication, which is not readable yet, gets a later time. */
+  public Catalogue at(long time) {
+    PublicationInfo last = latest();
+    List<PublicationInfo> timed = new ArrayList<>(publications);
+    List<Kept> kept = new ArrayList<>(editions);
+    long later = Math.max(time, last.time());
+    timed.set(timed.size() - 1, last.at(later));
+    kept.set(0, kept.getFirst().with(new ChangeTimes.Stored(kept.getFirst().timesFile(), later)));
+    return new Catalogue(dataset, lastNumber, timed, kept, archive);
   }
 
   /**
@@ -203,93 +246,146 @@ public record Catalogue(
    * @param seen the latest when the caller began, if that is known
    */
   public Catalogue revert(@Nullable Long named, @Nullable Long seen, long time) {
-    requireRevertOf(named, seen);
+    new PublishingRules(this).requireRevertOf(named, seen);
     PublicationInfo latest = latest();
-    if (editions.size() < 2) {
-      throw Failure.badInput(
-          "publication %d is the only one that %s has, so there is none to go back to"
-              .formatted(latest.number(), dataset));
-    }
     PublicationInfo before = publications.get(publications.size() - 2);
+    // It changes the same entities as the publication that it takes back.
+    ChangeTimes.Stored times =
+        new ChangeTimes.Stored(editions.getFirst().timesFile(), timeOfNext(time));
     return with(
         new PublicationInfo(
             lastNumber + 1,
-            time,
+            times.time(),
             before.job(),
             latest.number(),
             before.records(),
             before.entities(),
             latest.counts().reversed(),
             latest.changes(),
-            !latest.reversed()),
-        editions.reversed());
+            !latest.reversed(),
+            null),
+        editions.get(1).with(times),
+        editions);
+  }
+
+  /** Publishes an earlier publication's state again, as it was prepared after the latest. */
+  public Catalogue revertTo(PublicationInfo earlier, PreparedRevert next, long time) {
+    ChangeTimes.Stored times = new ChangeTimes.Stored(next.times(), timeOfNext(time));
+    return with(
+        new PublicationInfo(
+            lastNumber + 1,
+            times.time(),
+            earlier.job(),
+            latest().number(),
+            earlier.records(),
+            earlier.entities(),
+            next.counts(),
+            next.changes(),
+            false,
+            null),
+        next.edition().with(times),
+        editions);
+  }
+
+  /** Times only rise, whatever the nodes' clocks say. */
+  private long timeOfNext(long now) {
+    return hasPublications() ? Math.max(now, latest().time() + LEAST_MILLIS_APART) : now;
+  }
+
+  /** When each entity of the latest publication last changed. */
+  public ChangeTimes changeTimes(FileSource files) {
+    return Objects.requireNonNull(edition(latest().number()).times()).open(files);
+  }
+
+  /** The same publications, with one more {@link CatalogueFile.Withdrawals} over the latest. */
+  public Catalogue withLayer(FileRef layer) {
+    List<Kept> kept = new ArrayList<>(editions);
+    kept.set(0, kept.getFirst().under(layer));
+    return new Catalogue(dataset, lastNumber, publications, kept, archive);
   }
 
   /** Forgets the publications before one. Ids and successors stay as they are. */
-  public Catalogue trimBefore(long number) {
-    List<PublicationInfo> kept = publications.subList(indexOf(number), publications.size());
-    return new Catalogue(dataset, lastNumber, kept, editions.stream().limit(kept.size()).toList());
-  }
-
-  /** For reading one of the latest two publications as if it were the latest. */
-  public Catalogue upTo(long number) {
+  public Catalogue trimBefore(long number, FileSource files) {
+    if (number != oldest()) {
+      var _ = history(files).get(number);
+    }
+    List<PublicationInfo> kept =
+        publications.stream().filter(each -> each.number() >= number).toList();
     return new Catalogue(
         dataset,
         lastNumber,
-        publications.subList(0, indexOf(number) + 1),
-        List.of(edition(number)));
+        kept,
+        editions.stream().limit(kept.size()).toList(),
+        kept.getFirst().number() == number && kept.getFirst().changes() != null
+            ? Archive.NONE
+            : archive.from(number, 0));
+  }
+
+  /** Forgets the records of the publications before one, but not those of the latest two. */
+  public Catalogue keepingRecordsFrom(long number) {
+    long kept = Math.max(2, publications.stream().filter(each -> each.number() >= number).count());
+    return new Catalogue(
+        dataset,
+        lastNumber,
+        publications,
+        editions.stream().limit(kept).toList(),
+        archive.volumes().isEmpty() ? archive : archive.from(0, number));
+  }
+
+  /** Moves its oldest recent publications into the archive. Empty if the fold no longer fits. */
+  public Optional<Catalogue> folded(Archive.Fold fold) {
+    List<PublicationInfo> gone = publications.stream().limit(fold.numbers().size()).toList();
+    if (!hasPublications()
+        || !fold.before().equals(archive.volumes())
+        || !gone.stream().map(PublicationInfo::number).toList().equals(fold.numbers())) {
+      return Optional.empty();
+    }
+    NavigableMap<Long, Kept> whole = whole();
+    List<Archive.Anchor> anchors = new ArrayList<>(archive.anchors());
+    long rewindFrom = archive.rewindFrom();
+    long lastRevert = archive.lastRevert();
+    for (PublicationInfo each : gone) {
+      Kept edition = whole.get(each.number());
+      if (edition == null) {
+        rewindFrom = Math.max(rewindFrom, each.number() + 1);
+      } else if (fold.anchored().contains(each.number())) {
+        anchors.add(new Archive.Anchor(each.number(), edition));
+      }
+      lastRevert = each.reverts() == null ? lastRevert : each.number();
+    }
+    List<PublicationInfo> recent = publications.subList(gone.size(), publications.size());
+    return Optional.of(
+        new Catalogue(
+            dataset,
+            lastNumber,
+            recent,
+            editions.stream().limit(recent.size()).toList(),
+            new Archive(oldest(), rewindFrom, lastRevert, fold.volumes(), anchors).from(0, 0)));
+  }
+
+  /** For reading a publication with this edition as if it were the latest. */
+  public Catalogue upTo(PublicationInfo last, Kept edition) {
+    Stream<PublicationInfo> earlier =
+        publications.stream().filter(each -> each.number() < last.number());
+    return new Catalogue(
+        dataset,
+        lastNumber,
+        Stream.concat(earlier, Stream.of(last)).toList(),
+        List.of(edition),
+        archive.withoutAnchors());
   }
 
   /** Forgets all publications and lasting ids. Numbers go on from the last. */
   public Catalogue drop() {
-    return new Catalogue(dataset, Math.max(lastNumber, latest().number()), List.of(), List.of());
+    return empty(dataset).skipping(Math.max(lastNumber, latest().number()));
   }
 
-  /** Throws BAD_INPUT unless a number can be the limit of churn. */
-  public static void checkMaxChurn(double percent) {
-    if (!(percent >= 0 && percent <= 100)) {
-      throw Failure.badInput("--max-churn is a percentage from 0 to 100");
-    }
-  }
-
-  private Catalogue with(PublicationInfo next, List<Kept> kept) {
+  private Catalogue with(PublicationInfo next, Kept edition, List<Kept> earlier) {
     return new Catalogue(
         dataset,
         next.number(),
         Stream.concat(publications.stream(), Stream.of(next)).toList(),
-        kept);
-  }
-
-  private void checkChurn(PublicationInfo next, double maxChurn, FileSource files) {
-    long churn = next.counts().churn();
-    long published = latest().records();
-    BigDecimal limit = BigDecimal.valueOf(maxChurn);
-    long allowed = limit.multiply(BigDecimal.valueOf(published)).movePointLeft(2).longValue();
-    if (churn <= Math.max(FREE_CHURN, allowed)) {
-      return;
-    }
-    String most =
-        next.sources(files).entrySet().stream()
-            .filter(source -> source.getValue().churn() > 0)
-            .sorted(Comparator.comparingLong(source -> -source.getValue().churn()))
-            .limit(SOURCES_NAMED)
-            .map(
-                source ->
-                    String.format(
-                        Locale.ROOT,
-                        "%s (%,d)",
-                        source.getKey().isEmpty() ? "no source" : source.getKey(),
-                        source.getValue().churn()))
-            .collect(Collectors.joining(", "));
-    throw Failure.badInput(
-        String.format(
-            Locale.ROOT,
-            "%,d of the %,d published records would leave or change their entity id, which is more than %s%%."
-                + " Most are from %s. Nothing was published; if this is right, give --max-churn %d",
-            churn,
-            published,
-            limit.stripTrailingZeros().toPlainString(),
-            most,
-            Math.ceilDiv(100 * churn, published)));
+        Stream.concat(Stream.of(edition), earlier.stream()).toList(),
+        archive);
   }
 }

@@ -14,6 +14,16 @@ public record ChangeCounts(long added, long removed, long edited, long moved) {
         added + other.added, removed + other.removed, edited + other.edited, moved + other.moved);
   }
 
+  ChangeCounts minus(ChangeCounts other) {
+    return new ChangeCounts(
+        added - other.added, removed - other.removed, edited - other.edited, moved - other.moved);
+  }
+
+  /** About the number of changed records. One that was edited and moved counts twice. */
+  public long sum() {
+    return added + removed + edited + moved;
+  }
+
   /** The published records that left, or changed their entity id. */
   long churn() {
     return removed + moved;

@@ -1,10 +1,16 @@
 package org.evenmatch.catalogue;
 
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Objects;
+import java.util.function.BiConsumer;
 import org.evenmatch.base.ByteReader;
 import org.evenmatch.base.ByteWriter;
-import org.evenmatch.catalogue.table.ByteSlice;
-import org.evenmatch.catalogue.table.KeyedRow;
+import org.evenmatch.files.FileSource;
+import org.evenmatch.table.ByteSlice;
+import org.evenmatch.table.KeyedRow;
+import org.evenmatch.table.LayeredTable;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,12 +38,22 @@ public final class EntityEntries {
     return new KeyedRow(id.key(), ByteSlice.of(value));
   }
 
-  /** The row of a last member. These sort by hash, so the first ones are a fair sample. */
-  public static KeyedRow former(LastingId id, ByteSlice record) {
-    return new KeyedRow(id.key(), ByteSlice.of(formerValue(record)));
+  /**
+   * The row of a last member. These sort by hash, so the first ones are a fair sample.
+   *
+   * @param issue that of the publication in which the record had this id. Zero does as well until
+   *     the first {@link RenamedIds renaming}.
+   */
+  public static KeyedRow former(LastingId id, ByteSlice record, long issue) {
+    ByteWriter value = formerValue(record);
+    if (issue > 0) {
+      value.writeByte(0);
+      value.writeVar(issue);
+    }
+    return new KeyedRow(id.key(), ByteSlice.of(value));
   }
 
-  /** The same with one more byte, for an id that a revert retires. */
+  /** The same for an id that a revert retires, with the record's id in the publication before. */
   public static KeyedRow withdrawn(LastingId id, ByteSlice record) {
     ByteWriter value = formerValue(record);
     value.writeByte(1);
@@ -85,26 +101,46 @@ public final class EntityEntries {
     return !value.isEmpty() && value.reader().readByte() < FORMER;
   }
 
+  /** Gives the members of some entities, each entity's together. */
+  public static void forEachMember(
+      FileSource files,
+      LayeredTable entities,
+      Collection<LastingId> ids,
+      BiConsumer<LastingId, ByteSlice> members) {
+    Map<ByteSlice, LastingId> wanted = new HashMap<>();
+    ids.forEach(id -> wanted.put(id.key(), id));
+    entities
+        .probe(files, wanted.keySet().stream().mapToLong(ByteSlice::hash).sorted().toArray())
+        .forEach(
+            row -> {
+              LastingId id = wanted.get(row.key());
+              if (id != null && isMember(row.value())) {
+                members.accept(id, row.value());
+              }
+            });
+  }
+
   public static boolean isSuccessor(ByteSlice value) {
     return value.reader().readByte() == RETIRED;
   }
 
-  static boolean isFormer(ByteSlice value) {
+  public static boolean isFormer(ByteSlice value) {
     return value.reader().readByte() == FORMER;
   }
 
-  static ByteSlice formerMember(ByteSlice value) {
-    ByteReader in = value.reader();
-    in.skip(2);
-    return ByteSlice.read(in);
-  }
-
-  /** Whether a last member's row is a {@link #withdrawn} one. */
-  static boolean isWithdrawn(ByteSlice former) {
-    ByteReader in = former.reader();
-    in.skip(2);
-    var _ = ByteSlice.read(in);
-    return in.hasMore();
+  /** What a {@link #former} or {@link #withdrawn} row of a retired id says. */
+  public record Former(ByteSlice record, long issue, boolean withdrawn) {
+    public static Former of(LastingId id, ByteSlice value) {
+      ByteReader in = value.reader();
+      in.skip(2);
+      ByteSlice record = ByteSlice.read(in);
+      if (!in.hasMore()) {
+        return new Former(record, 0, false);
+      }
+      return in.readByte() == 0
+          ? new Former(record, in.readVar(), false)
+          : new Former(record, id.issue(), true);
+    }
   }
 
   /** Reads the value of a {@link #retired} row. */

@@ -4,15 +4,20 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
-import java.util.stream.Stream;
 import org.evenmatch.files.FileRef;
+import org.evenmatch.files.FileRefs;
 import org.evenmatch.files.FileSource;
+import org.jspecify.annotations.Nullable;
 
-/** The stored files of an edition that can follow one publication. */
+/**
+ * The stored files of an edition that can follow one publication. It has no times if it changes
+ * every entity.
+ */
 public record PreparedEdition(
     FileRef edition,
     FileRef changes,
     FileRef withdrawals,
+    @Nullable FileRef times,
     long records,
     long entities,
     ChangeCounts counts) {
@@ -24,12 +29,13 @@ public record PreparedEdition(
         (file, type) ->
             listed.put(
                 file,
-                Stream.concat(
-                        Stream.of(file), CatalogueFile.read(files, file, type).files().stream())
-                    .toList());
+                FileRefs.in(file, listed.get(file), CatalogueFile.readAsStored(files, file, type)));
     add.accept(edition, CatalogueFile.Edition.class);
     add.accept(changes, CatalogueFile.Changes.class);
     add.accept(withdrawals, CatalogueFile.Withdrawals.class);
+    if (times != null) {
+      add.accept(times, CatalogueFile.Times.class);
+    }
     return listed;
   }
 }

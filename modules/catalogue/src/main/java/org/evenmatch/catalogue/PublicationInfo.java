@@ -1,5 +1,6 @@
 package org.evenmatch.catalogue;
 
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.evenmatch.files.FileRef;
@@ -11,9 +12,11 @@ import org.jspecify.annotations.Nullable;
  *
  * @param time in milliseconds since 1970
  * @param reverts the publication that it took back, if it is a revert
- * @param changes a {@link CatalogueFile.Changes}. A revert shares that of the publication which it
- *     took back.
+ * @param changes a {@link CatalogueFile.Changes}, or null once it is archived. A plain revert
+ *     shares that of the publication which it took back.
  * @param reversed whether those changes count backwards
+ * @param total its counts and those of the publications before it. Only differences mean anything.
+ *     Formats before 8 stored none, but in a catalogue it is never null.
  */
 public record PublicationInfo(
     long number,
@@ -23,17 +26,42 @@ public record PublicationInfo(
     long records,
     long entities,
     ChangeCounts counts,
-    FileRef changes,
-    boolean reversed) {
+    @Nullable FileRef changes,
+    boolean reversed,
+    @Nullable ChangeCounts total) {
 
-  /** What it changed for each source, by name. The empty name stands for no source. */
+  /** What a recent one changed for each source, by name. The empty name stands for no source. */
   public SortedMap<String, ChangeCounts> sources(FileSource files) {
     SortedMap<String, ChangeCounts> sources = new TreeMap<>(readChanges(files).sources());
     sources.replaceAll((_, each) -> reversed ? each.reversed() : each);
     return sources;
   }
 
+  /** The sum of the counts of the publications after an earlier one, up to this one. */
+  public ChangeCounts since(PublicationInfo earlier) {
+    return Objects.requireNonNull(total).minus(Objects.requireNonNull(earlier.total));
+  }
+
+  public PublicationInfo archived() {
+    return new PublicationInfo(
+        number, time, job, reverts, records, entities, counts, null, false, total);
+  }
+
+  PublicationInfo at(long other) {
+    return new PublicationInfo(
+        number, other, job, reverts, records, entities, counts, changes, reversed, total);
+  }
+
+  /** With its total, if it comes after a publication, or for null after none. */
+  PublicationInfo after(@Nullable PublicationInfo before) {
+    ChangeCounts sum = before == null ? counts : counts.plus(Objects.requireNonNull(before.total));
+    return total != null
+        ? this
+        : new PublicationInfo(
+            number, time, job, reverts, records, entities, counts, changes, reversed, sum);
+  }
+
   CatalogueFile.Changes readChanges(FileSource files) {
-    return CatalogueFile.read(files, changes, CatalogueFile.Changes.class);
+    return CatalogueFile.read(files, Objects.requireNonNull(changes), CatalogueFile.Changes.class);
   }
 }

@@ -5,21 +5,25 @@ import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Spliterator;
 import java.util.Spliterators;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
+import org.evenmatch.base.Failure;
+import org.evenmatch.base.ValueCache;
 import org.evenmatch.catalogue.EntityEntries.Departure;
-import org.evenmatch.catalogue.table.ByteSlice;
-import org.evenmatch.catalogue.table.HashSpan;
-import org.evenmatch.catalogue.table.KeyedRow;
-import org.evenmatch.catalogue.table.LayeredTable;
-import org.evenmatch.catalogue.table.SortedTable;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSource;
+import org.evenmatch.table.ByteSlice;
+import org.evenmatch.table.HashSpan;
+import org.evenmatch.table.KeyedRow;
+import org.evenmatch.table.LayeredTable;
+import org.evenmatch.table.Shelves;
 import org.jspecify.annotations.Nullable;
 
 /** The records and entities of one publication, opened for reading. Any thread may use it. */
@@ -35,28 +39,93 @@ public final class PublishedEntities {
 
   private final FileSource files;
   private final CatalogueFile.Edition edition;
-  private final LayeredTable entities;
+  private final Tables tables;
+  private final boolean hasLastMembers;
+
+  /**
+   * Takes the large layers off their shelves once they are needed, which for many callers is never.
+   */
+  private static final class Tables {
+    private final Supplier<List<LayeredTable>> loader;
+    private volatile @Nullable List<LayeredTable> both;
+
+    Tables(Supplier<List<LayeredTable>> loader) {
+      this.loader = loader;
+    }
+
+    List<LayeredTable> get() {
+      List<LayeredTable> loaded = both;
+      if (loaded == null) {
+        loaded = loader.get();
+        both = loaded;
+      }
+      return loaded;
+    }
+  }
 
   private PublishedEntities(
-      FileSource files, CatalogueFile.Edition edition, LayeredTable entities) {
+      FileSource files, CatalogueFile.Edition edition, Tables tables, boolean hasLastMembers) {
     this.files = files;
     this.edition = edition;
-    this.entities = entities;
+    this.tables = tables;
+    this.hasLastMembers = hasLastMembers;
   }
 
   public static PublishedEntities open(FileSource files, Catalogue.Kept kept) {
+    return open(files, ValueCache.NONE, kept);
+  }
+
+  /** The same, without decoding the large layers that the cache has. */
+  public static PublishedEntities open(FileSource files, ValueCache cache, Catalogue.Kept kept) {
     CatalogueFile.Edition edition =
-        CatalogueFile.read(files, kept.file(), CatalogueFile.Edition.class);
-    List<SortedTable> withdrawals =
+        CatalogueFile.readAsStored(files, kept.file(), CatalogueFile.Edition.class);
+    List<CatalogueFile.Withdrawals> layers =
         kept.withdrawals().stream()
-            .map(file -> CatalogueFile.read(files, file, CatalogueFile.Withdrawals.class).rows())
+            .map(file -> CatalogueFile.read(files, file, CatalogueFile.Withdrawals.class))
             .toList();
-    return new PublishedEntities(files, edition, edition.entities().under(withdrawals));
+    return new PublishedEntities(
+        files,
+        edition,
+        new Tables(
+            () -> {
+              CatalogueFile.Edition filled = edition.filled(files, cache);
+              return List.of(
+                  filled.records(),
+                  filled
+                      .entities()
+                      .under(layers.stream().map(CatalogueFile.Withdrawals::rows).toList()));
+            }),
+        Boolean.TRUE.equals(edition.hasLastMembers())
+            || layers.stream().anyMatch(layer -> Boolean.TRUE.equals(layer.lastMembers())));
   }
 
   /** The same publication, whose pages come from another source. */
   public PublishedEntities through(FileSource other) {
-    return new PublishedEntities(other, edition, entities);
+    return new PublishedEntities(other, edition, tables, hasLastMembers);
+  }
+
+  /**
+   * An earlier edition with the same rules. It has no counts, so the next one takes a new census.
+   */
+  public CatalogueFile.Edition rewound(
+      LayeredTable records,
+      LayeredTable members,
+      List<EntitySize> largest,
+      @Nullable TableShape shape) {
+    return new CatalogueFile.Edition(
+        jobFile(),
+        records,
+        members,
+        largest,
+        index(),
+        hasLastMembers,
+        shape,
+        renamedIds(),
+        null,
+        null,
+        null,
+        null,
+        imported());
   }
 
   /** Into how many {@link HashSpan#part parts} a table of so many rows is best cut. */
@@ -69,28 +138,69 @@ public final class PublishedEntities {
     return edition.jobFile();
   }
 
-  /** The files of the search index. */
+  /** The directory of the search index, and then the files that keep its others. */
   public List<FileRef> index() {
     return edition.index();
   }
 
+  /** See {@link CatalogueFile.Edition}. */
+  public @Nullable Long unindexed() {
+    return edition.unindexed();
+  }
+
+  /** See {@link CatalogueFile.Edition}. */
+  public @Nullable String grouping() {
+    return edition.grouping();
+  }
+
   /** Whether even the ids that were retired before format 7 list their last members. */
   public boolean hasLastMembers() {
-    return Boolean.TRUE.equals(edition.hasLastMembers());
+    return hasLastMembers;
+  }
+
+  public RenamedIds renamedIds() {
+    return Objects.requireNonNullElse(edition.renamedIds(), RenamedIds.NONE);
+  }
+
+  /** See {@link CatalogueFile.Edition}. */
+  public @Nullable IdImport imported() {
+    return edition.imported();
+  }
+
+  /** Null before format 8. */
+  public @Nullable TableShape shape() {
+    return edition.shape();
   }
 
   public List<EntitySize> largest() {
-    return edition.largest();
+    return edition.largest().stream().limit(EntityCensus.SHOWN).toList();
+  }
+
+  /** Null before format 8. */
+  public @Nullable EntityCensus census() {
+    CatalogueFile.Counts counts = edition.counts();
+    return counts == null
+        ? null
+        : new EntityCensus(counts.records(), counts.entities(), edition.largest());
+  }
+
+  public Shelves shelves() {
+    return Objects.requireNonNullElse(edition.shelves(), Shelves.NONE);
+  }
+
+  /** All that the next edition may share layers with. */
+  public List<LayeredTable> tables() {
+    return List.of(records(), entities(), renamedIds().table());
   }
 
   /** A {@link RecordEntry} under each record's id. */
   public LayeredTable records() {
-    return edition.records();
+    return tables.get().getFirst();
   }
 
   /** {@link EntityEntries} under each lasting id. */
   public LayeredTable entities() {
-    return entities;
+    return tables.get().getLast();
   }
 
   /** Gives the ids of a span's records with their entities, always in the same order. */
@@ -104,11 +214,22 @@ public final class PublishedEntities {
     return entryOf(ByteSlice.of(recordId)).map(RecordEntry::entity);
   }
 
-  /** The entity of an id, or for a retired id its successor. */
+  /** The entity of an id as it is written, or its successor. */
+  public Optional<Entity> entity(String id) {
+    return LastingId.issued(id)
+        .flatMap(this::entity)
+        .or(() -> imported() == null ? Optional.empty() : entity(LastingId.imported(id)));
+  }
+
+  /**
+   * The entity of an id, or for a retired id its successor. Throws BAD_INPUT if that takes the last
+   * members, and the publication lacks them.
+   */
   public Optional<Entity> entity(LastingId id) {
     for (LastingId current = id; current != null; ) {
-      Iterator<ByteSlice> rest = entities.find(files, current.key()).iterator();
+      Iterator<ByteSlice> rest = entities().find(files, current.key()).iterator();
       if (!rest.hasNext()) {
+        requireLastMembers(id);
         break;
       }
       ByteSlice first = rest.next();
@@ -120,9 +241,23 @@ public final class PublishedEntities {
       if (EntityEntries.isMember(first)) {
         return Optional.of(new Entity(current, values));
       }
+      requireLastMembers(id);
       current = successor(current, values.iterator());
     }
     return Optional.empty();
+  }
+
+  private void requireLastMembers(LastingId id) {
+    if (!hasLastMembers) {
+      throw cannotTellSuccessor(id);
+    }
+  }
+
+  /** The refusal of a retired id without {@link #hasLastMembers}. */
+  public static Failure cannotTellSuccessor(LastingId id) {
+    return Failure.badInput(
+        id
+            + " is not published, and this publication of a release before 0.7.0 cannot tell its successor; publish a job first");
   }
 
   /**
@@ -130,7 +265,7 @@ public final class PublishedEntities {
    * entity that one of them left last, or else the one that first took them.
    */
   private @Nullable LastingId successor(LastingId retired, Iterator<ByteSlice> values) {
-    List<ByteSlice> members = new ArrayList<>();
+    List<List<RenamedIds.Name>> members = new ArrayList<>();
     LastingId first = null;
     boolean withdrawn = false;
     while (values.hasNext()) {
@@ -138,13 +273,16 @@ public final class PublishedEntities {
       if (!EntityEntries.isFormer(value)) {
         first = EntityEntries.successor(value);
       } else if (members.size() < MEMBERS_ASKED) {
-        members.add(EntityEntries.formerMember(value));
-        withdrawn = EntityEntries.isWithdrawn(value);
+        EntityEntries.Former former = EntityEntries.Former.of(retired, value);
+        members.add(renamedIds().names(files, former.record(), former.issue()));
+        withdrawn = former.withdrawn();
       }
     }
     // A revert notes no departures, so a member may still have one from before this id was issued.
     long since = withdrawn ? retired.issue() : 0;
-    return withMostOf(members).or(() -> leftLast(members, retired, since)).orElse(first);
+    return withMostOf(members.stream().map(names -> names.getLast().id()).toList())
+        .or(() -> leftLast(members, retired, since))
+        .orElse(first);
   }
 
   private Optional<LastingId> withMostOf(List<ByteSlice> records) {
@@ -155,12 +293,21 @@ public final class PublishedEntities {
         .map(best -> best.getKey().entity());
   }
 
-  private Optional<LastingId> leftLast(List<ByteSlice> records, LastingId except, long since) {
+  private Optional<LastingId> leftLast(
+      List<List<RenamedIds.Name>> records, LastingId except, long since) {
     return records.stream()
-        .flatMap(id -> entities.find(files, Departure.key(id)).map(row -> Departure.of(id, row)))
+        .flatMap(List::stream)
+        .flatMap(this::departure)
         .filter(left -> left.issue() >= since && !left.entity().equals(except))
         .min(Comparator.comparingLong(Departure::issue).reversed().thenComparing(Departure::record))
         .map(Departure::entity);
+  }
+
+  private Stream<Departure> departure(RenamedIds.Name name) {
+    return entities()
+        .find(files, Departure.key(name.id()))
+        .map(row -> Departure.of(name.id(), row))
+        .filter(left -> name.from() <= left.issue() && left.issue() < name.until());
   }
 
   private Optional<RecordEntry> entryOf(ByteSlice id) {

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param position where the job's snapshot stands in the order of the data set's changes
  * @param lastChange the position of the last load, delete or undo that the job saw
- * @param keys null if the job stored no key hashes, as before release 0.6.0
+ * @param keys null if the job stored no analysis, as before release 0.6.0
  * @param inPlaceOf the later job with the same records and rules that it has replaced, if any
  */
 public record PublishedJob(
@@ -22,7 +22,7 @@ public record PublishedJob(
     this(id, position, lastChange, keys, null);
   }
 
-  /** A job without key hashes. */
+  /** A job without an analysis. */
   public PublishedJob(String id, long position, long lastChange) {
     this(id, position, lastChange, null);
   }

@@ -3,13 +3,14 @@ package org.evenmatch.catalogue;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.evenmatch.base.ByteReader;
 import org.evenmatch.base.ByteWriter;
-import org.evenmatch.catalogue.table.ByteSlice;
-import org.evenmatch.catalogue.table.KeyedRow;
-import org.evenmatch.catalogue.table.MergedRows;
-import org.evenmatch.catalogue.table.RowCursor;
 import org.evenmatch.dataset.diff.SnapshotDiff;
+import org.evenmatch.table.ByteSlice;
+import org.evenmatch.table.KeyedRow;
+import org.evenmatch.table.MergedRows;
+import org.evenmatch.table.RowCursor;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,16 +44,22 @@ public record RecordChange(
 
   /** Gives what is left of each record's changes in some tables, which are in the order of time. */
   public static void combine(List<RowCursor> tables, Consumer<RecordChange> changes) {
+    combined(tables).forEach(changes);
+  }
+
+  /** The same changes, which are read as the stream is. */
+  static Stream<RecordChange> combined(List<RowCursor> tables) {
     RowCursor rows = new MergedRows(tables, KeyedRow::compareKeys);
-    for (KeyedRow row; (row = rows.take()) != null; ) {
-      RecordChange change = of(row);
-      for (KeyedRow later; (later = rows.takeAt(row)) != null; ) {
-        change = change.then(of(later));
-      }
-      if (change.differs()) {
-        changes.accept(change);
-      }
-    }
+    return rows.stream()
+        .map(
+            row -> {
+              RecordChange change = of(row);
+              for (KeyedRow later; (later = rows.takeAt(row)) != null; ) {
+                change = change.then(of(later));
+              }
+              return change;
+            })
+        .filter(RecordChange::differs);
   }
 
   public KeyedRow row() {
@@ -64,6 +71,11 @@ public record RecordChange(
       content.after.write(value);
     }
     return new KeyedRow(id, ByteSlice.of(value));
+  }
+
+  /** The one or two that it names. */
+  public Stream<LastingId> entities() {
+    return Stream.of(before, after).filter(Objects::nonNull).distinct();
   }
 
   /** Whether the record is new, was removed or has another entity id. */
@@ -85,7 +97,7 @@ public record RecordChange(
     return new RecordChange(id, before, later.after, both);
   }
 
-  RecordChange reversed() {
+  public RecordChange reversed() {
     return new RecordChange(
         id, after, before, content == null ? null : new Content(content.after, content.before));
   }

@@ -3,8 +3,8 @@ package org.evenmatch.catalogue;
 import java.util.Objects;
 import org.evenmatch.base.ByteReader;
 import org.evenmatch.base.ByteWriter;
-import org.evenmatch.catalogue.table.ByteSlice;
-import org.evenmatch.catalogue.table.KeyedRow;
+import org.evenmatch.table.ByteSlice;
+import org.evenmatch.table.KeyedRow;
 
 /**
  * What the table of records holds under a record's id.
@@ -15,9 +15,12 @@ import org.evenmatch.catalogue.table.KeyedRow;
  */
 public record RecordEntry(LastingId entity, ByteSlice first, ByteSlice founder) {
   public static RecordEntry of(KeyedRow row) {
-    ByteReader in = row.value().reader();
+    return read(row.key(), row.value().reader());
+  }
+
+  public static RecordEntry read(ByteSlice id, ByteReader in) {
     LastingId entity = Objects.requireNonNull(LastingId.read(in));
-    ByteSlice first = ByteSlice.readOr(row.key(), in);
+    ByteSlice first = ByteSlice.readOr(id, in);
     return new RecordEntry(entity, first, ByteSlice.readOr(first, in));
   }
 

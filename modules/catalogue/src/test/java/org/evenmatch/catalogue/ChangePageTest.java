@@ -25,7 +25,14 @@ class ChangePageTest {
 
     List<ChangePage.Changed> seen = new ArrayList<>();
     for (Long start = 0L; start != null; ) {
-      ChangePage page = ChangePage.read(real.files, real.catalogue.latest(), "a", start, 20);
+      ChangePage page =
+          ChangePage.read(
+              real.files,
+              real.catalogue.history(real.files),
+              real.catalogue.latest(),
+              "a",
+              start,
+              20);
       assertThat(page.changes()).hasSize(20).allMatch(ChangePage.Changed::edited);
       seen.addAll(page.changes());
       start = page.next();

@@ -17,15 +17,18 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.evenmatch.base.KnownIssue;
+import org.evenmatch.catalogue.export.MergeFlow;
+import org.evenmatch.catalogue.export.MergedExport;
 import org.evenmatch.catalogue.publish.PublishFlow;
-import org.evenmatch.catalogue.table.ByteSlice;
-import org.evenmatch.catalogue.table.HashSpan;
-import org.evenmatch.catalogue.table.KeyedRow;
-import org.evenmatch.catalogue.table.SortedTable;
-import org.evenmatch.catalogue.table.SortedTableWriter;
 import org.evenmatch.dataset.TestSnapshots;
 import org.evenmatch.files.FileRef;
+import org.evenmatch.format.output.OutputFormat;
+import org.evenmatch.format.output.TableFormat;
+import org.evenmatch.table.ByteSlice;
+import org.evenmatch.table.HashSpan;
+import org.evenmatch.table.KeyedRow;
+import org.evenmatch.table.SortedTableWriter;
+import org.evenmatch.table.TableLayout;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -50,24 +53,30 @@ class LastingIdsTest {
     Map<Integer, LastingId> ids = new HashMap<>();
     int size = List.of(8, 30, 200).get(seed % 3);
     for (int night = 0; night < 14; night++) {
-      if (night > 1 && random.nextInt(4) == 0) {
-        real.become(real.catalogue.revert(real.catalogue.lastNumber(), null, 0));
-        plain.revert();
-      } else {
-        int changes = night == 0 || random.nextInt(4) == 0 ? size : 1 + random.nextInt(3);
-        for (String source : List.of("a", "b")) {
-          real.load(
-              source, Stream.generate(() -> change(source, size, random)).limit(changes).toList());
-        }
-        real.publish(100);
-        plain.publish(real.entities(), real.live);
-      }
+      playNight(night, size, random, real, plain);
       checkEntities(real, plain.states.getLast(), ids);
       checkChanges(real, plain, ids);
     }
   }
 
-  private static TestSnapshots.Row change(String source, int size, Random random) {
+  /** Reverts, or changes the records of two sources and publishes them, in both catalogues. */
+  static void playNight(
+      int night, int size, Random random, TestCatalogue real, PlainCatalogue plain) {
+    if (night > 1 && random.nextInt(4) == 0) {
+      real.become(real.catalogue.revert(real.catalogue.lastNumber(), null, 0));
+      plain.revert();
+    } else {
+      int changes = night == 0 || random.nextInt(4) == 0 ? size : 1 + random.nextInt(3);
+      for (String source : List.of("a", "b")) {
+        real.load(
+            source, Stream.generate(() -> change(source, size, random)).limit(changes).toList());
+      }
+      real.publish(100);
+      plain.publish(real.entities(), real.live);
+    }
+  }
+
+  static TestSnapshots.Row change(String source, int size, Random random) {
     int number = random.nextInt(size);
     String id = source + ":" + number;
     return random.nextInt(6) == 0
@@ -75,7 +84,7 @@ class LastingIdsTest {
         : TestCatalogue.row(id, number / 3 + random.nextInt(3), random.nextInt(2));
   }
 
-  private static void checkEntities(
+  static void checkEntities(
       TestCatalogue real, PlainCatalogue.State state, Map<Integer, LastingId> ids) {
     PublishedEntities published = real.latest();
     List<String> records = new ArrayList<>();
@@ -207,10 +216,7 @@ class LastingIdsTest {
   }
 
   @Test
-  @KnownIssue(
-      value = "until the next publish, a publication of 0.6.0 keeps that release's successors",
-      failsAt = "the successor")
-  void anIdThatFormat6RetiredFollowsItsRecordAtOnce() {
+  void anIdThatFormat6RetiredIsRefusedUntilItCanFollowItsRecord() {
     TestCatalogue real = new TestCatalogue(scratch, 1 << 20);
     List<LastingId> ids = new ArrayList<>();
     for (int group : List.of(1, 0, 1)) {
@@ -219,6 +225,19 @@ class LastingIdsTest {
       ids.add(real.latest().entityOf("a:1").orElseThrow());
     }
     overlay(real, EntityEntries.retired(ids.getFirst(), ids.get(1)));
+    assertThatThrownBy(() -> real.latest().entity(ids.getFirst()))
+        .hasMessageContaining("publish a job first");
+    OutputFormat format = TableFormat.JSONL;
+    MergedExport.Stored merged =
+        (MergedExport.Stored)
+            real.run(
+                MergeFlow.ofPublished(
+                    real.catalogue, real.publishedSnapshot(), 1L, null, List.of(), format));
+    assertThatThrownBy(() -> new MergedExport(real.files, merged, format))
+        .as("a refusal, and no failed run")
+        .hasMessageContaining("publish a job first");
+    assertThat(real.latest().entity(ids.getLast())).as("a published id").isPresent();
+    real.findLastMembers();
 
     assertThat(real.latest().entity(ids.getFirst()).orElseThrow().id())
         .as("the successor")
@@ -287,8 +306,8 @@ class LastingIdsTest {
     real.load("a", List.of(TestCatalogue.row("a:0", 0, 0)));
     real.publish(100);
     Catalogue.Kept edition = real.catalogue.editions().getFirst();
-    var previous = new PublishFlow.Previous(edition, real.publishedSnapshot());
-    var flow = new PublishFlow(99, "", real.publishedSnapshot(), edition.file(), null, previous);
+    var previous = new PublishFlow.Previous(edition, real.publishedSnapshot(), List.of());
+    var flow = new PublishFlow(99, "", real.publishedSnapshot(), edition.file(), previous);
 
     assertThat(flow.fallback("the disks are full")).isEmpty();
   }
@@ -298,20 +317,10 @@ class LastingIdsTest {
    * format 6.
    */
   private static void overlay(TestCatalogue real, KeyedRow row) {
-    List<FileRef> saved = new ArrayList<>();
     SortedTableWriter writer =
-        new SortedTableWriter(
-            (bytes, length) -> {
-              saved.add(real.files.save(bytes, length));
-              return saved.getLast();
-            },
-            1 << 20);
+        new SortedTableWriter(real.files, real.files, 1 << 20, TableLayout.PLAIN);
     writer.add(row);
-    SortedTable.Outline outline = writer.finish().getFirst();
-    FileRef layer =
-        new CatalogueFile.Withdrawals(
-                new SortedTable(List.of(new SortedTable.Piece(saved.getFirst(), outline))))
-            .save(real.files);
+    FileRef layer = new CatalogueFile.Withdrawals(writer.table()).save(real.files);
     Catalogue now = real.catalogue;
     Catalogue.Kept latest = now.editions().getFirst();
     CatalogueFile.Edition edition =
@@ -323,6 +332,13 @@ class LastingIdsTest {
                 edition.entities(),
                 edition.largest(),
                 edition.index(),
+                null,
+                null,
+                null,
+                null,
+                null,
+                null,
+                null,
                 null)
             .save(real.files);
     real.listed.put(older, edition.files());
@@ -331,7 +347,8 @@ class LastingIdsTest {
             now.dataset(),
             now.lastNumber(),
             now.publications(),
-            List.of(new Catalogue.Kept(latest.job(), older, List.of(layer))));
+            List.of(new Catalogue.Kept(latest.job(), older, List.of(layer), null)),
+            Archive.NONE);
   }
 
   @Test
@@ -378,7 +395,7 @@ class LastingIdsTest {
         .hasMessageContainingAll("1,004 of the 4,000", "a (1,004)", "--max-churn 26");
     real.publish(25.1);
 
-    real.become(real.catalogue.trimBefore(2));
+    real.become(real.catalogue.trimBefore(2, real.files));
     assertThatThrownBy(() -> real.changes(1)).hasMessageContaining("the oldest that is kept is 2");
     assertThat(real.changes(2)).hasSize(1_004);
     assertThat(real.changes(0)).hasSize(2_996);

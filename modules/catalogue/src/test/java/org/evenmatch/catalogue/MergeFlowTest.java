@@ -22,9 +22,9 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.evenmatch.catalogue.export.MergeFlow;
 import org.evenmatch.catalogue.export.MergedExport;
-import org.evenmatch.catalogue.table.HashSpan;
 import org.evenmatch.dataset.TestSnapshots;
 import org.evenmatch.format.output.TableFormat;
+import org.evenmatch.table.HashSpan;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -128,6 +128,30 @@ class MergeFlowTest {
   }
 
   @Test
+  void columnsKeepTheOrderInWhichTheyWereFirstPublished() throws IOException {
+    TestCatalogue test = new TestCatalogue(scratch, 128 << 10);
+    test.load("a", List.of(row("a:1", 1, 1)));
+    test.nameFirst("z", "v");
+    test.publish(100);
+    test.nameFirst("new", "v", "z");
+    test.publish(100);
+
+    MergedExport.Stored stored =
+        (MergedExport.Stored)
+            test.run(
+                MergeFlow.ofPublished(
+                    test.catalogue,
+                    test.publishedSnapshot(),
+                    null,
+                    null,
+                    List.of(),
+                    TableFormat.CSV));
+    ByteArrayOutputStream out = new ByteArrayOutputStream();
+    new MergedExport(test.files, stored, TableFormat.CSV).write(0, stored.parts(), out);
+    assertThat(out.toString(UTF_8).lines().findFirst().orElseThrow()).endsWith(",z,v,new");
+  }
+
+  @Test
   void anUnknownSourceIsRefused() {
     TestCatalogue test = new TestCatalogue(scratch, 128 << 10);
     test.load("a", List.of(row("a:1", 1, 1)));
@@ -152,6 +176,45 @@ class MergeFlowTest {
                         random.nextBoolean() ? id.hashCode() % 50 : random.nextInt(50),
                         random.nextInt(2)))
         .toList();
+  }
+
+  @Test
+  void aFewEntitiesAreMergedWithoutReadingTheOtherRecords() throws IOException {
+    long[] read = new long[2];
+    for (int size = 0; size < 2; size++) {
+      TestCatalogue test = new TestCatalogue(scratch, 64 << 20);
+      test.load(
+          "a",
+          IntStream.range(0, size == 0 ? 20_000 : 160_000)
+              .mapToObj(id -> TestCatalogue.row("a:" + id, id / 2, 0))
+              .toList());
+      test.publish(100);
+      Map<String, SortedMap<String, String>> before = entities(test);
+      test.load("a", List.of(TestCatalogue.row("a:7", 40, 1)));
+      test.publish(100);
+      Map<String, SortedMap<String, String>> after = entities(test);
+      LastingId entity = test.latest().entityOf("a:7").orElseThrow();
+
+      read[size] = -test.files.bytesRead();
+      List<String> changed = merged(test, 1L, null, List.of());
+      List<String> one =
+          lines(
+              test,
+              MergeFlow.ofEntity(
+                  test.catalogue,
+                  test.publishedSnapshot(),
+                  entity,
+                  null,
+                  List.of(),
+                  TableFormat.JSONL));
+      read[size] += test.files.bytesRead();
+
+      assertThat(changed)
+          .hasSize(2)
+          .containsExactlyInAnyOrderElementsOf(expected(test, before, after, null, List.of()));
+      assertThat(one).isEqualTo(changed.stream().filter(row -> row.contains("a:7")).toList());
+    }
+    assertThat(read[1]).isLessThan(2 * read[0]);
   }
 
   /** Each entity's members with their values. */
@@ -194,7 +257,7 @@ class MergeFlowTest {
         (entity, members) -> {
           if (held.test(members) && !(after.containsKey(entity) && held.test(after.get(entity)))) {
             String successor =
-                LastingId.parse(entity)
+                LastingId.issued(entity)
                     .filter(_ -> !after.containsKey(entity))
                     .flatMap(test.latest()::entity)
                     .map(found -> ",\"successor\":\"" + found.id() + "\"")
@@ -210,16 +273,14 @@ class MergeFlowTest {
   private static List<String> merged(
       TestCatalogue test, @Nullable Long since, @Nullable String source, List<String> prefer)
       throws IOException {
-    MergedExport.Stored stored =
-        (MergedExport.Stored)
-            test.run(
-                MergeFlow.ofPublished(
-                    test.catalogue,
-                    test.publishedSnapshot(),
-                    since,
-                    source,
-                    prefer,
-                    TableFormat.JSONL));
+    return lines(
+        test,
+        MergeFlow.ofPublished(
+            test.catalogue, test.publishedSnapshot(), since, source, prefer, TableFormat.JSONL));
+  }
+
+  private static List<String> lines(TestCatalogue test, MergeFlow flow) throws IOException {
+    MergedExport.Stored stored = (MergedExport.Stored) test.run(flow);
     ByteArrayOutputStream out = new ByteArrayOutputStream();
     new MergedExport(test.files, stored, TableFormat.JSONL).write(0, stored.parts(), out);
     return out.toString(UTF_8).lines().toList();

@@ -9,12 +9,12 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.evenmatch.base.ByteWriter;
-import org.evenmatch.catalogue.table.ByteSlice;
 import org.evenmatch.dataset.diff.DiffFields;
 import org.evenmatch.dataset.diff.SnapshotDiff;
 import org.evenmatch.format.ReadOptions;
 import org.evenmatch.format.read.RecordFiles;
 import org.evenmatch.record.RecordChunk;
+import org.evenmatch.table.ByteSlice;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 

@@ -11,7 +11,10 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 
-/** The rules of lasting ids as the manual states them, on plain maps. A lower id is older. */
+/**
+ * The rules of lasting ids as the manual states them, on plain maps. A lower id is older. A record
+ * is known by its first id, whatever it is called later.
+ */
 final class PlainCatalogue {
   /** One publication: each record's entity and content, and each retired id's successor. */
   record State(
@@ -19,11 +22,16 @@ final class PlainCatalogue {
       Map<String, String> contents,
       Map<Integer, Integer> successors,
       Map<Integer, List<String>> lastMembers,
-      Map<String, Left> departures) {
+      Map<String, Left> departures,
+      Map<String, String> names) {
+    String name(String record) {
+      return names.getOrDefault(record, record);
+    }
+
     List<String> members(int id) {
       return entityOf.keySet().stream()
           .filter(record -> entityOf.get(record) == id)
-          .sorted()
+          .sorted(Comparator.comparing(this::name))
           .toList();
     }
 
@@ -36,41 +44,48 @@ final class PlainCatalogue {
       return now.stream()
           .min(
               Comparator.comparingInt((Integer each) -> -Collections.frequency(now, each))
-                  .thenComparing(each -> members(each).getFirst()))
+                  .thenComparing(each -> name(members(each).getFirst())))
           .orElseGet(
               () ->
                   resolve(
                       lastMembers.get(id).stream()
                           .map(departures::get)
                           .filter(left -> left != null && left.entity != id && left.lastId >= id)
-                          .reduce((one, next) -> next.publication > one.publication ? next : one)
+                          .min(
+                              Comparator.comparingInt(Left::publication)
+                                  .reversed()
+                                  .thenComparing(Left::name))
                           .map(Left::entity)
                           .orElse(successors.get(id))));
     }
   }
 
   /** {@code lastId} is the newest id at that time. */
-  record Left(int entity, int publication, int lastId) {}
+  record Left(int entity, int publication, int lastId, String name) {}
 
   private record Share(int old, List<String> members, long records) {}
 
   /** By number, from the empty state before the first. */
   final List<State> states =
-      new ArrayList<>(List.of(new State(Map.of(), Map.of(), Map.of(), Map.of(), Map.of())));
+      new ArrayList<>(
+          List.of(new State(Map.of(), Map.of(), Map.of(), Map.of(), Map.of(), Map.of())));
 
   private int issued;
+
+  /** The latest ids of the renamed records. */
+  final Map<String, String> names = new HashMap<>();
 
   /** Each entity lists its members in order. */
   void publish(Collection<List<String>> entities, Map<String, String> contents) {
     Map<List<String>, Integer> ids = new HashMap<>();
-    for (Share share : shares(entities)) {
+    for (Share share : shares(entities, names)) {
       if (!ids.containsValue(share.old)) {
         ids.putIfAbsent(share.members, share.old);
       }
     }
     Map<String, Integer> entityOf = new HashMap<>();
     for (List<String> members :
-        entities.stream().sorted(Comparator.comparing(List::getFirst)).toList()) {
+        entities.stream().sorted(Comparator.comparing(each -> first(each, names))).toList()) {
       int id = ids.computeIfAbsent(members, _ -> ++issued);
       members.forEach(record -> entityOf.put(record, id));
     }
@@ -81,19 +96,24 @@ final class PlainCatalogue {
         .forEach(
             (record, id) -> {
               if (!entityOf.containsKey(record)) {
-                departures.put(record, new Left(id, states.size(), issued));
+                departures.put(
+                    record,
+                    new Left(id, states.size(), issued, names.getOrDefault(record, record)));
               }
             });
-    add(entityOf, Map.copyOf(contents), departures);
+    add(entityOf, Map.copyOf(contents), departures, Map.copyOf(names));
   }
 
   void revert() {
     State before = states.get(states.size() - 2);
-    add(before.entityOf, before.contents, before.departures);
+    add(before.entityOf, before.contents, before.departures, before.names);
   }
 
   private void add(
-      Map<String, Integer> entityOf, Map<String, String> contents, Map<String, Left> departures) {
+      Map<String, Integer> entityOf,
+      Map<String, String> contents,
+      Map<String, Left> departures,
+      Map<String, String> names) {
     State last = states.getLast();
     State next =
         new State(
@@ -101,16 +121,22 @@ final class PlainCatalogue {
             contents,
             new HashMap<>(last.successors),
             new HashMap<>(last.lastMembers),
-            departures);
+            departures,
+            names);
     entityOf.values().forEach(id -> next.lastMembers.put(id, next.members(id)));
-    for (Share share : shares(entityOf.values().stream().distinct().map(next::members).toList())) {
+    for (Share share :
+        shares(entityOf.values().stream().distinct().map(next::members).toList(), names)) {
       next.successors.putIfAbsent(share.old, entityOf.get(share.members.getFirst()));
     }
     next.successors.keySet().removeAll(Set.copyOf(entityOf.values()));
     states.add(next);
   }
 
-  private List<Share> shares(Collection<List<String>> entities) {
+  private static String first(List<String> members, Map<String, String> names) {
+    return names.getOrDefault(members.getFirst(), members.getFirst());
+  }
+
+  private List<Share> shares(Collection<List<String>> entities, Map<String, String> names) {
     List<Share> shares = new ArrayList<>();
     for (List<String> members : entities) {
       members.stream()
@@ -123,7 +149,7 @@ final class PlainCatalogue {
         Comparator.comparingLong(Share::records)
             .reversed()
             .thenComparingInt(Share::old)
-            .thenComparing(share -> share.members.getFirst()));
+            .thenComparing(share -> first(share.members, names)));
     return shares;
   }
 }

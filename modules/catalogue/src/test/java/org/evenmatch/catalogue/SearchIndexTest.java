@@ -18,15 +18,17 @@ import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.evenmatch.catalogue.read.CatalogueReader;
+import org.evenmatch.catalogue.read.Editions;
 import org.evenmatch.catalogue.search.MatchSearch;
 import org.evenmatch.catalogue.search.NewRecords;
-import org.evenmatch.catalogue.search.PublishedRecords;
-import org.evenmatch.catalogue.search.PublishedRules;
 import org.evenmatch.catalogue.search.WordSearch;
+import org.evenmatch.dataset.Snapshot;
 import org.evenmatch.dataset.segment.Segment;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSource;
 import org.evenmatch.files.FileWork;
+import org.evenmatch.files.MemoryFiles;
 import org.evenmatch.format.ReadOptions;
 import org.evenmatch.format.output.TableFormat;
 import org.evenmatch.runtime.MemoryPlan;
@@ -64,7 +66,7 @@ class SearchIndexTest {
         test.publish(100);
         history.add(Map.copyOf(test.live));
       }
-      PublishedRecords published = open(test, test.files);
+      Opened published = open(test, test.files);
       for (int group = 0; group < 20; group++) {
         String value = Objects.requireNonNull(row("", group, random.nextInt(3)).value());
         assertThat(find(published, "v=" + value))
@@ -76,7 +78,7 @@ class SearchIndexTest {
   }
 
   @Test
-  void aSearchReadsOnlySegmentsThatHaveItsWordsOrKeysAndANightKeepsTheirIndex() throws IOException {
+  void aSearchReadsOnlySegmentsThatHaveItsWordsAndANightKeepsTheirIndex() throws IOException {
     TestCatalogue test = new TestCatalogue(scratch, 1 << 20);
     // One file has room for fewer segments.
     IntStream.range(0, 300)
@@ -88,7 +90,7 @@ class SearchIndexTest {
     assertThat(test.latest().index()).containsAnyElementsOf(first);
 
     Set<FileRef> read = ConcurrentHashMap.newKeySet();
-    PublishedRecords published =
+    Opened published =
         open(
             test,
             (file, offset, length) -> {
@@ -97,7 +99,6 @@ class SearchIndexTest {
             });
     assertThat(find(published, "v=100299 0")).containsExactly("s299:1", "t:1");
     assertThat(find(published, "id=s299")).containsExactly("s299:1");
-    assertThat(match(published, "100299")).containsExactly("s299:1", "t:1");
     assertThat(
             test.publishedSnapshot().batches().stream()
                 .flatMap(batch -> batch.segments().stream())
@@ -106,28 +107,77 @@ class SearchIndexTest {
         .hasSize(2);
   }
 
+  @Test
+  void matchReadsOnlyWhatThePublicationKeepsOfItsJobAndScansIfThatIsLost() throws IOException {
+    TestCatalogue test = new TestCatalogue(scratch, 1 << 20);
+    test.load(
+        "s", IntStream.range(0, 3000).mapToObj(at -> row("s:" + at, at % 2 * at, 0)).toList());
+    test.publish(100);
+    test.load("t", List.of(row("t:1", 299, 0), row("t:2", 0, 0)));
+    test.publish(100);
+    PublishedKeys keys = Objects.requireNonNull(test.catalogue.editions().getFirst().job().keys());
+    Set<FileRef> read = ConcurrentHashMap.newKeySet();
+    Opened published =
+        open(
+            test,
+            (file, offset, length) -> {
+              read.add(file);
+              return test.files.read(file, offset, length);
+            });
+    List<String> values = List.of("100299", "100000");
+    for (String value : values) {
+      assertThat(match(published, value))
+          .containsExactlyInAnyOrderElementsOf(having(test.live, value));
+    }
+    read.removeAll(test.kept());
+    assertThat(keys.files(test.files)).containsAll(read);
+
+    for (FileRef lost : keys.files(test.files)) {
+      FileSource without =
+          (file, offset, length) ->
+              (file.equals(lost) ? new MemoryFiles() : test.files).read(file, offset, length);
+      for (String value : values) {
+        assertThat(match(open(test, without), value))
+            .containsExactlyInAnyOrderElementsOf(having(test.live, value));
+      }
+    }
+  }
+
   private static List<String> having(Map<String, String> live, String prefix) {
     return live.keySet().stream().filter(id -> live.get(id).startsWith(prefix)).toList();
   }
 
-  private static PublishedRecords open(TestCatalogue test, FileSource files) {
-    PublishedKeys keys = test.catalogue.editions().getFirst().job().keys();
-    return new PublishedRecords(
-        test.publishedSnapshot(),
-        test.latest(),
-        PublishedRules.read(files, test.latest(), keys),
-        FileWork.Runner.here(files));
+  private record Opened(CatalogueReader reader, FileWork.Runner holders) {}
+
+  private static Opened open(TestCatalogue test, FileSource files) {
+    Editions editions =
+        new Editions() {
+          @Override
+          public FileSource files() {
+            return files;
+          }
+
+          @Override
+          public Snapshot snapshot(String dataset, Catalogue.Kept edition) {
+            return test.publishedSnapshot();
+          }
+        };
+    return new Opened(
+        new CatalogueReader(editions, test.catalogue, null), FileWork.Runner.here(files));
   }
 
-  private static List<String> find(PublishedRecords published, String term) {
+  private static List<String> find(Opened opened, String term) {
     return column(
         0,
         out ->
-            new WordSearch(published, List.of(term), null, null, Long.MAX_VALUE)
-                .write(TableFormat.CSV, out));
+            opened.reader.search(
+                opened.holders,
+                published ->
+                    new WordSearch(published, List.of(term), null, null, Long.MAX_VALUE)
+                        .write(TableFormat.CSV, out)));
   }
 
-  private List<String> match(PublishedRecords published, String value) throws IOException {
+  private List<String> match(Opened opened, String value) throws IOException {
     NewRecords records = new NewRecords(ReadOptions.DEFAULT);
     byte[] table = ("id,v\n1," + value + "\n").getBytes(StandardCharsets.UTF_8);
     records.read(
@@ -136,7 +186,11 @@ class SearchIndexTest {
         scratch,
         MemoryPlan.of(256 << 20, 1).libraryBudget(1));
     return column(
-        1, out -> MatchSearch.write(published, records, null, TableFormat.CSV, out, _ -> {}));
+        1,
+        out ->
+            opened.reader.match(
+                opened.holders,
+                target -> MatchSearch.write(target, records, null, TableFormat.CSV, out, _ -> {})));
   }
 
   private static List<String> column(int number, Consumer<OutputStream> table) {

@@ -1,5 +1,7 @@
 package org.evenmatch.cli;
 
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -61,6 +63,30 @@ final class DatasetsCommand implements Runnable {
     }
     Display.table(
         List.of("DATASET", "SOURCE", ">LIVE", ">BATCHES", ">LOADED", ">DELETED", ">SIZE"), rows);
+    printHeld(datasets);
+  }
+
+  private static void printHeld(Collection<JsonNode> datasets) {
+    List<List<String>> rows = new ArrayList<>();
+    for (JsonNode set : datasets) {
+      for (JsonNode source : set.path("sources")) {
+        if (source.has("held_since")) {
+          Duration age =
+              Duration.between(Instant.parse(source.path("held_since").asString()), Instant.now());
+          rows.add(
+              List.of(
+                  set.path("name").asString(),
+                  source.path("name").asString(),
+                  ifKnown(source.path("held")),
+                  "%dd %dh".formatted(age.toDays(), age.toHoursPart()),
+                  source.path("held_because").asString()));
+        }
+      }
+    }
+    if (!rows.isEmpty()) {
+      Display.line("");
+      Display.table(List.of("DATASET", "SOURCE", ">HELD", ">AGE", "BECAUSE"), rows);
+    }
   }
 
   private static List<String> sourceRow(String dataset, String name, JsonNode source) {
@@ -105,7 +131,7 @@ final class DatasetsCommand implements Runnable {
         batch.path("merged").asBoolean() ? "(merged)" : Display.texts(batch.path("files"), ", "));
   }
 
-  private static String ifKnown(JsonNode count) {
+  static String ifKnown(JsonNode count) {
     return count.isNumber() ? Display.count(count) : "";
   }
 }

@@ -36,6 +36,7 @@ import org.evenmatch.job.Presets;
 import org.evenmatch.match.Report;
 import org.evenmatch.runtime.MemoryPlan;
 import org.evenmatch.runtime.TaskMemory;
+import org.evenmatch.train.Training;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -50,6 +51,7 @@ import picocli.CommandLine.Parameters;
     footer = {
       "%nExamples:",
       "  evenmatch dedupe north.mrc south.xml --out merged",
+      "  evenmatch dedupe customers.csv --out merged",
       "  evenmatch dedupe customers.csv --job job.yaml --out merged"
     })
 final class DedupeCommand implements Callable<Integer> {
@@ -74,8 +76,15 @@ final class DedupeCommand implements Callable<Integer> {
   @Option(
       names = "--job",
       paramLabel = "JOB.yaml",
-      description = "Default, for MARC files: the preset marc21.")
+      description =
+          "Default: the preset marc21 for MARC files, and for tables what suggest writes.")
   private @Nullable Path jobFile;
+
+  @Option(
+      names = "--link",
+      negatable = true,
+      description = "For tables without --job. " + SuggestCommand.LINK)
+  private @Nullable Boolean link;
 
   @Option(
       names = "--overrides",
@@ -111,7 +120,7 @@ final class DedupeCommand implements Callable<Integer> {
             .ifPresent(formats::add);
       }
     }
-    String yaml = jobText(formats);
+    String given = jobText(formats);
     sources = naming.of(files);
     merged.check(List.copyOf(sources.keySet()));
     try (ResultFolder folder = new ResultFolder(out);
@@ -121,8 +130,9 @@ final class DedupeCommand implements Callable<Integer> {
       if (overrides != null) {
         OverrideTables.read(overrides, engine::addOverride);
       }
-      checkAndLoad(yaml, engine, folder.path().resolve("rejects.csv"));
+      checkAndLoad(given, engine, folder.path().resolve("rejects.csv"));
       warnOfAbsent(engine.absentFromOverrides());
+      String yaml = given != null ? given : withoutJob(engine, formats);
       Files.writeString(folder.path().resolve("job.yaml"), yaml);
       JobResult result = run(engine, yaml);
       save(result, folder.path());
@@ -158,14 +168,36 @@ final class DedupeCommand implements Callable<Integer> {
     }
   }
 
-  private String jobText(List<Format> formats) throws IOException {
-    if (jobFile != null) {
-      return readJobFile(jobFile);
+  /** Null if the records must tell: the name of an archive does not. */
+  private @Nullable String jobText(List<Format> formats) throws IOException {
+    if (jobFile == null && (formats.isEmpty() || !formats.stream().allMatch(Format::isMarc))) {
+      return null;
     }
-    if (!formats.stream().allMatch(Format::isMarc)) {
-      throw Failure.badInput("only MARC files have a preset; give a job file with --job");
+    return unlinked(jobFile != null ? readJobFile(jobFile) : preset());
+  }
+
+  private String withoutJob(Engine engine, List<Format> formats) {
+    if (formats.isEmpty() && engine.hasMarc()) {
+      return unlinked(preset());
     }
+    Training suggested = engine.suggest(SuggestCommand.DATASET, link, null);
+    Display.note("Wrote a job file from the columns. It is saved as job.yaml, and says why.");
+    suggested.warnings().forEach(Display::warn);
+    return suggested.jobFile();
+  }
+
+  private static String preset() {
     return Presets.jobFile(Presets.MARC21, "catalog");
+  }
+
+  private String unlinked(String yaml) {
+    if (link != null) {
+      throw Failure.badInput(
+          link
+              ? "--link is for tables without --job; in a job file, write 'link: across_sources' and 'entities: {one_per_source: true}'"
+              : "--no-link is for tables without --job; leave it out");
+    }
+    return yaml;
   }
 
   static String readJobFile(Path file) throws IOException {
@@ -182,11 +214,13 @@ final class DedupeCommand implements Callable<Integer> {
   }
 
   /** Reads the job file beside the records, so that its faults are refused at once. */
-  private void checkAndLoad(String yaml, Engine engine, Path rejectsFile) {
+  private void checkAndLoad(@Nullable String yaml, Engine engine, Path rejectsFile) {
     try (ExecutorService thread = ComputeThreads.executor()) {
       try {
         Future<?> loaded = thread.submit(() -> Uncheck.run(() -> load(engine, rejectsFile)));
-        var _ = JobFile.parse(yaml);
+        if (yaml != null) {
+          JobFile.parse(yaml).model().requireWeights();
+        }
         Waits.result(loaded);
       } finally {
         thread.shutdownNow();
@@ -197,7 +231,7 @@ final class DedupeCommand implements Callable<Integer> {
   private void load(Engine engine, Path rejectsFile) throws IOException {
     List<Reject> rejects = new ArrayList<>();
     engine.loadAll(
-        SourceOptions.inputs(sources, input, skipUnreadable),
+        naming.inputs(sources, input, skipUnreadable),
         (read, loaded) -> {
           Display.note(
               "%s: Read %s%s.%s"
@@ -223,7 +257,7 @@ final class DedupeCommand implements Callable<Integer> {
   private static JobResult run(Engine engine, String yaml) {
     long start = System.nanoTime();
     try {
-      return engine.run(
+      return engine.runOnce(
           yaml,
           (phase, share) ->
               JobWatcher.redraw(JobWatcher.bar(phase, share, (System.nanoTime() - start) / 1e9)));

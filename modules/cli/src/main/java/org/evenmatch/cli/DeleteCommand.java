@@ -35,44 +35,57 @@ final class DeleteCommand implements Callable<Integer> {
   @Option(names = "--source", paramLabel = "NAME", description = "Makes each id NAME:id.")
   private @Nullable String source;
 
-  @Mixin private InputOptions input;
+  @Mixin private FormatOptions input;
+
+  @Option(
+      names = "--pad",
+      paramLabel = "DIGITS",
+      description = "Put zeros before each id that is a number of fewer digits.")
+  private @Nullable Integer pad;
 
   @Option(names = "--json", description = "Print the receipt as JSON.")
   private boolean json;
 
+  @Mixin private PublishedOption published;
   @Mixin private ConnectionOptions connection;
 
   @Override
   public Integer call() throws IOException {
     ReadOptions options = input.forSource(source);
-    ApiCall call = LoadCommand.withOptions(ApiCall.post("datasets", dataset, "deletions"), options);
+    ApiCall call =
+        LoadCommand.withOptions(ApiCall.post("datasets", dataset, "deletions"), options)
+            .with("pad", pad);
     try (Client client = connection.client()) {
+      published.requireFollowed(client, dataset);
       JsonNode receipt = LoadCommand.send(client, call, List.of(file));
-      report(receipt);
+      Display.note(summary(receipt));
+      LoadCommand.warnOfHeld(source, receipt);
       if (json) {
         Display.json(receipt);
       }
+      published.await(connection.patient(client), dataset);
     }
     return 0;
   }
 
-  private void report(JsonNode receipt) {
+  static String summary(JsonNode receipt) {
     long unknown = receipt.path("unknown").asLong();
     long deleted = receipt.path("removed").asLong(receipt.path("deletions").asLong() - unknown);
-    Display.note(
+    String text =
         "Deleted %s from %s; %s unknown%s."
             .formatted(
                 Display.count(deleted),
-                dataset,
+                receipt.path("dataset").asString(),
                 receipt.has("unknown") ? Display.count(unknown) : "an uncounted number",
-                LoadCommand.live(receipt)));
+                LoadCommand.live(receipt));
     if (receipt.has("unknown_ids")) {
       String ids = Display.texts(receipt.path("unknown_ids"), "', '");
-      Display.note("The first unknown ids: '" + ids + "'");
+      text += "\nThe first unknown ids: '" + ids + "'";
       String first = receipt.path("unknown_ids").path(0).asString();
       if (deleted == 0 && first.matches(".*[,;\t].*")) {
-        Display.note("If the file is a table, name the column of its ids with --id.");
+        text += "\nIf the file is a table, name the column of its ids with --id.";
       }
     }
+    return text;
   }
 }

@@ -17,11 +17,13 @@ import picocli.CommandLine.Parameters;
 @Command(
     description = {
       "Write the published records whose fields have some words: id, entity_id and the fields.",
-      "Letter case, accents, punctuation and the order of the words do not matter."
+      "Letter case, accents, punctuation and the order of the words do not matter,",
+      "nor does the spelling of a standard number."
     },
     footer = {
       "%nExamples:",
       "  evenmatch find catalog 'title=pride prejudice' author=austen",
+      "  evenmatch find catalog oclc=8712629",
       "  evenmatch find catalog --isbn 0-14-143951-3",
       "  evenmatch find catalog title=poems --limit 20 --after lib1:42"
     })

@@ -2,6 +2,7 @@ package org.evenmatch.cli;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -89,14 +90,27 @@ final class LoadCommand implements Callable<Integer> {
   @Option(
       names = "--max-shrink",
       paramLabel = "PERCENT",
-      description = "Refuse a --replace that removes more of the source's records. Default: 10.")
+      description = "Refuse a --replace that lacks more of the source's records. Default: 10.")
   private @Nullable Double maxShrink;
 
   @Option(
-      names = "--usual-flaws",
+      names = "--whole",
       description =
-          "Take a dump's rejects and flaws for usual, if no earlier dump tells which are.")
-  private boolean usualFlaws;
+          "The dump is finished: unless damaged, it removes all that it lacks, held or not.")
+  private boolean whole;
+
+  @Option(
+      names = "--allow-lost-fields",
+      description = "Take a dump that has lost a field which most of the source's records have.")
+  private boolean allowLostFields;
+
+  @Option(
+      names = "--renamed",
+      paramLabel = "FILE",
+      converter = InputPaths.Checked.class,
+      description =
+          "A table of old_id and new_id. These records keep their lasting ids and overrides.")
+  private @Nullable String renamed;
 
   @Option(
       names = "--rejects",
@@ -107,6 +121,7 @@ final class LoadCommand implements Callable<Integer> {
   @Option(names = "--json", description = "Print the receipt as JSON.")
   private boolean json;
 
+  @Mixin private PublishedOption published;
   @Mixin private ConnectionOptions connection;
 
   @Override
@@ -115,22 +130,36 @@ final class LoadCommand implements Callable<Integer> {
         > (sourcePerFile ? 0 : 1)) {
       throw Failure.badInput("give only one of --source, --source-per-file and --source-pattern");
     }
-    files = InputPaths.open(names);
+    if (renamed != null && (sourcePerFile || sourcePattern != null)) {
+      throw Failure.badInput("--renamed is for one source, so give --source");
+    }
+    files = InputPaths.open(Stream.concat(Stream.ofNullable(renamed), names.stream()).toList());
+    if (renamed != null && Files.isDirectory(files.getFirst())) {
+      throw Failure.badInput("--renamed takes one file, and " + renamed + " is a folder");
+    }
     if (sourcePerFile || sourcePattern != null) {
       return loadSources(
           sourcePattern == null
               ? SourceFiles.perFile(files)
               : SourceFiles.byPattern(files, sourcePattern));
     }
-    ApiCall call = batchOf(source);
+    ApiCall call = batchOf(source).with("renamed", renamed == null ? null : "true");
     try (Client client = connection.client();
         SideTable list = rejects == null ? null : new SideTable(rejects, files)) {
+      published.requireFollowed(client, dataset);
       JsonNode receipt = send(client, call, files);
       Display.note(summary(receipt));
+      if (receipt.path("renamed").asLong(-1) == 0) {
+        Display.warn(
+            "no record got a new id from %s. Its ids must be those of live records, without the source's name."
+                .formatted(renamed));
+      }
+      warnOfHeld(source, receipt);
       publishRejects(List.of(receipt), list);
       if (json) {
         Display.json(((ObjectNode) receipt).without("rejects"));
       }
+      published.await(connection.patient(client), dataset);
     }
     return 0;
   }
@@ -142,6 +171,7 @@ final class LoadCommand implements Callable<Integer> {
     Map<String, JsonNode> receipts;
     try (Client client = connection.client();
         SideTable list = rejects == null ? null : new SideTable(rejects, files)) {
+      published.requireFollowed(client, dataset);
       ChangeSender changes = new ChangeSender(client);
       loads = new SourceLoads((call, body) -> send(changes, call, body), sources, calls);
       // A library's credential names its one source itself.
@@ -167,19 +197,27 @@ final class LoadCommand implements Callable<Integer> {
         all.forEach(receipt -> ((ObjectNode) receipt).remove("rejects"));
         Display.json(all);
       }
+      if (!saved.isEmpty()) {
+        published.await(connection.patient(client), dataset);
+      }
     }
     List<String> left = sources.keySet().stream().filter(n -> !receipts.containsKey(n)).toList();
+    return exitCode(sources.size(), left, loads.wasUnavailable(), loads.changedNothing());
+  }
+
+  /** Names the sources that are left of so many. */
+  static int exitCode(int sources, List<String> left, boolean unavailable, boolean changedNothing) {
     if (left.isEmpty()) {
       return 0;
     }
     Display.note(
         "evenmatch: saved %d of %d sources, but not %s"
-            .formatted(receipts.size(), sources.size(), String.join(", ", left)));
-    if (loads.wasUnavailable()) {
+            .formatted(sources - left.size(), sources, String.join(", ", left)));
+    if (unavailable) {
       return Failure.Kind.NOT_NOW.exitCode();
     }
     // The exit code of bad input promises that nothing was changed.
-    return loads.changedNothing() ? Failure.Kind.BAD_INPUT.exitCode() : 1;
+    return changedNothing ? Failure.Kind.BAD_INPUT.exitCode() : 1;
   }
 
   /** The sources in the listing of a data set, which may be new. */
@@ -203,7 +241,7 @@ final class LoadCommand implements Callable<Integer> {
   }
 
   /** A source without a failure of its own was never sent. */
-  private static JsonNode error(@Nullable Failure failure) {
+  static ObjectNode error(@Nullable Failure failure) {
     Failure cause =
         failure != null ? failure : Failure.notNow("not sent, as the cluster was unavailable");
     ObjectNode answer = JsonNodeFactory.instance.objectNode();
@@ -222,12 +260,12 @@ final class LoadCommand implements Callable<Integer> {
   private ApiCall replacing(ApiCall call) {
     return call.with("replace", replace ? "true" : null)
         .with("max_shrink", maxShrink)
-        .with("usual_flaws", usualFlaws ? "true" : null)
+        .with("whole", whole ? "true" : null)
+        .with("allow_lost_fields", allowLostFields ? "true" : null)
         .with("prefixed_ids", prefixedIds ? "true" : null);
   }
 
-  private static void publishRejects(List<JsonNode> receipts, @Nullable SideTable list)
-      throws IOException {
+  static void publishRejects(List<JsonNode> receipts, @Nullable SideTable list) throws IOException {
     if (list == null) {
       return;
     }
@@ -292,6 +330,9 @@ final class LoadCommand implements Callable<Integer> {
                   Display.count(receipt.path("replaced")),
                   Display.count(receipt.path("removed")));
     }
+    if (receipt.path("renamed").asLong(0) > 0) {
+      text += "; " + Display.count(receipt.path("renamed")) + " renamed";
+    }
     text +=
         remarks(
             receipt.path("displaced").asLong(0),
@@ -302,6 +343,30 @@ final class LoadCommand implements Callable<Integer> {
         + live(receipt)
         + "."
         + losses(lossy.path("records").asLong(0), lossy.path("first").asString(""));
+  }
+
+  /** Warns if a source has held records after a change. */
+  static void warnOfHeld(@Nullable String source, JsonNode receipt) {
+    String warning = heldWarning(source, receipt);
+    if (warning != null) {
+      Display.warn(warning);
+    }
+  }
+
+  /** A source's receipt lacks the count only if its dump held some. */
+  static @Nullable String heldWarning(@Nullable String source, JsonNode receipt) {
+    JsonNode held = receipt.path("held");
+    if (source == null || (held.isNumber() && held.asLong() == 0)) {
+      return null;
+    }
+    return "%s %s, which a dump lacked%s. They stay live until another dump lacks them too; 'evenmatch records %s --held' lists them."
+        .formatted(
+            source,
+            held.isNumber()
+                ? "has " + Display.count(held, "held record")
+                : "may still have held records",
+            receipt.has("held_because") ? " (" + receipt.path("held_because").asString() + ")" : "",
+            receipt.path("dataset").asString());
   }
 
   /** The sentence that follows a summary if any originals are lossy. */

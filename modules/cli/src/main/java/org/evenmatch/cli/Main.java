@@ -19,6 +19,7 @@ import org.evenmatch.base.Failure;
 import org.evenmatch.cli.admin.ClusterCommand;
 import org.evenmatch.cli.admin.NodeCommand;
 import org.evenmatch.cli.output.Display;
+import org.evenmatch.metadata.Release;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.IVersionProvider;
@@ -50,7 +51,7 @@ public final class Main {
       """;
 
   /** Every command by name, in the order of the help. Only the one that runs is inspected. */
-  private static final Map<String, Class<?>> COMMANDS = new LinkedHashMap<>();
+  static final Map<String, Class<?>> COMMANDS = new LinkedHashMap<>();
 
   static {
     // Clusters.
@@ -61,10 +62,12 @@ public final class Main {
     COMMANDS.put("backup", BackupCommand.class);
     COMMANDS.put("restore", RestoreCommand.class);
     // Data sets.
+    COMMANDS.put("sync", SyncCommand.class);
     COMMANDS.put("load", LoadCommand.class);
     COMMANDS.put("delete", DeleteCommand.class);
     COMMANDS.put("undo", UndoCommand.class);
     COMMANDS.put("datasets", DatasetsCommand.class);
+    COMMANDS.put("sources", SourcesCommand.class);
     COMMANDS.put("records", RecordsCommand.class);
     COMMANDS.put("drop", DropCommand.class);
 
@@ -84,12 +87,14 @@ public final class Main {
     COMMANDS.put("review", ReviewCommand.class);
     COMMANDS.put("override", OverrideCommand.class);
     COMMANDS.put("overrides", OverridesCommand.class);
+    COMMANDS.put("suggest", SuggestCommand.class);
     COMMANDS.put("train", TrainCommand.class);
     COMMANDS.put("evaluate", EvaluateCommand.class);
     COMMANDS.put("verify", VerifyCommand.class);
 
     // The catalogue.
     COMMANDS.put("publish", PublishCommand.class);
+    COMMANDS.put("follow", FollowCommand.class);
     COMMANDS.put("revert", RevertCommand.class);
     COMMANDS.put("publications", PublicationsCommand.class);
     COMMANDS.put("published", PublishedCommand.class);
@@ -98,6 +103,7 @@ public final class Main {
     COMMANDS.put("entity", EntityCommand.class);
     COMMANDS.put("find", FindCommand.class);
     COMMANDS.put("match", MatchCommand.class);
+    COMMANDS.put("serve", ServeCommand.class);
     COMMANDS.put("trim", TrimCommand.class);
 
     // Tools.
@@ -189,8 +195,7 @@ public final class Main {
   static final class Version implements IVersionProvider {
     @Override
     public String[] getVersion() {
-      String version = Main.class.getPackage().getImplementationVersion();
-      return new String[] {"evenmatch " + Objects.requireNonNullElse(version, "(unpackaged)")};
+      return new String[] {"evenmatch " + Release.OWN.name()};
     }
   }
 }

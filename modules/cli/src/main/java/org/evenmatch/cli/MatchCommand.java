@@ -20,7 +20,8 @@ import picocli.CommandLine.Parameters;
 @Command(
     description = {
       "Write the published records that new records would match: id, match_id, entity_id, score.",
-      "The published job's rules apply, and nothing is saved."
+      "The published job's rules apply, and nothing is saved.",
+      "A record whose id is missing or repeated is named by its place, as in #7 and PO12#7."
     },
     footer = {
       "%nExamples:",

@@ -47,6 +47,12 @@ final class MergedCommand implements Callable<Integer> {
       description = "Only the entities that this source holds.")
   private @Nullable String source;
 
+  @Option(
+      names = "--entity",
+      paramLabel = "ID",
+      description = "Only this entity, or its successor if the id is retired.")
+  private @Nullable String entity;
+
   @Option(names = "--publication", paramLabel = "N", description = PublishedTable.PUBLICATION)
   private @Nullable Long publication;
 
@@ -67,6 +73,7 @@ final class MergedCommand implements Callable<Integer> {
             .with("publication", publication)
             .with("since", since)
             .with("source", source)
+            .with("entity", entity)
             .with("prefer", prefer)
             .with("adapt", adapt ? true : null);
     try (Client client = connection.client()) {

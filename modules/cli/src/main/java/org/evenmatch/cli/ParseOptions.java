@@ -36,14 +36,22 @@ class ParseOptions {
   @Option(names = "--skip-rows", paramLabel = "N", description = "Lines above a table's header.")
   private int skipRows;
 
+  @Option(
+      names = "--partitions",
+      paramLabel = "KIND",
+      description =
+          "text or typed: whether a folder such as v=2.0 names the text 2.0 or the number 2.")
+  private @Nullable String partitions;
+
   ReadOptions with(@Nullable String format, @Nullable String source) {
     return new ReadOptions(
-        format == null ? null : Format.named(format),
-        idColumn,
-        source,
-        encoding,
-        delimiter,
-        skipRows,
-        oaiPrefix);
+            format == null ? null : Format.named(format),
+            idColumn,
+            source,
+            encoding,
+            delimiter,
+            skipRows,
+            oaiPrefix)
+        .withPartitions(partitions == null ? null : ReadOptions.Partitions.named(partitions));
   }
 }

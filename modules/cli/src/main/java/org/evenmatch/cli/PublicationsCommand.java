@@ -32,6 +32,12 @@ final class PublicationsCommand implements Runnable {
   @Parameters(index = "1", arity = "0..1", paramLabel = "N")
   private @Nullable String number;
 
+  @Option(
+      names = "--limit",
+      paramLabel = "COUNT",
+      description = "List only the latest so many. Default: all.")
+  private @Nullable Integer limit;
+
   @Option(names = "--json", description = "Print JSON.")
   private boolean json;
 
@@ -40,7 +46,9 @@ final class PublicationsCommand implements Runnable {
   /** The number of a data set's latest publication, or zero. */
   static long latest(Client client, String dataset) {
     JsonNode all =
-        client.json(ApiCall.get("datasets", dataset, "publications")).path("publications");
+        client
+            .json(ApiCall.get("datasets", dataset, "publications").with("limit", 1))
+            .path("publications");
     return all.path(all.size() - 1).path("publication").asLong(0);
   }
 
@@ -77,7 +85,7 @@ final class PublicationsCommand implements Runnable {
       JsonNode answer =
           client.json(
               number == null
-                  ? ApiCall.get("datasets", dataset, "publications")
+                  ? ApiCall.get("datasets", dataset, "publications").with("limit", limit)
                   : ApiCall.get("datasets", dataset, "publications", number));
       if (json) {
         Display.json(answer);

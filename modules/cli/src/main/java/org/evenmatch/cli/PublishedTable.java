@@ -1,9 +1,11 @@
 package org.evenmatch.cli;
 
 import java.io.IOException;
+import java.util.UUID;
 import org.evenmatch.client.ApiCall;
 import org.evenmatch.client.Client;
 import org.evenmatch.client.Export;
+import org.evenmatch.client.ReadHold;
 import org.evenmatch.format.output.TableFormat;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
@@ -14,7 +16,7 @@ import tools.jackson.databind.JsonNode;
 /** What the commands share that write a table of a publication. */
 final class PublishedTable {
   static final String PUBLICATION =
-      "Read this publication, which must be one of the latest two. Default: the latest.";
+      "Read this publication, which may be any of the last day. Default: the latest.";
 
   @Parameters(index = "0", paramLabel = "DATASET")
   private String dataset;
@@ -28,21 +30,28 @@ final class PublishedTable {
   @Mixin private TableOutput output;
   @Mixin private ConnectionOptions connection;
 
-  /** All parts are of one publication, even if another follows meanwhile. */
+  /** All parts are of one publication, whatever is published or trimmed meanwhile. */
   void write(String table, @Nullable Long since) throws IOException {
     TableFormat format = output.format();
     try (Client client = connection.client()) {
+      String reader = UUID.randomUUID().toString();
       JsonNode layout =
           client.json(
               ApiCall.get("datasets", dataset, table, "parts")
                   .with("publication", publication)
-                  .with("since", since));
+                  .with("since", since)
+                  .with("reader", reader));
+      String export = layout.path("export").asString();
       ApiCall call =
           ApiCall.get("datasets", dataset, table)
               .with("publication", layout.path("publication").asLong())
               .with("since", since)
-              .with("source", source);
-      output.write(new Export(client, call, format, layout));
+              .with("source", source)
+              .with("export", export)
+              .with("reader", reader);
+      try (ReadHold _ = new ReadHold(client, "exports", export, "readers", reader)) {
+        output.write(new Export(client, call, format, layout));
+      }
     }
   }
 }

@@ -29,13 +29,19 @@ final class RecordsCommand implements Callable<Integer> {
   @Option(names = "--source", paramLabel = "NAME", description = "Only this source's records.")
   private @Nullable String source;
 
+  @Option(names = "--held", description = "Only the records that a dump lacked, and that are held.")
+  private boolean held;
+
   @Mixin private TableOutput output;
   @Mixin private ConnectionOptions connection;
 
   @Override
   public Integer call() throws IOException {
     OutputFormat format = output.recordFormat();
-    ApiCall records = ApiCall.get("datasets", dataset, "records", "parts").with("source", source);
+    ApiCall records =
+        ApiCall.get("datasets", dataset, "records", "parts")
+            .with("source", source)
+            .with("held", held ? "true" : null);
     try (Client client = connection.client()) {
       output.writeRecords(client, records, format);
     }

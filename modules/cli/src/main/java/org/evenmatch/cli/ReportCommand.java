@@ -75,7 +75,7 @@ final class ReportCommand implements Runnable {
               + Display.count(report.path("heavy_copies_lower_bound")));
       printRulesAndFields(report);
     }
-    printWorkers(report.path("workers"));
+    printWorkers(report);
   }
 
   /** The blocking rules and compared fields of a report or a preview. */
@@ -105,9 +105,11 @@ final class ReportCommand implements Runnable {
     report.path("warnings").forEach(warning -> Display.warn(warning.asString()));
   }
 
-  private static void printWorkers(JsonNode workers) {
+  private static void printWorkers(JsonNode report) {
+    JsonNode workers = report.path("workers");
     double mean =
-        workers.valueStream().mapToLong(w -> w.path("comparisons").asLong()).average().orElse(0);
+        workers.valueStream().mapToDouble(w -> w.path("comparisons").asLong()).sum()
+            / Math.max(1, report.path("workers_used").asLong(workers.size()));
     List<List<String>> rows = new ArrayList<>();
     for (JsonNode worker : workers) {
       rows.add(

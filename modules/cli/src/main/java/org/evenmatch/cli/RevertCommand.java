@@ -12,9 +12,9 @@ import picocli.CommandLine.Parameters;
 @Command(
     description = {
       "Publish again what came before the latest publication, with its ids.",
-      "Prints the new publication's number."
+      "Prints the new publication's number. It changes no record, and ends any follow."
     },
-    footer = "%nExample:%n  evenmatch revert catalog 12")
+    footer = "%nExamples:%n  evenmatch revert catalog 12%n  evenmatch revert catalog --to 7")
 final class RevertCommand implements Runnable {
   @Parameters(index = "0", paramLabel = "DATASET")
   private String dataset;
@@ -26,6 +26,13 @@ final class RevertCommand implements Runnable {
       description =
           "The publication to take back, which must be the latest. Default: the latest, unless that is a revert.")
   private @Nullable Long number;
+
+  @Option(
+      names = "--to",
+      paramLabel = "N",
+      description =
+          "Publish the state of this publication again, which may be any of the last day.")
+  private @Nullable Long to;
 
   @Option(
       names = "--idempotency-key",
@@ -41,6 +48,7 @@ final class RevertCommand implements Runnable {
       ApiCall revert =
           ApiCall.post("datasets", dataset, "revert")
               .with("publication", number)
+              .with("to", to)
               .with("seen", PublicationsCommand.latest(client, dataset))
               .withKey(key);
       PublicationsCommand.announce(new ChangeSender(client).apply(revert));

@@ -219,6 +219,7 @@ final class SourceLoads {
   private void note(String name, JsonNode receipt) {
     receipts.put(name, receipt);
     Display.note(name + ": " + LoadCommand.summary(receipt));
+    LoadCommand.warnOfHeld(name, receipt);
   }
 
   private void fail(String name, Failure failure) {
@@ -237,7 +238,7 @@ final class SourceLoads {
   }
 
   /** Any other failure may come from one source's files, and must not stop the rest. */
-  private static boolean isUnavailable(Failure failure) {
+  static boolean isUnavailable(Failure failure) {
     return failure.kind().exitCode() == Failure.Kind.NOT_NOW.exitCode();
   }
 

@@ -10,7 +10,7 @@ import org.evenmatch.embedded.Engine;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
-/** How a command that reads files in its own process names their sources. */
+/** How a command that reads files in its own process names their sources and records. */
 final class SourceOptions {
   @Option(
       names = "--source",
@@ -24,8 +24,13 @@ final class SourceOptions {
       description = "Names each source by what the group finds in the paths: '([^/]+)-[0-9]{8}'.")
   private @Nullable Pattern pattern;
 
+  @Option(
+      names = "--number-rows",
+      description = "For tables without ids: name each source's records 1, 2 and so on.")
+  private boolean numberRows;
+
   boolean anyGiven() {
-    return source != null || pattern != null;
+    return source != null || pattern != null || numberRows;
   }
 
   /** The files by source. */
@@ -39,16 +44,14 @@ final class SourceOptions {
     return source != null ? Map.of(source, files) : numbered(files);
   }
 
-  /** One load for each file. Within a source, later files replace the records of earlier ones. */
-  static List<Engine.Input> inputs(
+  /** One load for each source, so that its files are checked against each other. */
+  List<Engine.Input> inputs(
       Map<String, List<Path>> sources, InputOptions input, boolean skipUnreadable) {
     return sources.entrySet().stream()
-        .flatMap(
+        .map(
             each ->
-                each.getValue().stream()
-                    .map(
-                        file ->
-                            new Engine.Input(file, input.forSource(each.getKey()), skipUnreadable)))
+                new Engine.Input(
+                    each.getValue(), input.forSource(each.getKey()), skipUnreadable, numberRows))
         .toList();
   }
 

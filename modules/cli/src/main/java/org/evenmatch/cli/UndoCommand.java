@@ -30,11 +30,13 @@ final class UndoCommand implements Runnable {
   @Option(names = "--json", description = "Print the receipt as JSON.")
   private boolean json;
 
+  @Mixin private PublishedOption published;
   @Mixin private ConnectionOptions connection;
 
   @Override
   public void run() {
     try (Client client = connection.client()) {
+      published.requireFollowed(client, dataset);
       JsonNode receipt =
           new ChangeSender(client)
               .apply(ApiCall.post("datasets", dataset, "undo").with("source", source));
@@ -49,9 +51,11 @@ final class UndoCommand implements Runnable {
                   receipt.has("live")
                       ? " Its live records are now " + Display.count(receipt.path("live")) + "."
                       : ""));
+      LoadCommand.warnOfHeld(source, receipt);
       if (json) {
         Display.json(receipt);
       }
+      published.await(connection.patient(client), dataset);
     }
   }
 }

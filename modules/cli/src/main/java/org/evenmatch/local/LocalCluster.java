@@ -116,7 +116,7 @@ public final class LocalCluster {
           order.sort(Comparator.comparing(node -> leader.equals(Optional.of(node.name()))));
           for (LocalNode node : order) {
             notes.accept("Restarting " + node.name() + ".");
-            node.stop();
+            node.leave();
             bringUp(List.of(node));
           }
         });

@@ -22,6 +22,9 @@ import org.evenmatch.node.NodeJvm;
 
 /** One node of a local cluster, and its detached process. */
 public final class LocalNode {
+  /** Enough for a node to hand its work to others that go on. */
+  private static final Duration HAND_OVER = Duration.ofSeconds(25);
+
   private static final Duration STOP_POLITELY = Duration.ofSeconds(2);
   private static final Duration STOP_FIRMLY = Duration.ofSeconds(30);
   private static final int LOG_TAIL_BYTES = 2000;
@@ -157,6 +160,15 @@ public final class LocalNode {
 
   /** Returns once the process is gone and its ports are closed. A paused one is killed. */
   void stop() {
+    stop(STOP_POLITELY);
+  }
+
+  /** The same, with time to hand over. */
+  void leave() {
+    stop(HAND_OVER);
+  }
+
+  private void stop(Duration politely) {
     ProcessHandle process = process().orElse(null);
     long start = System.nanoTime();
     if (process == null) {
@@ -174,7 +186,7 @@ public final class LocalNode {
       if (Threads.passed(STOP_FIRMLY, start)) {
         throw Failure.notNow(name() + " (process " + process.pid() + ") does not stop");
       }
-      if (Threads.passed(STOP_POLITELY, start)) {
+      if (Threads.passed(politely, start)) {
         process.destroyForcibly();
       }
       Threads.sleep(Duration.ofMillis(20));

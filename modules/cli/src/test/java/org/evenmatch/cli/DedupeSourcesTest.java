@@ -24,6 +24,19 @@ class DedupeSourcesTest {
   }
 
   @Test
+  void filesOfOneSourceDisplaceEachOtherOnlyIfThatIsMeant() throws IOException {
+    Path folder = Files.createDirectory(temp.resolve("east"));
+    String a = write("east/a.csv", "id,name\n7,cy\n8,di\n");
+    String b = write("east/b.csv", "id,name\n7,ed\n8,flo\n");
+    assertThat(dedupe("out", folder.toString())).isEqualTo(2);
+    assertThat(dedupe("out", "--source=crm", a, b)).isEqualTo(2);
+    assertThat(temp.resolve("out")).doesNotExist();
+    assertThat(dedupe("meant", "--later-wins", folder.toString())).isZero();
+    assertThat(dedupe("apart", a, b)).isZero();
+    assertThat(temp.resolve("apart/entities.csv")).content().contains("a:7", "b:7");
+  }
+
+  @Test
   void badNamesAreRefused() throws IOException {
     assertThat(dedupe("out", "--source=a", "--source-pattern=(a)")).isEqualTo(2);
     assertThat(dedupe("out", "--source=a:b")).isEqualTo(2);

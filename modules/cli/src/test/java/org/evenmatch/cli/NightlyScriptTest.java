@@ -64,19 +64,9 @@ class NightlyScriptTest {
   }
 
   @Test
-  void onlyTheOperatorCallsFlawsUsual() throws IOException, InterruptedException {
-    String program = "[ $1 != load ] || echo \"$*\" >>loads";
-    assertThat(night(program, "")).isZero();
-    settings.put("USUAL_FLAWS", "1");
-    assertThat(night(program, "")).isZero();
-    settings.put("USUAL_FLAWS", "0");
-    assertThat(night(program, "")).isZero();
-    settings.put("USUAL_FLAWS", "no");
-    assertThat(night(program, "")).isEqualTo(2);
-
-    assertThat(Files.readAllLines(temp.resolve("loads")))
-        .map(load -> load.contains("--usual-flaws"))
-        .containsExactly(false, true, false);
+  void anUnreadableRecordIsListedAndStopsNoDump() throws IOException, InterruptedException {
+    assertThat(night("[ $1 != load ] || echo \"$*\" >>loads", "")).isZero();
+    assertThat(temp.resolve("loads")).content().containsPattern("--rejects \\S+\\.rejects\\.csv ");
   }
 
   @Test

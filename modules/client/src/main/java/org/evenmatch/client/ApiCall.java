@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param path with its segments already escaped
  * @param query escaped {@code name=value} pairs
  * @param takesForm whether its route also takes the parameters as a form
+ * @param ownKey whether the key was made up for this call, so that no other command repeats it
  */
 public record ApiCall(
     String method,
@@ -25,7 +26,8 @@ public record ApiCall(
     List<String> query,
     @Nullable Body body,
     String key,
-    boolean takesForm) {
+    boolean takesForm,
+    boolean ownKey) {
   private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_.-]*");
   private static final Pattern KEY = Pattern.compile("[A-Za-z0-9_.-]{1,128}");
 
@@ -44,7 +46,7 @@ public record ApiCall(
   }
 
   public ApiCall(String method, String path, List<String> query, @Nullable Body body, String key) {
-    this(method, path, query, body, key, false);
+    this(method, path, query, body, key, false, false);
   }
 
   public static ApiCall get(String... segments) {
@@ -77,7 +79,7 @@ public record ApiCall(
       path.add(segment);
     }
     String key = method.equals("GET") ? "" : UUID.randomUUID().toString();
-    return new ApiCall(method, path.toString(), List.of(), null, key);
+    return new ApiCall(method, path.toString(), List.of(), null, key, false, true);
   }
 
   /** Adds a parameter, unless its value is null. */
@@ -94,11 +96,11 @@ public record ApiCall(
     for (String value : values) {
       longer.add(name + "=" + escape(value));
     }
-    return new ApiCall(method, path, longer, body, key, takesForm);
+    return new ApiCall(method, path, longer, body, key, takesForm, ownKey);
   }
 
   public ApiCall sending(Body content) {
-    return new ApiCall(method, path, query, content, key, takesForm);
+    return new ApiCall(method, path, query, content, key, takesForm, ownKey);
   }
 
   public ApiCall sending(String contentType, byte[] bytes) {
@@ -110,17 +112,27 @@ public record ApiCall(
     if (chosen != null && !KEY.matcher(chosen).matches()) {
       throw Failure.badInput("--idempotency-key is 1 to 128 letters, digits, '_', '.' and '-'");
     }
-    return chosen == null ? this : new ApiCall(method, path, query, body, chosen, takesForm);
+    return chosen == null ? this : new ApiCall(method, path, query, body, chosen, takesForm, false);
   }
 
   /** Says that a download may send its parameters as a form, if they are too long for a URL. */
   public ApiCall orAsForm() {
-    return new ApiCall(method, path, query, body, key, true);
+    return new ApiCall(method, path, query, body, key, true, ownKey);
   }
 
   /** The change as of a position. */
   ApiCall at(long position) {
     return with("position", position);
+  }
+
+  /** Whether it is a load or a deletion, of which a day may have any number, under its own key. */
+  boolean mayBeDated() {
+    return ownKey && path.matches(".*/(batches|deletions)") && !query.contains("replace=true");
+  }
+
+  /** The same under a key that states a position, and so takes no room for good. */
+  ApiCall dated(long position) {
+    return withKey("position-" + position + "-" + key);
   }
 
   boolean hasPosition() {

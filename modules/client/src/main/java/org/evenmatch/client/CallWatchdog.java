@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Tells a slow call from a lost one. While no bytes move it asks the node, on a second connection,
  * whether it is ready, and ends the call when the node has not said yes for a while. So a call may
- * take hours, and a paused or cut-off node still costs only seconds.
+ * take hours, and a paused or cut-off node still costs only seconds. A node that is stopping is not
+ * ready, but keeps the call: it either answers or exits soon.
  */
 final class CallWatchdog implements AutoCloseable {
   private static final Duration PERIOD = Duration.ofSeconds(1);
@@ -95,7 +96,8 @@ final class CallWatchdog implements AutoCloseable {
 
   private @Nullable String get(NodeConnection connection, String path) throws IOException {
     ApiResponse response = dialer.exchange(connection, ApiCall.forward(path, null));
-    if (response.status() != 200) {
+    boolean finishing = connection.isStopping() && grace.compareTo(NOTICE) >= 0;
+    if (response.status() != 200 && !finishing) {
       if (healthyFor().compareTo(YOUNG) < 0 && dialer.hasBetter()) {
         deadline = System.nanoTime();
       }

@@ -18,6 +18,9 @@ public final class ChangeSender {
   /** Even a client without patience repeats so often. */
   private static final int LEAST_TRIES = 5;
 
+  /** A busy cluster refuses a key that states a position of minutes ago. */
+  private static final Duration RECENT = Duration.ofSeconds(5);
+
   private record Reply(boolean applied, JsonNode body) {
     static Reply of(ApiResponse response) throws IOException {
       JsonNode body = response.json();
@@ -30,13 +33,15 @@ public final class ChangeSender {
 
   private final Client client;
   private long position = -1;
+  private long seenAt;
 
   public ChangeSender(Client client) {
     this.client = client;
   }
 
   /** Returns the answer to the change. No file is sent again while the cluster keeps it staged. */
-  public JsonNode apply(ApiCall change) {
+  public JsonNode apply(ApiCall call) {
+    ApiCall change = call.mayBeDated() ? call.dated(recentPosition()) : call;
     ApiCall next = change;
     @Nullable JsonNode rejects = null;
     long start = 0;
@@ -59,12 +64,20 @@ public final class ChangeSender {
 
   private synchronized long position() {
     if (position < 0) {
-      position = client.json(ApiCall.get("position")).path("position").asLong();
+      see(client.json(ApiCall.get("position")).path("position").asLong());
     }
     return position;
   }
 
+  private synchronized long recentPosition() {
+    if (System.nanoTime() - seenAt > RECENT.toNanos()) {
+      position = -1;
+    }
+    return position();
+  }
+
   private synchronized void see(long newer) {
+    seenAt = System.nanoTime();
     position = newer;
   }
 }

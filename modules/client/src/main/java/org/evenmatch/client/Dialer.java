@@ -2,9 +2,12 @@ package org.evenmatch.client;
 
 import java.io.IOException;
 import java.security.cert.CertificateException;
+import java.security.cert.CertificateExpiredException;
+import java.security.cert.CertificateNotYetValidException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -46,6 +49,9 @@ final class Dialer implements AutoCloseable {
   private final AddressCache learned;
   private final Set<String> suspects = new HashSet<>();
   private final List<NodeConnection> idle = new ArrayList<>();
+
+  /** An address for each large upload that is under way. */
+  private final List<String> uploading = new ArrayList<>();
 
   private volatile boolean connected;
 
@@ -114,6 +120,24 @@ final class Dialer implements AutoCloseable {
     List<String> order = order(preferred);
     NodeConnection kept = takeIdle(preferred.isEmpty() ? order : order.subList(0, 1));
     return kept != null ? kept : race(order.subList(0, Math.min(RACERS, order.size())), limit);
+  }
+
+  /**
+   * The given node with the fewest large uploads. Bytes that are parsed where they arrive cross the
+   * network once less.
+   */
+  synchronized String startUpload() {
+    String node =
+        addresses.stream()
+            .filter(address -> given.contains(address) && !suspects.contains(address))
+            .min(Comparator.comparingInt(address -> Collections.frequency(uploading, address)))
+            .orElse(addresses.getFirst());
+    uploading.add(node);
+    return node;
+  }
+
+  synchronized void endUpload(String node) {
+    uploading.remove(node);
   }
 
   /** Keeps a connection whose answer was read to its end. */
@@ -205,6 +229,18 @@ final class Dialer implements AutoCloseable {
       }
     }
     if (failed.stream().allMatch(result -> isForeign(result.fault()))) {
+      for (Dialed result : failed) {
+        for (Throwable cause = result.fault(); cause != null; cause = cause.getCause()) {
+          if (cause instanceof CertificateExpiredException
+              || cause instanceof CertificateNotYetValidException) {
+            throw Failure.badInput(
+                "the node at "
+                    + result.connection().address()
+                    + " cannot be trusted: "
+                    + cause.getMessage());
+          }
+        }
+      }
       throw Failure.badInput(
           "the node at "
               + order.getFirst()

@@ -37,6 +37,7 @@ final class NodeConnection implements AutoCloseable {
       new DefaultBHttpClientConnection(Http1Config.custom().setBufferSize(BUFFER_BYTES).build());
   private final LongAdder transfers = new LongAdder();
   private AddressCache.Learned told = AddressCache.Learned.NOTHING;
+  private boolean stopping;
   private volatile @Nullable RuntimeException localFault;
   private volatile @Nullable String abandonedBecause;
   private @Nullable Thread sender;
@@ -71,6 +72,11 @@ final class NodeConnection implements AutoCloseable {
   /** The cluster and the addresses that the latest answer named. */
   AddressCache.Learned told() {
     return told;
+  }
+
+  /** Whether the latest answer said that the node is finishing its requests before it exits. */
+  boolean isStopping() {
+    return stopping;
   }
 
   static InetSocketAddress parse(String address) {
@@ -111,6 +117,7 @@ final class NodeConnection implements AutoCloseable {
           new AddressCache.Learned(
               id == null ? "" : id.getValue(),
               nodes == null ? List.of() : List.of(nodes.getValue().split(", ")));
+      stopping = response.containsHeader("Evenmatch-Stopping");
       Header type = response.getFirstHeader("Content-Type");
       Header warning = response.getFirstHeader("Evenmatch-Warning");
       return new ApiResponse(
@@ -198,6 +205,10 @@ final class NodeConnection implements AutoCloseable {
   /** Says why a call on this link ended. */
   String explain(IOException fault) {
     String reason = abandonedBecause;
+    // Java tells the peer's alert only in the message.
+    if (reason == null && String.valueOf(fault.getMessage()).contains("alert: bad_certificate")) {
+      reason = "the node refuses this client's certificate; is its authority in the node's ca.pem?";
+    }
     if (reason == null) {
       reason = Objects.requireNonNullElse(fault.getMessage(), fault.toString());
     }

@@ -33,10 +33,27 @@ public final class PageProxy implements AutoCloseable {
       "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self';"
           + " img-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
 
+  private static final Pattern BOOKMARK = Pattern.compile("/[0-9a-f]{32}/");
+  private static final String FORWARD_PATH = "/forward.js";
+  private static final String STALE =
+      "<!doctype html><title>Evenmatch</title><script src=\"%s\"></script>".formatted(FORWARD_PATH)
+          + "<p>Open the address that 'evenmatch ui' printed. Your bookmarks then work again.";
+
+  /** It gives no secret away: only a browser that has opened the present address knows it. */
+  private static final String FORWARD =
+      """
+      const present = localStorage.getItem("page");
+      if (present && present !== location.pathname) location.replace(present + location.hash);
+      """;
+
   private record Reply(int status, String contentType, byte[] body) {
     static Reply text(int status, String message) {
+      return text(status, "plain", message);
+    }
+
+    static Reply text(int status, String kind, String text) {
       return new Reply(
-          status, "text/plain; charset=utf-8", message.getBytes(StandardCharsets.UTF_8));
+          status, "text/" + kind + "; charset=utf-8", text.getBytes(StandardCharsets.UTF_8));
     }
   }
 
@@ -79,9 +96,14 @@ public final class PageProxy implements AutoCloseable {
   private Reply reply(HttpExchange exchange) throws IOException {
     URI uri = exchange.getRequestURI();
     String path = Objects.requireNonNullElse(uri.getRawPath(), "");
+    if (path.equals(FORWARD_PATH)) {
+      return Reply.text(200, "javascript", FORWARD);
+    }
     byte[] start = Arrays.copyOf(path.getBytes(StandardCharsets.UTF_8), prefix.length());
     if (!MessageDigest.isEqual(start, prefix.getBytes(StandardCharsets.UTF_8))) {
-      return Reply.text(403, "Use the address that 'evenmatch ui' printed.");
+      return BOOKMARK.matcher(path).matches()
+          ? Reply.text(403, "html", STALE)
+          : Reply.text(403, "Use the address that 'evenmatch ui' printed.");
     }
     String target = path.substring(prefix.length() - 1);
     Matcher overrides = OVERRIDES.matcher(target);

@@ -47,6 +47,7 @@ public final class UploadBody implements ApiCall.Body, AutoCloseable {
   private final List<Part> parts = new ArrayList<>();
   private List<String> names = List.of();
   private byte[] footer = new byte[0];
+  private boolean withFolders = true;
   private volatile boolean sentWhole;
 
   /** Refuses a file that cannot be read, before anything is sent. A folder gives its files. */
@@ -80,6 +81,26 @@ public final class UploadBody implements ApiCall.Body, AutoCloseable {
     return upload;
   }
 
+  /** Sends the files' names without their folders, which mean nothing if they are temporary. */
+  public UploadBody withoutFolders() {
+    withFolders = false;
+    return this;
+  }
+
+  private String nameOf(Part part) {
+    return String.valueOf(withFolders ? part.file() : part.file().getFileName());
+  }
+
+  /** Whether a node would cut these files into many pieces, and send those to others. */
+  boolean isLarge() {
+    return names.isEmpty()
+        && parts.stream()
+                .filter(part -> part.spool() == null)
+                .mapToLong(part -> InputFolders.size(part.file()))
+                .sum()
+            >= LARGE_BYTES;
+  }
+
   private boolean isBare() {
     return parts.size() == 1 && names.isEmpty();
   }
@@ -98,7 +119,7 @@ public final class UploadBody implements ApiCall.Body, AutoCloseable {
         throw Failure.badInput("cannot read " + e.getMessage());
       }
     }
-    return call.with("file", isBare() ? parts.getFirst().file() : null)
+    return call.with("file", isBare() ? nameOf(parts.getFirst()) : null)
         .with("footer_bytes", footer.length == 0 ? null : footer.length)
         .sending(this);
   }
@@ -140,7 +161,7 @@ public final class UploadBody implements ApiCall.Body, AutoCloseable {
               .formatted(
                   boundary,
                   ApiCall.escape(names.isEmpty() ? "file" : names.get(i)),
-                  ApiCall.escape(part.file().toString())));
+                  ApiCall.escape(nameOf(part))));
       copy(part, out);
       write(out, "\r\n");
     }

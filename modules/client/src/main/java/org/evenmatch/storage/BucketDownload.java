@@ -8,6 +8,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.NonWritableChannelException;
 import java.nio.channels.SeekableByteChannel;
 import java.nio.file.NoSuchFileException;
+import java.time.Duration;
 import java.util.Objects;
 import org.apache.commons.io.IOUtils;
 import org.evenmatch.base.Failure;
@@ -31,13 +32,15 @@ final class BucketDownload implements SeekableByteChannel {
 
   private final S3Client s3;
   private final BucketUrl url;
+  private final Duration patience;
   private final ObjectStore.Entry object;
   private final byte[] buffer = new byte[64 << 10];
   private @Nullable ResponseInputStream<GetObjectResponse> answer;
   private long position;
   private boolean open = true;
 
-  BucketDownload(S3Client s3, BucketUrl url, ObjectStore.Entry object) {
+  BucketDownload(S3Client s3, BucketUrl url, Duration patience, ObjectStore.Entry object) {
+    this.patience = patience;
     this.s3 = s3;
     this.url = url;
     this.object = object;
@@ -85,7 +88,8 @@ final class BucketDownload implements SeekableByteChannel {
             .range(position == 0 ? null : "bytes=" + position + "-")
             .overrideConfiguration(UNENCODED)
             .build();
-    ResponseInputStream<GetObjectResponse> in = BucketStore.call(url, () -> s3.getObject(request));
+    ResponseInputStream<GetObjectResponse> in =
+        BucketStore.call(url, patience, () -> s3.getObject(request));
     answer = in;
     try {
       in.skipNBytes(position - start(in.response()));

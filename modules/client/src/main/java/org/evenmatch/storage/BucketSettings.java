@@ -1,14 +1,25 @@
 package org.evenmatch.storage;
 
+import java.io.IOException;
+import java.io.InputStream;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.Certificate;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
+import javax.net.ssl.TrustManager;
+import javax.net.ssl.TrustManagerFactory;
 import org.evenmatch.base.Failure;
+import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.auth.credentials.AnonymousCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
@@ -16,9 +27,11 @@ import software.amazon.awssdk.auth.credentials.ContainerCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.InstanceProfileCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.ProfileCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
+import software.amazon.awssdk.awscore.client.builder.AwsClientBuilder;
 import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
+import software.amazon.awssdk.core.client.builder.SdkSyncClientBuilder;
 import software.amazon.awssdk.core.interceptor.ExecutionInterceptor;
 import software.amazon.awssdk.http.urlconnection.ProxyConfiguration;
 import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
@@ -27,6 +40,8 @@ import software.amazon.awssdk.profiles.ProfileFile;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
+import software.amazon.awssdk.services.sts.StsClient;
+import software.amazon.awssdk.services.sts.auth.StsWebIdentityTokenFileCredentialsProvider;
 
 /**
  * Makes an S3 client from the usual variables and files.
@@ -59,34 +74,69 @@ final class BucketSettings {
 
   S3Client client(ExecutionInterceptor... watchers) {
     S3ClientBuilder builder =
-        S3Client.builder()
+        configured(S3Client.builder(), "S3", watchers)
             .credentialsProvider(keys())
-            .region(
-                Region.of(
-                    variable("AWS_REGION", "AWS_DEFAULT_REGION")
-                        .orElse(profile.getOrDefault("region", "us-east-1"))))
-            .defaultsMode(DefaultsMode.STANDARD)
-            .overrideConfiguration(
-                c ->
-                    c.defaultProfileFile(files)
-                        .defaultProfileName(profileName)
-                        .executionInterceptors(List.of(watchers)))
             // Many other stores lack Amazon's newer checksums. Each write has a Content-MD5
             // instead.
             .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
             .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
-            .serviceConfiguration(c -> c.chunkedEncodingEnabled(false).expectContinueEnabled(false))
-            .httpClientBuilder(UrlConnectionHttpClient.builder().proxyConfiguration(proxy()));
-    endpoint()
-        .ifPresentOrElse(
-            url -> builder.endpointOverride(URI.create(url)).forcePathStyle(true),
-            () -> builder.crossRegionAccessEnabled(true));
+            .serviceConfiguration(
+                c -> c.chunkedEncodingEnabled(false).expectContinueEnabled(false));
+    if (endpoint("S3").isPresent()) {
+      builder.forcePathStyle(true);
+    } else {
+      builder.crossRegionAccessEnabled(true);
+    }
     return builder.build();
   }
 
+  /** What the clients of all services share. */
+  private <B extends AwsClientBuilder<B, ?> & SdkSyncClientBuilder<B, ?>> B configured(
+      B builder, String service, ExecutionInterceptor... watchers) {
+    Optional<URI> endpoint = endpoint(service).map(URI::create);
+    endpoint.ifPresent(builder::endpointOverride);
+    UrlConnectionHttpClient.Builder http =
+        UrlConnectionHttpClient.builder().proxyConfiguration(proxy(endpoint.orElse(null)));
+    setting("AWS_CA_BUNDLE", "ca_bundle")
+        .map(BucketSettings::trust)
+        .ifPresent(trust -> http.tlsTrustManagersProvider(() -> trust));
+    return builder
+        .region(
+            Region.of(
+                variable("AWS_REGION", "AWS_DEFAULT_REGION")
+                    .orElse(profile.getOrDefault("region", "us-east-1"))))
+        .defaultsMode(DefaultsMode.STANDARD)
+        .overrideConfiguration(
+            c ->
+                c.defaultProfileFile(files)
+                    .defaultProfileName(profileName)
+                    .executionInterceptors(List.of(watchers)))
+        .httpClientBuilder(http);
+  }
+
+  /** Trusts the certificates in a PEM file, in place of Java's own. */
+  private static TrustManager[] trust(String bundle) {
+    try (InputStream pem = Files.newInputStream(Path.of(bundle))) {
+      KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
+      store.load(null, null);
+      for (Certificate authority :
+          CertificateFactory.getInstance("X.509").generateCertificates(pem)) {
+        store.setCertificateEntry(Integer.toString(store.size()), authority);
+      }
+      if (store.size() == 0) {
+        throw new CertificateException("it has no certificate");
+      }
+      TrustManagerFactory factory =
+          TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+      factory.init(store);
+      return factory.getTrustManagers();
+    } catch (IOException | GeneralSecurityException e) {
+      throw Failure.badInput("cannot use the CA bundle " + bundle + ": " + e);
+    }
+  }
+
   /** Java's own options come before the variables. */
-  private ProxyConfiguration proxy() {
-    URI endpoint = endpoint().map(URI::create).orElse(null);
+  private ProxyConfiguration proxy(@Nullable URI endpoint) {
     for (String scheme :
         BucketProxy.needsTunnel(endpoint) ? List.of("https", "http") : List.of("http")) {
       if (System.getProperty(scheme + ".proxyHost") != null) {
@@ -101,18 +151,21 @@ final class BucketSettings {
     return ProxyConfiguration.builder().useEnvironmentVariablesValues(false).build();
   }
 
-  private Optional<String> endpoint() {
+  private Optional<String> endpoint(String service) {
     Optional<String> url =
-        variable("AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL")
+        variable("AWS_ENDPOINT_URL_" + service, "AWS_ENDPOINT_URL")
             .or(
                 () ->
                     files
                         .getSection("services", profile.getOrDefault("services", ""))
-                        .flatMap(services -> services.property("s3.endpoint_url")))
+                        .flatMap(
+                            services ->
+                                services.property(
+                                    service.toLowerCase(Locale.ROOT) + ".endpoint_url")))
             .or(() -> Optional.ofNullable(profile.get("endpoint_url")));
     if (url.isPresent() && !url.get().matches("https?://[^\\s/]+(/\\S*)?")) {
       throw Failure.badInput(
-          "the S3 endpoint must be a URL such as https://host, not " + url.get());
+          "the " + service + " endpoint must be a URL such as https://host, not " + url.get());
     }
     return url;
   }
@@ -129,6 +182,10 @@ final class BucketSettings {
           token.isPresent()
               ? AwsSessionCredentials.create(id.get(), secret, token.get())
               : AwsBasicCredentials.create(id.get(), secret));
+    }
+    Optional<String> tokenFile = setting("AWS_WEB_IDENTITY_TOKEN_FILE", "web_identity_token_file");
+    if (tokenFile.isPresent()) {
+      return webIdentity(Path.of(tokenFile.get()));
     }
     if (Stream.of("role_arn", "sso_session", "sso_start_url", "login_session")
         .anyMatch(profile::containsKey)) {
@@ -156,6 +213,30 @@ final class BucketSettings {
     return variable(RELATIVE_URI, "AWS_CONTAINER_CREDENTIALS_FULL_URI").isPresent()
         ? ContainerCredentialsProvider.builder().build()
         : InstanceProfileCredentialsProvider.create();
+  }
+
+  /** Trades the file's token for keys, and again with the file's next token before those expire. */
+  private AwsCredentialsProvider webIdentity(Path token) {
+    String role =
+        setting("AWS_ROLE_ARN", "role_arn")
+            .orElseThrow(() -> Failure.badInput("a web identity token needs AWS_ROLE_ARN"));
+    if (!Files.isReadable(token)) {
+      throw Failure.badInput("cannot read the web identity token " + token);
+    }
+    return StsWebIdentityTokenFileCredentialsProvider.builder()
+        .stsClient(
+            configured(StsClient.builder(), "STS")
+                .credentialsProvider(AnonymousCredentialsProvider.create())
+                .build())
+        .roleArn(role)
+        .roleSessionName(setting("AWS_ROLE_SESSION_NAME", "role_session_name").orElse("evenmatch"))
+        .webIdentityTokenFile(token)
+        .build();
+  }
+
+  /** A variable, or else a line of the profile. */
+  private Optional<String> setting(String variable, String line) {
+    return variable(variable).or(() -> Optional.ofNullable(profile.get(line)));
   }
 
   /** The first of some variables that is set and not empty. */

@@ -1,7 +1,9 @@
 package org.evenmatch.storage;
 
+import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.channels.Channels;
 import java.nio.channels.SeekableByteChannel;
@@ -14,6 +16,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.zip.CRC32C;
@@ -22,6 +26,7 @@ import org.apache.commons.io.function.IORunnable;
 import org.apache.commons.io.output.CloseShieldOutputStream;
 import org.evenmatch.base.Failure;
 import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.awscore.exception.AwsServiceException;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.EncodingType;
@@ -29,12 +34,14 @@ import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
-import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.services.s3.model.S3Object;
 
 /** The objects in a folder of an S3 bucket. What a retry may cure fails as NOT_NOW. */
 public final class BucketStore implements ObjectStore {
   private static final Duration LAG = Duration.ofSeconds(30);
+  private static final Duration FIRST_PAUSE = Duration.ofMillis(500);
+  private static final Duration LONGEST_PAUSE = Duration.ofSeconds(8);
+  private static final int WRITE_BYTES = 64 << 10;
   private static final Set<String> PASSING =
       Set.of(
           "RequestTimeout",
@@ -47,6 +54,7 @@ public final class BucketStore implements ObjectStore {
   private final WritesInDoubt inDoubt = new WritesInDoubt();
   private final S3Client s3;
   private final Duration lag;
+  private final int partBytes;
   private final String bucket;
 
   /** Empty, or ends in a slash. */
@@ -54,10 +62,11 @@ public final class BucketStore implements ObjectStore {
 
   /** Takes the endpoint and the keys from these variables, and the files that they name. */
   public BucketStore(BucketUrl folder, Map<String, String> environment) {
-    this(folder, environment, LAG);
+    this(folder, environment, LAG, BucketUpload.PART_BYTES);
   }
 
-  BucketStore(BucketUrl folder, Map<String, String> environment, Duration lag) {
+  BucketStore(BucketUrl folder, Map<String, String> environment, Duration lag, int partBytes) {
+    this.partBytes = partBytes;
     this.lag = lag;
     try {
       s3 = new BucketSettings(environment).client(inDoubt);
@@ -131,14 +140,18 @@ public final class BucketStore implements ObjectStore {
   }
 
   SeekableByteChannel channel(Entry object) {
-    return new BucketDownload(s3, url(object.key()), object);
+    return new BucketDownload(s3, url(object.key()), patience(), object);
   }
 
   @Override
   public Entry write(String key, Content content) throws IOException {
-    try (BucketUpload upload = new BucketUpload(s3, url(key), lag.multipliedBy(2))) {
+    try (BucketUpload upload = new BucketUpload(s3, url(key), patience(), partBytes)) {
       CRC32C checksum = new CRC32C();
-      content.writeTo(new CheckedOutputStream(CloseShieldOutputStream.wrap(upload), checksum));
+      OutputStream out =
+          new BufferedOutputStream(
+              new CheckedOutputStream(CloseShieldOutputStream.wrap(upload), checksum), WRITE_BYTES);
+      content.writeTo(CloseShieldOutputStream.wrap(out));
+      out.flush();
       Entry written = new Entry(key, upload.size(), upload.finish());
       // Some stores show another ETag than they have answered with.
       Predicate<Entry> isWritten =
@@ -193,12 +206,13 @@ public final class BucketStore implements ObjectStore {
   }
 
   /** Makes a request, which the SDK tries several times, and words its failure. */
-  static <T> T call(BucketUrl url, Supplier<T> request) throws NoSuchFileException {
+  static <T> T call(BucketUrl url, Duration patience, Supplier<T> request)
+      throws NoSuchFileException {
     try {
-      return request.get();
+      return patiently(patience, request);
     } catch (NoSuchKeyException _) {
       throw new NoSuchFileException(url.toString());
-    } catch (S3Exception e) {
+    } catch (AwsServiceException e) {
       int status = e.statusCode();
       if (status == 412) {
         throw BucketDownload.changed(url);
@@ -223,8 +237,32 @@ public final class BucketStore implements ObjectStore {
     }
   }
 
+  /** A store that asks its callers to slow down may need far longer than the SDK's few seconds. */
+  private static <T> T patiently(Duration patience, Supplier<T> request) {
+    long deadline = System.nanoTime() + patience.toNanos();
+    for (long pause = FIRST_PAUSE.toNanos();
+        ;
+        pause = Math.min(2 * pause, LONGEST_PAUSE.toNanos())) {
+      try {
+        return request.get();
+      } catch (AwsServiceException e) {
+        long left = deadline - System.nanoTime();
+        if (left <= 0 || !(e.isThrottlingException() || e.statusCode() == 503)) {
+          throw e;
+        }
+        LockSupport.parkNanos(
+            Math.min(left, ThreadLocalRandom.current().nextLong(pause / 2, pause)));
+      }
+    }
+  }
+
+  /** For a store that is overloaded, or takes no bytes. */
+  private Duration patience() {
+    return lag.multipliedBy(2);
+  }
+
   private <T> T call(String key, Supplier<T> request) throws NoSuchFileException {
-    return call(url(key), request);
+    return call(url(key), patience(), request);
   }
 
   private BucketUrl url(String key) {

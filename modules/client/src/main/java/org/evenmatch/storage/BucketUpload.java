@@ -1,13 +1,11 @@
 package org.evenmatch.storage;
 
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
 import org.apache.commons.io.function.Uncheck;
@@ -21,27 +19,29 @@ import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
 import software.amazon.awssdk.utils.Md5Utils;
 
-/**
- * Streams an object of any size through one part's memory. Only {@link #finish} makes it appear.
- */
+/** Streams an object in parts. Only {@link #finish} makes it appear. */
 final class BucketUpload extends OutputStream {
-  private static final int FIRST_PART_BYTES = 8 << 20;
+  /**
+   * Some stores demand equal parts, and the size is not known. The 10,000 that S3 allows hold 880
+   * GB.
+   */
+  static final int PART_BYTES = 84 << 20;
 
-  /** Parts grow after so many, so that the 10,000 that S3 allows hold 880 GB. */
-  private static final int PARTS_OF_A_SIZE = 500;
+  private static final int MOST_PARTS = 10_000;
 
   private final S3Client s3;
   private final BucketUrl url;
   private final Duration stall;
   private final List<CompletedPart> parts = new ArrayList<>();
-  private byte[] part = new byte[0];
-  private int filled;
+  private final PartBuffer part = new PartBuffer();
+  private final int partBytes;
   private long size;
   private volatile long lastProgress;
   private @Nullable String multipart;
 
   /** A request ends once the store has taken none of its bytes for {@code stall}. */
-  BucketUpload(S3Client s3, BucketUrl url, Duration stall) {
+  BucketUpload(S3Client s3, BucketUrl url, Duration stall, int partBytes) {
+    this.partBytes = partBytes;
     this.stall = stall;
     this.s3 = s3;
     this.url = url;
@@ -64,15 +64,11 @@ final class BucketUpload extends OutputStream {
   @Override
   public void write(byte[] bytes, int from, int length) throws IOException {
     for (int done = 0; done < length; ) {
-      int partBytes = FIRST_PART_BYTES * (1 + parts.size() / PARTS_OF_A_SIZE);
-      int count = Math.min(length - done, partBytes - filled);
+      int count = Math.min(length - done, partBytes - part.size());
       if (count == 0) {
         sendPart();
-      } else if (filled + count > part.length) {
-        part = Arrays.copyOf(part, Math.clamp(2L * part.length, filled + count, partBytes));
       }
-      System.arraycopy(bytes, from + done, part, filled, count);
-      filled += count;
+      part.write(bytes, from + done, count);
       done += count;
     }
     size += length;
@@ -95,6 +91,7 @@ final class BucketUpload extends OutputStream {
     String tag =
         BucketStore.call(
                 url,
+                stall,
                 () ->
                     s3.completeMultipartUpload(
                         r ->
@@ -123,17 +120,22 @@ final class BucketUpload extends OutputStream {
     return Waits.unless(
         () -> System.nanoTime() - lastProgress > stall.toNanos(),
         url + ": the store has stopped taking the upload",
-        () -> Uncheck.get(() -> BucketStore.call(url, request)));
+        () -> Uncheck.get(() -> BucketStore.call(url, stall, request)));
   }
 
   private void sendPart() throws IOException {
     if (multipart == null) {
       multipart =
           BucketStore.call(
-                  url, () -> s3.createMultipartUpload(r -> r.bucket(url.bucket()).key(url.key())))
+                  url,
+                  stall,
+                  () -> s3.createMultipartUpload(r -> r.bucket(url.bucket()).key(url.key())))
               .uploadId();
     }
     int number = parts.size() + 1;
+    if (number > MOST_PARTS) {
+      throw Failure.badInput(url + ": one object holds 880 GB at most; export to a folder");
+    }
     String md5 = Md5Utils.md5AsBase64(content());
     String tag =
         send(() ->
@@ -147,11 +149,11 @@ final class BucketUpload extends OutputStream {
                     body()))
             .eTag();
     parts.add(CompletedPart.builder().partNumber(number).eTag(tag).build());
-    filled = 0;
+    part.clear();
   }
 
   private InputStream content() {
-    return new ProxyInputStream(new ByteArrayInputStream(part, 0, filled)) {
+    return new ProxyInputStream(Uncheck.get(part::read)) {
       @Override
       protected void afterRead(int count) {
         lastProgress = System.nanoTime();
@@ -160,11 +162,12 @@ final class BucketUpload extends OutputStream {
   }
 
   private RequestBody body() {
-    return RequestBody.fromContentProvider(this::content, filled, "application/octet-stream");
+    return RequestBody.fromContentProvider(this::content, part.size(), "application/octet-stream");
   }
 
   @Override
-  public void close() {
+  public void close() throws IOException {
+    part.close();
     if (multipart != null) {
       abort(s3, url, multipart);
       multipart = null;

@@ -57,8 +57,8 @@ final class Checkpoints {
     static final Comparator<Checkpoint> PROGRESS =
         Comparator.comparingLong(Checkpoint::generation).thenComparingLong(Checkpoint::progress);
 
-    FrameParts encodeWith(ClusterState whole) {
-      return FrameParts.of(new InParts(generation, progress, FrameParts.of(whole)));
+    FrameParts encodeWith(FrozenState whole) {
+      return FrameParts.of(new InParts(generation, progress, whole.encode()));
     }
   }
 
@@ -124,7 +124,7 @@ final class Checkpoints {
     if (!term.read(state -> schedule.isDue(state, clock.getAsLong()))) {
       return;
     }
-    record Taken(long compactions, long releases, Checkpoint position, byte[] file) {}
+    record Taken(long compactions, long releases, Checkpoint position, FrozenState state) {}
     Taken taken =
         term.read(
             state -> {
@@ -135,8 +135,9 @@ final class Checkpoints {
                   retention.compactions(),
                   retention.held().releases(),
                   position,
-                  RaftSnapshot.file(Voters.NONE, () -> position.encodeWith(state)));
+                  new FrozenState(state, _ -> {}));
             });
+    byte[] bytes = RaftSnapshot.file(Voters.NONE, () -> taken.position().encodeWith(taken.state()));
     int copies = term.read(state -> state.files().locations().requiredCopies());
     // The last holders come first, because an old log may not know of newer members.
     List<String> last = term.read(state -> state.files().retention().checkpointHolders());
@@ -145,7 +146,7 @@ final class Checkpoints {
         Comparator.comparing((Peer peer) -> !last.contains(peer.member().id()))
             .thenComparing(Peer::voter));
     DurabilityPolicy policy = new DurabilityPolicy(copies - 1, peers);
-    Sent sent = send(taken.position(), taken.file(), order, policy);
+    Sent sent = send(taken.position(), bytes, order, policy);
     List<String> holders = sent.holders();
     if (!policy.isDurable(holders)) {
       // A new leader may not have heard from the voters that elected it yet.

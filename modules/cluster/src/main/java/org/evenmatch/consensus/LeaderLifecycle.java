@@ -2,6 +2,7 @@ package org.evenmatch.consensus;
 
 import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -15,12 +16,14 @@ import org.evenmatch.consensus.Voters.Voter;
 import org.evenmatch.durability.MemberExpiry;
 import org.evenmatch.membership.Address;
 import org.evenmatch.membership.Cluster;
+import org.evenmatch.membership.Cluster.Peer;
 import org.evenmatch.membership.DataFolder;
 import org.evenmatch.membership.HeartbeatRequest;
 import org.evenmatch.membership.HeartbeatSender;
 import org.evenmatch.membership.LeaderClient;
 import org.evenmatch.membership.LeaderRef;
 import org.evenmatch.membership.Leadership;
+import org.evenmatch.membership.MemberView;
 import org.evenmatch.membership.MembershipTracker;
 import org.evenmatch.membership.Threads;
 import org.evenmatch.metadata.Query;
@@ -55,7 +58,7 @@ final class LeaderLifecycle implements AutoCloseable {
       TermCheck check,
       MembershipTracker membership) {
     CommandOutcome query(Query<?> query) {
-      return query.frequent() && check.passes() ? session.answer(query) : session.query(query);
+      return check.passes() ? session.answer(query) : session.query(query);
     }
   }
 
@@ -88,16 +91,18 @@ final class LeaderLifecycle implements AutoCloseable {
     rpc.serve(
         RemoteMetadata.SUBMIT, submission -> activeTerm().session().submit(submission.command()));
     rpc.serve(RemoteMetadata.QUERY, question -> activeTerm().query(question.query()));
-    rpc.serve(
-        TermCheck.TERM,
-        log ->
-            currentReplica
-                .get()
-                .filter(replica -> replica.voting() && replica.name().equals(log))
-                .map(RaftReplica::term)
-                .orElse(0L));
+    rpc.serve(TermCheck.TERM, this::termOn);
     rpc.serve(VOTES, _ -> votes(activeTerm().replica()));
+    rpc.serve(Readiness.LACKS, question -> lacks(activeTerm(), question));
     rpc.serve(LeadershipTransfer.REACH, sample -> sample.reached(link::echo));
+  }
+
+  private long termOn(LogName log) {
+    return currentReplica
+        .get()
+        .filter(replica -> replica.voting() && replica.name().equals(log))
+        .map(RaftReplica::term)
+        .orElse(0L);
   }
 
   boolean leading() {
@@ -109,6 +114,34 @@ final class LeaderLifecycle implements AutoCloseable {
     return new Cluster.Votes(
         replica.voters().current().size(),
         Stream.concat(Stream.of(heartbeatSender.self().member().name()), followers).toList());
+  }
+
+  private String lacks(ActiveTerm term, Readiness.Question question) {
+    Peer node =
+        term.membership()
+            .view()
+            .peer(question.node())
+            .filter(peer -> peer.boot().equals(question.boot()))
+            .orElse(null);
+    if (node == null) {
+      return "the leader has not heard of its start";
+    }
+    RaftReplica replica = term.replica();
+    Voters voters = replica.settledVoters().orElse(null);
+    if (voters == null) {
+      return "the voters are changing";
+    }
+    boolean vouched =
+        term.session()
+            .read(state -> state.files().locations().ledger(question.node()).boot())
+            .equals(question.boot());
+    boolean seated = voters.all().anyMatch(voter -> voter.name().equals(node.member().name()));
+    // The old Raft id of a node that has restarted quickly counts as heard for some seconds.
+    if (seated && !voters.has(question.voter())) {
+      return Readiness.NO_VOTE;
+    }
+    int wanted = 2 * term.session().read(state -> state.members().tolerate()) + 1;
+    return Readiness.lacks(node, vouched, seated, votes(replica), wanted);
   }
 
   private ActiveTerm activeTerm() {
@@ -162,13 +195,14 @@ final class LeaderLifecycle implements AutoCloseable {
     TermCheck check =
         new TermCheck(
             number,
+            () -> membership.view().peers().size(),
             replica::settledVoters,
-            voter ->
-                rpc.call(
-                    voter.address(),
-                    TermCheck.TERM,
-                    new LogName(ref.generation(), voter.id()),
-                    TermCheck.TIMEOUT));
+            voter -> {
+              LogName log = new LogName(ref.generation(), voter.id());
+              return log.equals(replica.name())
+                  ? termOn(log)
+                  : rpc.call(voter.address(), TermCheck.TERM, log, TermCheck.TIMEOUT);
+            });
     ActiveTerm next = new ActiveTerm(replica, ref, session, check, membership);
     activeTerm = next;
     link.learn(ref);
@@ -184,6 +218,7 @@ final class LeaderLifecycle implements AutoCloseable {
             System.nanoTime());
     Duration period = HeartbeatRequest.period(membership.view().peers().size());
     session.repeat("handover", period.dividedBy(4), () -> handOverIfDue(next, transfer));
+    session.repeat("succession", CHECK, () -> giveWayIfDue(next));
     session.repeat(
         "checkpoints",
         KEEP_VOTERS,
@@ -210,6 +245,22 @@ final class LeaderLifecycle implements AutoCloseable {
                   successor.name());
               replica.handOver(successor);
             });
+  }
+
+  private void giveWayIfDue(ActiveTerm current) {
+    MemberView view = current.membership().view();
+    List<String> better =
+        view.peer(folder.nodeId())
+            .map(self -> Succession.better(self, view.peers()))
+            .orElse(List.of());
+    if (!better.isEmpty()) {
+      Succession.choose(better, new Followers(current.replica()).caughtUp())
+          .ifPresent(
+              successor -> {
+                LOG.info("this node hands the lead to {}", successor.name());
+                current.replica().handOver(successor);
+              });
+    }
   }
 
   private void start(ActiveTerm current, String name, Consumer<Leadership> duty) {

@@ -15,12 +15,17 @@ import org.evenmatch.membership.Cluster;
 import org.evenmatch.membership.Cluster.Peer;
 import org.evenmatch.membership.DataFolder;
 import org.evenmatch.membership.DiskMonitor;
+import org.evenmatch.membership.HeartbeatRequest;
 import org.evenmatch.membership.HeartbeatSender;
 import org.evenmatch.membership.Hello;
 import org.evenmatch.membership.LeaderClient;
+import org.evenmatch.membership.LeadersMetadata;
 import org.evenmatch.membership.Leadership;
 import org.evenmatch.membership.NodeGate;
+import org.evenmatch.membership.Phase;
+import org.evenmatch.membership.StateReader;
 import org.evenmatch.membership.Threads;
+import org.evenmatch.membership.Vitals;
 import org.evenmatch.metadata.Member;
 import org.evenmatch.metadata.Metadata;
 import org.evenmatch.rpc.Operation;
@@ -37,6 +42,9 @@ public final class LiveCluster implements Cluster, AutoCloseable {
   private static final Duration DISK_WATCH = Duration.ofSeconds(1);
   private static final Duration LEADER_WATCH = Duration.ofMillis(50);
 
+  /** In a cluster with fewer, a node asks often whether it is ready. */
+  private static final int FEW_MEMBERS = 50;
+
   private final DataFolder folder;
   private final LeaderClient link;
   private final HeartbeatSender heartbeatSender;
@@ -46,6 +54,8 @@ public final class LiveCluster implements Cluster, AutoCloseable {
   private final FastElection fastElection;
   private final List<Thread> threads = new ArrayList<>();
   private final Abdication abdication = new Abdication();
+  private volatile String lacks = "its services do not run yet";
+  private volatile boolean closed;
 
   /**
    * Starts to look for the cluster.
@@ -86,6 +96,7 @@ public final class LiveCluster implements Cluster, AutoCloseable {
         raftNode);
     heartbeatSender.start();
     threads.add(folder.disk().start());
+    threads.add(vitals().start());
     threads.add(Threads.repeat("checkpoint-room", ROOM_CHECK, checkpoints::reserveRoom));
     threads.add(Threads.repeat("disk-watch", DISK_WATCH, this::watchDisk));
     threads.add(Threads.repeat("leader-lifecycle", Duration.ZERO, lifecycle::step));
@@ -106,6 +117,64 @@ public final class LiveCluster implements Cluster, AutoCloseable {
   /** Tells the other nodes that this one is up. */
   public void serve() {
     heartbeatSender.serve();
+    Thread.startVirtualThread(this::awaitReadiness);
+  }
+
+  private void awaitReadiness() {
+    while (heartbeatSender.phase() == Phase.STARTING && !closed) {
+      String voter = replica().filter(RaftReplica::upToDate).map(it -> it.name().id()).orElse("");
+      Readiness.Question question = new Readiness.Question(folder.nodeId(), self().boot(), voter);
+      try {
+        lacks = link.call(Readiness.LACKS, question, METADATA_TIMEOUT);
+      } catch (Failure e) {
+        lacks = e.getMessage();
+      }
+      if (lacks.isEmpty()) {
+        heartbeatSender.reach(Phase.READY);
+      }
+      Threads.sleep(
+          HeartbeatRequest.period(peers().size()).dividedBy(peers().size() < FEW_MEMBERS ? 10 : 1));
+    }
+  }
+
+  @Override
+  public String transition() {
+    return switch (heartbeatSender.phase()) {
+      case STARTING -> "this node is starting: " + lacks;
+      case READY -> "";
+      case LEAVING, ENDED, STOPPED -> "this node is stopping";
+    };
+  }
+
+  /** Has the others keep the lead, tasks and reads away from this node. */
+  public void leave() {
+    heartbeatSender.reach(Phase.LEAVING);
+  }
+
+  /** Whether this node leads, and another voter could. */
+  public boolean awaitsSuccessor() {
+    return lifecycle.leading()
+        && peers().stream()
+            .anyMatch(
+                peer ->
+                    peer.voter()
+                        && peer.up()
+                        && !peer.avoided()
+                        && !peer.member().id().equals(folder.nodeId()));
+  }
+
+  /**
+   * Tells the others that this node is about to exit. If its copies counted and its disk works,
+   * they go on counting for a while.
+   */
+  public void signOff() {
+    Phase last = lacks.isEmpty() ? Phase.STOPPED : Phase.ENDED;
+    try {
+      requireDisk();
+    } catch (Failure _) {
+      last = Phase.ENDED;
+    }
+    heartbeatSender.reach(last);
   }
 
   /** Why this node has no leader, or empty if it has one. */
@@ -198,6 +267,14 @@ public final class LiveCluster implements Cluster, AutoCloseable {
     return List.copyOf(Threads.askAll(peers(), this::probed).values());
   }
 
+  /** Whether enough voters answer a call right now to elect a leader. */
+  public boolean mostVotersAnswer() {
+    List<Peer> voters = peers().stream().filter(Peer::voter).toList();
+    long answering =
+        Threads.askAll(voters, this::probed).values().stream().filter(Peer::up).count();
+    return 2 * answering > voters.size();
+  }
+
   /** Only voters get a call, as a thousand handshakes would hold up the election. */
   private Peer probed(Peer peer) {
     String address = peer.member().address();
@@ -205,14 +282,7 @@ public final class LiveCluster implements Cluster, AutoCloseable {
         peer.voter()
             ? link.echo(address, PROBE)
             : Address.parse(address).probe((int) PROBE.toMillis()) == Address.Reach.ACCEPTS;
-    return new Peer(
-        peer.member(),
-        peer.boot(),
-        up && peer.diskFault() == null,
-        peer.voter(),
-        peer.draining(),
-        peer.freeBytes(),
-        peer.diskFault());
+    return peer.with(up && peer.diskFault() == null, peer.departure());
   }
 
   @Override
@@ -258,8 +328,18 @@ public final class LiveCluster implements Cluster, AutoCloseable {
   }
 
   @Override
+  public Vitals vitals() {
+    return folder.disk().vitals();
+  }
+
+  @Override
   public Metadata metadata() {
-    return new RemoteMetadata(this::callPatiently);
+    return LeadersMetadata.or(new RemoteMetadata(this::callPatiently));
+  }
+
+  @Override
+  public Optional<StateReader> voterState() {
+    return replica().filter(RaftReplica::voting).map(replica -> replica.state()::read);
   }
 
   private <Q, A> A callPatiently(Operation<Q, A> operation, Q request) {
@@ -286,6 +366,7 @@ public final class LiveCluster implements Cluster, AutoCloseable {
 
   @Override
   public void close() {
+    closed = true;
     threads.forEach(Thread::interrupt);
     heartbeatSender.close();
     lifecycle.close();

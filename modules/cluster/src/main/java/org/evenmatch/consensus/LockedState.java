@@ -1,12 +1,17 @@
 package org.evenmatch.consensus;
 
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.apache.commons.io.IOUtils;
 import org.evenmatch.base.Compression;
 import org.evenmatch.base.Failure;
+import org.evenmatch.base.FormatVersion;
 import org.evenmatch.base.FrameParts;
 import org.evenmatch.base.Wire;
 import org.evenmatch.membership.Hello;
@@ -24,6 +29,12 @@ final class LockedState {
    */
   record Entry(int format, List<byte[]> commands, @Nullable Long time) {}
 
+  /** A measurement, and a number of bytes of commands. */
+  record Size(long bytes, long logged) {}
+
+  /** What a change of unknown size counts as. It outdates every measurement. */
+  private static final long UNKNOWN_BYTES = 1L << 40;
+
   /** Longer entries are compressed, as the leader sends each to four followers. */
   private static final int PLAIN_BYTES = 4096;
 
@@ -35,6 +46,8 @@ final class LockedState {
 
   private final LogClock clock;
   private @Nullable ClusterState state = ClusterState.empty();
+  private @Nullable Size size;
+  private long logged;
   private volatile boolean idle = true;
   private volatile long lastChange;
 
@@ -51,7 +64,7 @@ final class LockedState {
   }
 
   static byte[] entry(List<byte[]> commands, @Nullable Long time) {
-    byte[] plain = Wire.encode(new Entry(Hello.FORMAT, commands, time));
+    byte[] plain = Wire.encode(new Entry(FormatVersion.current(), commands, time));
     return plain.length <= PLAIN_BYTES ? plain : Compression.compress(plain, 0, plain.length);
   }
 
@@ -66,6 +79,7 @@ final class LockedState {
     List<Command<?>> commands =
         entry.commands().stream().<Command<?>>map(LockedState::command).toList();
     ClusterState current = present();
+    entry.commands().forEach(it -> logged += Compression.isFrame(it) ? UNKNOWN_BYTES : it.length);
     if (entry.time() != null) {
       clock.follow(entry.time(), idle);
     }
@@ -84,12 +98,15 @@ final class LockedState {
     if (entry.format() >= TRIMS_REQUESTS) {
       current.trimRequests();
     }
+    current.orders().notice(current.datasets(), current.runs().time(0));
     note(current);
     return outcomes;
   }
 
   private void note(ClusterState current) {
     idle = current.runs().idle();
+    // A snapshot of this state must lack no field, even before a heartbeat has told of an upgrade.
+    FormatVersion.reached(current.members().clusterVersion());
   }
 
   private static Entry decode(byte[] stored) {
@@ -109,21 +126,50 @@ final class LockedState {
     return reader.apply(present());
   }
 
-  synchronized byte[] encode() {
-    return Wire.compress(present());
+  synchronized FrozenState freeze() {
+    long at = logged;
+    return new FrozenState(present(), bytes -> measured(new Size(bytes, at)));
+  }
+
+  byte[] encode() {
+    return freeze().encode().join();
+  }
+
+  private synchronized void measured(Size latest) {
+    if (size == null || size.logged <= latest.logged) {
+      size = latest;
+    }
+  }
+
+  /** The size when the state was last encoded or decoded, and the bytes of commands since. */
+  synchronized @Nullable Size size() {
+    return size == null ? null : new Size(size.bytes, logged - size.logged);
+  }
+
+  /** Grows by the bytes of each command. */
+  synchronized long logged() {
+    return logged;
   }
 
   void restore(byte[] encoded) {
     restore(() -> Wire.decode(encoded, ClusterState.class));
   }
 
-  void restore(FrameParts encoded) {
+  synchronized void restore(FrameParts encoded) {
     restore(() -> encoded.decode(ClusterState.class));
+    try (InputStream plain = encoded.open()) {
+      long bytes = FrozenState.Scale.of(present()).size(IOUtils.consume(plain), encoded);
+      measured(new Size(bytes, logged));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** The old state goes first, as two may not fit the heap. If this fails, none is left. */
   private synchronized void restore(Supplier<ClusterState> decoder) {
     release();
+    logged += UNKNOWN_BYTES;
+    size = null;
     state = decoder.get();
     note(state);
   }

@@ -13,6 +13,7 @@ import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.FileInfo;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.StateMachineStorage;
@@ -25,6 +26,7 @@ import org.apache.ratis.util.LifeCycle;
 import org.apache.ratis.util.MD5FileUtil;
 import org.evenmatch.base.FrameParts;
 import org.evenmatch.base.SyncedFiles;
+import org.evenmatch.membership.Threads;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,9 +36,9 @@ import org.jspecify.annotations.Nullable;
  * whose {@code @c} is its tag. An entry of over 4 KiB is in a zstd frame. An entry without commands
  * confirms the leader for a read.
  *
- * <p>A voter writes a snapshot every 8,192 entries, or sooner if they took 3 s to apply, which
- * keeps a start short. It keeps the last two, and deletes the segments that are more than 256
- * entries older.
+ * <p>A voter writes a snapshot every 8,192 entries, or sooner if they took 3 s to apply or had 32
+ * MiB, which keeps a start short. It keeps the last two, and deletes the segments that are more
+ * than 256 entries older.
  */
 final class MetadataStateMachine extends BaseStateMachine {
   /** An entry's outcomes. They never leave the leader's process in this form. */
@@ -50,13 +52,20 @@ final class MetadataStateMachine extends BaseStateMachine {
   /** A start of the cluster applies the entries after the last snapshot again. */
   private static final Duration LONGEST_REPLAY = Duration.ofSeconds(3);
 
+  /** Snapshots so close spare the {@link StateLimit} of large nodes all measuring of its own. */
+  private static final long MOST_BYTES = 32 << 20;
+
+  private record Draft(TermIndex last, Voters voters, CompletableFuture<FrameParts> state) {}
+
   private final AtomicLong nanosSinceSnapshot = new AtomicLong();
+  private final AtomicLong bytesSinceSnapshot = new AtomicLong();
   private final SimpleStateMachineStorage snapshots = new SimpleStateMachineStorage();
   private final LockedState state = new LockedState();
   private final boolean founding;
   private final Runnable onRoleChange;
   private volatile Voters voters = Voters.NONE;
   private volatile boolean logFailed;
+  private volatile @Nullable Draft draft;
 
   MetadataStateMachine(boolean founding, Runnable onRoleChange) {
     this.founding = founding;
@@ -76,10 +85,25 @@ final class MetadataStateMachine extends BaseStateMachine {
     return logFailed;
   }
 
-  /** Whether the entries since the last snapshot took long. It then counts anew. */
+  /** Whether a snapshot waits to be stored, or the entries since the last were slow or long. */
   boolean claimSnapshot() {
+    Draft pending = draft;
+    if (pending != null) {
+      return pending.state.isDone();
+    }
     long most = LONGEST_REPLAY.toNanos();
-    return nanosSinceSnapshot.getAndUpdate(nanos -> nanos < most ? nanos : 0) >= most;
+    return nanosSinceSnapshot.getAndUpdate(nanos -> nanos < most ? nanos : 0) >= most
+        || bytesSinceSnapshot.getAndUpdate(bytes -> bytes < MOST_BYTES ? bytes : 0) >= MOST_BYTES;
+  }
+
+  /**
+   * Waits until the next {@link #takeSnapshot} can store the snapshot that is under way, if any.
+   */
+  void awaitDraft() {
+    Draft pending = draft;
+    if (pending != null) {
+      var _ = Threads.get(pending.state.handle((_, _) -> true));
+    }
   }
 
   @Override
@@ -116,6 +140,7 @@ final class MetadataStateMachine extends BaseStateMachine {
     }
     SyncedFiles.sync(file);
     RaftSnapshot snapshot = RaftSnapshot.read(file);
+    draft = null;
     state.restore(snapshot.state());
     voters = snapshot.voters();
     setLastAppliedTermIndex(latest.getTermIndex());
@@ -125,6 +150,7 @@ final class MetadataStateMachine extends BaseStateMachine {
   public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
     LogEntryProto entry = transaction.getLogEntry();
     long start = System.nanoTime();
+    long before = state.logged();
     List<CommandOutcome> outcomes =
         state.apply(
             entry.getStateMachineLogEntry().getLogData().toByteArray(),
@@ -134,18 +160,47 @@ final class MetadataStateMachine extends BaseStateMachine {
     }
     updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
     nanosSinceSnapshot.addAndGet(System.nanoTime() - start);
+    bytesSinceSnapshot.addAndGet(state.logged() - before);
     return CompletableFuture.completedFuture(new Outcomes(outcomes));
   }
 
+  /**
+   * No entry is applied during this call. So a large state is only frozen in it, and encoded on
+   * another thread. A later call stores it.
+   */
   @Override
   public long takeSnapshot() throws IOException {
-    TermIndex last = getLastAppliedTermIndex();
+    Draft pending = draft;
+    if (pending == null) {
+      pending = beginSnapshot();
+      draft = pending;
+    }
+    if (!pending.state.isDone()) {
+      return RaftLog.INVALID_LOG_INDEX;
+    }
+    draft = null;
+    if (pending.state.isCompletedExceptionally()) {
+      throw new IOException("the state cannot be encoded", pending.state.exceptionNow());
+    }
+    TermIndex last = pending.last;
     Path file = snapshots.getSnapshotFile(last.getTerm(), last.getIndex()).toPath();
-    StoredLog.save(file, new RaftSnapshot(voters, state.<FrameParts>read(FrameParts::of))::writeTo);
+    StoredLog.save(file, new RaftSnapshot(pending.voters, pending.state.join())::writeTo);
     FileInfo stored = new FileInfo(file, MD5FileUtil.readStoredMd5ForFile(file.toFile()));
     snapshots.updateLatestSnapshot(new SingleFileSnapshotInfo(stored, last));
-    nanosSinceSnapshot.set(0);
     return last.getIndex();
+  }
+
+  private Draft beginSnapshot() {
+    nanosSinceSnapshot.set(0);
+    bytesSinceSnapshot.set(0);
+    FrozenState frozen = state.freeze();
+    return new Draft(
+        getLastAppliedTermIndex(),
+        voters,
+        frozen.isLarge()
+            ? CompletableFuture.supplyAsync(
+                frozen::encode, Thread.ofPlatform().daemon().name("snapshot")::start)
+            : CompletableFuture.completedFuture(frozen.encode()));
   }
 
   @Override

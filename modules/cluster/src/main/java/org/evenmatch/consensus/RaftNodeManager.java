@@ -22,6 +22,7 @@ import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import org.evenmatch.base.DiskSpace;
 import org.evenmatch.base.Failure;
+import org.evenmatch.base.FormatVersion;
 import org.evenmatch.base.FrameParts;
 import org.evenmatch.base.SyncedFiles;
 import org.evenmatch.membership.Address;
@@ -378,6 +379,8 @@ final class RaftNodeManager implements AutoCloseable {
     if (!folder.stores()) {
       throw Failure.notNow(setup.name() + " is a compute node, and takes no vote");
     }
+    // No log is begun without a promise, and this release writes none that an older one could run.
+    folder.raiseFormat(FormatVersion.current());
     Path old = folder.part(LOGS).resolve("promised-" + promised);
     if (Files.notExists(old)) {
       Files.createFile(old);

@@ -1,6 +1,8 @@
 package org.evenmatch.consensus;
 
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import org.apache.ratis.thirdparty.io.netty.channel.Channel;
 import org.apache.ratis.thirdparty.io.netty.channel.ChannelHandlerContext;
 import org.apache.ratis.thirdparty.io.netty.channel.ChannelInboundHandlerAdapter;
@@ -11,6 +13,8 @@ import org.apache.ratis.thirdparty.io.netty.channel.socket.nio.NioServerSocketCh
 import org.apache.ratis.thirdparty.io.netty.handler.ssl.SslHandler;
 import org.apache.ratis.thirdparty.io.netty.util.concurrent.DefaultThreadFactory;
 import org.evenmatch.rpc.Handshakes;
+import org.evenmatch.security.Credentials;
+import org.evenmatch.security.PeerCheck;
 
 /** Puts the connections of the Raft port under {@link Handshakes}. */
 final class RaftPortGuard extends ChannelInboundHandlerAdapter {
@@ -21,15 +25,19 @@ final class RaftPortGuard extends ChannelInboundHandlerAdapter {
 
   private final Handshakes handshakes = new Handshakes();
 
-  private RaftPortGuard() {}
+  private final Credentials credentials;
+
+  private RaftPortGuard(Credentials credentials) {
+    this.credentials = credentials;
+  }
 
   private static EventLoopGroup threads(int count, String name) {
     return new NioEventLoopGroup(count, new DefaultThreadFactory(name, true));
   }
 
-  static ServerChannel listener() {
+  static ServerChannel listener(Credentials credentials) {
     ServerChannel listener = new NioServerSocketChannel();
-    listener.pipeline().addLast(new RaftPortGuard());
+    listener.pipeline().addLast(new RaftPortGuard(credentials));
     return listener;
   }
 
@@ -45,8 +53,24 @@ final class RaftPortGuard extends ChannelInboundHandlerAdapter {
             succeeded -> {
               if (!succeeded) {
                 var _ = connection.close();
+              } else {
+                closeOnceDistrusted(connection);
               }
             });
+  }
+
+  private void closeOnceDistrusted(Channel connection) {
+    PeerCheck peer =
+        credentials.checkOfNode(connection.pipeline().get(SslHandler.class).engine().getSession());
+    Runnable check =
+        () -> {
+          if (!peer.passes()) {
+            var _ = connection.close();
+          }
+        };
+    check.run();
+    Future<?> checks = connection.eventLoop().scheduleWithFixedDelay(check, 1, 1, TimeUnit.SECONDS);
+    var _ = connection.closeFuture().addListener(_ -> checks.cancel(false));
   }
 
   /** Waits for gRPC to have added its TLS handler. */

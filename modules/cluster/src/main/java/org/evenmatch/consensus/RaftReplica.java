@@ -250,8 +250,12 @@ final class RaftReplica {
     complete(send(() -> server.transferLeadershipAsync(request)));
   }
 
+  /** Returns once a snapshot has all that was applied before this call. */
   void takeSnapshot() {
-    complete(requestSnapshot());
+    long applied = division.getInfo().getLastAppliedIndex();
+    while (complete(requestSnapshot()).getLogIndex() < applied) {
+      stateMachine.awaitDraft();
+    }
   }
 
   /** Ratis only counts entries, and one entry may hold thousands of batches. It does not wait. */

@@ -7,6 +7,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.function.Supplier;
+import org.evenmatch.base.FormatVersion;
 import org.evenmatch.base.FrameParts;
 import org.evenmatch.base.Wire;
 import org.evenmatch.membership.Hello;
@@ -24,7 +25,7 @@ record RaftSnapshot(
     Voters voters,
     @JsonDeserialize(using = CompressedState.Parts.class) FrameParts state) {
   RaftSnapshot(Voters voters, FrameParts state) {
-    this(Hello.FORMAT, voters, state);
+    this(FormatVersion.current(), voters, state);
   }
 
   static RaftSnapshot read(Path file) throws IOException {

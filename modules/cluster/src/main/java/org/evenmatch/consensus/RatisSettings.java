@@ -106,7 +106,7 @@ final class RatisSettings {
         (server, _) ->
             server
                 .intercept(new AddresseeCheck(id))
-                .channelFactory(RaftPortGuard::listener)
+                .channelFactory(() -> RaftPortGuard.listener(credentials))
                 .bossEventLoopGroup(RaftPortGuard.ACCEPTOR)
                 .workerEventLoopGroup(RaftPortGuard.WORKERS));
     return parameters;

@@ -49,6 +49,9 @@ record RestartVerdict(
     if (!quorum.displaced().isEmpty()) {
       return describe() + "; " + MOVED;
     }
+    if (!found.otherReleases().isEmpty()) {
+      return describe() + "; restart those nodes with this release, or this node with theirs";
+    }
     return describe() + "; start more voters, or run `evenmatch cluster recover`";
   }
 }

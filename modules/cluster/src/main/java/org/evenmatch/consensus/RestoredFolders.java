@@ -32,7 +32,7 @@ public final class RestoredFolders {
         if (!DataFolder.exists(path)) {
           throw Failure.badInput(path + " is not the data folder of a node");
         }
-        opened.add(DataFolder.openAsItIs(path));
+        opened.add(DataFolder.open(path));
       }
       List<DataFolder> folders = opened.stream().filter(it -> needs(it, cluster)).toList();
       String former = folders.isEmpty() ? "" : commonCluster(folders);

@@ -1,13 +1,8 @@
 package org.evenmatch.consensus;
 
-import java.io.OutputStream;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Locale;
-import org.apache.commons.io.output.CountingOutputStream;
-import org.evenmatch.base.FrameParts;
-import org.evenmatch.base.Wire;
 import org.evenmatch.membership.Threads;
 import org.evenmatch.metadata.ClusterState;
 import org.evenmatch.metadata.Member;
@@ -17,21 +12,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The leader's guard against a state that outgrows a voter. Any member may become one, so the
- * smallest heap counts. Measuring takes long, and waits until enough has been logged to matter.
- * Only the log's writer uses it, between entries, so a measurement misses no admitted command.
+ * smallest heap counts. Measuring takes long, so the size of the latest snapshot serves until
+ * enough has been logged to matter, also for a new leader. Only the log's writer uses it, between
+ * entries, so a measurement misses no admitted command.
  */
 public final class StateLimit {
   /** Below this, the keys that the cluster remembers could use up the limit. */
   private static final long LEAST_BYTES = 32 << 20;
-
-  /** What a field name takes on the heap beside its letters. */
-  private static final int NAME_BYTES = 48;
-
-  /** A listing or a snapshot may hold all names, and is copied on its way from the leader. */
-  private static final int NAME_COPIES = 5;
-
-  /** Snapshots and restarts hold several compressed copies. Usual states shrink far more. */
-  private static final int COMPRESSED_WEIGHT = 2;
 
   /** The state is measured again after commands of this share of the limit. */
   private static final int STEPS = 16;
@@ -68,11 +55,13 @@ public final class StateLimit {
   void admit(boolean grows, int bytes) {
     if (grows && !hasRoom()) {
       if (size <= limit || mayHaveShrunk()) {
-        measured = state.read(Census::of);
-        size = state.read(StateLimit::size);
-        limit = state.read(now -> bytesFor(now.members().all()));
-        measuredAt = System.nanoTime();
-        loggedSince = 0;
+        takeLatest();
+        if (!hasRoom()) {
+          measured = state.read(Census::of);
+          var _ = state.freeze().encode();
+          takeLatest();
+          measuredAt = System.nanoTime();
+        }
       }
       if (size > limit) {
         throw Refusals.full(
@@ -87,6 +76,15 @@ public final class StateLimit {
     loggedSince += bytes;
   }
 
+  private void takeLatest() {
+    LockedState.Size latest = state.size();
+    if (latest != null) {
+      size = latest.bytes();
+      loggedSince = latest.logged();
+      limit = state.read(now -> bytesFor(now.members().all()));
+    }
+  }
+
   /** Whether {@link #admit} would neither measure nor refuse. */
   boolean hasRoom() {
     return size <= limit && loggedSince < limit / STEPS;
@@ -94,26 +92,6 @@ public final class StateLimit {
 
   private boolean mayHaveShrunk() {
     return Threads.passed(RECHECK, measuredAt) && !state.read(Census::of).equals(measured);
-  }
-
-  private static long size(ClusterState state) {
-    // A restore's parts are compressed already, and have passed this limit in their own cluster.
-    long copies =
-        state.backups().restoring != null ? 0 : COMPRESSED_WEIGHT * FrameParts.of(state).bytes();
-    return Math.max(plainSize(state), copies);
-  }
-
-  private static long plainSize(ClusterState state) {
-    CountingOutputStream encoded = new CountingOutputStream(OutputStream.nullOutputStream());
-    Wire.write(state, encoded);
-    return encoded.getByteCount()
-        + state
-            .datasets()
-            .fieldNames()
-            .mapToLong(
-                name ->
-                    NAME_BYTES + (long) NAME_COPIES * name.getBytes(StandardCharsets.UTF_8).length)
-            .sum();
   }
 
   /** The most that the state of a cluster with these members may take. */

@@ -17,6 +17,7 @@ public interface Cluster {
    * @param boot new with every start of its process
    * @param draining whether it is being emptied, and so takes no new files or tasks
    * @param diskFault what is wrong with its disk, if its process runs and is not up for that reason
+   * @param slow what is slow about it
    */
   record Peer(
       Member member,
@@ -25,11 +26,43 @@ public interface Cluster {
       boolean voter,
       boolean draining,
       long freeBytes,
-      @Nullable String diskFault) {
+      @Nullable String diskFault,
+      @Nullable Slowness slow,
+      Departure departure) {
+
     /** A member with no known fault of its disk. */
     public Peer(
         Member member, String boot, boolean up, boolean voter, boolean draining, long freeBytes) {
-      this(member, boot, up, voter, draining, freeBytes, null);
+      this(member, boot, up, voter, draining, freeBytes, null, null, Departure.NONE);
+    }
+
+    /** Whether it should get no task, lead or read that another member can take. */
+    public boolean avoided() {
+      return slow != null || departure.leaving();
+    }
+
+    /** Whether new work should go to it. */
+    public boolean preferred() {
+      return up && !draining && !avoided();
+    }
+
+    /**
+     * Whether it stopped cleanly a short while ago, with its disk whole, and is not ready again
+     * yet. Its copies still count for the files that a commit inherits.
+     */
+    public boolean resting() {
+      return departure.restsUntil() > 0;
+    }
+
+    /** The same member, as it is now. */
+    public Peer with(boolean isUp, Departure now) {
+      return new Peer(member, boot, isUp, voter, draining, freeBytes, diskFault, slow, now);
+    }
+
+    /** Those that are up, without the avoided ones if others are left. */
+    public static List<Peer> best(List<Peer> peers) {
+      boolean choice = peers.stream().anyMatch(peer -> peer.up && !peer.avoided());
+      return peers.stream().filter(peer -> peer.up && !(choice && peer.avoided())).toList();
     }
 
     /** Leaves out the compute nodes. */
@@ -71,6 +104,11 @@ public interface Cluster {
   /** The leader as last heard of. Empty while this node has no contact with one. */
   Optional<Peer> leader();
 
+  /** Why this node is not through with its start, or is stopping; or else empty. */
+  default String transition() {
+    return "";
+  }
+
   /** Asks the leader for its voters, since one that is up may still be catching up. */
   Votes votes();
 
@@ -86,7 +124,17 @@ public interface Cluster {
   /** Throws NOT_NOW if this node's data folder is no longer at its path. It writes nothing. */
   void requireFolder();
 
+  /** Where the store notes the times of its probes. */
+  default Vitals vitals() {
+    return new Vitals();
+  }
+
   Metadata metadata();
+
+  /** This node's copy of the state, if it votes. No answer may rest on it. */
+  default Optional<StateReader> voterState() {
+    return Optional.empty();
+  }
 
   /**
    * Calls the leader, and tries again after every NOT_NOW failure until the time is up. So the

@@ -15,11 +15,13 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.evenmatch.base.DiskSpace;
 import org.evenmatch.base.Failure;
+import org.evenmatch.base.FormatVersion;
 import org.evenmatch.base.SyncedFiles;
 import org.evenmatch.files.FileNames;
 import org.evenmatch.metadata.Member;
@@ -65,12 +67,13 @@ public final class DataFolder implements AutoCloseable {
   private final KnownAncestry ancestry;
   private final Set<Path> parts = ConcurrentHashMap.newKeySet();
   private final DiskMonitor disk = new DiskMonitor(this::probe, Duration.ofSeconds(1));
+  private final AtomicReference<Runnable> onRaise = new AtomicReference<>(() -> {});
   private volatile String cluster = "";
   private volatile String node = Ids.next();
   private volatile Restored restored = Restored.NEVER;
   private volatile String movedFrom = "";
   private volatile boolean stores = true;
-  private int format = Hello.FORMAT;
+  private volatile int format = FormatVersion.OLDEST;
 
   private DataFolder(Path path, FileChannel lock) throws IOException {
     this.path = path;
@@ -79,21 +82,11 @@ public final class DataFolder implements AutoCloseable {
     ancestry = new KnownAncestry(path.resolve("ancestry"));
   }
 
-  /** Opens the folder, creating it if needed. Only one process can have it open. */
+  /**
+   * Opens the folder, creating it if needed. Only one process can have it open. The release that
+   * last used it can still open it, until {@link #raiseFormat}.
+   */
   public static DataFolder open(Path path) {
-    DataFolder folder = openAsItIs(path);
-    try {
-      // The older release must refuse the folder before anything new is written there.
-      folder.raiseFormat();
-      return folder;
-    } catch (RuntimeException e) {
-      folder.close();
-      throw e;
-    }
-  }
-
-  /** The same for a change of {@code identity} alone. The folder's release can still open it. */
-  public static DataFolder openAsItIs(Path path) {
     try {
       SyncedFiles.createPrivateFolder(path);
       FileChannel lock =
@@ -229,7 +222,8 @@ public final class DataFolder implements AutoCloseable {
     }
     format = Integer.parseInt(stored.group(1));
     new Hello("", Hello.reads(format) ? Hello.FORMAT : format, Integer.parseInt(stored.group(2)))
-        .check("the data folder " + path, hello(), "this program");
+        .check("the data folder " + path, Hello.of(""), "this program");
+    FormatVersion.reached(format);
     cluster = stored.group(3);
     node = stored.group(4);
     if (stored.group(5) != null) {
@@ -240,19 +234,28 @@ public final class DataFolder implements AutoCloseable {
   }
 
   /**
+   * Notes a version that the cluster has reached. Releases that lack it refuse the folder from now
+   * on, so this comes before anything of that version is written here.
+   */
+  public void raiseFormat(int version) {
+    if (version > format) {
+      saveFormat(version);
+      onRaise.getAndSet(() -> {}).run();
+    }
+    FormatVersion.reached(version);
+  }
+
+  /**
    * A full disk has no room for a new file, but one digit changes in place, whole or not at all.
    */
-  private void raiseFormat() {
-    if (format == Hello.FORMAT) {
-      return;
-    }
-    int width = Integer.toString(format).length();
-    format = Hello.FORMAT;
+  private synchronized void saveFormat(int version) {
+    int before = format;
     try {
-      save(cluster, node, restored);
+      save(Math.max(before, version), cluster, node, restored);
     } catch (Failure noRoom) {
-      byte[] digits = Integer.toString(Hello.FORMAT).getBytes(StandardCharsets.US_ASCII);
-      if (digits.length != width) {
+      byte[] digits =
+          Integer.toString(Math.max(before, version)).getBytes(StandardCharsets.US_ASCII);
+      if (digits.length != Integer.toString(before).length()) {
         throw noRoom;
       }
       try (FileChannel identity = FileChannel.open(file(), StandardOpenOption.WRITE)) {
@@ -261,6 +264,16 @@ public final class DataFolder implements AutoCloseable {
       } catch (IOException e) {
         throw new Failure(Failure.Kind.BAD_INPUT, "cannot write " + file() + ": " + e, e);
       }
+      format = Math.max(before, version);
+    }
+  }
+
+  /** Puts a write off while the folder has a format that this release cannot write. */
+  void onceWritable(Runnable write) {
+    if (format < FormatVersion.OLDEST) {
+      onRaise.set(write);
+    } else {
+      write.run();
     }
   }
 
@@ -277,7 +290,12 @@ public final class DataFolder implements AutoCloseable {
   }
 
   public Hello hello() {
-    return Hello.of(cluster);
+    return hello(cluster);
+  }
+
+  /** Once the cluster has reached a version, this node works with no release that lacks it. */
+  Hello hello(String inCluster) {
+    return new Hello(inCluster, FormatVersion.current(), Hello.FORMAT, Hello.SCORING);
   }
 
   public KnownAncestry ancestry() {
@@ -364,10 +382,14 @@ public final class DataFolder implements AutoCloseable {
   }
 
   private void save(String newCluster, String newNode, Restored origin) {
+    save(format, newCluster, newNode, origin);
+  }
+
+  private void save(int version, String newCluster, String newNode, Restored origin) {
     String text =
         String.join(
             "\n",
-            "format=" + format,
+            "format=" + version,
             "scoring=" + Hello.SCORING,
             "cluster=" + newCluster,
             "node=" + newNode + "\n");
@@ -383,6 +405,7 @@ public final class DataFolder implements AutoCloseable {
     } catch (IOException e) {
       throw new Failure(Failure.Kind.NOT_NOW, "cannot write " + file() + ": " + e, e);
     }
+    format = version;
     cluster = newCluster;
     node = newNode;
     restored = origin;

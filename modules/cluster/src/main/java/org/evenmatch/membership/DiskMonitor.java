@@ -17,7 +17,6 @@ import org.slf4j.LoggerFactory;
 public final class DiskMonitor {
   static final int STALL_TICKS = 20;
   static final int FAILURES = 3;
-  private static final int TICKS_BETWEEN_PROBES = 2;
   private static final Logger LOG = LoggerFactory.getLogger(DiskMonitor.class);
 
   /** A write that returns once it is on the disk. */
@@ -27,6 +26,7 @@ public final class DiskMonitor {
 
   private final Probe probe;
   private final Duration tick;
+  private final Vitals vitals = new Vitals();
   private volatile @Nullable String fault;
   private int failures;
 
@@ -37,7 +37,11 @@ public final class DiskMonitor {
 
   /** Watches until the thread is interrupted. */
   public Thread start() {
-    return Threads.repeat("disk-monitor", tick.multipliedBy(TICKS_BETWEEN_PROBES), this::step);
+    return Threads.repeat("disk-monitor", tick, this::step);
+  }
+
+  public Vitals vitals() {
+    return vitals;
   }
 
   /** What is wrong with the disk, or null if it works. A full one works. */
@@ -51,7 +55,7 @@ public final class DiskMonitor {
     if (known != null) {
       throw Failure.notNow("its disk " + known);
     }
-    String error = Threads.get(startProbe());
+    String error = Threads.get(startProbe(probe));
     if (!error.isEmpty()) {
       throw failing(error);
     }
@@ -62,7 +66,7 @@ public final class DiskMonitor {
   }
 
   void step() {
-    Future<String> error = startProbe();
+    Future<String> error = startProbe(this::timedProbe);
     int ticks = 0;
     while (!Threads.await(error, tick)) {
       if (Thread.currentThread().isInterrupted()) {
@@ -82,7 +86,16 @@ public final class DiskMonitor {
     }
   }
 
-  private Future<String> startProbe() {
+  private void timedProbe() throws IOException {
+    vitals.syncs().begin();
+    try {
+      probe.write();
+    } finally {
+      vitals.syncs().end();
+    }
+  }
+
+  private static Future<String> startProbe(Probe probe) {
     FutureTask<String> error =
         new FutureTask<>(
             () -> {

@@ -8,12 +8,14 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongSupplier;
 import org.evenmatch.membership.Cluster.Peer;
 import org.evenmatch.membership.MembershipTracker.Contact;
 import org.evenmatch.metadata.Member;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which members count as up. It does no I/O: it takes heartbeats and the results of the
@@ -21,7 +23,7 @@ import org.evenmatch.metadata.Member;
  *
  * <p>Overload must not look like failure. So its clock stops while this process does not run, its
  * time-outs grow with the delays that it sees, and a dead link counts only between two members that
- * have been on time for as long. All times are milliseconds.
+ * have been on time for as long, in one stretch or in several. All times are milliseconds.
  */
 final class FailureDetector {
   private enum State {
@@ -63,6 +65,13 @@ final class FailureDetector {
   /** To a leader that is behind, everyone looks late. Checking all would put it further behind. */
   private static final int CHECKS_PER_TICK = 5;
 
+  /** One in so many storage nodes may be late by chance. */
+  private static final int STORAGE_LOST = 20;
+
+  /** One in so many of all members may be, as cheap machines are taken away in numbers. */
+  private static final int MEMBERS_LOST = 3;
+
+  private final LinkJudge links = new LinkJudge();
   private final LongSupplier nanoClock;
   private final String self;
   private final int tolerate;
@@ -98,6 +107,7 @@ final class FailureDetector {
       Entry entry = entry(peer.member());
       entry.boot = peer.boot();
       entry.freeBytes = peer.freeBytes();
+      entry.judge = new OutlierJudge(peer.slow());
       entry.state = peer.up() ? State.ALIVE : peer.boot().isEmpty() ? State.STARTING : State.DOWN;
     }
     for (Entry entry : entries.values()) {
@@ -148,10 +158,25 @@ final class FailureDetector {
     entry.calledAt = NEVER;
     entry.freeBytes = heartbeat.freeBytes();
     entry.diskFault = heartbeat.diskFault();
+    entry.readings = heartbeat.readings();
+    entry.judge.heard(
+        heartbeat.readings(),
+        entry.judge.doubts(heartbeat.readings()) ? readingsBeside(entry) : List.of(),
+        now);
     entry.holdsLog = heartbeat.holdsLog();
     entry.quiet = heartbeat.quiet();
     entry.unreached = heartbeat.unreached();
     find(heartbeat.doubted()).ifPresent(other -> other.doubted = true);
+  }
+
+  /** A storage node is compared with those that have files to read and a log to sync. */
+  private List<Vitals.Readings> readingsBeside(Entry entry) {
+    return entries.values().stream()
+        .filter(other -> !other.equals(entry) && other.running())
+        .filter(other -> other.stores() || !entry.stores())
+        .map(other -> other.readings)
+        .filter(Objects::nonNull)
+        .toList();
   }
 
   synchronized void probed(Check check, Address.Reach reach, Duration roundTrip) {
@@ -184,29 +209,46 @@ final class FailureDetector {
     if (entries.size() > members.size()) {
       entries.keySet().retainAll(new HashSet<>(members.stream().map(Member::id).toList()));
     }
-    // More late members than may fail together have a common cause: load, a gateway or this node.
     long common =
-        entries.values().stream()
-            .map(Entry::lateness)
-            .filter(lateness -> lateness > 0)
-            .sorted(Comparator.reverseOrder())
-            .skip(tolerate)
-            .findFirst()
-            .orElse(0L);
+        Math.max(
+            commonLateness(entries.values().stream().filter(Entry::stores).toList(), STORAGE_LOST),
+            commonLateness(entries.values(), MEMBERS_LOST));
     entries.values().forEach(entry -> entry.expire(common));
-    LinkJudge.exclude(entries.values(), tolerate, linkTimeout() + 2 * common);
+    links.exclude(entries.values(), tolerate, linkTimeout() + 2 * common, now);
     return entries.values().stream()
         .filter(Entry::needsCheck)
-        .sorted(Comparator.comparingLong(entry -> entry.checkedAt))
+        .sorted(
+            Comparator.comparing((Entry entry) -> !entry.newSuspect)
+                .thenComparingLong(entry -> entry.checkedAt))
         .limit(CHECKS_PER_TICK)
         .map(Entry::startCheck)
         .toList();
   }
 
+  /** More late members than may fail together have a common cause: load, a gateway or this node. */
+  private long commonLateness(Collection<Entry> members, int oneIn) {
+    return members.stream()
+        .map(Entry::lateness)
+        .filter(lateness -> lateness > 0)
+        .sorted(Comparator.reverseOrder())
+        .skip(Math.max(tolerate, members.stream().filter(Entry::running).count() / oneIn))
+        .findFirst()
+        .orElse(0L);
+  }
+
   synchronized Peer describe(Member member, boolean draining) {
     Entry entry = entry(member);
     String fault = entry.running() && !entry.diskFault.isEmpty() ? entry.diskFault : null;
-    return new Peer(member, entry.boot, entry.up(), entry.voter, draining, entry.freeBytes, fault);
+    return new Peer(
+        member,
+        entry.boot,
+        entry.up(),
+        entry.voter,
+        draining,
+        entry.freeBytes,
+        fault,
+        entry.slowness(),
+        Departure.NONE);
   }
 
   /** How well calls go with each of the members. Load is no excuse here. */
@@ -269,7 +311,13 @@ final class FailureDetector {
     /** Whether it counts as down for its links. That lasts while it is not ALIVE. */
     boolean excluded;
 
+    OutlierJudge judge = new OutlierJudge(null);
+
+    /** Whether it is a suspect, and far later than it and the others have lately been. */
+    boolean silent;
+
     // From its last heartbeat.
+    Vitals.@Nullable Readings readings;
     long freeBytes;
     String diskFault = "";
     boolean holdsLog;
@@ -288,6 +336,9 @@ final class FailureDetector {
     long checkedAt = LONG_AGO;
     boolean slow;
     boolean doubted;
+
+    /** Its time-out starts with the first call, so that goes before other checks. */
+    boolean newSuspect;
 
     Entry(Member member) {
       this.member = member;
@@ -320,8 +371,16 @@ final class FailureDetector {
       return running() && !excluded && diskFault.isEmpty();
     }
 
+    @Nullable Slowness slowness() {
+      return !up() ? null : silent && !alive() ? Slowness.ANSWERS : judge.verdict();
+    }
+
     boolean late() {
       return now - dueAt > HeartbeatRequest.promptMillis(entries.size());
+    }
+
+    boolean onTime() {
+      return alive() && !late();
     }
 
     boolean unreachable() {
@@ -361,12 +420,12 @@ final class FailureDetector {
     void expire(long commonLateness) {
       // One that this leader has never heard was probably lost together with the last.
       long suspectAfter = heardAt < 0 ? CHECK_EVERY / 2 : SUSPECT_AFTER;
-      long timeout =
-          answerTimeout()
-              - (heardAt < 0 ? ANSWER : 0)
-              + 2 * Math.max(commonLateness, pastLateness());
+      long allowance = 2 * Math.max(commonLateness, pastLateness());
+      long timeout = answerTimeout() - (heardAt < 0 ? ANSWER : 0) + allowance;
+      silent = !alive() && (silent || (heardAt >= 0 && now - dueAt > suspectAfter + allowance));
       if (state == State.ALIVE && now - dueAt > suspectAfter) {
         state = State.SUSPECT;
+        newSuspect = true;
       }
       boolean rollCall = heardAt < 0 && now - arrivedAt < timeout;
       // One that answers is still of no use if it cannot call.
@@ -379,8 +438,9 @@ final class FailureDetector {
 
     /** Voters are always probed, since the leader judges its own links by them. */
     boolean needsCheck() {
+      newSuspect &= state == State.SUSPECT;
       return running()
-          ? now - checkedAt >= (late() ? CHECK_EVERY / 2 : CHECK_EVERY)
+          ? (newSuspect || now - checkedAt >= (late() ? CHECK_EVERY / 2 : CHECK_EVERY))
               && (voter || doubted || slowSince != NEVER || late() || state == State.SUSPECT)
           : Math.min(now - checkedAt, now - dueAt) > answerTimeout();
     }
@@ -392,6 +452,7 @@ final class FailureDetector {
       }
       checkedAt = now;
       doubted = false;
+      newSuspect = false;
       calledAt = state == State.SUSPECT ? Math.min(calledAt, now) : calledAt;
       return new Check(member, running(), state != State.ALIVE, now);
     }

@@ -1,5 +1,6 @@
 package org.evenmatch.membership;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,51 +18,49 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A copy of a folder still belongs to the original cluster. With its old settings it is a disk
  * that was put back. With another address, or without one of its seeds, it may as well be part of a
- * second cluster, whose users would then act on the original. Only the operator knows which.
+ * second cluster, whose users would then act on the original. Only the operator knows which, as
+ * nothing tells a disk image from its original.
  *
- * @param lock the inode and the time of creation of the folder's lock, which no copy keeps
  * @param cluster the id that the folder had at that start
  * @param move the latest change of the node's id by a move
  */
+@JsonIgnoreProperties("lock") // Format 7 noted an inode.
 public record FolderPlace(
-    String lock,
-    String address,
-    List<String> seeds,
-    @Nullable String cluster,
-    @Nullable Move move) {
+    String address, List<String> seeds, @Nullable String cluster, @Nullable Move move) {
   record Move(String from, String to) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(FolderPlace.class);
 
   /**
-   * Notes where the folder runs now, or refuses a copy with other settings.
+   * Notes where the folder runs now, or refuses other settings than its last.
    *
    * @param moved the operator's word that the folder is to stay in its cluster
    */
   public static void take(DataFolder folder, String address, List<String> seeds, boolean moved) {
+    String cluster = folder.hello().cluster();
+    Optional<FolderPlace> last = read(folder);
+    if (!moved && !cluster.isEmpty()) {
+      FolderPlace here = new FolderPlace(address, seeds, cluster, null);
+      last.ifPresent(it -> here.requireSamePlace(it, folder));
+    }
+    Move move =
+        last.map(FolderPlace::move).filter(it -> it.to.equals(folder.nodeId())).orElse(null);
+    if (last.filter(it -> !it.address.equals(address)).isPresent()) {
+      // It may be a copy, and then replaces its original, which may still start.
+      String former = folder.nodeId();
+      folder.renew();
+      move = new Move(former, folder.nodeId());
+    }
+    folder.movedFrom(move == null ? "" : move.from);
+    FolderPlace now = new FolderPlace(address, seeds, cluster, move);
+    if (!last.equals(Optional.of(now))) {
+      folder.onceWritable(() -> now.save(folder));
+    }
+  }
+
+  private void save(DataFolder folder) {
     try {
-      Path lock = folder.path().resolve("lock");
-      String key =
-          Files.getAttribute(lock, "unix:ino") + " " + Files.getAttribute(lock, "creationTime");
-      String cluster = folder.hello().cluster();
-      Optional<FolderPlace> last = read(folder);
-      if (!moved && !cluster.isEmpty()) {
-        FolderPlace here = new FolderPlace(key, address, seeds, cluster, null);
-        last.ifPresent(it -> here.requireNoStrayCopy(it, folder));
-      }
-      Move move =
-          last.map(FolderPlace::move).filter(it -> it.to.equals(folder.nodeId())).orElse(null);
-      if (last.filter(it -> !it.lock.equals(key) && !it.address.equals(address)).isPresent()) {
-        // It replaces the folder that it was copied from, which may still start.
-        String former = folder.nodeId();
-        folder.renew();
-        move = new Move(former, folder.nodeId());
-      }
-      folder.movedFrom(move == null ? "" : move.from);
-      FolderPlace now = new FolderPlace(key, address, seeds, cluster, move);
-      if (!last.equals(Optional.of(now))) {
-        SyncedFiles.write(file(folder), Wire.encode(now));
-      }
+      SyncedFiles.write(file(folder), Wire.encode(this));
     } catch (IOException e) {
       // A full disk must not keep the node from starting.
       LOG.warn("cannot write {}: {}", file(folder), e.toString());
@@ -75,14 +74,12 @@ public record FolderPlace(
     }
   }
 
-  private void requireNoStrayCopy(FolderPlace last, DataFolder folder) {
-    if (!lock.equals(last.lock)
-        && !(address.equals(last.address) && seeds.containsAll(last.seeds))) {
+  private void requireSamePlace(FolderPlace last, DataFolder folder) {
+    if (!(address.equals(last.address) && seeds.containsAll(last.seeds))) {
       throw Failure.badInput(
-          ("%s is a copy of a data folder that ran at %s with the seeds %s, and still belongs to"
-                  + " that cluster. To make a cluster of its own, run `evenmatch cluster restore`"
-                  + " first. To keep the node in its cluster, start it once with `--moved`. A new"
-                  + " node needs an empty folder")
+          ("%s last ran at %s with the seeds %s, and still belongs to that cluster. To keep the"
+                  + " node in its cluster, start it once with `--moved`. To make a cluster of its own"
+                  + " from a copy, run `evenmatch cluster restore` first. A new node needs an empty folder")
               .formatted(folder.path(), last.address, String.join(",", last.seeds)));
     }
   }

@@ -26,6 +26,12 @@ public final class GatewaySelector {
   private static final int FROM_MEMBERS = 200;
   private static final int MEMBERS_EACH = 100;
 
+  /**
+   * Small runs use the first members, and a gateway would delay each of their stages. So this many
+   * call the leader directly. A round that touches a few giants takes about 60 threads.
+   */
+  private static final int DIRECT = 80;
+
   private GatewaySelector() {}
 
   /**
@@ -53,11 +59,18 @@ public final class GatewaySelector {
         .collect(Collectors.toUnmodifiableSet());
   }
 
-  /** The addresses of a node's gateways, in its order of choice. Voters and gateways have none. */
+  /**
+   * The addresses of a node's gateways, in its order of choice. Voters, gateways and the first few
+   * members have none.
+   */
   public static List<String> of(String id, List<Peer> peers) {
     List<Peer> all = among(peers);
+    int first = Integer.getInteger(COUNT) != null ? 0 : DIRECT;
     boolean direct =
-        peers.stream().anyMatch(p -> p.member().id().equals(id) && (p.voter() || all.contains(p)));
+        Stream.concat(
+                peers.stream().limit(first),
+                peers.stream().filter(p -> p.voter() || all.contains(p)))
+            .anyMatch(p -> p.member().id().equals(id));
     return direct
         ? List.of()
         : first(CHOICES, all, id).stream().map(peer -> peer.member().address()).toList();

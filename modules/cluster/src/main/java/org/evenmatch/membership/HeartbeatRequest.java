@@ -30,10 +30,12 @@ public record HeartbeatRequest(
     boolean returning,
     String boot,
     boolean serving,
+    Phase phase,
     boolean holdsLog,
     boolean draining,
     long freeBytes,
     String diskFault,
+    Vitals.Readings readings,
     Map<String, Integer> unreached,
     String doubted,
     boolean quiet,
@@ -56,6 +58,7 @@ public record HeartbeatRequest(
   /**
    * The leader's answer.
    *
+   * @param version the cluster's
    * @param lastChange the index of the latest change that this leader has confirmed, or 0
    * @param whole whether the difference is from the empty view, not from the node's
    * @param formerAddresses those from before a restore; they come only with a whole view
@@ -65,6 +68,7 @@ public record HeartbeatRequest(
       MemberTable.Standing standing,
       LeaderRef leader,
       int tolerate,
+      int version,
       long lastChange,
       boolean whole,
       List<String> formerAddresses,

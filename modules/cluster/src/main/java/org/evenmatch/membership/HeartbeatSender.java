@@ -51,6 +51,7 @@ public final class HeartbeatSender implements AutoCloseable {
   private volatile MemberView view = MemberView.EMPTY;
   private volatile int tolerate;
   private volatile boolean serving;
+  private volatile Phase phase = Phase.STARTING;
 
   /** Done from a failed heartbeat until the next good one. */
   private volatile CompletableFuture<Boolean> failed = CompletableFuture.completedFuture(true);
@@ -100,7 +101,23 @@ public final class HeartbeatSender implements AutoCloseable {
   /** Tells the others that this node is up. */
   public void serve() {
     serving = true;
-    // The heartbeat that the leader is holding would delay the news by up to a period.
+    tellAtOnce();
+  }
+
+  /** Tells the others that this node has come so far, unless it has come further. */
+  public synchronized void reach(Phase next) {
+    if (next.compareTo(phase) > 0) {
+      phase = next;
+      tellAtOnce();
+    }
+  }
+
+  public Phase phase() {
+    return phase;
+  }
+
+  /** The heartbeat that the leader is holding would delay the news by up to a period. */
+  private void tellAtOnce() {
     Thread.startVirtualThread(() -> link.tryOnce(HeartbeatRequest.OPERATION, nextHeartbeat()));
   }
 
@@ -126,7 +143,9 @@ public final class HeartbeatSender implements AutoCloseable {
         seen.filter(Peer::voter).isPresent(),
         seen.filter(Peer::draining).isPresent(),
         freeBytes,
-        diskFault);
+        diskFault,
+        seen.map(Peer::slow).orElse(null),
+        seen.map(Peer::departure).orElse(Departure.NONE));
   }
 
   /** Whether a leader has been answering. */
@@ -163,10 +182,12 @@ public final class HeartbeatSender implements AutoCloseable {
         returning,
         boot,
         serving,
+        phase,
         holdsLog.getAsBoolean(),
         self().draining(),
         freeBytes,
         Objects.toString(folder.disk().fault(), ""),
+        folder.disk().vitals().readings(),
         links.unreached(),
         links.takeDoubted(),
         traffic.quiet(System.nanoTime()),
@@ -210,6 +231,7 @@ public final class HeartbeatSender implements AutoCloseable {
       expelled.complete(reason);
       throw Failure.badInput(reason);
     }
+    folder.raiseFormat(answer.version());
     folder
         .ancestry()
         .reach(new Ancestry.Position(answer.leader().generation(), answer.lastChange()));

@@ -136,7 +136,7 @@ public final class LeaderClient {
   }
 
   private synchronized void noteSeeker(LeaderHint caller) {
-    if (caller.hello().equals(folder.hello())) {
+    if (caller.hello().isOfSameCluster(folder.hello())) {
       seekers.addFirst(caller.address());
       if (seekers.size() > SEEKERS_KEPT) {
         seekers.removeLast();
@@ -343,7 +343,7 @@ public final class LeaderClient {
     if (own.isEmpty() ? invited : ClusterIds.related(own, theirs.hello().cluster())) {
       hear(theirs, _ -> {});
     }
-    if (theirs.hello().equals(folder.hello()) || known.equals(LeaderRef.NONE)) {
+    if (theirs.hello().isOfSameCluster(folder.hello()) || known.equals(LeaderRef.NONE)) {
       awaitNewer(theirs.leader(), hold);
     }
     return hint();

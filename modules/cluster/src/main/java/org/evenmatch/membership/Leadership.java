@@ -1,17 +1,12 @@
 package org.evenmatch.membership;
 
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
-import org.evenmatch.metadata.ClusterState;
 import org.evenmatch.metadata.Command;
 
 /** One term as leader. It starts once this node has applied all earlier terms' entries. */
-public interface Leadership {
+public interface Leadership extends StateReader {
   /** Logs a command without waiting. Commands sent close together share one log entry. */
   <R> CompletableFuture<R> propose(Command<R> command);
-
-  /** Reads the local state under its lock. It is stale if the lead has been lost unnoticed. */
-  <R> R read(Function<ClusterState, R> reader);
 
   /** Calls the listener after entries are applied. It must not block. */
   void onChange(Runnable listener);

@@ -19,14 +19,25 @@ import org.slf4j.LoggerFactory;
 final class LinkJudge {
   private static final Logger LOG = LoggerFactory.getLogger(LinkJudge.class);
 
-  private LinkJudge() {}
+  /** The processes at the ends of a link. */
+  private record Ends(String from, String to) {
+    Ends(DeadLink<Entry> link) {
+      this(link.from().boot, link.to().boot);
+    }
+  }
+
+  /** For each reported link, the time since its first report in which both ends were on time. */
+  private Map<Ends, Long> punctual = Map.of();
+
+  private long judgedAt;
 
   /**
    * Leaves out as few members as greedy choice finds, so that all others can exchange data. One
    * dead link would hold up every job.
    */
-  static void exclude(Collection<Entry> entries, int tolerate, long timeout) {
+  void exclude(Collection<Entry> entries, int tolerate, long timeout, long now) {
     List<DeadLink<Entry>> links = links(entries);
+    addPunctualTime(links, now);
     for (Entry entry : entries) {
       if (entry.excluded && entry.alive()) {
         entry.excluded =
@@ -39,12 +50,7 @@ final class LinkJudge {
       }
     }
     blameCommonEnd(entries, links, timeout);
-    // The leader's own probes can only count against the other end.
-    links.removeIf(
-        link ->
-            !link.from().up()
-                || !link.to().up()
-                || !(link.from().steady(timeout) && (link.to().steady(timeout) || link.probed())));
+    links.removeIf(link -> !link.from().up() || !link.to().up() || !counts(link, timeout));
     long spare = entries.stream().filter(e -> e.up() && e.stores()).count() - tolerate - 1;
     while (true) {
       if (spare <= 0) {
@@ -72,18 +78,38 @@ final class LinkJudge {
         .forEach(entry -> entry.excluded = false);
   }
 
+  private void addPunctualTime(List<DeadLink<Entry>> links, long now) {
+    Map<Ends, Long> next = new HashMap<>();
+    for (DeadLink<Entry> link : links) {
+      if (!link.probed()) {
+        boolean onTime = link.from().onTime() && link.to().onTime();
+        Ends ends = new Ends(link);
+        next.put(ends, punctual.getOrDefault(ends, 0L) + (onTime ? now - judgedAt : 0));
+      }
+    }
+    punctual = next;
+    judgedAt = now;
+  }
+
+  /** Whether no absence explains it. The leader's probes can only count against the other end. */
+  private boolean counts(DeadLink<Entry> link, long timeout) {
+    return (link.from().steady(timeout) && (link.to().steady(timeout) || link.probed()))
+        || (!link.probed() && punctual.getOrDefault(new Ends(link), 0L) >= timeout);
+  }
+
   /**
    * Links are judged as they become known, so several members may be out for their links to the
    * same one. That one then takes their place.
    */
-  private static void blameCommonEnd(
+  private void blameCommonEnd(
       Collection<Entry> entries, List<DeadLink<Entry>> links, long timeout) {
     Map<Entry, Set<Entry>> cutFrom = DeadLink.otherEnds(links);
     Map<Entry, Set<Entry>> surelyCutFrom =
         DeadLink.otherEnds(
             links.stream()
                 .filter(link -> link.age() >= timeout && link.joinsStorageNodes())
-                .filter(link -> link.from().steady(timeout) && link.to().steady(timeout))
+                .filter(
+                    link -> counts(link, timeout) && (!link.probed() || link.to().steady(timeout)))
                 .toList());
     for (Entry common : entries) {
       if (!common.up() || common.leads() || !surelyCutFrom.containsKey(common)) {

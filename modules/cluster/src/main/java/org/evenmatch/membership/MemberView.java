@@ -38,7 +38,10 @@ public final class MemberView {
           .putBoolean(peer.up())
           .putBoolean(peer.voter())
           .putBoolean(peer.draining())
-          .putString(Objects.toString(peer.diskFault(), ""));
+          .putBoolean(peer.departure().leaving())
+          .putLong(peer.departure().restsUntil())
+          .putString(Objects.toString(peer.diskFault(), ""))
+          .putString(Objects.toString(peer.slow(), ""));
     }
     standingDigest = hash.getAsLong();
     peers.forEach(peer -> hash.putLong(peer.freeBytes()));

@@ -49,6 +49,7 @@ public final class MembershipTracker implements AutoCloseable {
   private final int tolerate;
   private final List<String> formerAddresses;
   private final FailureDetector detector;
+  private final Departures departures;
   private final LinkedHashMap<Long, MemberView> recent = new LinkedHashMap<>();
 
   /** By a member's id and another process that claims it, the member's heartbeats since. */
@@ -60,6 +61,7 @@ public final class MembershipTracker implements AutoCloseable {
   private volatile PublishedView published = new PublishedView(MemberView.EMPTY);
   private volatile boolean awaitsMembers;
   private volatile boolean closed;
+  private volatile int version;
 
   /**
    * Takes over from the view that this node had as a follower.
@@ -92,6 +94,7 @@ public final class MembershipTracker implements AutoCloseable {
             tolerate,
             inherited.peers(),
             GRACE_PER_CALLER.multipliedBy(callers));
+    departures = new Departures(leadership::now, inherited.peers());
     recent.put(inherited.digest(), inherited);
     refresh();
   }
@@ -134,12 +137,17 @@ public final class MembershipTracker implements AutoCloseable {
                     ? hold(heartbeat)
                     : CompletableFuture.completedFuture(
                         new HeartbeatRequest.Answer(
-                            standing, self, tolerate, 0, false, List.of(), new byte[0])));
+                            standing, self, tolerate, version, 0, false, List.of(), new byte[0])));
   }
 
   private CompletableFuture<HeartbeatRequest.Answer> hold(HeartbeatRequest heartbeat) {
     PublishedView before = published;
     detector.heard(heartbeat);
+    departures.heard(
+        heartbeat.member().id(),
+        heartbeat.boot(),
+        heartbeat.phase(),
+        heartbeat.diskFault().isEmpty());
     heardAt.put(heartbeat.member().id(), System.nanoTime());
     Map<String, Integer> claimants = claims.get(heartbeat.member().id());
     if (claimants != null) {
@@ -227,6 +235,7 @@ public final class MembershipTracker implements AutoCloseable {
           MemberTable.Standing.MEMBER,
           self,
           tolerate,
+          version,
           leadership.lastChange(),
           false,
           List.of(),
@@ -240,6 +249,7 @@ public final class MembershipTracker implements AutoCloseable {
         MemberTable.Standing.MEMBER,
         self,
         tolerate,
+        version,
         leadership.lastChange(),
         base.peers().isEmpty(),
         base.peers().isEmpty() ? formerAddresses : List.of(),
@@ -261,8 +271,14 @@ public final class MembershipTracker implements AutoCloseable {
         leadership.read(
             state -> {
               MemberTable table = state.members();
+              version = table.clusterVersion();
               List<FailureDetector.Check> due = detector.tick(table.all(), voters);
-              table.all().forEach(m -> peers.add(detector.describe(m, table.draining(m.id()))));
+              table
+                  .all()
+                  .forEach(
+                      m ->
+                          peers.add(
+                              departures.describe(detector.describe(m, table.draining(m.id())))));
               return due;
             });
     checks.forEach(this::start);
@@ -291,6 +307,7 @@ public final class MembershipTracker implements AutoCloseable {
   }
 
   private void publish(MemberView next) {
+    departures.retain(id -> next.peer(id).isPresent());
     heardAt.keySet().removeIf(id -> next.peer(id).isEmpty());
     next.peers().forEach(peer -> heardAt.putIfAbsent(peer.member().id(), System.nanoTime()));
     synchronized (recent) {
@@ -310,6 +327,13 @@ public final class MembershipTracker implements AutoCloseable {
     for (Peer peer : next.peers()) {
       if (last.view().peer(peer.member().id()).filter(old -> old.up() != peer.up()).isPresent()) {
         LOG.info("node {} is {}", peer.member().name(), peer.up() ? "up" : "down");
+      }
+      Slowness before = last.view().peer(peer.member().id()).map(Peer::slow).orElse(null);
+      if (peer.slow() != null && peer.slow() != before) {
+        LOG.warn(
+            "node {} is avoided, as its {} are slow", peer.member().name(), peer.slow().label());
+      } else if (before != null && peer.slow() == null && peer.up()) {
+        LOG.info("node {} is no longer slow", peer.member().name());
       }
     }
   }

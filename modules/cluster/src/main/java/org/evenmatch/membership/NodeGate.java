@@ -4,8 +4,9 @@ import org.evenmatch.base.Failure;
 import org.evenmatch.rpc.Gate;
 
 /**
- * Keeps out every call from another release or another cluster. Clusters may share credentials,
- * addresses and even node ids, so this check alone keeps a restored copy from its original.
+ * Keeps out every call from another cluster, or from a release that it cannot work with. Clusters
+ * may share credentials, addresses and even node ids, so this check alone keeps a restored copy
+ * from its original.
  *
  * @param self this node's address
  */
@@ -21,7 +22,7 @@ public record NodeGate(DataFolder folder, String self) implements Gate {
       return;
     }
     Hello theirs = Hello.parse(caller);
-    Hello.of("").check("the node at " + self, theirs, "its caller");
+    folder.hello("").check("the node at " + self, theirs, "its caller");
     // A trade of hints is how a node learns what the other cluster is. It changes nothing there.
     if (folder.hello().isOfAnotherCluster(theirs) && !LeaderClient.tradesHints(operation)) {
       throw Failure.notNow(

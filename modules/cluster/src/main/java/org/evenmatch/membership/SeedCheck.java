@@ -74,7 +74,7 @@ final class SeedCheck {
           }
         });
     List<Answer> members =
-        answers.values().stream().filter(it -> it.hello().equals(cluster)).toList();
+        answers.values().stream().filter(it -> it.hello().isOfSameCluster(cluster)).toList();
     for (String seed : question.seeds()) {
       if (!answers.containsKey(seed)
           && members.stream().anyMatch(it -> it.former().contains(seed))) {

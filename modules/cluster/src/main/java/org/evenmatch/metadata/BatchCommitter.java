@@ -3,8 +3,10 @@ package org.evenmatch.metadata;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.dataset.Batch;
+import org.evenmatch.dataset.write.BatchEffect;
 import org.evenmatch.files.FileNames;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.metadata.DatasetTable.Upload;
@@ -22,8 +24,12 @@ public final class BatchCommitter {
     table = state.datasets();
   }
 
-  /** A staged batch whose counts are up to date. */
-  public record Counted(StagedBatch staged, BatchInfo info) {}
+  /** A staged batch whose counts are up to date, and the position at which it began. */
+  public record Counted(StagedBatch staged, BatchInfo info, long began) {
+    public Counted storedAs(Batch copy) {
+      return new Counted(staged.with(copy, staged.unknownIds()), info, began);
+    }
+  }
 
   /** Adds a batch, unless one with the upload's key was added before. */
   public BatchReceipt commit(
@@ -40,34 +46,40 @@ public final class BatchCommitter {
     if (table.pinOf(upload.id()).isPresent()) {
       table.requireKnown(upload.dataset());
     }
-    long start = keepFiles(upload, batch.files(), files);
+    List<FileRef> tables = commit.renamed() == null ? List.of() : commit.renamed().tables();
+    long start =
+        keepFiles(upload, Stream.concat(batch.files().stream(), tables.stream()).toList(), files);
     return add(commit, start, info, unknownIds);
   }
 
   /** Adds batches whose files are all of one upload. */
-  public void commitAll(Upload upload, List<Counted> batches) {
+  public List<BatchReceipt> commitAll(Upload upload, List<Counted> batches) {
     table.requireOpen(upload);
     List<FileRef> used =
         batches.stream()
             .flatMap(each -> each.staged().batch().files().stream())
             .distinct()
             .toList();
-    long start = keepFiles(upload, used, state.files());
+    keepFiles(upload, used, state.files());
+    List<BatchReceipt> receipts = new ArrayList<>();
     for (Counted each : batches) {
       StagedBatch own = each.staged();
+      BatchEffect effect = each.info().effect();
       BatchCommit commit =
           new BatchCommit(
               own.upload(),
               own.batch(),
               own.rejected(),
-              0,
+              effect != null && own.deletion() ? effect.unknown() : 0,
               own.fingerprint(),
               0,
               own.digest(),
               own.lossyOriginals(),
-              own.storedTitles());
-      add(commit, start, each.info(), List.of());
+              own.storedTitles(),
+              null);
+      receipts.add(add(commit, each.began(), each.info(), own.unknownIds()));
     }
+    return receipts;
   }
 
   /**
@@ -109,9 +121,14 @@ public final class BatchCommitter {
                 stored,
                 table.sequence(),
                 table.batchNumber(),
-                info,
+                info == null ? null : info.rejecting(commit.rejected()),
                 fingerprint != null && fingerprint.coversRest() ? fingerprint.content() : null,
                 commit.digest()));
+    // The same dump again is one step for an undo with its first load.
+    if (batch.source() != null
+        && table.batches(upload.dataset()).all().getLast().replacedAt() == table.sequence()) {
+      table.progress().settle(upload.dataset(), batch.source());
+    }
     BatchKeys.save(state, upload, batch.source(), receipt);
     return receipt;
   }

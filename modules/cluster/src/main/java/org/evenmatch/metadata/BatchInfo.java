@@ -1,5 +1,6 @@
 package org.evenmatch.metadata;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import org.evenmatch.dataset.write.BatchEffect;
@@ -11,27 +12,41 @@ import org.jspecify.annotations.Nullable;
  * @param time of its confirmation, in Unix milliseconds
  * @param files the names of its first files
  * @param live the live records of its source after it; without a source, those of the data set
- * @param flaws the hashes of a dump's rejects and other flaws, from format 7 on
- * @param idless before that, those of its rejects without an id, if it had any
+ * @param flaws only format 7 noted these, and its log entries replay by their number
+ * @param held the held records of its source after it, from format 8 on
+ * @param rejected its rejects, if it had any, from format 8 on
  */
+@JsonIgnoreProperties("idless") // Formats 5 and 6 stored it.
 public record BatchInfo(
     long time,
     List<String> files,
     @Nullable BatchEffect effect,
     @Nullable Long live,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Long> flaws,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Long> idless) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long held,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long rejected) {
   public BatchInfo(
       long time, List<String> files, @Nullable BatchEffect effect, @Nullable Long live) {
     this(time, files, effect, live, null, null);
   }
 
-  public List<Long> knownFlaws() {
-    return flaws != null ? flaws : idless != null ? idless : List.of();
+  /** Its rejects are added when it is committed. */
+  public BatchInfo(
+      long time,
+      List<String> files,
+      @Nullable BatchEffect effect,
+      @Nullable Long live,
+      @Nullable List<Long> flaws,
+      @Nullable Long held) {
+    this(time, files, effect, live, flaws, held, null);
+  }
+
+  BatchInfo rejecting(long records) {
+    return records == 0 ? this : new BatchInfo(time, files, effect, live, flaws, held, records);
   }
 
   /** What still holds for several batches that were merged, of which this was the last. */
   BatchInfo merged() {
-    return new BatchInfo(time, List.of(), null, live);
+    return new BatchInfo(time, List.of(), null, live, null, held, rejected);
   }
 }

@@ -10,7 +10,35 @@ import org.jspecify.annotations.Nullable;
 
 /** What became of uploads' keys. A refusal binds a key only for the same files and options. */
 public final class BatchKeys {
+  /** A client's key has no space in it. */
+  private static final String DATED = " at ";
+
   private BatchKeys() {}
+
+  /**
+   * The key of a request that was first sent at this position or later. It leaves nothing behind
+   * when its answer is forgotten, as its age then suffices to refuse it.
+   */
+  public static String dated(String key, long position) {
+    return key + DATED + position;
+  }
+
+  private static @Nullable Long dateOf(Upload upload) {
+    int at = upload.key().lastIndexOf(DATED);
+    return at < 0 ? null : Long.valueOf(upload.key().substring(at + DATED.length()));
+  }
+
+  /** Throws BAD_INPUT if a dated key without a receipt may have saved a batch. */
+  public static void requireRecent(ClusterState state, Upload upload, @Nullable String source) {
+    Long date = dateOf(upload);
+    if (date != null
+        && state.requests().mayBeForgotten(BATCH, date)
+        && state.datasets().changedSince(upload.dataset(), source, date)) {
+      throw Failure.badInput(
+          "this Idempotency-Key is too old for the cluster to know whether it was applied;"
+              + " it is not applied now, so take a new key for a new request");
+    }
+  }
 
   public static Optional<BatchReceipt> receipt(ClusterState state, Upload upload) {
     return Optional.ofNullable(state.requests().answer(BATCH, request(upload)));
@@ -18,7 +46,12 @@ public final class BatchKeys {
 
   static void save(
       ClusterState state, Upload upload, @Nullable String source, BatchReceipt receipt) {
-    state.requests().rememberFor(source, BATCH, request(upload), receipt);
+    // An open upload has passed the check of its age, and may last longer than this answer.
+    boolean repeated =
+        state.datasets().uploads().stream().anyMatch(open -> open.key().equals(upload.key()));
+    state
+        .requests()
+        .rememberFor(source, BATCH, request(upload), receipt, repeated ? null : dateOf(upload));
   }
 
   public static void refuse(

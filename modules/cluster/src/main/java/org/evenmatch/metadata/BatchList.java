@@ -1,21 +1,23 @@
 package org.evenmatch.metadata;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonValue;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
+import org.evenmatch.base.Frozen;
 import org.evenmatch.dataset.Batch;
 import org.evenmatch.dataset.compact.Compaction;
+import org.evenmatch.dataset.legacy.OlderBatches;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,22 +27,14 @@ import org.jspecify.annotations.Nullable;
 public final class BatchList {
   private static final long NEVER = Long.MAX_VALUE;
 
-  /** The places of the current entries by source, and under null those without one. */
-  private static final class Index {
-    final Map<@Nullable String, List<Integer>> bySource = new HashMap<>();
+  /** The positions of the first and the last change that an entry stands for. */
+  public record Span(long first, long last) {
+    public boolean covers(Span other) {
+      return first <= other.first && other.last <= last;
+    }
 
-    /** The same with the removed entries. */
-    final Map<@Nullable String, List<Integer>> allBySource = new HashMap<>();
-
-    boolean anyRemoved;
-
-    void add(Entry entry, int place) {
-      allBySource.computeIfAbsent(entry.batch().source(), _ -> new ArrayList<>()).add(place);
-      if (entry.current()) {
-        bySource.computeIfAbsent(entry.batch().source(), _ -> new ArrayList<>()).add(place);
-      } else {
-        anyRemoved = true;
-      }
+    public Span join(Span other) {
+      return new Span(Math.min(first, other.first), Math.max(last, other.last));
     }
   }
 
@@ -61,7 +55,9 @@ public final class BatchList {
    * @param undoable whether it can be taken back while it is its source's latest; null before
    *     format 4
    * @param info null before format 4
-   * @param dump set if it replaces its source, from format 5 on or once it is renewed
+   * @param dump set if it replaces its source, from format 5 on or once it is renewed. A merge has
+   *     that of its first batch.
+   * @param span null if it came with its own change, and before format 8
    */
   public record Entry(
       String upload,
@@ -71,7 +67,22 @@ public final class BatchList {
       @Nullable Long confirmed,
       @Nullable Boolean undoable,
       @Nullable BatchInfo info,
-      @Nullable Dump dump) {
+      @Nullable Dump dump,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Span span) {
+    public Entry {
+      batch = upload.startsWith(Compaction.KIND) ? OlderBatches.merged(batch) : batch;
+    }
+
+    /**
+     * What an undo has brought back, or an earlier release merged, stands for all changes so far.
+     */
+    public Span changes() {
+      if (span != null) {
+        return span;
+      }
+      return new Span(merged() ? 0 : added, added);
+    }
+
     /** When the entries were removed that an undo of this replacing one brings back. */
     long replacedAt() {
       return dump == null ? added : dump.since();
@@ -86,16 +97,17 @@ public final class BatchList {
     }
 
     public boolean inAnySnapshot(NavigableSet<Long> sequences) {
-      return !sequences.subSet(added, removed).isEmpty();
+      Long first = sequences.ceiling(added);
+      return first != null && first < removed;
     }
 
     public boolean current() {
       return removed == NEVER;
     }
 
-    /** A dump's flaws are excused only for its own records, which a merge would mix with others. */
-    boolean excusesFlaws() {
-      return current() && info != null && !info.knownFlaws().isEmpty();
+    /** A merge would mix the records that a dump holds with others. */
+    public boolean holdsRecords() {
+      return current() && batch.hold() != null;
     }
 
     /** Whether a compaction wrote it, and not an upload. */
@@ -115,7 +127,15 @@ public final class BatchList {
     Entry with(String name, Batch content, long from, long until, @Nullable Boolean mayUndo) {
       BatchInfo kept = info == null || name.equals(upload) ? info : info.merged();
       return new Entry(
-          name, content, from, until, from == number() ? null : number(), mayUndo, kept, dump);
+          name,
+          content,
+          from,
+          until,
+          from == number() ? null : number(),
+          mayUndo,
+          kept,
+          dump,
+          from == added ? span : new Span(0, from));
     }
 
     /** Notes at once if a later batch reaches this dump, as a compaction widens ranges of ids. */
@@ -125,11 +145,17 @@ public final class BatchList {
         return this;
       }
       Dump overlaid = new Dump(dump.content(), dump.digest(), dump.since(), true);
-      return new Entry(upload, batch, added, removed, confirmed, undoable, info, overlaid);
+      return new Entry(upload, batch, added, removed, confirmed, undoable, info, overlaid, span);
     }
 
     public Entry storedAs(Batch copy) {
       return with(upload, copy, added, removed, undoable);
+    }
+
+    /** The same as the merge of some changes, with the note of the first one's dump. */
+    public Entry merging(Entry first, Span changes) {
+      return new Entry(
+          upload, batch, added, removed, confirmed, undoable, info, first.dump, changes);
     }
 
     public Entry removedAt(long sequence) {
@@ -142,7 +168,16 @@ public final class BatchList {
     public Entry renewed(Batch content, long sequence) {
       // Releases before 0.5.0 kept no checksum, so no later dump is taken for a repeat of this one.
       Dump replacing = dump == null && batch.replaces() ? new Dump(0, null, added, true) : dump;
-      return new Entry(upload, content, sequence, NEVER, number(), undoable, info, replacing);
+      return new Entry(
+          upload,
+          content,
+          sequence,
+          NEVER,
+          number(),
+          undoable,
+          info,
+          replacing,
+          new Span(0, sequence));
     }
 
     /** An entry that takes this one's place from now on, and cannot be taken back. */
@@ -153,8 +188,8 @@ public final class BatchList {
 
   private List<Entry> entries;
 
-  /** Made when a load needs it, so that a load costs the same however many sources there are. */
-  private @Nullable Index index;
+  /** Made when it is needed. */
+  private @Nullable BatchIndex index;
 
   BatchList() {
     this(List.of());
@@ -166,6 +201,10 @@ public final class BatchList {
   }
 
   @JsonValue
+  Frozen snapshot() {
+    return Frozen.later(entries);
+  }
+
   public List<Entry> all() {
     return entries;
   }
@@ -179,7 +218,7 @@ public final class BatchList {
     if (source == null) {
       return current().toList();
     }
-    return index().bySource.containsKey(null)
+    return !index().current(null).isEmpty()
         ? current()
             .filter(
                 entry -> source.equals(entry.batch().source()) || LiveCounts.reaches(entry, source))
@@ -189,12 +228,44 @@ public final class BatchList {
 
   /** The entries that have just this source, removed ones included. */
   public List<Entry> allOf(String source) {
-    return index().allBySource.getOrDefault(source, List.of()).stream().map(entries::get).toList();
+    return at(index().all(source).stream());
   }
 
   /** The current entries that have just this source. */
   public List<Entry> ownOf(@Nullable String source) {
-    return index().bySource.getOrDefault(source, List.of()).stream().map(entries::get).toList();
+    return at(index().current(source).stream());
+  }
+
+  boolean anyCurrent() {
+    return index().anyCurrent();
+  }
+
+  boolean anyRemoved() {
+    return !index().removed().isEmpty();
+  }
+
+  /** The entries that just one of two snapshots has, in order. */
+  public List<Entry> differing(long earlier, long later) {
+    return at(index().changed(earlier, later)).stream()
+        .filter(entry -> entry.inSnapshot(earlier) != entry.inSnapshot(later))
+        .toList();
+  }
+
+  /** A snapshot's entries that have just one of these sources, in order. */
+  public List<Entry> inSnapshot(long sequence, Set<? extends @Nullable String> sources) {
+    return at(
+        sources.stream()
+            .flatMap(source -> index().all(source).stream())
+            .filter(place -> entries.get(place).inSnapshot(sequence))
+            .sorted());
+  }
+
+  public boolean hasSourceless(long sequence) {
+    return index().all(null).stream().anyMatch(place -> entries.get(place).inSnapshot(sequence));
+  }
+
+  private List<Entry> at(Stream<Integer> places) {
+    return places.map(entries::get).toList();
   }
 
   /**
@@ -213,19 +284,26 @@ public final class BatchList {
       @Nullable Integer content,
       @Nullable String digest) {
     Dump dump = batch.replaces() && content != null ? dump(batch, content, digest, sequence) : null;
-    List<Integer> replaced = batch.replaces() ? index().bySource.remove(batch.source()) : null;
-    if (replaced != null) {
-      replaced.forEach(place -> entries.set(place, entries.get(place).removedAt(sequence)));
-      index().anyRemoved = true;
+    if (batch.replaces()) {
+      index()
+          .removeAll(batch.source(), sequence)
+          .forEach(place -> entries.set(place, entries.get(place).removedAt(sequence)));
     }
     Entry entry =
-        new Entry(upload, batch, sequence, NEVER, number, info == null ? null : true, info, dump);
+        new Entry(
+            upload, batch, sequence, NEVER, number, info == null ? null : true, info, dump, null);
     if (batch.source() == null) {
       entries.replaceAll(older -> older.beneath(entry));
     }
     index().add(entry, entries.size());
     entries.add(entry);
-    return index().anyRemoved;
+    return anyRemoved();
+  }
+
+  /** Whether a source's latest dump had this digest, whatever has been loaded since. */
+  public boolean hasDump(String source, String digest) {
+    return ownOf(source).stream()
+        .anyMatch(entry -> entry.dump() != null && digest.equals(entry.dump().digest()));
   }
 
   /** Loading the same dump again must not use up the undo of the first load. */
@@ -253,6 +331,15 @@ public final class BatchList {
             .toList());
   }
 
+  /** Lets more records count as having ended a source's files, or for null any. */
+  void addEnds(String source, @Nullable List<Long> ends) {
+    int place = index().current(source).getFirst();
+    Batch first = entries.get(place).batch();
+    entries.set(
+        place,
+        entries.get(place).storedAs(first.withNotes(first.fileEnds().plus(ends), first.dump())));
+  }
+
   /** Replaces each entry by some entries. */
   public void rewrite(Function<Entry, List<Entry>> change) {
     replace(entries.stream().map(change).flatMap(List::stream).toList());
@@ -260,7 +347,7 @@ public final class BatchList {
 
   /** The entry that an undo would take back. Throws BAD_INPUT if there is none. */
   Entry toUndo(String source) {
-    Entry latest = latestBySource().get(source);
+    Entry latest = latestOf(source);
     if (latest == null) {
       throw Failure.badInput("the data set has no source named " + source);
     }
@@ -299,7 +386,15 @@ public final class BatchList {
       Batch empty = undone.batch().emptied(!others);
       next.add(
           new Entry(
-              undone.upload() + "/undone", empty, sequence, NEVER, number, false, null, null));
+              undone.upload() + "/undone",
+              empty,
+              sequence,
+              NEVER,
+              number,
+              false,
+              null,
+              null,
+              null));
     }
     replace(next);
   }
@@ -314,29 +409,29 @@ public final class BatchList {
     return allOf(source).stream().filter(entry -> entry.removed() == replacedAt).toList();
   }
 
-  /** Tells the entries that an undo could remove or bring back. */
-  Predicate<Entry> subjectToUndo() {
-    List<Entry> latest = latestBySource().values().stream().filter(Entry::mayUndo).toList();
-    Set<Long> added = latest.stream().map(Entry::added).collect(Collectors.toSet());
-    Set<Long> replacing =
-        latest.stream()
-            .filter(entry -> entry.batch().replaces())
-            .map(Entry::replacedAt)
-            .collect(Collectors.toSet());
-    return entry ->
-        entry.current() ? added.contains(entry.added()) : replacing.contains(entry.removed());
+  /** Whether an undo could remove an entry or bring it back. */
+  boolean isSubjectToUndo(Entry entry) {
+    Entry latest = latestOf(entry.batch().source());
+    if (latest == null || !latest.mayUndo()) {
+      return false;
+    }
+    return entry.current()
+        ? entry.added() == latest.added()
+        : latest.batch().replaces() && entry.removed() == latest.replacedAt();
   }
 
   /** Forgets and returns the removed entries that neither these snapshots nor an undo needs. */
   List<Entry> takeUnneeded(NavigableSet<Long> pinned) {
-    Predicate<Entry> undo = subjectToUndo();
-    Map<Boolean, List<Entry>> needed =
-        entries.stream()
-            .collect(
-                Collectors.partitioningBy(
-                    entry -> entry.current() || entry.inAnySnapshot(pinned) || undo.test(entry)));
-    replace(Objects.requireNonNull(needed.get(true)));
-    return Objects.requireNonNull(needed.get(false));
+    BitSet unneeded = new BitSet();
+    for (int place : index().removed()) {
+      Entry entry = entries.get(place);
+      unneeded.set(place, !entry.inAnySnapshot(pinned) && !isSubjectToUndo(entry));
+    }
+    List<Entry> taken = at(unneeded.stream().boxed());
+    if (!taken.isEmpty()) {
+      replace(at(IntStream.range(0, entries.size()).filter(place -> !unneeded.get(place)).boxed()));
+    }
+    return taken;
   }
 
   private void replace(List<Entry> next) {
@@ -344,24 +439,15 @@ public final class BatchList {
     index = null;
   }
 
-  private Index index() {
+  private BatchIndex index() {
     if (index == null) {
-      index = new Index();
-      for (int place = 0; place < entries.size(); place++) {
-        index.add(entries.get(place), place);
-      }
+      index = new BatchIndex(entries);
     }
     return index;
   }
 
-  private Map<String, Entry> latestBySource() {
-    Map<String, Entry> latest = new HashMap<>();
-    for (Entry entry : entries) {
-      String source = entry.batch().source();
-      if (source != null && entry.current()) {
-        latest.put(source, entry);
-      }
-    }
-    return latest;
+  private @Nullable Entry latestOf(@Nullable String source) {
+    List<Integer> own = source == null ? List.of() : index().current(source);
+    return own.isEmpty() ? null : entries.get(own.getLast());
   }
 }

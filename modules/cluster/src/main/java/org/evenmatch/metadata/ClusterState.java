@@ -2,8 +2,11 @@ package org.evenmatch.metadata;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
+import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
+import org.evenmatch.base.FormatVersion;
+import org.evenmatch.metadata.legacy.OldKeyHistories;
 
 /** Everything that the voters agree on. A snapshot is its tables, encoded by {@code Wire}. */
 public final class ClusterState {
@@ -14,7 +17,8 @@ public final class ClusterState {
       RunTable runs,
       RequestTable requests,
       CredentialTable credentials,
-      BackupTable backups) {
+      BackupTable backups,
+      OrderTable orders) {
     Tables {
       if (Stream.of(members, files, datasets, runs).anyMatch(Objects::isNull)) {
         throw new IllegalArgumentException("a table is missing");
@@ -23,6 +27,7 @@ public final class ClusterState {
           Objects.requireNonNullElseGet(requests, () -> OldKeyHistories.migrate(datasets, runs));
       credentials = Objects.requireNonNullElseGet(credentials, CredentialTable::new);
       backups = Objects.requireNonNullElseGet(backups, BackupTable::new);
+      orders = Objects.requireNonNullElseGet(orders, OrderTable::new);
     }
   }
 
@@ -61,10 +66,15 @@ public final class ClusterState {
     return tables.backups;
   }
 
+  public OrderTable orders() {
+    return tables.orders;
+  }
+
   /** The state of a new cluster that is to survive the loss of so many machines. */
   public static ClusterState tolerating(int machines) {
     ClusterState state = empty();
     state.members().tolerate(machines);
+    state.members().raiseClusterVersion(FormatVersion.NEWEST);
     return state;
   }
 
@@ -110,7 +120,8 @@ public final class ClusterState {
             backup.runs(),
             backup.requests(),
             withCredentials ? backup.credentials() : credentials(),
-            backups());
+            backups(),
+            new OrderTable());
     keepRecovery();
   }
 
@@ -118,6 +129,8 @@ public final class ClusterState {
   public void noteGoingBack() {
     backups().noteGoingBack();
     credentials().suspend();
+    // A stop or a revert may be among them.
+    List.copyOf(orders().all().keySet()).forEach(orders()::end);
   }
 
   /** Gives up the ids and positions that any history may have used before a second. */
@@ -162,6 +175,7 @@ public final class ClusterState {
             new RunTable(),
             new RequestTable(),
             new CredentialTable(),
-            new BackupTable()));
+            new BackupTable(),
+            new OrderTable()));
   }
 }

@@ -1,16 +1,16 @@
 package org.evenmatch.metadata;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Predicate;
 import org.evenmatch.dataset.compact.Compaction;
 import org.evenmatch.dataset.compact.CompactionPlanner.Candidate;
 import org.evenmatch.dataset.compact.CompactionPlanner.State;
-import org.evenmatch.metadata.BatchList.Entry;
 
 /**
  * What the replicated state says about compaction. Compactions are runs with numbers of their own,
@@ -21,7 +21,8 @@ public final class Compactions {
   public static final String JOB = "job";
 
   /** While this stays equal, so does what there is to compact. */
-  public record Version(long sequence, long finished, List<Long> kept, Set<Long> inUse) {}
+  public record Version(
+      long sequence, long finished, List<Long> kept, Set<Long> inUse, Set<Long> parents) {}
 
   private Compactions() {}
 
@@ -47,16 +48,18 @@ public final class Compactions {
   public static Version version(ClusterState state) {
     List<Long> kept = new ArrayList<>();
     Set<Long> inUse = new HashSet<>();
+    Set<Long> parents = new HashSet<>();
     for (String dataset : datasets(state)) {
       kept.add((long) state.datasets().batches(dataset).all().size());
       inUse.addAll(snapshotsInUse(state, dataset));
+      parents.addAll(parents(state, dataset));
     }
-    return new Version(state.datasets().sequence(), finished(state), kept, inUse);
+    return new Version(state.datasets().sequence(), finished(state), kept, inUse, parents);
   }
 
   public static List<Candidate> candidates(ClusterState state, String dataset) {
     BatchList batches = state.datasets().batches(dataset);
-    Predicate<Entry> undoable = batches.subjectToUndo();
+    NavigableSet<Long> parents = parents(state, dataset);
     NavigableSet<Long> inUse = snapshotsInUse(state, dataset);
     return batches.all().stream()
         .map(
@@ -65,12 +68,28 @@ public final class Compactions {
                     entry.upload(),
                     entry.number(),
                     entry.batch(),
-                    undoable.test(entry) || entry.excusesFlaws()
+                    batches.isSubjectToUndo(entry) || entry.holdsRecords()
                         ? State.UNDOABLE
                         : entry.current() ? State.FINAL : State.PAST,
                     entry.current(),
-                    entry.inAnySnapshot(inUse)))
+                    entry.inAnySnapshot(inUse),
+                    Objects.requireNonNullElse(parents.lower(entry.changes().last()), 0L)))
         .toList();
+  }
+
+  /** The snapshots that the next job may build on: those of running jobs, and of the last one. */
+  private static NavigableSet<Long> parents(ClusterState state, String dataset) {
+    List<RunInfo> jobs =
+        state.runs().all().stream()
+            .filter(run -> run.kind().equals(JOB) && run.dataset().equals(dataset))
+            .toList();
+    Set<String> ids = new HashSet<>();
+    jobs.stream().filter(job -> !job.state().ended()).forEach(job -> ids.add(job.id()));
+    jobs.reversed().stream()
+        .filter(job -> job.state() == RunInfo.State.COMMITTED)
+        .max(Comparator.comparingLong(RunInfo::endedAt))
+        .ifPresent(job -> ids.add(job.id()));
+    return state.datasets().pinned(dataset, ids::contains);
   }
 
   /** The snapshots whose files someone may be reading: all but those of jobs at rest. */

@@ -38,11 +38,6 @@ public final class CredentialTable {
     public Class<Entry[]> answerType() {
       return Entry[].class;
     }
-
-    @Override
-    public boolean frequent() {
-      return sha256 != null;
-    }
   }
 
   /** Lets the suspended certificates act again, and answers their number. */

@@ -18,9 +18,11 @@ import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.dataset.Batch;
 import org.evenmatch.dataset.Snapshot;
+import org.evenmatch.dataset.override.RenamedDecisions;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.metadata.BatchList.Entry;
 import org.evenmatch.metadata.ChangeOrder.Mark;
+import org.evenmatch.metadata.legacy.OldKeyHistories;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -75,6 +77,8 @@ public final class DatasetTable extends OldKeyHistories.OfDatasets {
   @JsonProperty private boolean mayRelease;
 
   @JsonProperty private final OverrideTable overrides = new OverrideTable();
+  @JsonProperty private final RenamingLog renamings = new RenamingLog(Map.of());
+  @JsonProperty private final ProgressTable progress = new ProgressTable(Map.of());
 
   /** Fixes a run's snapshot. Only the first call counts. */
   public void pin(String dataset, String runId) {
@@ -106,7 +110,8 @@ public final class DatasetTable extends OldKeyHistories.OfDatasets {
   /** Lets a run's snapshot go. The leader then releases the batches that nothing else needs. */
   public void unpin(String runId) {
     Pin pin = pins.remove(runId);
-    mayRelease |= pin != null && all(pin.dataset()).stream().anyMatch(entry -> !entry.current());
+    mayRelease |= pin != null && batches(pin.dataset()).anyRemoved();
+    mayRelease |= pin != null && !renamings.of(pin.dataset()).isEmpty();
     if (pin != null) {
       releaseOverrides();
     }
@@ -114,6 +119,31 @@ public final class DatasetTable extends OldKeyHistories.OfDatasets {
 
   public OverrideTable overrides() {
     return overrides;
+  }
+
+  public ProgressTable progress() {
+    return progress;
+  }
+
+  public RenamingLog renamings() {
+    return renamings;
+  }
+
+  /**
+   * Renames them as part of the latest change, which overtakes any that a node has checked by the
+   * old ids.
+   */
+  void renameOverrides(String dataset, RenamedDecisions decisions) {
+    order.note(overridesOf(dataset), null, new Mark(sequence - 1, sequence));
+    overrides.rename(dataset, decisions, sequence);
+    releaseOverrides();
+  }
+
+  /**
+   * The name under which the order of changes has a data set's overrides, which change no record.
+   */
+  public static String overridesOf(String dataset) {
+    return "overrides of " + dataset;
   }
 
   public void releaseOverrides() {
@@ -140,7 +170,7 @@ public final class DatasetTable extends OldKeyHistories.OfDatasets {
   }
 
   public boolean contains(String dataset) {
-    return current(dataset).findAny().isPresent();
+    return batches(dataset).anyCurrent();
   }
 
   public List<Upload> uploads() {
@@ -273,6 +303,7 @@ public final class DatasetTable extends OldKeyHistories.OfDatasets {
   public void drop(String dataset, long upTo) {
     advance(dataset, null, sequence, true);
     batches(dataset).remove(entry -> entry.added() <= upTo, sequence);
+    progress.drop(dataset);
     mayRelease = true;
   }
 
@@ -288,6 +319,7 @@ public final class DatasetTable extends OldKeyHistories.OfDatasets {
     Entry undone = batches(dataset).toUndo(source);
     advance(dataset, source, sequence, true);
     batches(dataset).undo(undone, sequence, batchNumber(), keepsFields);
+    progress.undo(dataset, source, sequence);
     mayRelease = true;
     return undone;
   }
@@ -309,6 +341,12 @@ public final class DatasetTable extends OldKeyHistories.OfDatasets {
                     .flatMap(Entry::fileNames)
                     .distinct()
                     .toList()));
+    for (String dataset : List.copyOf(renamings.all().keySet())) {
+      List<String> tables =
+          renamings.takeUnneeded(dataset, pinned(dataset, _ -> true), batches(dataset));
+      released.merge(
+          dataset, tables, (own, more) -> Stream.concat(own.stream(), more.stream()).toList());
+    }
     released.values().forEach(names::addAll);
     entries.values().removeIf(list -> list.all().isEmpty());
     if (!names.isEmpty()) {
@@ -364,7 +402,7 @@ public final class DatasetTable extends OldKeyHistories.OfDatasets {
   }
 
   /** The sequence at which an open upload began. */
-  long startOf(String upload) {
+  public long startOf(String upload) {
     return starts.getOrDefault(upload, sequence);
   }
 

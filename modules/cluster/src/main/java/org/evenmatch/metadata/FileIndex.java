@@ -1,24 +1,25 @@
 package org.evenmatch.metadata;
 
 import com.dynatrace.hash4j.hashing.Hashing;
-import java.util.Collection;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.evenmatch.files.FileRef;
 
-/** The files of {@link FileLocations}, by name, by holder and by number of holders, with sums. */
+/** The files of {@link FileLocations}, by name and by their holders, with sums for each node. */
 final class FileIndex {
   private static final class Held {
     final String node;
-    final Set<String> names = new HashSet<>();
+    final Set<Group> groups = new HashSet<>();
     long digest;
     long bytes;
 
@@ -30,7 +31,7 @@ final class FileIndex {
   /** The files that have the same holders, all of which share one list of them. */
   private static final class Group {
     final List<String> holders;
-    int files;
+    final Map<String, FileRef> files = new HashMap<>();
 
     Group(List<String> holders) {
       this.holders = holders;
@@ -39,8 +40,11 @@ final class FileIndex {
 
   private final Map<String, FileRef> byName = new HashMap<>();
   private final Map<String, Held> byHolder = new HashMap<>();
-  private final Map<Integer, Set<String>> byCount = new HashMap<>();
   private final Map<List<String>, Group> groups = new HashMap<>();
+
+  /** The same groups, by their number of holders. */
+  private final Map<Integer, Set<Group>> byCopies = new HashMap<>();
+
   private long bytes;
 
   static long hash(String name) {
@@ -51,22 +55,30 @@ final class FileIndex {
     return Optional.ofNullable(byName.get(name));
   }
 
-  Collection<FileRef> all() {
-    return byName.values().stream().sorted(Comparator.comparing(FileRef::name)).toList();
+  List<FileRef> all() {
+    return new ArrayList<>(byName.values());
   }
 
   List<String> namesWhere(Predicate<FileRef> test) {
     return byName.values().stream().filter(test).map(FileRef::name).sorted().toList();
   }
 
-  List<String> heldBy(String node) {
+  Stream<FileRef> heldBy(String node) {
     Held held = byHolder.get(node);
-    return held == null ? List.of() : held.names.stream().sorted().toList();
+    return held == null ? Stream.empty() : filesOf(held.groups.stream());
+  }
+
+  private static Stream<FileRef> filesOf(Stream<Group> groups) {
+    return groups.flatMap(group -> group.files.values().stream());
   }
 
   long digestOf(String node) {
     Held held = byHolder.get(node);
     return held == null ? 0 : held.digest;
+  }
+
+  int count() {
+    return byName.size();
   }
 
   long bytes() {
@@ -79,35 +91,60 @@ final class FileIndex {
   }
 
   List<FileLocations.Placement> placements() {
-    return groups.values().stream()
-        .map(group -> new FileLocations.Placement(group.holders, group.files))
+    return placementsOf(groups.values().stream());
+  }
+
+  List<FileLocations.Placement> unsettledPlacements(int copies, Predicate<String> live) {
+    return placementsOf(unsettledGroups(copies, live));
+  }
+
+  private static List<FileLocations.Placement> placementsOf(Stream<Group> groups) {
+    return groups
+        .map(group -> new FileLocations.Placement(group.holders, group.files.size()))
         .toList();
   }
 
+  /** It asks about each node once, and passes over no other group. */
+  private Stream<Group> unsettledGroups(int copies, Predicate<String> live) {
+    return Stream.concat(
+            byCopies.entrySet().stream()
+                .filter(each -> each.getKey() != copies)
+                .map(Map.Entry::getValue),
+            byHolder.values().stream().filter(it -> !live.test(it.node)).map(it -> it.groups))
+        .flatMap(Set::stream)
+        .distinct();
+  }
+
   List<FileRef> unsettled(int copies, Predicate<String> live) {
-    Set<String> names = new TreeSet<>();
-    byCount.forEach((count, files) -> names.addAll(count == copies ? Set.of() : files));
-    byHolder.forEach((node, held) -> names.addAll(live.test(node) ? Set.of() : held.names));
-    return names.stream().map(name -> find(name).orElseThrow()).toList();
+    return filesOf(unsettledGroups(copies, live))
+        .sorted(Comparator.comparing(FileRef::name))
+        .toList();
+  }
+
+  /** The files with just these holders. */
+  Stream<FileRef> placedOn(List<String> holders) {
+    return filesOf(Stream.ofNullable(groups.get(holders)));
   }
 
   void put(FileRef file) {
     String name = file.name();
     remove(name);
-    byCount.computeIfAbsent(file.holders().size(), _ -> new HashSet<>()).add(name);
-    long hash = hash(name);
-    String[] holders = new String[file.holders().size()];
-    for (int i = 0; i < holders.length; i++) {
-      Held held = byHolder.computeIfAbsent(file.holders().get(i), Held::new);
-      held.names.add(name);
-      held.digest += hash;
-      held.bytes += file.size();
-      holders[i] = held.node; // All files share one string for a node.
+    Group group = groups.get(file.holders());
+    if (group == null) {
+      // All groups share one string for a node.
+      List<Held> holders =
+          file.holders().stream().map(node -> byHolder.computeIfAbsent(node, Held::new)).toList();
+      group = new Group(holders.stream().map(held -> held.node).toList());
+      groups.put(group.holders, group);
+      byCopies.computeIfAbsent(holders.size(), _ -> new LinkedHashSet<>()).add(group);
+      for (Held held : holders) {
+        held.groups.add(group);
+      }
     }
-    Group group = groups.computeIfAbsent(List.of(holders), Group::new);
-    group.files++;
-    bytes += file.size();
-    byName.put(name, file.heldBy(group.holders));
+    FileRef placed = file.heldBy(group.holders);
+    group.files.put(name, placed);
+    byName.put(name, placed);
+    count(placed, 1);
   }
 
   void remove(String name) {
@@ -115,18 +152,26 @@ final class FileIndex {
     if (file == null) {
       return;
     }
-    Objects.requireNonNull(byCount.get(file.holders().size())).remove(name);
-    groups.computeIfPresent(file.holders(), (_, group) -> --group.files == 0 ? null : group);
-    bytes -= file.size();
-    long hash = hash(name);
+    count(file, -1);
+    Group group = Objects.requireNonNull(groups.get(file.holders()));
+    group.files.remove(name);
+    if (group.files.isEmpty()) {
+      groups.remove(group.holders);
+      Objects.requireNonNull(byCopies.get(group.holders.size())).remove(group);
+      for (String node : group.holders) {
+        byHolder.computeIfPresent(
+            node, (_, held) -> held.groups.remove(group) && held.groups.isEmpty() ? null : held);
+      }
+    }
+  }
+
+  private void count(FileRef file, long sign) {
+    long hash = hash(file.name());
+    bytes += sign * file.size();
     for (String node : file.holders()) {
       Held held = Objects.requireNonNull(byHolder.get(node));
-      held.names.remove(name);
-      held.digest -= hash;
-      held.bytes -= file.size();
-      if (held.names.isEmpty()) {
-        byHolder.remove(node);
-      }
+      held.digest += sign * hash;
+      held.bytes += sign * file.size();
     }
   }
 }

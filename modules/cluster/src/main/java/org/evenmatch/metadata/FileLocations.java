@@ -2,14 +2,17 @@ package org.evenmatch.metadata;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.files.FileRef;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +39,7 @@ public final class FileLocations {
     }
   }
 
+  private static final int MOVES_KEPT = 16_384;
   private static final Ledger NEW_LEDGER = new Ledger(0, "");
 
   @JsonProperty private int copies = 1;
@@ -56,6 +60,11 @@ public final class FileLocations {
   private long firstTurn;
 
   private final FileIndex files = new FileIndex();
+
+  /** The files of the latest moves, oldest first. */
+  private final Deque<String> moved = new ArrayDeque<>();
+
+  private long moves;
 
   /** Catches up with a change of members. Every command that adds or removes one calls this. */
   public void follow(MemberTable members) {
@@ -96,7 +105,7 @@ public final class FileLocations {
 
   private void dropLedger(String node) {
     ledgers.remove(node);
-    for (String name : files.heldBy(node)) {
+    for (String name : heldBy(node)) {
       removeHolder(name, node);
     }
   }
@@ -134,7 +143,16 @@ public final class FileLocations {
 
   /** The names of the files that a node holds, in order. */
   public List<String> heldBy(String node) {
+    return filesOn(node).map(FileRef::name).sorted().toList();
+  }
+
+  /** The files themselves, in no order. */
+  public Stream<FileRef> filesOn(String node) {
     return files.heldBy(node);
+  }
+
+  public int count() {
+    return files.count();
   }
 
   /** The size of one copy of every file. */
@@ -150,6 +168,11 @@ public final class FileLocations {
   /** Each distinct list of holders, in no order. Copysets keep them far fewer than the files. */
   public List<Placement> placements() {
     return files.placements();
+  }
+
+  /** The files of one {@link Placement}, in no order. */
+  public Stream<FileRef> placedOn(List<String> holders) {
+    return files.placedOn(holders);
   }
 
   /** The {@link #digest} of {@link #heldBy}, in constant time. */
@@ -170,6 +193,11 @@ public final class FileLocations {
     return files.unsettled(copies, live);
   }
 
+  /** The placements of those files, in no order. */
+  public List<Placement> unsettledPlacements(Predicate<String> live) {
+    return files.unsettledPlacements(copies, live);
+  }
+
   /** The sorted names of the files that pass a test. This reads the whole table. */
   public List<String> namesWhere(Predicate<FileRef> test) {
     return files.namesWhere(test);
@@ -185,13 +213,36 @@ public final class FileLocations {
     return true;
   }
 
+  /** It rises in this process whenever a known file's holders may have changed. */
+  public long moves() {
+    return moves;
+  }
+
+  /** The files that have moved since {@link #moves} gave a number, or empty if they are many. */
+  public Optional<List<String>> movedSince(long earlier) {
+    long count = moves - earlier;
+    return count < 0 || count > moved.size()
+        ? Optional.empty()
+        : Optional.of(moved.reversed().stream().limit(count).toList());
+  }
+
+  private void noteMove(String name) {
+    moves++;
+    if (moved.size() == MOVES_KEPT) {
+      moved.removeFirst();
+    }
+    moved.addLast(name);
+  }
+
   public void addHolder(String name, String node) {
+    noteMove(name);
     find(name)
         .filter(file -> !file.holders().contains(node))
         .ifPresent(file -> files.put(file.with(node)));
   }
 
   public void removeHolder(String name, String node) {
+    noteMove(name);
     find(name).ifPresent(file -> files.put(file.without(node)));
   }
 
@@ -219,7 +270,8 @@ public final class FileLocations {
     files.remove(name);
   }
 
-  Collection<FileRef> all() {
+  /** A copy, in no order. */
+  List<FileRef> all() {
     return files.all();
   }
 }

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,11 +13,15 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.evenmatch.base.Frozen;
 
 /**
  * The files that owners and {@link Reference named references} keep but did not write. Such a file
- * goes with the last who keeps it.
+ * goes with the last who keeps it. A file that lists others is their keeper too, so a whole layer
+ * is kept by one name.
  *
  * <p>Jobs that build on each other keep nearly the same files. So the heap and a snapshot hold each
  * name once, however many keep it.
@@ -29,10 +34,19 @@ final class FileReferences {
     final String name;
     int keepers;
 
+    /** How many of its keepers are named references. */
+    int named;
+
+    /** The files that list it, which count among its keepers. */
+    List<String> lists = List.of();
+
     Referenced(String name) {
       this.name = name;
     }
   }
+
+  /** Comes before a file's name, if that file is the keeper. No owner's id starts so. */
+  private static final String LIST = "#";
 
   /** Each list is sorted. */
   private final TreeMap<String, List<String>> byKeeper = new TreeMap<>();
@@ -40,7 +54,18 @@ final class FileReferences {
   private final Map<String, Referenced> referenced = new HashMap<>();
 
   /** Referenced files that their writers have given up. */
-  @JsonProperty private final TreeSet<String> orphans = new TreeSet<>();
+  private final Set<String> orphans = new HashSet<>();
+
+  static String asKeeper(String list) {
+    return LIST + list;
+  }
+
+  /** Whether a file passes a test, or is listed by one that does, however indirectly. */
+  boolean isUnder(String name, Predicate<String> test) {
+    Referenced file = referenced.get(name);
+    return test.test(name)
+        || (file != null && file.lists.stream().anyMatch(list -> isUnder(list, test)));
+  }
 
   boolean has(String keeper, String name) {
     return Collections.binarySearch(of(keeper), name) >= 0;
@@ -87,6 +112,7 @@ final class FileReferences {
    */
   Collection<String> replace(Map<String, List<String>> kept) {
     List<String> former = kept.keySet().stream().flatMap(keeper -> of(keeper).stream()).toList();
+    kept.keySet().forEach(keeper -> link(keeper, false));
     kept.forEach(this::put);
     Set<String> unkept = new TreeSet<>();
     for (String name : former) {
@@ -108,10 +134,48 @@ final class FileReferences {
       sorted.add(file.name);
     }
     byKeeper.compute(keeper, (_, _) -> sorted.isEmpty() ? null : List.copyOf(sorted));
+    link(keeper, true);
+  }
+
+  /** Whether a named reference keeps the file, perhaps through lists. */
+  boolean isNamed(String name) {
+    return isUnder(name, it -> referenced.containsKey(it) && referenced.get(it).named > 0);
+  }
+
+  private void link(String keeper, boolean on) {
+    if (keeper.startsWith(Reference.pin(""))) {
+      of(keeper).forEach(name -> Objects.requireNonNull(referenced.get(name)).named += on ? 1 : -1);
+    } else if (keeper.startsWith(LIST)) {
+      List<String> alone = List.of(keeper.substring(LIST.length()));
+      for (String name : of(keeper)) {
+        Referenced file = Objects.requireNonNull(referenced.get(name));
+        Stream<String> others = file.lists.stream().filter(list -> !alone.contains(list));
+        file.lists =
+            on && file.lists.isEmpty()
+                ? alone
+                : Stream.concat(others, on ? alone.stream() : Stream.empty()).toList();
+      }
+    }
+  }
+
+  @JsonProperty("orphans")
+  Frozen snapshotOrphans() {
+    List<String> names = new ArrayList<>(orphans);
+    return Frozen.later(names.size(), () -> names.stream().sorted().toList());
+  }
+
+  @JsonProperty("orphans")
+  void restoreOrphans(List<String> names) {
+    names.forEach(name -> orphans.add(name.intern()));
   }
 
   @JsonProperty("groups")
-  List<Group> snapshotGroups() {
+  Frozen snapshotGroups() {
+    Map<String, List<String>> copy = new TreeMap<>(byKeeper);
+    return Frozen.later(referenced.size(), () -> groups(copy));
+  }
+
+  private static List<Group> groups(Map<String, List<String>> byKeeper) {
     Map<String, List<String>> keepers = new HashMap<>();
     byKeeper.forEach(
         (keeper, names) ->

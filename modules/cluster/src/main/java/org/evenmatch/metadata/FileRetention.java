@@ -2,7 +2,6 @@ package org.evenmatch.metadata;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -96,17 +95,13 @@ public final class FileRetention {
     }
   }
 
-  /** Whether all the garbage that waits for a checkpoint is {@link #awaitingCheckpoint named}. */
+  /** Whether all the garbage that waits for a checkpoint is {@link #awaitsCheckpoint named}. */
   public boolean namesWhatWaits() {
     return checkpointed() || compacted != null;
   }
 
-  public Set<String> awaitingCheckpoint() {
-    Set<String> names = new HashSet<>(held().names());
-    if (compacted != null) {
-      names.addAll(compacted);
-    }
-    return names;
+  public boolean awaitsCheckpoint(String name) {
+    return held().names().contains(name) || (compacted != null && compacted.contains(name));
   }
 
   public void markCheckpoint(long covered, List<String> holders) {

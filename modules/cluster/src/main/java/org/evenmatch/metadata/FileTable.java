@@ -3,10 +3,14 @@ package org.evenmatch.metadata;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -16,6 +20,7 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
+import org.evenmatch.base.Frozen;
 import org.evenmatch.files.FileNames;
 import org.evenmatch.files.FileRef;
 import org.jspecify.annotations.Nullable;
@@ -153,12 +158,47 @@ public final class FileTable {
         .forEach(this::remove);
   }
 
-  /** Whether a known file is an owner's own, or kept by it. */
-  public boolean keeps(String owner, String name) {
-    return FileNames.owner(name).equals(owner) || references.has(owner, name);
+  /** Has some live files keep the live files that they list, for as long as they live. */
+  public void list(Map<String, List<String>> lists) {
+    lists.forEach(
+        (list, members) -> {
+          var _ = references.replace(Map.of(FileReferences.asKeeper(list), members));
+        });
   }
 
-  /** The names of all files that an owner keeps, in order. */
+  /** Whether a known file is an owner's own, or kept by it, perhaps through lists. */
+  public boolean keeps(String owner, String name) {
+    return references.isUnder(
+        name, it -> FileNames.owner(it).equals(owner) || references.has(owner, it));
+  }
+
+  /** Whether a file is one of these, or is kept by one of them. */
+  public boolean isAmong(String name, Set<String> kept) {
+    return references.isUnder(name, kept::contains);
+  }
+
+  /** These names, and those of all files that they list, however indirectly. */
+  public List<String> withListed(List<String> names) {
+    return withListed(names, _ -> true);
+  }
+
+  /** The same, without what named references keep already. The cost follows the answer. */
+  public List<String> newToReferences(List<String> names) {
+    return withListed(names, name -> !references.isNamed(name));
+  }
+
+  private List<String> withListed(List<String> names, Predicate<String> wanted) {
+    Set<String> all = new LinkedHashSet<>();
+    Deque<String> open = new ArrayDeque<>(names);
+    for (String name; (name = open.poll()) != null; ) {
+      if (wanted.test(name) && all.add(name)) {
+        open.addAll(references.of(FileReferences.asKeeper(name)));
+      }
+    }
+    return List.copyOf(all);
+  }
+
+  /** The names of the files that an owner keeps itself, and not only through lists, in order. */
   public List<String> keptBy(String owner) {
     return Stream.concat(namesOf(owner).stream(), references.of(owner).stream()).sorted().toList();
   }
@@ -257,29 +297,24 @@ public final class FileTable {
    * files of that cluster become garbage. A refusal changes nothing.
    */
   FileTable withCopiesOf(FileTable cluster) {
-    for (FileRef file : locations.all()) {
+    // In order, so that all voters refuse for the same file.
+    for (String name : locations.namesWhere(_ -> true)) {
+      int size = find(name).orElseThrow().size();
       var _ =
           cluster.locations.admit(
               cluster
-                  .find(file.name())
-                  .filter(copy -> copy.size() == file.size())
+                  .find(name)
+                  .filter(copy -> copy.size() == size)
                   .orElseThrow(
-                      () ->
-                          Failure.badInput(
-                              "file " + file.name() + " of the backup has not arrived")));
+                      () -> Failure.badInput("file " + name + " of the backup has not arrived")));
     }
-    cluster.locations.namesWhere(file -> !lives(file.name())).forEach(cluster::remove);
+    cluster.locations.namesWhere(file -> !lives(file.name())).forEach(cluster::forget);
     owners.closeThoseOf(cluster.owners);
 
     // A checkpoint is due at once, as no older log has any of this.
     cluster.retention.countCompaction(Set.of());
     return new FileTable(
-        owners,
-        cluster.locations,
-        cluster.retention,
-        references,
-        named,
-        List.copyOf(cluster.locations.all()));
+        owners, cluster.locations, cluster.retention, references, named, cluster.locations.all());
   }
 
   /** The file with its current holders, if it lives. */
@@ -308,13 +343,16 @@ public final class FileTable {
   }
 
   @JsonProperty("files")
-  Collection<FileRef> snapshotFiles() {
-    return locations.all();
+  Frozen snapshotFiles() {
+    List<FileRef> files = locations.all();
+    return Frozen.later(
+        files.size(), () -> files.stream().sorted(Comparator.comparing(FileRef::name)).toList());
   }
 
   private void end(String owner, Set<String> keep) {
     owners.close(owner);
-    namesOf(owner).stream().filter(name -> !keep.contains(name)).forEach(this::remove);
+    // In order, so that all voters hold the files of lists in the same releases.
+    namesOf(owner).stream().filter(name -> !keep.contains(name)).sorted().forEach(this::remove);
   }
 
   private boolean lives(String name) {
@@ -331,7 +369,18 @@ public final class FileTable {
     locations.add(file);
   }
 
+  /** What goes with a list is held, as the last checkpoint may have it under any of its keepers. */
   private void remove(String name) {
+    forget(name);
+    String keeper = FileReferences.asKeeper(name);
+    if (!references.of(keeper).isEmpty()) {
+      List<String> unkept = List.copyOf(references.replace(Map.of(keeper, List.of())));
+      holdDropped(unkept);
+      unkept.forEach(this::remove);
+    }
+  }
+
+  private void forget(String name) {
     live.computeIfPresent(
         FileNames.owner(name),
         (_, names) -> {

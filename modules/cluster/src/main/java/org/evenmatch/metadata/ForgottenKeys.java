@@ -5,7 +5,7 @@ import java.util.Arrays;
 import java.util.TreeMap;
 
 /** A hash of every key whose answer is no longer kept, so that it is never applied again. */
-final class ForgottenKeys {
+public final class ForgottenKeys {
   private static final int BUCKET_BITS = 10;
   private static final long[] NONE = {};
 

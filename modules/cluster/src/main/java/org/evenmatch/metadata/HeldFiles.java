@@ -3,10 +3,13 @@ package org.evenmatch.metadata;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.evenmatch.files.FileRef;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The files that batches, runs and named references have let go. An older log still lists them, so
@@ -29,6 +32,9 @@ public final class HeldFiles {
   @JsonInclude(JsonInclude.Include.NON_DEFAULT)
   private long freedEarly;
 
+  /** Those of all releases. It is made when it is needed, as every audit asks. */
+  private @Nullable Set<String> names;
+
   /** How many there have ever been. */
   public long releases() {
     return releases;
@@ -39,13 +45,24 @@ public final class HeldFiles {
     return waiting.stream().mapToLong(Release::bytes).sum();
   }
 
+  /** How many names wait. A file that several have let go counts several times. */
+  public int count() {
+    return waiting.stream().mapToInt(each -> each.names().size()).sum();
+  }
+
   /** Whether files have gone that no checkpoint covers yet. */
   public boolean owesCheckpoint() {
     return freedEarly > 0;
   }
 
   Set<String> names() {
-    return waiting.stream().flatMap(each -> each.names().stream()).collect(Collectors.toSet());
+    if (names == null) {
+      names =
+          waiting.stream()
+              .flatMap(each -> each.names().stream())
+              .collect(Collectors.toCollection(HashSet::new));
+    }
+    return names;
   }
 
   /** Holds files of a data set, or of the reference with this {@link Reference#pin pin}. */
@@ -57,11 +74,14 @@ public final class HeldFiles {
               dataset,
               files.stream().map(FileRef::name).sorted().toList(),
               files.stream().mapToLong(file -> Math.max(file.size(), LEAST_BYTES)).sum()));
+      if (names != null) {
+        names.addAll(waiting.getLast().names());
+      }
     }
   }
 
   public void freeUpTo(long release) {
-    waiting.removeIf(each -> each.number() <= release);
+    freeIf(each -> each.number() <= release);
     freedEarly = freedEarly <= release ? 0 : freedEarly;
   }
 
@@ -77,7 +97,7 @@ public final class HeldFiles {
 
   /** Frees only those, without a checkpoint. */
   public void freeDroppedEarly(long release) {
-    waiting.removeIf(each -> each.dataset().equals(DROPPED) && each.number() <= release);
+    freeIf(each -> each.dataset().equals(DROPPED) && each.number() <= release);
     freedEarly = Math.max(freedEarly, release);
   }
 
@@ -90,6 +110,12 @@ public final class HeldFiles {
   }
 
   void free(String dataset) {
-    waiting.removeIf(each -> each.dataset().equals(dataset));
+    freeIf(each -> each.dataset().equals(dataset));
+  }
+
+  private void freeIf(Predicate<Release> which) {
+    if (waiting.removeIf(which)) {
+      names = null;
+    }
   }
 }

@@ -51,6 +51,10 @@ public final class LiveCounts {
     return of(source, bySource.getOrDefault(source, List.of()));
   }
 
+  public @Nullable HeldCount held(String source) {
+    return HeldCount.of(source, bySource.getOrDefault(source, List.of()));
+  }
+
   /** A source's count, given the entries that may hold its ids. */
   public static @Nullable Long of(@Nullable String source, List<Entry> entries) {
     if (entries.isEmpty()) {

@@ -11,9 +11,17 @@ import java.util.Objects;
  * @param name the operator's name for it, which a wiped node keeps
  * @param address where other nodes call it
  * @param memory its heap, in bytes
+ * @param release the one that it last started with
  */
 public record Member(
-    String id, String name, String address, String zone, int threads, long memory, Role role) {
+    String id,
+    String name,
+    String address,
+    String zone,
+    int threads,
+    long memory,
+    Role role,
+    Release release) {
   /** What a node is for. Nodes of both roles run tasks and answer clients. */
   public enum Role {
     /** Holds copies of files, and may vote. */
@@ -27,9 +35,16 @@ public record Member(
     }
   }
 
-  /** Formats 1 to 5 stored no role. */
+  /** Formats 1 to 5 stored no role, and those up to 7 no release. */
   public Member {
     role = Objects.requireNonNullElse(role, Role.STORAGE);
+    release = Objects.requireNonNullElse(release, Release.EARLIER);
+  }
+
+  /** A node of this release. */
+  public Member(
+      String id, String name, String address, String zone, int threads, long memory, Role role) {
+    this(id, name, address, zone, threads, memory, role, Release.OWN);
   }
 
   /** A storage node. */
@@ -44,7 +59,7 @@ public record Member(
 
   /** The same settings under another id and name. */
   public Member renamed(String newId, String newName) {
-    return new Member(newId, newName, address, zone, threads, memory, role);
+    return new Member(newId, newName, address, zone, threads, memory, role, release);
   }
 
   /** Any storage node may become a voter, so this bounds the metadata. */

@@ -60,6 +60,10 @@ public final class MemberTable {
 
   @JsonProperty private int tolerate;
   @JsonProperty private long version;
+
+  /** Formats up to 7 stored none, and start at 8. */
+  @JsonProperty private int clusterVersion = 8;
+
   @JsonProperty private Ancestry ancestry = Ancestry.NONE;
   @JsonProperty private final LostHistories lostHistories = new LostHistories();
 
@@ -117,6 +121,15 @@ public final class MemberTable {
   /** The number of machines whose loss the cluster survives. */
   public int tolerate() {
     return tolerate;
+  }
+
+  /** The version at which every member writes. */
+  public int clusterVersion() {
+    return clusterVersion;
+  }
+
+  public void raiseClusterVersion(int to) {
+    clusterVersion = Math.max(clusterVersion, to);
   }
 
   /** Grows with every change to this table. */

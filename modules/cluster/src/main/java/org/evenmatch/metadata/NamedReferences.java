@@ -20,10 +20,23 @@ public final class NamedReferences {
   /** A removed name leaves no entry, so every absent name counts as changed at this position. */
   @JsonProperty private long lastRemoval;
 
+  /** No swap may state an earlier time. */
+  @JsonProperty private long sealed;
+
   @JsonProperty private final TreeMap<String, Entry> entries = new TreeMap<>();
 
   public long position() {
     return position;
+  }
+
+  public long sealed() {
+    return sealed;
+  }
+
+  /** Returns the sealed time, which never falls. */
+  public long seal(long time) {
+    sealed = Math.max(sealed, time);
+    return sealed;
   }
 
   /** The names that start with a prefix, in order. */

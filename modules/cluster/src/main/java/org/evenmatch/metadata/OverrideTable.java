@@ -1,8 +1,10 @@
 package org.evenmatch.metadata;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -16,6 +18,8 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import org.evenmatch.dataset.override.Decision;
 import org.evenmatch.dataset.override.DecisionGraph;
+import org.evenmatch.dataset.override.ImportedDecisions;
+import org.evenmatch.dataset.override.RenamedDecisions;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,31 +28,48 @@ import org.jspecify.annotations.Nullable;
  */
 public final class OverrideTable {
 
-  private static final long LEAST_BYTES = 16 << 20;
-  private static final long MOST_BYTES = 256 << 20;
-  private static final int HEAP_SHARE = 16;
+  /**
+   * A decision, whose place in the order is {@code added}, and then its {@code row} in a table.
+   *
+   * @param renamed the position from which on it has these ids, if it was made with others
+   * @param rested its ids, in order, that records took at that position; an undo leaves them as
+   *     they are
+   */
+  record Made(
+      long added,
+      Decision decision,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long renamed,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<String> rested,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer row) {
+    static final Comparator<Made> ORDER =
+        Comparator.comparingLong(Made::added)
+            .thenComparingInt(made -> made.row == null ? 0 : made.row);
 
-  /** About what a decision and each of its ids take on the heap, beside their text. */
-  private static final int DECISION_BYTES = 150;
+    /** Whether an id follows a renaming, or for a position above zero the undo of that one's. */
+    boolean follows(String id, long from) {
+      return from == 0
+          || (since() >= from && (rested == null || Collections.binarySearch(rested, id) < 0));
+    }
 
-  private static final int ID_BYTES = 120;
-
-  record Made(long added, Decision decision) {}
+    long since() {
+      return renamed == null ? added : renamed;
+    }
+  }
 
   record Ended(String dataset, Made made, long removed) {}
 
   /** The standing decisions of one data set. */
   private static final class Standing {
-    private final TreeMap<Long, Decision> byPosition = new TreeMap<>();
-    private final IdentityHashMap<Decision, Long> positions = new IdentityHashMap<>();
+    private final TreeMap<Made, Decision> byPosition = new TreeMap<>(Made.ORDER);
+    private final IdentityHashMap<Decision, Made> positions = new IdentityHashMap<>();
     private final DecisionGraph graph = new DecisionGraph();
 
     Made made(Decision decision) {
-      return new Made(Objects.requireNonNull(positions.get(decision)), decision);
+      return Objects.requireNonNull(positions.get(decision));
     }
 
     Stream<Made> all() {
-      return byPosition.values().stream().map(this::made);
+      return byPosition.keySet().stream();
     }
   }
 
@@ -70,18 +91,28 @@ public final class OverrideTable {
       long position,
       long smallestHeap,
       Consumer<Decision> check) {
-    long most = Math.clamp(smallestHeap / HEAP_SHARE, LEAST_BYTES, MOST_BYTES);
-    if (bytes + bytes(decision) > most) {
-      throw Refusals.full(
-          ("has %,d MiB for overrides, and they are full. Forget some overrides, or drop the jobs"
-                  + " that still hold forgotten ones")
-              .formatted(most >> 20));
-    }
+    OverrideRoom.require(bytes + OverrideRoom.bytes(decision), smallestHeap);
     List<Decision> replaced = of(dataset).graph.replacedBy(decision);
     replaced.forEach(check);
     end(dataset, replaced, position);
-    add(dataset, new Made(position, decision));
+    add(dataset, new Made(position, decision, null, null, null));
     return replaced.size();
+  }
+
+  /** Makes the decisions of a table, which share a position. A refusal changes nothing. */
+  public ImportedDecisions decideAll(
+      String dataset, List<Decision> rows, long position, long time, long smallestHeap) {
+    ImportedDecisions change = ImportedDecisions.of(of(dataset).byPosition.values(), rows, time);
+    List<Decision> added = change.added();
+    if (!added.isEmpty()) {
+      OverrideRoom.require(
+          bytes + added.stream().mapToLong(OverrideRoom::bytes).sum(), smallestHeap);
+    }
+    end(dataset, change.replaced(), position);
+    for (int row = 0; row < added.size(); row++) {
+      add(dataset, new Made(position, added.get(row), null, null, row));
+    }
+    return change;
   }
 
   /** Ends the decisions on two records, and returns their number. A refusal changes nothing. */
@@ -91,6 +122,51 @@ public final class OverrideTable {
     forgotten.forEach(check);
     end(dataset, forgotten, position);
     return forgotten.size();
+  }
+
+  /** The ids of a source, or for null all, in the standing decisions that came after a position. */
+  public List<String> named(String dataset, @Nullable String source, long after) {
+    String prefix = source == null ? "" : source + ":";
+    return of(dataset)
+        .all()
+        .filter(made -> made.since() > after)
+        .flatMap(made -> made.decision().ids())
+        .filter(id -> id.startsWith(prefix))
+        .distinct()
+        .toList();
+  }
+
+  /**
+   * What new ids make of the decisions that hold from a position or a later one. It changes
+   * nothing.
+   */
+  RenamedDecisions renamed(String dataset, Map<String, String> ids, long from) {
+    Standing own = of(dataset);
+    return RenamedDecisions.of(
+        own.byPosition.values(), ids, (decision, id) -> own.made(decision).follows(id, from));
+  }
+
+  /** Each copy takes its decision's place in the order. */
+  void rename(String dataset, RenamedDecisions renamed, long position) {
+    List<Made> changed =
+        of(dataset)
+            .all()
+            .filter(
+                made ->
+                    renamed.copies().containsKey(made.decision())
+                        || renamed.repeated().contains(made.decision()))
+            .toList();
+    end(dataset, changed.stream().map(Made::decision).toList(), position);
+    for (Made made : changed) {
+      Decision copy = renamed.copies().get(made.decision());
+      if (copy != null) {
+        List<String> rested =
+            made.decision().ids().filter(renamed.resting()::contains).sorted().toList();
+        add(
+            dataset,
+            new Made(made.added(), copy, position, rested.isEmpty() ? null : rested, made.row()));
+      }
+    }
   }
 
   void drop(String dataset, long position) {
@@ -103,9 +179,9 @@ public final class OverrideTable {
     Map<String, NavigableSet<Long>> pins = new HashMap<>();
     ended.removeIf(
         old -> {
-          Long pin = pins.computeIfAbsent(old.dataset(), pinned).ceiling(old.made().added());
+          Long pin = pins.computeIfAbsent(old.dataset(), pinned).ceiling(old.made().since());
           boolean unneeded = pin == null || pin >= old.removed();
-          bytes -= unneeded ? bytes(old.made().decision()) : 0;
+          bytes -= unneeded ? OverrideRoom.bytes(old.made().decision()) : 0;
           return unneeded;
         });
   }
@@ -117,18 +193,23 @@ public final class OverrideTable {
    */
   public List<Decision> at(String dataset, long position, @Nullable Set<String> ids) {
     Standing own = of(dataset);
-    Stream<Made> current =
+    // A copy of a sorted map takes no comparisons, and every round asks for all.
+    TreeMap<Made, Decision> found =
+        ids == null ? new TreeMap<>(own.byPosition) : new TreeMap<>(Made.ORDER);
+    found.keySet().removeIf(made -> made.since() > position);
+    Stream<Made> named =
         ids == null
-            ? own.all()
+            ? Stream.of()
             : ids.stream().flatMap(id -> own.graph.naming(id).stream()).map(own::made);
     Stream<Made> former =
         ended.stream()
             .filter(old -> old.dataset().equals(dataset) && old.removed() > position)
             .map(Ended::made)
             .filter(made -> ids == null || made.decision().ids().anyMatch(ids::contains));
-    TreeMap<Long, Decision> found = new TreeMap<>();
-    Stream.concat(current, former).forEach(made -> found.put(made.added(), made.decision()));
-    return List.copyOf(found.headMap(position, true).values());
+    Stream.concat(named, former)
+        .filter(made -> made.since() <= position)
+        .forEach(made -> found.put(made, made.decision()));
+    return List.copyOf(found.values());
   }
 
   private Standing of(String dataset) {
@@ -137,29 +218,20 @@ public final class OverrideTable {
 
   private void add(String dataset, Made made) {
     Standing own = standing.computeIfAbsent(dataset, _ -> new Standing());
-    own.byPosition.put(made.added(), made.decision());
-    own.positions.put(made.decision(), made.added());
+    own.byPosition.put(made, made.decision());
+    own.positions.put(made.decision(), made);
     own.graph.add(made.decision());
-    bytes += bytes(made.decision());
+    bytes += OverrideRoom.bytes(made.decision());
   }
 
   private void end(String dataset, List<Decision> decisions, long position) {
     Standing own = of(dataset);
     for (Decision decision : decisions) {
       ended.add(new Ended(dataset, own.made(decision), position));
-      own.byPosition.remove(own.positions.remove(decision));
+      own.byPosition.remove(own.made(decision));
+      own.positions.remove(decision);
       own.graph.remove(decision);
     }
-  }
-
-  private static long bytes(Decision decision) {
-    return DECISION_BYTES
-        + utf8Bytes(decision.note().by() + decision.note().reason())
-        + decision.ids().mapToLong(id -> ID_BYTES + utf8Bytes(id)).sum();
-  }
-
-  private static long utf8Bytes(String text) {
-    return text.getBytes(StandardCharsets.UTF_8).length;
   }
 
   @JsonProperty("standing")
@@ -183,6 +255,6 @@ public final class OverrideTable {
   @JsonProperty("ended")
   void restoreEnded(List<Ended> all) {
     ended.addAll(all);
-    bytes += all.stream().mapToLong(old -> bytes(old.made().decision())).sum();
+    bytes += all.stream().mapToLong(old -> OverrideRoom.bytes(old.made().decision())).sum();
   }
 }

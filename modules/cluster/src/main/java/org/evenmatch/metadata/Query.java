@@ -10,9 +10,4 @@ public interface Query<R> {
   R read(ClusterState state);
 
   Class<R> answerType();
-
-  /** Whether it is asked so often that the leader should not write a log entry for it. */
-  default boolean frequent() {
-    return false;
-  }
 }

@@ -7,10 +7,12 @@ package org.evenmatch.metadata;
  */
 public record RequestKind<T>(String name, Class<T> answerType) {
   /** Under DATASET/KEY. */
-  static final RequestKind<BatchReceipt> BATCH = new RequestKind<>("batch", BatchReceipt.class);
+  public static final RequestKind<BatchReceipt> BATCH =
+      new RequestKind<>("batch", BatchReceipt.class);
 
   /** The reason, under DATASET/KEY, a space and the fingerprint. */
-  static final RequestKind<String> REFUSED_BATCH = new RequestKind<>("refused-batch", String.class);
+  public static final RequestKind<String> REFUSED_BATCH =
+      new RequestKind<>("refused-batch", String.class);
 
   /** Whether the data set existed, under DATASET/KEY. */
   public static final RequestKind<Boolean> DROP = new RequestKind<>("drop", Boolean.class);

@@ -2,6 +2,7 @@ package org.evenmatch.metadata;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
@@ -20,6 +21,7 @@ import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.evenmatch.base.Failure;
+import org.evenmatch.base.Frozen;
 import org.evenmatch.base.Wire;
 import org.evenmatch.dataset.index.StrongHash;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * The answers to the latest requests, by hashes of their idempotency keys.
  *
  * <p>An answer that makes room leaves a hash for good, so that its request is refused and never
- * applied twice.
+ * applied twice. The answer to a {@linkplain BatchKeys#dated dated} key leaves only a horizon.
  *
  * <p>The oldest answer makes room, unless one source has over half of them all. Then its oldest
  * does, so that no source pushes out the recent answers of the others.
@@ -61,15 +63,24 @@ public final class RequestTable {
     }
   }
 
-  /** {@code owner} is a hash of the source that it changed; null for other requests. */
+  /**
+   * One answer.
+   *
+   * @param owner a hash of the source that it changed; null for other requests
+   * @param date the position that its key states, if it need leave no hash
+   */
   @JsonFormat(shape = JsonFormat.Shape.ARRAY)
-  private record Stored(long scope, long hash, byte[] answer, @Nullable Integer owner) {
+  private record Stored(
+      long scope, long hash, byte[] answer, @Nullable Integer owner, @Nullable Long date) {
     Key key() {
       return new Key(scope, hash);
     }
 
     long bytes() {
-      return KEY_BYTES + answer.length + (owner == null ? 0L : Integer.BYTES);
+      return KEY_BYTES
+          + answer.length
+          + (owner == null ? 0L : Integer.BYTES)
+          + (date == null ? 0 : Long.BYTES);
     }
   }
 
@@ -95,6 +106,12 @@ public final class RequestTable {
     private final NavigableSet<Share> byAnswers = Share.rankedBy(share -> share.answers.size());
     private final NavigableSet<Share> byBytes = Share.rankedBy(share -> share.bytes);
     @JsonProperty private ForgottenKeys forgotten = new ForgottenKeys();
+
+    /** The latest date of a forgotten key that left no hash. */
+    @JsonProperty
+    @JsonInclude(JsonInclude.Include.NON_NULL)
+    private @Nullable Long horizon;
+
     private long bytes;
 
     void add(Stored answer) {
@@ -119,7 +136,11 @@ public final class RequestTable {
               ? ranked.last().answers.getFirst()
               : answers.firstEntry().getValue();
       answers.remove(oldest.key());
-      forgotten.add(oldest.hash());
+      if (oldest.date() == null) {
+        forgotten.add(oldest.hash());
+      } else if (horizon == null || horizon < oldest.date()) {
+        horizon = oldest.date();
+      }
       bytes -= oldest.bytes();
       if (oldest.owner() != null) {
         change(oldest.owner(), share -> share.bytes -= share.answers.removeFirst().bytes());
@@ -140,8 +161,8 @@ public final class RequestTable {
     }
 
     @JsonProperty("stored")
-    List<Stored> stored() {
-      return List.copyOf(answers.values());
+    Frozen stored() {
+      return Frozen.later(answers.values());
     }
 
     @JsonProperty("stored")
@@ -168,14 +189,20 @@ public final class RequestTable {
 
   /** Only a request's first answer counts. */
   public <T> void remember(RequestKind<T> kind, String request, T answer) {
-    add(kind, stored(kind, request, answer, null));
+    add(kind, stored(kind, request, answer, null, null));
   }
 
   /** The same for a change of one source. Changes without a source count as those of one more. */
   public <T> void rememberFor(
       @Nullable String source, RequestKind<T> kind, String request, T answer) {
+    rememberFor(source, kind, request, answer, null);
+  }
+
+  /** The same for a request that {@link #mayBeForgotten} will be asked about by this date. */
+  <T> void rememberFor(
+      @Nullable String source, RequestKind<T> kind, String request, T answer, @Nullable Long date) {
     int owner = Hashing.xxh3_64().hashCharsToInt(Objects.toString(source, ""));
-    add(kind, stored(kind, request, answer, notesOwners ? owner : null));
+    add(kind, stored(kind, request, answer, notesOwners ? owner : null, date));
   }
 
   /** Takes the format of the entry that is being applied. Before 7, no answer had an owner. */
@@ -184,9 +211,9 @@ public final class RequestTable {
   }
 
   private static <T> Stored stored(
-      RequestKind<T> kind, String request, T answer, @Nullable Integer owner) {
+      RequestKind<T> kind, String request, T answer, @Nullable Integer owner, @Nullable Long date) {
     Key key = Key.of(kind, request);
-    return new Stored(key.scope(), key.hash(), Wire.encode(answer), owner);
+    return new Stored(key.scope(), key.hash(), Wire.encode(answer), owner, date);
   }
 
   private void add(RequestKind<?> kind, Stored answer) {
@@ -205,6 +232,12 @@ public final class RequestTable {
           "this Idempotency-Key was used so long ago that its answer is no longer kept;"
               + " it is not applied again, so take a new key for a new request");
     }
+  }
+
+  /** Whether a request of this date may have had an answer that has left no trace. */
+  boolean mayBeForgotten(RequestKind<?> kind, long date) {
+    History history = kinds.get(kind.name());
+    return history != null && history.horizon != null && date <= history.horizon;
   }
 
   /** Whether any request of the same {@link RequestKind#scope} has an answer. */
@@ -232,11 +265,11 @@ public final class RequestTable {
   }
 
   /** Takes over all that an older snapshot holds of one kind. */
-  <T> void adopt(RequestKind<T> kind, Map<String, T> answers, ForgottenKeys forgotten) {
+  public <T> void adopt(RequestKind<T> kind, Map<String, T> answers, ForgottenKeys forgotten) {
     if (!answers.isEmpty()) {
       History history = new History();
       history.forgotten = forgotten;
-      answers.forEach((request, answer) -> history.add(stored(kind, request, answer, null)));
+      answers.forEach((request, answer) -> history.add(stored(kind, request, answer, null, null)));
       kinds.put(kind.name(), history);
     }
   }

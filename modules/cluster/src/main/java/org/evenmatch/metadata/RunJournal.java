@@ -1,10 +1,12 @@
 package org.evenmatch.metadata;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
 import org.evenmatch.task.RunEvent;
+import org.jspecify.annotations.Nullable;
 
 /** Gathers {@link RunFigures}. News may arrive twice or out of order. */
 public final class RunJournal {
@@ -14,7 +16,12 @@ public final class RunJournal {
   @JsonProperty private final TreeMap<String, WorkerCounters> tallies = new TreeMap<>();
   @JsonProperty private final List<RunEvent> events = new ArrayList<>();
 
+  @JsonProperty
+  @JsonInclude(JsonInclude.Include.NON_NULL)
+  private @Nullable Boolean omitsIdle;
+
   public void add(RunFigures news) {
+    omitsIdle = news.omitsIdle();
     news.tallies().forEach(this::add);
     news.events().forEach(this::add);
   }
@@ -40,6 +47,6 @@ public final class RunJournal {
   }
 
   public RunFigures figures() {
-    return new RunFigures(List.copyOf(tallies.values()), List.copyOf(events));
+    return new RunFigures(List.copyOf(tallies.values()), List.copyOf(events), omitsIdle);
   }
 }

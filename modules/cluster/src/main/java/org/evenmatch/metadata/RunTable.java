@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import org.evenmatch.base.Failure;
+import org.evenmatch.metadata.legacy.OldKeyHistories;
 import org.jspecify.annotations.Nullable;
 
 /** Runs, with their decisions, accepted attempts and results. A run's id owns its files. */

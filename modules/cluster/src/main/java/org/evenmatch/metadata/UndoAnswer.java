@@ -17,7 +17,13 @@ public record UndoAnswer(@Nullable Receipt receipt, Failure.@Nullable Kind kind,
    * What an undo did.
    *
    * @param live the source's records now, if they are known
+   * @param held likewise those that are held, unless there are none
    */
   @JsonInclude(JsonInclude.Include.NON_NULL)
-  public record Receipt(String dataset, String source, BatchSummary undone, @Nullable Long live) {}
+  public record Receipt(
+      String dataset,
+      String source,
+      BatchSummary undone,
+      @Nullable Long live,
+      @Nullable Long held) {}
 }

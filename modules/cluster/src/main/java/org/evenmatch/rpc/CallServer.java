@@ -9,10 +9,12 @@ import java.nio.charset.StandardCharsets;
 import java.util.Objects;
 import java.util.function.Supplier;
 import org.evenmatch.base.Failure;
+import org.evenmatch.security.PeerCheck;
 
 /** Answers the calls that arrive on one connection. */
 final class CallServer {
   private final TlsConnection connection;
+  private final PeerCheck peer;
   private final Supplier<Gate> gate;
   private final DataInputStream in;
   private final DataOutputStream out;
@@ -25,8 +27,14 @@ final class CallServer {
   /** Set by a fault in the middle of a message, after which the connection is out of step. */
   private boolean broken;
 
-  CallServer(TlsConnection connection, Supplier<Gate> gate, Handlers handlers, TrafficStats usage) {
+  CallServer(
+      TlsConnection connection,
+      PeerCheck peer,
+      Supplier<Gate> gate,
+      Handlers handlers,
+      TrafficStats usage) {
     this.connection = connection;
+    this.peer = peer;
     this.gate = gate;
     this.in = connection.in();
     this.out = connection.out();
@@ -38,6 +46,9 @@ final class CallServer {
   void run() throws IOException {
     while (!broken) {
       String operation = in.readUTF();
+      if (!peer.passes()) {
+        return;
+      }
       int requestLength = in.readInt();
       uploadLeft = in.readInt();
       try {

@@ -2,31 +2,49 @@ package org.evenmatch.rpc;
 
 import java.io.EOFException;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.SocketTimeoutException;
 import java.net.StandardSocketOptions;
+import java.net.UnknownHostException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
 import java.nio.channels.SocketChannel;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import jdk.net.ExtendedSocketOptions;
+import org.jspecify.annotations.Nullable;
 
-/** Gives blocking sockets time limits, by closing those that wait too long. */
+/**
+ * Gives blocking sockets time limits, by closing those that wait too long, or for an address that
+ * their peer's name no longer has.
+ */
 final class SocketWatchdog implements AutoCloseable {
   private static final Duration TICK = Duration.ofMillis(100);
+
+  /** Longer than a heartbeat of a small cluster is held, so that calm nodes look nothing up. */
+  private static final Duration LOOK_UP_AFTER = Duration.ofMillis(1100);
+
   private static final int KEEP_ALIVE_RETRY_SECONDS = 5;
   private static final long NEVER = Long.MAX_VALUE;
 
   private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
   private final long origin = System.nanoTime();
+  private final Resolver resolver;
+  private final Set<InetSocketAddress> lookingUp = ConcurrentHashMap.newKeySet();
   private volatile boolean closed;
 
   SocketWatchdog() {
+    this(InetAddress::getAllByName);
+  }
+
+  SocketWatchdog(Resolver resolver) {
+    this.resolver = resolver;
     Thread.ofPlatform().daemon().name("rpc-watchdog").start(this::patrol);
   }
 
@@ -68,12 +86,38 @@ final class SocketWatchdog implements AutoCloseable {
           socket.expired = true;
           socket.close();
         }
+        InetSocketAddress target = socket.target;
+        if (target != null
+            && socket.waitingSince < now - LOOK_UP_AFTER.toNanos()
+            && lookingUp.add(target)) {
+          Thread.startVirtualThread(() -> closeIfMoved(target));
+        }
       }
+    }
+  }
+
+  /**
+   * A node that has a new address leaves the old one silent, which no time-out should be spent on.
+   */
+  private void closeIfMoved(InetSocketAddress target) {
+    try {
+      if (!List.of(resolver.addressesOf(target.getHostString())).contains(target.getAddress())) {
+        sockets.stream().filter(socket -> target.equals(socket.target)).forEach(Socket::close);
+      }
+    } catch (UnknownHostException _) {
+      // That says nothing against the address.
+    } finally {
+      LockSupport.parkNanos(LOOK_UP_AFTER.toNanos());
+      lookingUp.remove(target);
     }
   }
 
   private long now() {
     return System.nanoTime() - origin;
+  }
+
+  interface Resolver {
+    InetAddress[] addressesOf(String host) throws UnknownHostException;
   }
 
   private interface Step {
@@ -89,6 +133,9 @@ final class SocketWatchdog implements AutoCloseable {
     private volatile long waitingSince = NEVER;
     private volatile String peer = "";
     private volatile boolean expired;
+
+    /** Where it leads, if that was found by name. */
+    private volatile @Nullable InetSocketAddress target;
 
     private Socket(SocketChannel channel, Duration timeout) {
       this.channel = channel;
@@ -114,6 +161,8 @@ final class SocketWatchdog implements AutoCloseable {
     }
 
     void connect(InetSocketAddress address) throws IOException {
+      target =
+          address.getHostString().equals(address.getAddress().getHostAddress()) ? null : address;
       timed(() -> channel.connect(address));
     }
 

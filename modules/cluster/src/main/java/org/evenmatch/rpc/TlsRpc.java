@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.locks.LockSupport;
+import javax.net.ssl.SSLEngine;
 import jdk.management.VirtualThreadSchedulerMXBean;
 import org.eclipse.jetty.server.Handler;
 import org.eclipse.jetty.server.Request;
@@ -41,6 +42,7 @@ public final class TlsRpc extends AbstractRpc implements AutoCloseable {
       Executors.newThreadPerTaskExecutor(Thread.ofVirtual().name("rpc").factory());
   private final Calls local = new LocalCalls(handlers, threads);
   private final Handshakes handshakes;
+  private final Credentials credentials;
   private final TlsEngines tls;
   private final ServerSocketChannel listener;
   private final SocketWatchdog watchdog;
@@ -67,6 +69,7 @@ public final class TlsRpc extends AbstractRpc implements AutoCloseable {
       String advertisedHost,
       Handshakes handshakes) {
     this.handshakes = handshakes;
+    this.credentials = credentials;
     VirtualThreadSchedulerMXBean carriers =
         ManagementFactory.getPlatformMXBean(VirtualThreadSchedulerMXBean.class);
     carriers.setParallelism(Math.max(carriers.getParallelism(), CARRIER_THREADS));
@@ -122,7 +125,7 @@ public final class TlsRpc extends AbstractRpc implements AutoCloseable {
   /** Starts to serve HTTPS, in place of any earlier handler. The handler may block. */
   public void mount(Handler api) {
     WebServer former = web;
-    web = new WebServer(api, tls, threads);
+    web = new WebServer(new TrustedCallers(api, credentials), tls, threads);
     Optional.ofNullable(former).ifPresent(WebServer::close);
   }
 
@@ -195,11 +198,18 @@ public final class TlsRpc extends AbstractRpc implements AutoCloseable {
       socket.read(first);
       WebServer https = web;
       if (first.get(0) == Protocol.PREFACE) {
-        TlsConnection connection = new TlsConnection(socket, tls.fromNode());
+        SSLEngine engine = tls.fromNode();
+        TlsConnection connection = new TlsConnection(socket, engine);
         connection.accept();
         handshake.complete(true);
         socket.setTimeout(Protocol.SERVER_IDLE);
-        new CallServer(connection, () -> gate, handlers, usage).run();
+        new CallServer(
+                connection,
+                credentials.checkOfNode(engine.getSession()),
+                () -> gate,
+                handlers,
+                usage)
+            .run();
       } else if (first.get(0) == WebServer.TLS_HANDSHAKE && https != null) {
         https.adopt(socket.detach(), handshake);
         handedOver = true;

@@ -1,5 +1,6 @@
 package org.evenmatch.schedule;
 
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.Set;
 
@@ -24,7 +25,13 @@ final class ComparisonQuota {
   private final Scheduler scheduler;
   private final Set<WorkerQueue> workers = new LinkedHashSet<>();
 
+  /** Those that were given pairs. A later job's plan may leave many workers out. */
+  private final Set<WorkerQueue> scorers = new HashSet<>();
+
   long comparisons;
+
+  /** The most workers that the run uses. */
+  int confinedTo = Integer.MAX_VALUE;
 
   /** Tasks whose comparisons are not known yet, and so are missing from the workers' charges. */
   int uncounted;
@@ -42,8 +49,16 @@ final class ComparisonQuota {
   }
 
   /** Notes that a worker has a part in the run. */
-  void enlist(WorkerQueue queue) {
+  void enlist(WorkerQueue queue, TaskState task) {
     workers.add(queue);
+    if (task.comparisons > 0 || !task.counted) {
+      scorers.add(queue);
+    }
+  }
+
+  /** Whether pairs may move to a worker. One more with only a few would lower the mean. */
+  boolean admits(WorkerQueue queue) {
+    return disturbed || scorers.contains(queue);
   }
 
   void finished(WorkerQueue queue) {
@@ -58,7 +73,8 @@ final class ComparisonQuota {
     }
     return disturbed
         ? fits(thief, more, FAILURE_LIMIT)
-        : fits(thief, more, unequal && uncounted == 0 ? UNEQUAL_LIMIT : EQUAL_LIMIT)
+        : admits(thief)
+            && fits(thief, more, unequal && uncounted == 0 ? UNEQUAL_LIMIT : EQUAL_LIMIT)
             && thief.gained + more <= mean() * GAIN_LIMIT;
   }
 
@@ -91,7 +107,10 @@ final class ComparisonQuota {
   }
 
   private double mean() {
-    int present = Math.max(1, scheduler.workers.usable());
+    int present = Math.clamp(scheduler.workers.usable(), 1, confinedTo);
+    if (!disturbed && !scorers.isEmpty() && scorers.size() < present) {
+      return (double) comparisons / scorers.size();
+    }
     return comparisons / Math.clamp(workers.size(), present, present * (1 + ABSENT_SHARE));
   }
 }

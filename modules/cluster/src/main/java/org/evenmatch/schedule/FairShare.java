@@ -9,6 +9,9 @@ final class FairShare {
 
   double expectedCost;
 
+  /** See {@link RunSchedule#giveWay}. */
+  boolean givesWay;
+
   private final Scheduler scheduler;
 
   /** The planned cost handed out so far, on top of what other runs had got when it joined them. */
@@ -46,7 +49,7 @@ final class FairShare {
 
   /** Whether its tasks go ahead of those of long runs. A run that is alone has none to overtake. */
   boolean urgent() {
-    return scheduler.runs().size() > 1 && !waitsForTurn && isShort(plannedCost);
+    return scheduler.runs().size() > 1 && !givesWay && !waitsForTurn && isShort(plannedCost);
   }
 
   /** That of its next attempt. */

@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import org.evenmatch.base.Failure;
 import org.evenmatch.exchange.PartitionLocations;
@@ -68,6 +69,19 @@ public final class RunSchedule {
   /** Notes the least that all its stages will cost, so that a long run never passes for short. */
   public void expect(double cost) {
     share.expectedCost = cost;
+  }
+
+  /**
+   * Makes it a run that nobody waits for. All such runs together get half of each worker's threads,
+   * so that a round finds a permit and memory at once, however long their tasks are.
+   */
+  public void giveWay() {
+    share.givesWay = true;
+  }
+
+  /** Gives tasks only to these workers, whose shares then stay even. An empty set means all. */
+  public void confine(Set<String> workers) {
+    queues.confine(workers);
   }
 
   /** Planned cost per nanosecond, for each worker that has finished a task. */
@@ -395,8 +409,15 @@ public final class RunSchedule {
     stall.refused(null, refusal, now);
   }
 
+  /** A run that has no finished task has stored nothing, and so frees nothing. */
+  void noteEnd() {
+    if (stages.values().stream().anyMatch(stage -> stage.finished > 0)) {
+      noteProgress();
+    }
+  }
+
   /** Tells all runs that this one has got further or has ended, which may free space. */
-  void noteProgress() {
+  private void noteProgress() {
     for (RunSchedule run : scheduler.runs()) {
       run.stall.progressed(key);
     }
@@ -432,7 +453,7 @@ public final class RunSchedule {
   public void fail(Failure.Kind kind, String why) {
     if (failure == null) {
       failure = new Failure(kind, why);
-      noteProgress();
+      noteEnd();
       scheduler.listener.runChanged(key.id());
     }
   }

@@ -33,12 +33,26 @@ public final class Scheduler {
    * A node as the cluster sees it. One that does not compute may still hold partitions.
    *
    * @param heap in bytes
+   * @param unreliable whether it is likely to vanish, so that a short silence is taken for that
    */
   public record Node(
-      String id, String name, String boot, int threads, boolean up, boolean computes, long heap) {
+      String id,
+      String name,
+      String boot,
+      int threads,
+      boolean up,
+      boolean computes,
+      long heap,
+      boolean unreliable) {
     /** A node among others of the same heap. */
     public Node(String id, String name, String boot, int threads, boolean up, boolean computes) {
       this(id, name, boot, threads, up, computes, 1);
+    }
+
+    /** A reliable node. */
+    public Node(
+        String id, String name, String boot, int threads, boolean up, boolean computes, long heap) {
+      this(id, name, boot, threads, up, computes, heap, false);
     }
   }
 
@@ -61,6 +75,9 @@ public final class Scheduler {
   private final PriorityQueue<Turn> turns = new PriorityQueue<>();
   private @Nullable List<Assignments.LiveRun> liveRuns;
   private long nextAttempt;
+
+  /** The time of the last tick or dispatch, which answers follow at once. */
+  private long clock;
 
   /** Attempts are numbered from {@code firstAttempt}, which is random so that terms differ. */
   public Scheduler(long firstAttempt, Listener listener) {
@@ -94,7 +111,7 @@ public final class Scheduler {
       for (WorkerState worker : workers.all()) {
         worker.held.stream().filter(a -> a.run.equals(run)).toList().forEach(this::takeBack);
       }
-      run.noteProgress();
+      run.noteEnd();
       runsChanged();
     }
   }
@@ -176,12 +193,25 @@ public final class Scheduler {
     return queued && !worker.hasRoom(lookaheadNanos());
   }
 
+  /** Whether the worker holds nothing, and every live run is confined to others. */
+  public boolean isBystander(String id) {
+    WorkerState worker = workers.get(id);
+    for (RunSchedule run : runs.values()) {
+      if (!run.queues.of(worker).excluded) {
+        return false;
+      }
+    }
+    return worker.held.isEmpty();
+  }
+
   public Assignments assignments(WorkerReport report, long pauseMillis) {
     List<Long> keep = new ArrayList<>();
     List<Assignments.Assignment> start = new ArrayList<>();
     WorkerState worker = workers.get(report.worker());
     if (report.sequence() == worker.sequence) {
       worker.quietUntil = worker.heardAt + pauseMillis * 1_000_000;
+      worker.dueAt = clock + pauseMillis * 1_000_000;
+      worker.awaited = true;
     }
     for (Attempt attempt : worker.held) {
       keep.add(attempt.id);
@@ -205,6 +235,7 @@ public final class Scheduler {
    * Ends back-offs, notices silent workers, and lets idle workers look again for work to take over.
    */
   public void tick(long now) {
+    clock = now;
     workers.noticeSilence(now);
     for (RunSchedule run : runs.values()) {
       run.queues.tick(now);
@@ -217,6 +248,7 @@ public final class Scheduler {
 
   /** Gives out tasks one at a time, always to the worker that holds the fewest. */
   public void dispatch(long now) {
+    clock = now;
     while (!due.isEmpty() || !turns.isEmpty()) {
       // Emptied one by one, as clearing a set takes as long as its largest size ever.
       while (!due.isEmpty()) {
@@ -299,7 +331,7 @@ public final class Scheduler {
   private List<RunSchedule> inTurn(WorkerState worker) {
     List<RunSchedule> order = new ArrayList<>(runs.size());
     for (RunSchedule run : runs.values()) {
-      if (run.queues.of(worker).usable() && run.failure() == null) {
+      if (run.queues.of(worker).usable() && run.failure() == null && worker.admits(run)) {
         order.add(run);
       }
     }

@@ -37,6 +37,10 @@ final class WorkerQueue {
   boolean touched;
 
   @Nullable WorkerQueue lastVictim;
+
+  /** Whether the run is confined to other workers. */
+  boolean excluded;
+
   boolean resting;
   long restUntil;
   int backoffs;
@@ -52,6 +56,6 @@ final class WorkerQueue {
   }
 
   boolean usable() {
-    return worker.usable() && !resting;
+    return worker.usable() && !resting && !excluded;
   }
 }

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +37,22 @@ final class WorkerQueues {
 
   WorkerQueue of(@Nullable WorkerState worker) {
     return worker == null ? pool : queues.computeIfAbsent(worker, WorkerQueue::new);
+  }
+
+  /** Leaves all other workers without tasks. An empty set ends that. */
+  void confine(Set<String> ids) {
+    quota.confinedTo = ids.isEmpty() ? Integer.MAX_VALUE : ids.size();
+    boolean disturbed = quota.disturbed;
+    for (WorkerState worker : scheduler.workers.all()) {
+      WorkerQueue queue = of(worker);
+      boolean excluded = !ids.isEmpty() && !ids.contains(worker.id);
+      if (excluded != queue.excluded) {
+        queue.excluded = excluded;
+        usabilityChanged(queue);
+      }
+    }
+    // No worker has failed, so the promised balance still holds.
+    quota.disturbed = disturbed;
   }
 
   /** Puts a task where it now belongs, and takes back attempts that can be of no use. */
@@ -91,7 +108,7 @@ final class WorkerQueues {
   void charge(TaskState task) {
     task.home.charged += task.comparisons;
     if (!task.home.equals(pool)) {
-      quota.enlist(task.home);
+      quota.enlist(task.home, task);
     }
   }
 
@@ -103,7 +120,7 @@ final class WorkerQueues {
     for (TaskState task : stage.tasks.reversed()) {
       WorkerQueue from = task.home;
       if (task.comparisons > 0 && task.result == null && from.usable() && quota.exceeded(from)) {
-        WorkerQueue to = leastCharged(_ -> true).orElse(from);
+        WorkerQueue to = leastCharged(worker -> quota.admits(of(worker))).orElse(from);
         if (to.charged + task.comparisons < from.charged) {
           from.gained -= task.comparisons;
           to.gained += task.comparisons;

@@ -8,6 +8,9 @@ import org.jspecify.annotations.Nullable;
 final class WorkerState {
   private static final long STUCK_NANOS = 15_000_000_000L;
 
+  private static final long HANGING_NANOS = 2_000_000_000L;
+  private static final double DELAY_MEMORY_NANOS = 3e10;
+
   /** Covers a task's fetching and saving, and the way of its report. */
   private static final double SLACK_NANOS = 1e9;
 
@@ -25,6 +28,7 @@ final class WorkerState {
   long heap;
   boolean up;
   boolean computes;
+  boolean unreliable;
 
   /**
    * The last message's number, or zero if none has come since the worker was last seen to start.
@@ -35,6 +39,14 @@ final class WorkerState {
 
   /** Until then it may keep results to itself. */
   long quietUntil;
+
+  /** Whether its last message has been answered, so that the next is due at {@link #dueAt}. */
+  boolean awaited;
+
+  long dueAt;
+
+  /** The longest delay of its messages, which fades from {@link #heardAt} on. */
+  private double worstDelay;
 
   /** When it last finished a task or stopped being idle. */
   long markedAt;
@@ -62,6 +74,21 @@ final class WorkerState {
     return null;
   }
 
+  /** Notes a message. */
+  void heard(long now) {
+    worstDelay = Math.max(pastDelay(now), overdue(now));
+    heardAt = now;
+    awaited = false;
+  }
+
+  double pastDelay(long now) {
+    return worstDelay == 0 ? 0 : worstDelay * Math.exp((heardAt - now) / DELAY_MEMORY_NANOS);
+  }
+
+  double overdue(long now) {
+    return awaited ? Math.max(0, now - dueAt) : 0;
+  }
+
   boolean usable() {
     return up && computes && !unresponsive;
   }
@@ -76,8 +103,22 @@ final class WorkerState {
         : held.stream().filter(attempt -> attempt.stranded).count() < Scheduler.slots(threads);
   }
 
+  /** See {@link RunSchedule#giveWay}. */
+  boolean admits(RunSchedule run) {
+    return !run.share.givesWay
+        || held.stream().filter(attempt -> attempt.run.share.givesWay).count()
+            < Math.max(1, threads / 2);
+  }
+
   boolean idle() {
     return held.size() < threads;
+  }
+
+  /**
+   * Whether it is known to be ailing and gets nowhere with its last tasks, as on a stalled disk.
+   */
+  boolean hangs(long now) {
+    return unreliable && !computes && !held.isEmpty() && now - progressedAt > HANGING_NANOS;
   }
 
   boolean stuck(long now) {

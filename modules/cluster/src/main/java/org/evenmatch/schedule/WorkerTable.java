@@ -17,6 +17,12 @@ final class WorkerTable {
   /** How long the last few workers may take to report to a new leader, after all others have. */
   private static final long ROLL_CALL_NANOS = 1_000_000_000;
 
+  private static final long OVERDUE_NANOS = 300_000_000;
+  private static final long OVERDUE_NANOS_PER_WORKER = 3_000_000;
+
+  /** Than two thirds of the workers have lately been. */
+  private static final int TIMES_LATER = 2;
+
   private static final int FEW_WORKERS = 2;
   private static final double FEW_SHARE = 0.02;
 
@@ -25,6 +31,8 @@ final class WorkerTable {
   private final ThroughputEstimator throughput = new ThroughputEstimator();
   private int usable;
   private int nextNumber;
+  private long tickedAt;
+  private long resumedAt;
 
   /** When a worker's first message last came. */
   private long arrivedAt;
@@ -59,6 +67,7 @@ final class WorkerTable {
       worker.name = node.name();
       worker.threads = node.threads();
       worker.heap = node.heap();
+      worker.unreliable = node.unreliable();
       change(worker, node.boot(), node.up(), node.computes(), now);
     }
     for (WorkerState worker : List.copyOf(all())) {
@@ -72,7 +81,7 @@ final class WorkerTable {
   void heard(WorkerState worker, long sequence, long now) {
     arrivedAt = worker.sequence == 0 ? now : arrivedAt;
     worker.sequence = sequence;
-    worker.heardAt = now;
+    worker.heard(now);
     setUnresponsive(worker, false);
   }
 
@@ -82,12 +91,15 @@ final class WorkerTable {
    * reports after all gets its place back.
    */
   void noticeSilence(long now) {
+    noticeOverdue(now);
     List<WorkerState> missing = new ArrayList<>();
     for (WorkerState worker : all()) {
       if (worker.up && now - worker.heardAt > UNRESPONSIVE_NANOS) {
         setUnresponsive(worker, true);
       } else if (worker.usable() && worker.sequence == 0) {
         missing.add(worker);
+      } else if (worker.hangs(now)) {
+        scheduler.workerChanged(worker, true);
       }
     }
     if (missing.size() < usable
@@ -97,6 +109,38 @@ final class WorkerTable {
           .filter(worker -> now - worker.heardAt > ROLL_CALL_NANOS)
           .forEach(worker -> setUnresponsive(worker, true));
     }
+  }
+
+  /**
+   * A stage that reads from every worker waits for each one that has vanished, so the partitions of
+   * an unreliable one are made again as soon as its message is far later than is usual. A mistake
+   * costs only that work, and makes the next one less likely.
+   */
+  private void noticeOverdue(long now) {
+    long least = Math.max(OVERDUE_NANOS, usable * OVERDUE_NANOS_PER_WORKER);
+    List<WorkerState> late =
+        all().stream()
+            .filter(worker -> worker.up && worker.unreliable && !worker.unresponsive)
+            .filter(
+                worker -> worker.overdue(now) > Math.max((double) least, 2 * worker.pastDelay(now)))
+            .toList();
+    // After a pause of the leader's own, the messages are still unread.
+    boolean paused = now - tickedAt > least;
+    resumedAt = paused ? now : resumedAt;
+    tickedAt = now;
+    if (late.isEmpty() || now - resumedAt < least) {
+      return;
+    }
+    double[] delays =
+        all().stream()
+            .filter(worker -> worker.up && !worker.unresponsive)
+            .mapToDouble(worker -> Math.max(worker.overdue(now), worker.pastDelay(now)))
+            .sorted()
+            .toArray();
+    double usual = delays[(delays.length - 1) * 2 / 3];
+    late.stream()
+        .filter(worker -> worker.overdue(now) > TIMES_LATER * usual)
+        .forEach(worker -> setUnresponsive(worker, true));
   }
 
   private WorkerState add(String id) {
@@ -117,6 +161,7 @@ final class WorkerTable {
       worker.sequence = 0;
       worker.heardAt = now;
       worker.quietUntil = now;
+      worker.awaited = false;
       worker.unresponsive = false;
     }
     worker.boot = boot;

@@ -1,40 +1,30 @@
 package org.evenmatch.security;
 
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
-import java.security.PrivateKey;
 import java.security.cert.X509Certificate;
 import java.util.HexFormat;
-import java.util.List;
 import java.util.Set;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLSession;
 import javax.net.ssl.TrustManager;
 import javax.net.ssl.X509ExtendedKeyManager;
 import javax.net.ssl.X509ExtendedTrustManager;
-import org.evenmatch.base.Failure;
 
-/** One party's certificate and key, and the authority that it trusts. Loads only JDK classes. */
+/**
+ * One party's certificate and key, and the authorities that it trusts, as their files have them
+ * now. Loads only JDK classes for credentials that {@link Issuer} wrote.
+ */
 public final class Credentials {
   /** The only protocol that is spoken. */
   public static final String PROTOCOL = "TLSv1.3";
 
-  private interface Parser<T> {
-    T parse(byte[] pem) throws GeneralSecurityException;
-  }
+  private final CredentialFiles files;
 
-  private final X509Certificate authority;
-  private final List<X509Certificate> chain;
-  private final PrivateKey key;
-
-  private Credentials(X509Certificate authority, List<X509Certificate> chain, PrivateKey key) {
-    this.authority = authority;
-    this.chain = chain;
-    this.key = key;
+  private Credentials(CredentialFiles files) {
+    this.files = files;
   }
 
   /** The authority's certificate in a folder of credentials. */
@@ -48,10 +38,7 @@ public final class Credentials {
   }
 
   public static Credentials load(Path authority, Path certificate, Path key) {
-    return new Credentials(
-        read(authority, "certificate", Pem::certificate),
-        read(certificate, "certificate", Pem::chain),
-        read(key, "private key", Pem::privateKey));
+    return new Credentials(new CredentialFiles(authority, certificate, key));
   }
 
   /** For callers of a node. It trusts this cluster's nodes, under any host name. */
@@ -93,42 +80,34 @@ public final class Credentials {
   }
 
   public X509ExtendedKeyManager keyManager() {
-    return new SingleKeyManager(chain, key);
+    return new SingleKeyManager(files);
   }
 
   /** Accepts only this cluster's nodes, at either end. */
   public X509ExtendedTrustManager trustNodes() {
-    return new RoleTrustManager(authority, Set.of(Role.NODE));
+    return new RoleTrustManager(files, Set.of(Role.NODE));
   }
 
   /** Accepts callers of any role. Whoever serves them must look up each {@link Role#SOURCE}. */
   public X509ExtendedTrustManager trustAllRoles() {
-    return new RoleTrustManager(authority, Set.of(Role.values()));
+    return new RoleTrustManager(files, Set.of(Role.values()));
   }
 
-  X509Certificate trusted() {
-    return authority;
+  /** For a connection that {@link #trustNodes} has let in. */
+  public PeerCheck checkOfNode(SSLSession session) {
+    return new PeerCheck(files, Set.of(Role.NODE), session);
   }
 
-  X509Certificate certificate() {
-    return chain.getFirst();
+  /** For one that {@link #trustAllRoles} has. */
+  public PeerCheck checkOfAnyRole(SSLSession session) {
+    return new PeerCheck(files, Set.of(Role.values()), session);
   }
 
-  PrivateKey key() {
-    return key;
+  CredentialFiles.Content content() {
+    return files.current();
   }
 
-  private static <T> T read(Path file, String what, Parser<T> parser) {
-    try {
-      return parser.parse(Files.readAllBytes(file));
-    } catch (NoSuchFileException e) {
-      throw Failure.badInput(
-          "the %s %s does not exist; `evenmatch credentials create` makes credentials"
-              .formatted(what, file));
-    } catch (IOException e) {
-      throw Failure.badInput("cannot read the %s %s: %s".formatted(what, file, e));
-    } catch (GeneralSecurityException | IllegalArgumentException e) {
-      throw Failure.badInput("%s is not a %s in PEM form".formatted(file, what));
-    }
+  private X509Certificate certificate() {
+    return content().chain().getFirst();
   }
 }

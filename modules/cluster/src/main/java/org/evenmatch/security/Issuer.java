@@ -86,20 +86,20 @@ public final class Issuer {
   }
 
   /**
-   * Writes a copy of the authority's certificate, then a source's key, and last its certificate.
+   * Writes a copy of the authorities' certificates, then a source's key, and last its certificate.
    * The signer stands in for the authority, and its own certificate follows in the same file.
    */
-  public static void createForSource(Path folder, Credentials signer) throws IOException {
-    X509Certificate own = signer.certificate();
+  public static void createForSource(Path folder, Credentials credentials) throws IOException {
+    CredentialFiles.Content signer = credentials.content();
+    X509Certificate own = signer.chain().getFirst();
     if (Role.claimedBy(own).filter(Role.SIGNERS::contains).isEmpty()) {
       throw Failure.badInput("adding a credential needs the client credential");
     }
     try {
       SyncedFiles.createPrivateFolder(folder);
-      write(Credentials.authority(folder), Pem.text("CERTIFICATE", signer.trusted().getEncoded()));
+      write(Credentials.authority(folder), Pem.text(signer.authorities().all()));
       new Issuer(own.getSubjectX500Principal(), new KeyPair(own.getPublicKey(), signer.key()))
-          .issue(
-              Role.SOURCE, folder, hostNames(List.of()), Pem.text("CERTIFICATE", own.getEncoded()));
+          .issue(Role.SOURCE, folder, hostNames(List.of()), Pem.text(signer.chain()));
       SyncedFiles.sync(folder);
     } catch (GeneralSecurityException | OperatorCreationException e) {
       throw new IllegalStateException(e);
@@ -174,7 +174,8 @@ public final class Issuer {
 
   private String sign(X509v3CertificateBuilder certificate)
       throws IOException, OperatorCreationException {
-    JcaContentSignerBuilder signer = new JcaContentSignerBuilder("SHA256withECDSA");
+    JcaContentSignerBuilder signer =
+        new JcaContentSignerBuilder(Pem.signatureAlgorithm(authorityKeys.getPrivate()));
     return Pem.text(
         "CERTIFICATE", certificate.build(signer.build(authorityKeys.getPrivate())).getEncoded());
   }

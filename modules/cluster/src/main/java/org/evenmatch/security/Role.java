@@ -2,8 +2,13 @@ package org.evenmatch.security;
 
 import java.nio.file.Path;
 import java.security.cert.X509Certificate;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
+import javax.naming.InvalidNameException;
+import javax.naming.ldap.LdapName;
+import javax.naming.ldap.Rdn;
 import javax.security.auth.x500.X500Principal;
 
 /** What the holder of a certificate may do. */
@@ -44,7 +49,22 @@ public enum Role {
         return Optional.of(role);
       }
     }
-    return Optional.empty();
+    return claimedAmongOthers(claimed);
+  }
+
+  /** An outside authority may order the subject's parts otherwise, and add its own. */
+  private static Optional<Role> claimedAmongOthers(X500Principal subject) {
+    try {
+      List<Rdn> parts = new LdapName(subject.getName()).getRdns();
+      List<Rdn> names =
+          parts.stream().filter(part -> part.getType().equalsIgnoreCase("CN")).toList();
+      boolean fits = names.size() == 1 && parts.contains(new Rdn("O", "Evenmatch"));
+      return Stream.of(values())
+          .filter(role -> fits && role.label.equals(names.getFirst().getValue()))
+          .findAny();
+    } catch (InvalidNameException _) {
+      return Optional.empty();
+    }
   }
 
   /** This role's certificate in a folder of credentials. */

@@ -5,41 +5,36 @@ import java.security.Principal;
 import java.security.PrivateKey;
 import java.security.cert.X509Certificate;
 import java.util.Arrays;
-import java.util.List;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.X509ExtendedKeyManager;
 import org.jspecify.annotations.Nullable;
 
 /** Presents one chain. A key store would first encrypt the key, which slows every start. */
 final class SingleKeyManager extends X509ExtendedKeyManager {
-  private static final String ALIAS = "own";
+  private final CredentialFiles files;
 
-  private final List<X509Certificate> chain;
-  private final PrivateKey key;
-
-  SingleKeyManager(List<X509Certificate> chain, PrivateKey key) {
-    this.chain = chain;
-    this.key = key;
+  SingleKeyManager(CredentialFiles files) {
+    this.files = files;
   }
 
   @Override
   public X509Certificate[] getCertificateChain(String alias) {
-    return chain.toArray(X509Certificate[]::new);
+    return files.numbered(alias).chain().toArray(X509Certificate[]::new);
   }
 
   @Override
   public PrivateKey getPrivateKey(String alias) {
-    return key;
+    return files.numbered(alias).key();
   }
 
   @Override
   public String[] getClientAliases(String keyType, Principal[] issuers) {
-    return new String[] {ALIAS};
+    return new String[] {Integer.toString(files.current().number())};
   }
 
   @Override
   public String[] getServerAliases(String keyType, Principal[] issuers) {
-    return new String[] {ALIAS};
+    return new String[] {Integer.toString(files.current().number())};
   }
 
   @Override
@@ -64,7 +59,11 @@ final class SingleKeyManager extends X509ExtendedKeyManager {
     return alias(keyType);
   }
 
+  /** Netty keeps keys by their alias, so changed files get another. */
   private @Nullable String alias(String... keyTypes) {
-    return Arrays.asList(keyTypes).contains(key.getAlgorithm()) ? ALIAS : null;
+    CredentialFiles.Content now = files.current();
+    return Arrays.asList(keyTypes).contains(now.key().getAlgorithm())
+        ? Integer.toString(now.number())
+        : null;
   }
 }

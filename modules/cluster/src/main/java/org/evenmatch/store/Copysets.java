@@ -23,7 +23,15 @@ import org.evenmatch.metadata.Member;
  */
 public final class Copysets {
   /** More rings let more nodes help to heal one, and make more sets whose joint loss loses data. */
-  public static final int RINGS = 4;
+  static final int FEWEST_RINGS = 4;
+
+  private static final int MOST_RINGS = 16;
+
+  /** A node shares files with four others in each ring, and so with a third of all members. */
+  private static final int MEMBERS_PER_RING = 12;
+
+  /** In a larger cluster each node holds less, and must keep its peers few. */
+  private static final int MOST_SETS = 4096;
 
   /** Sparing a larger share would crowd the others. */
   private static final int MEMBERS_PER_SPARED_ONE = 4;
@@ -48,7 +56,7 @@ public final class Copysets {
     Collection<List<Member>> byZone =
         members.stream().collect(Collectors.groupingBy(Member::zone)).values();
     zones = byZone.size();
-    for (int number = 0; number < RINGS; number++) {
+    for (int number = 0; number < ringsFor(members.size()); number++) {
       List<Member> ring = ring(byZone, number);
       Map<String, Integer> position = new HashMap<>();
       for (int i = 0; i < ring.size(); i++) {
@@ -90,8 +98,8 @@ public final class Copysets {
    */
   public Optional<String> next(
       String start, int ring, Collection<String> chosen, Predicate<String> usable) {
-    List<Member> order = rings.get(Math.floorMod(ring, RINGS));
-    int from = positions.get(Math.floorMod(ring, RINGS)).getOrDefault(start, 0);
+    List<Member> order = rings.get(Math.floorMod(ring, rings()));
+    int from = positions.get(Math.floorMod(ring, rings())).getOrDefault(start, 0);
     String best = null;
     long lowest = Long.MAX_VALUE;
     for (int step = 0; step < order.size() && lowest > 2L * (chosen.size() / zones); step++) {
@@ -115,6 +123,15 @@ public final class Copysets {
       next(start, ring, chosen, usable).ifPresent(chosen::add);
     }
     return chosen;
+  }
+
+  int rings() {
+    return rings.size();
+  }
+
+  private static int ringsFor(int members) {
+    int wanted = Math.min(members / MEMBERS_PER_RING, MOST_SETS / Math.max(1, members));
+    return Math.clamp(wanted, FEWEST_RINGS, MOST_RINGS);
   }
 
   int size() {

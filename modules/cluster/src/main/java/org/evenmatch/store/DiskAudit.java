@@ -16,7 +16,9 @@ public record DiskAudit(List<String> missing, List<String> unlisted) {
   public static DiskAudit of(List<String> onDisk, CompareCopies.Listing listing) {
     return listing.same()
         ? new DiskAudit(List.of(), List.of())
-        : new DiskAudit(except(listing.names(), onDisk), except(onDisk, listing.names()));
+        : new DiskAudit(
+            except(listing.names(), onDisk).stream().sorted().toList(),
+            except(onDisk, listing.names()));
   }
 
   static List<String> except(List<String> names, Collection<String> others) {

@@ -5,44 +5,58 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
+import org.evenmatch.base.MemoryBudget;
+import org.evenmatch.base.Parallel;
 import org.evenmatch.durability.AssessSurvival;
 import org.evenmatch.durability.Survival;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSink;
-import org.evenmatch.files.RunFiles;
+import org.evenmatch.files.LeaderFiles;
 import org.evenmatch.membership.Cluster;
 import org.evenmatch.membership.Cluster.Peer;
+import org.evenmatch.membership.LeadersMetadata;
 import org.evenmatch.membership.Leadership;
+import org.evenmatch.membership.RecentTimes;
+import org.evenmatch.membership.Retry;
+import org.evenmatch.membership.Vitals;
+import org.evenmatch.metadata.Metadata;
 import org.evenmatch.metadata.Reference;
-import org.evenmatch.metadata.batch.PinnedFiles;
+import org.evenmatch.metadata.reference.FindUnreferenced;
 import org.evenmatch.metadata.reference.SwapReferences;
 import org.evenmatch.rpc.Rpc;
 import org.evenmatch.rpc.Rpc.Nothing;
 import org.jspecify.annotations.Nullable;
 
 /** One node's part of the replicated store, and its way to every other part. */
-public final class FileStore implements RunFiles, AutoCloseable {
+public final class FileStore implements LeaderFiles, AutoCloseable {
   private final ExecutorService threads =
       Executors.newThreadPerTaskExecutor(Thread.ofVirtual().name("store").factory());
   private final ReplicaMaintenance maintenance = new ReplicaMaintenance();
+  private final AwaitedFiles awaited = new AwaitedFiles();
   private final Cluster cluster;
+  private final Rpc rpc;
   private final ReplicaDisk disk;
   private final StoreNodes nodes;
   private final FileLookup lookup;
   private final ReplicaReader reader;
+  private final RangeCache shared;
   private final ReplicaWriter writer;
   private final ReplicaInspector inspector;
   private final ReplicationEnforcer enforcer;
@@ -50,29 +64,53 @@ public final class FileStore implements RunFiles, AutoCloseable {
   private final Moments moments;
   private final AtomicReference<@Nullable Leadership> leadership = new AtomicReference<>();
 
-  /** Serves the copies in a folder, and starts to look after them. */
+  /** A store that caches nothing. */
   public FileStore(Path folder, Cluster cluster, Rpc rpc) {
-    this(new ReplicaDisk(folder), cluster, rpc);
-    if (cluster.self().member().stores()) {
-      maintenance.start(threads, cluster, disk, replicas);
-    }
-    cluster.whileLeading(
-        "replication-monitor", term -> new ReplicationMonitor(cluster, nodes, rpc).run(term));
+    this(folder, cluster, rpc, noCache());
   }
 
-  /** Serves the copies, with no background work. */
+  /** Serves the copies in a folder, and starts to look after them. */
+  public FileStore(Path folder, Cluster cluster, Rpc rpc, MemoryBudget budget) {
+    this(new ReplicaDisk(folder), cluster, rpc, budget, ReplicaWriter.SHORTEST_HEDGE);
+    if (cluster.self().member().stores()) {
+      maintenance.start(threads, cluster, disk, replicas);
+      RecentTimes reads = cluster.vitals().reads();
+      threads.execute(
+          () -> Retry.repeat("read-probe", Vitals.PROBE_EVERY, () -> disk.probe(reads)));
+    }
+    cluster.whileLeading(
+        "replication-monitor",
+        term ->
+            new ReplicationMonitor(
+                    cluster, nodes, rpc, enforcer::underWay, enforcer::absent, awaited)
+                .run(term));
+  }
+
+  /** Serves the copies, with no background work and no early hedges of saves. */
   FileStore(ReplicaDisk disk, Cluster cluster, Rpc rpc) {
+    this(disk, cluster, rpc, HedgeDelay.LONGEST);
+  }
+
+  FileStore(ReplicaDisk disk, Cluster cluster, Rpc rpc, Duration shortestHedge) {
+    this(disk, cluster, rpc, noCache(), shortestHedge);
+  }
+
+  private FileStore(
+      ReplicaDisk disk, Cluster cluster, Rpc rpc, MemoryBudget budget, Duration shortestHedge) {
     this.cluster = cluster;
+    this.rpc = rpc;
     this.disk = disk;
     nodes = new StoreNodes(cluster);
     lookup = new FileLookup(cluster.metadata());
     reader = new ReplicaReader(nodes, rpc, disk, lookup, this::suspect);
-    writer = new ReplicaWriter(nodes, rpc, disk, threads);
+    shared = new RangeCache(reader, budget);
+    writer = new ReplicaWriter(nodes, rpc, disk, threads, shortestHedge);
     inspector = new ReplicaInspector(nodes, rpc);
     enforcer = new ReplicationEnforcer(nodes, rpc, lookup, inspector);
     replicas = new ReplicaManager(cluster, disk, lookup, reader, inspector);
     moments = new Moments(cluster, rpc, disk, leadership::get);
     rpc.serveUpload(StoreOperations.PUT, this::put);
+    rpc.serveUpload(StoreOperations.PUT_ALL, this::putAll);
     rpc.serveDownload(StoreOperations.READ, this::send);
     cluster.whileLeading("audits", this::lead);
     rpc.serve(StoreOperations.SAME_COPIES, this::sameCopies);
@@ -87,9 +125,18 @@ public final class FileStore implements RunFiles, AutoCloseable {
         batch -> new StoreOperations.Batch(enforcer.restoreHere(batch.files())));
   }
 
+  private static MemoryBudget noCache() {
+    return new MemoryBudget(0, Map.of());
+  }
+
   @Override
   public byte[] read(FileRef file, int offset, int length) {
     return reader.read(file, offset, length);
+  }
+
+  @Override
+  public byte[] readShared(FileRef file, int offset, int length) {
+    return shared.read(file, offset, length);
   }
 
   /** Saves an open owner's files on this node and a few neighbours. Any thread may use it. */
@@ -104,9 +151,34 @@ public final class FileStore implements RunFiles, AutoCloseable {
     return (content, length) -> writer.save(owner, content, length, true);
   }
 
+  @Override
+  public Drafts drafts(String owner) {
+    return new BundleWriter(nodes, rpc, disk, writer, owner);
+  }
+
+  @Override
+  public List<FileRef> endangered(Collection<String> kept, List<String> pins, List<String> round) {
+    return enforcer.endangered(cluster.storage(), cluster.metadata(), kept, pins, round);
+  }
+
+  @Override
+  public List<FileRef> afterHealing(Supplier<List<FileRef>> search) {
+    return awaited.await(search, nodes::looksDurable);
+  }
+
+  @Override
+  public void callRoll(String run) {
+    enforcer.callRoll(run, cluster.storage());
+  }
+
   /** The free space on this node's disk right now. Heartbeats tell only of large changes. */
   public long freeBytes() {
     return disk.freeBytes();
+  }
+
+  /** Has the observer hear of every sync and read of a copy, in place of any earlier one. */
+  public void observe(DiskTimes observer) {
+    disk.observe(observer);
   }
 
   public Moments moments() {
@@ -139,6 +211,17 @@ public final class FileStore implements RunFiles, AutoCloseable {
     return moved.isEmpty() ? report : report.updatedBy(inspector.inspect(moved, true));
   }
 
+  /** Leaves out the files that every holder says it lacks. Only those in doubt are read. */
+  public List<FileRef> withoutLost(List<FileRef> files) {
+    Set<String> suspects = Set.copyOf(inspector.inspect(files, false).destroyed());
+    if (suspects.isEmpty()) {
+      return files;
+    }
+    List<String> lost =
+        check(files.stream().filter(file -> suspects.contains(file.name())).toList()).destroyed();
+    return files.stream().filter(file -> !lost.contains(file.name())).toList();
+  }
+
   /**
    * Asks every holder whether it has its copy, and has the lacking ones made. Throws NOT_NOW or
    * DISK_FULL with the numbers if that cannot be done.
@@ -151,9 +234,9 @@ public final class FileStore implements RunFiles, AutoCloseable {
   }
 
   /**
-   * Submits a swap once the holders have confirmed the copies of all that it keeps, as for a
-   * commit. A snapshot's file without a live holder cannot be copied, and the swap does not wait
-   * for it.
+   * Submits a swap once all that it keeps has its copies on nodes that answer, as for a commit.
+   * Holders are asked only about the files that no reference keeps yet. A snapshot's file without a
+   * live holder cannot be copied, and the swap does not wait for it.
    */
   public boolean swap(SwapReferences swap) {
     confirmCopies(swap);
@@ -162,16 +245,46 @@ public final class FileStore implements RunFiles, AutoCloseable {
 
   /** The first half of {@link #swap}, for a caller that submits the swap inside another command. */
   public void confirmCopies(SwapReferences swap) {
-    Set<FileRef> kept = new LinkedHashSet<>();
-    for (Reference put : swap.puts()) {
-      kept.addAll(lookup.find(put.files()).known());
-      if (put.snapshotOf() != null) {
-        cluster.metadata().query(new PinnedFiles(put.snapshotOf())).files().stream()
-            .filter(file -> file.holders().stream().anyMatch(nodes::isUp))
-            .forEach(kept::add);
-      }
+    List<String> kept = swap.puts().stream().flatMap(put -> put.files().stream()).toList();
+    List<String> pins =
+        swap.puts().stream()
+            .map(Reference::snapshotOf)
+            .filter(Objects::nonNull)
+            .distinct()
+            .toList();
+    Metadata table = LeadersMetadata.current(cluster.metadata());
+    // A swap by a duty of the leader ends the round of the job that it pins.
+    List<String> round = table instanceof LeadersMetadata ? pins : List.of();
+    Set<String> named = Set.copyOf(kept);
+    Supplier<List<FileRef>> fresh = () -> List.of(table.query(new FindUnreferenced(kept)));
+    Supplier<List<FileRef>> endangered =
+        () -> enforcer.endangered(cluster.storage(), table, kept, pins, round);
+    List<Supplier<List<FileRef>>> searches =
+        List.of(() -> restoreNamed(fresh.get(), named), endangered);
+    if (!Parallel.map(searches, searches.size(), Supplier::get).getLast().isEmpty()) {
+      // The wait may be long, so the new files are confirmed again after it.
+      List<FileRef> rest = afterHealing(endangered);
+      var _ =
+          restoreNamed(
+              Stream.concat(rest.stream(), fresh.get().stream()).distinct().toList(), named);
     }
-    var _ = enforcer.restore(List.copyOf(kept));
+  }
+
+  /** A lost file holds a swap up only if the swap names it, and not if it comes with a list. */
+  private List<FileRef> restoreNamed(List<FileRef> files, Set<String> named) {
+    try {
+      return enforcer.restore(files);
+    } catch (Failure failure) {
+      StoreNodes.checkInterrupt();
+      Map<Boolean, List<FileRef>> byNamed =
+          files.stream().collect(Collectors.partitioningBy(file -> named.contains(file.name())));
+      List<FileRef> needed = new ArrayList<>(byNamed.getOrDefault(true, List.of()));
+      needed.addAll(withoutLost(byNamed.getOrDefault(false, List.of())));
+      if (needed.size() == files.size()) {
+        throw failure;
+      }
+      return enforcer.restore(needed);
+    }
   }
 
   /** What the cluster survives, with the nodes that this one sees as up. */
@@ -219,6 +332,12 @@ public final class FileStore implements RunFiles, AutoCloseable {
   private Nothing put(StoreOperations.Put put, InputStream content) {
     checkAddressee(put.node());
     disk.write(put.name(), put.size(), put.checksums(), content);
+    return new Nothing();
+  }
+
+  private Nothing putAll(StoreOperations.PutAll bundle, InputStream contents) {
+    checkAddressee(bundle.node());
+    BundleWriter.write(disk, bundle.files(), contents);
     return new Nothing();
   }
 

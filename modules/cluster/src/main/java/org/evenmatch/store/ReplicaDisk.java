@@ -25,6 +25,8 @@ import org.evenmatch.base.Failure;
 import org.evenmatch.base.NamelessFile;
 import org.evenmatch.base.SyncedFiles;
 import org.evenmatch.files.FileNames;
+import org.evenmatch.membership.RecentTimes;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -50,7 +52,10 @@ final class ReplicaDisk {
   private final Path copies;
   private final Path incoming;
   private final Sync sync;
-  private final StoredBytes.Opener uncached = StoredBytes.uncached();
+  private final StoredBytes.Opener uncached = StoredBytes.uncached(1 << 20);
+  private final StoredBytes.Opener probing = StoredBytes.uncached(FileFormat.HEADER_BYTES);
+  private volatile DiskTimes times = DiskTimes.NONE;
+  private @Nullable Path probed;
   private final AtomicLong writes = new AtomicLong();
 
   /** The names placed since the last {@link #garbageCollector}, each with its lock. */
@@ -63,7 +68,12 @@ final class ReplicaDisk {
   ReplicaDisk(Path folder, Sync sync) {
     this.copies = folder.toAbsolutePath().resolve("files");
     this.incoming = folder.toAbsolutePath().resolve("incoming");
-    this.sync = sync;
+    this.sync =
+        (channel, path) -> {
+          long begun = System.nanoTime();
+          sync.force(channel, path);
+          times.syncs().accept(System.nanoTime() - begun);
+        };
     try {
       createFolders();
       for (String unfinished : list(incoming)) {
@@ -71,6 +81,33 @@ final class ReplicaDisk {
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+  }
+
+  void observe(DiskTimes observer) {
+    times = observer;
+  }
+
+  /** Times a read of some copy's header from the disk itself. Other checks deal with errors. */
+  void probe(RecentTimes reads) {
+    try {
+      if (probed == null || !Files.exists(probed)) {
+        try (Stream<Path> files = Files.list(copies)) {
+          probed = files.findFirst().orElse(null);
+        }
+      }
+      if (probed != null) {
+        try (StoredBytes file = probing.open(probed)) {
+          reads.begin();
+          try {
+            file.readAt(0, ByteBuffer.allocate(FileFormat.HEADER_BYTES));
+          } finally {
+            reads.end();
+          }
+        }
+      }
+    } catch (IOException | UncheckedIOException e) {
+      probed = null;
     }
   }
 
@@ -147,7 +184,9 @@ final class ReplicaDisk {
       byte[] chunk = new byte[Math.min(end - at, CHUNK_BYTES)];
       for (done = 0; done < length; at += chunk.length) {
         int wanted = Math.min(chunk.length, end - at);
+        long begun = System.nanoTime();
         ByteBuffer got = file.readAt(format.contentPosition(at), ByteBuffer.wrap(chunk, 0, wanted));
+        times.reads().accept(System.nanoTime() - begun);
         int good = format.verify(at / FileFormat.BLOCK_BYTES, chunk, got.limit(), checksums);
         int from = offset + done - at;
         int count = Math.min(good - from, length - done);

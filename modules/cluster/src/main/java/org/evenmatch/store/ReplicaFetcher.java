@@ -4,8 +4,10 @@ import java.io.ByteArrayInputStream;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.Semaphore;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.Parallel;
+import org.evenmatch.base.Waits;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSource;
 import org.evenmatch.membership.Threads;
@@ -15,8 +17,16 @@ import org.jspecify.annotations.Nullable;
 final class ReplicaFetcher {
   static final int FILES_AT_ONCE = 8;
 
-  /** Smaller files cost mostly waiting. Larger ones take turns, which bounds the memory. */
+  /** Smaller files cost mostly waiting. Larger ones share the {@link #ROOM}. */
   static final int LARGE_BYTES = 1 << 20;
+
+  private static final int BYTES_AT_ONCE =
+      (int) Math.min(Runtime.getRuntime().maxMemory() / 64, 128 << 20);
+
+  /**
+   * The heap for all large files in transit, so that the network and the disk work side by side.
+   */
+  private static final Semaphore ROOM = new Semaphore(BYTES_AT_ONCE, true);
 
   /** Gentle copying rests this many times as long as it works. */
   private static final int REST_FACTOR = 3;
@@ -27,7 +37,7 @@ final class ReplicaFetcher {
   private final FileSource reader;
   private final boolean gently;
   private final long deadline;
-  private final Object largeTurn = new Object();
+  private final Object gentleTurn = new Object();
   private volatile boolean late;
   private volatile @Nullable Failure lastFailure;
 
@@ -56,14 +66,27 @@ final class ReplicaFetcher {
     if (file.size() < LARGE_BYTES) {
       return tryCopy(file);
     }
-    synchronized (largeTurn) {
+    if (!gently) {
+      return copyLarge(file);
+    }
+    synchronized (gentleTurn) {
       long start = System.nanoTime();
-      Optional<String> held = tryCopy(file);
-      if (gently && !late) {
+      Optional<String> held = copyLarge(file);
+      if (!late) {
         long rest = REST_FACTOR * (System.nanoTime() - start);
         Threads.sleep(Duration.ofNanos(Math.min(rest, LONGEST_REST.toNanos())));
       }
       return held;
+    }
+  }
+
+  private Optional<String> copyLarge(FileRef file) {
+    int bytes = Math.min(file.size(), BYTES_AT_ONCE);
+    Waits.acquire(ROOM, bytes);
+    try {
+      return tryCopy(file);
+    } finally {
+      ROOM.release(bytes);
     }
   }
 

@@ -21,6 +21,9 @@ final class ReplicaMaintenance {
   /** Holds the audits that reach the leader to about 30 a second. */
   private static final Duration AUDIT_GAP_PER_NODE = Duration.ofMillis(30);
 
+  /** An audit lists a node's copies, so the leader lists about 10,000 a second. */
+  private static final Duration AUDIT_GAP_PER_COPY = Duration.ofNanos(100_000);
+
   /** While new files arrive, an audit finds them unlisted and costs a busy leader two queries. */
   private static final int ROUNDS_SKIPPED = 2;
 
@@ -64,10 +67,12 @@ final class ReplicaMaintenance {
   private static void audit(ReplicaManager replicas, ReplicaDisk disk, int nodes) {
     long start = System.nanoTime();
     long writes = disk.writes();
-    replicas.audit();
+    int copies = replicas.audit();
     Duration round = AUDIT_GAP_PER_NODE.multipliedBy(nodes);
     long least = Math.max(AUDIT_GAP.toNanos(), round.toNanos());
-    long gap = Math.max(least, Math.min(20 * (System.nanoTime() - start), MAX_AUDIT_GAP.toNanos()));
+    long earned =
+        Math.max(20 * (System.nanoTime() - start), AUDIT_GAP_PER_COPY.toNanos() * copies * nodes);
+    long gap = Math.max(least, Math.min(earned, MAX_AUDIT_GAP.toNanos()));
     Threads.sleep(Duration.ofNanos(ThreadLocalRandom.current().nextLong(gap / 2, gap * 3 / 2)));
     for (int i = 0; i < ROUNDS_SKIPPED && disk.writes() != writes; i++) {
       writes = disk.writes();

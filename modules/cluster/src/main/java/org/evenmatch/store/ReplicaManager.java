@@ -89,10 +89,19 @@ final class ReplicaManager {
     }
   }
 
-  /** Brings the disk and the table into line, and deletes garbage. One thread calls this. */
-  void audit() {
+  /**
+   * Brings the disk and the table into line, and deletes garbage. One thread calls this.
+   *
+   * @return the number of copies that it found
+   */
+  int audit() {
     Consumer<String> collector = disk.garbageCollector();
     List<String> onDisk = disk.names();
+    reconcile(onDisk, collector);
+    return onDisk.size();
+  }
+
+  private void reconcile(List<String> onDisk, Consumer<String> collector) {
     long digest = FileLocations.digest(onDisk);
     String boot = cluster.self().boot();
     StoreOperations.Holding holding = new StoreOperations.Holding(self, boot, digest);

@@ -14,28 +14,43 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletionService;
+import java.util.concurrent.ExecutorCompletionService;
+import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.evenmatch.base.Failure;
+import org.evenmatch.base.Waits;
 import org.evenmatch.files.DamagedFile;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSource;
 import org.evenmatch.metadata.file.FindFiles;
 import org.evenmatch.rpc.Rpc;
 
-/** Reads a range from whichever copies have it. Each copy carries on where the last one ended. */
+/**
+ * Reads a range from whichever copies have it. Each copy carries on where the last one ended, and a
+ * small range that is late is sought on another holder as well.
+ */
 final class ReplicaReader implements FileSource {
   private static final Duration HASTY = Duration.ofSeconds(2);
   private static final Duration PATIENT = Duration.ofSeconds(15);
   private static final String BAD_COPY = "its copy is missing or damaged";
   private static final int MOVED_FILES = 8192;
+  private static final Duration SHORTEST_HEDGE = Duration.ofMillis(10);
+
+  /** A hedge needs a buffer of its own, which no budget counts. */
+  private static final int MOST_HEDGED_BYTES = 256 << 10;
+
+  private record Attempt(String node, Read read) {}
 
   private final StoreNodes nodes;
   private final Rpc rpc;
   private final ReplicaDisk disk;
   private final FileLookup lookup;
   private final Consumer<String> onBadLocalCopy;
+  private final HedgeDelay hedges = new HedgeDelay(SHORTEST_HEDGE);
 
   /** The holders of files that have moved since their hints were written down, by name. */
   private final Cache<String, List<String>> moved =
@@ -58,27 +73,30 @@ final class ReplicaReader implements FileSource {
   public byte[] read(FileRef file, int offset, int length) {
     Objects.checkFromIndexSize(offset, /* size= */ length, /* length= */ file.size());
     List<String> holders = moved.getIfPresent(file.name());
-    return new Read(holders == null ? file : file.heldBy(holders), offset, length).run();
+    return new Read(holders == null ? file : file.heldBy(holders), offset, new byte[length]).run();
   }
 
   private final class Read {
     private final FileRef file;
     private final int offset;
-    private final byte[] bytes;
+    private byte[] bytes;
     private final Map<String, String> problems = new LinkedHashMap<>();
     private int done;
 
-    Read(FileRef file, int offset, int length) {
+    Read(FileRef file, int offset, byte[] bytes) {
       this.file = file;
       this.offset = offset;
-      this.bytes = new byte[length];
+      this.bytes = bytes;
     }
 
     byte[] run() {
-      if (file.holders().contains(nodes.self()) || disk.has(file.name())) {
-        from(nodes.self(), HASTY);
+      boolean slowDisk = nodes.isAvoided(nodes.self());
+      if (!slowDisk) {
+        fromOwnCopy();
       }
-      if (fromUntried(file.holders(), nodes::isTrusted)) {
+      if (fromUntried(file.holders(), nodes::isTrusted)
+          || (slowDisk && fromOwnCopy())
+          || fromUntried(file.holders(), nodes::isUp)) {
         if (problems.containsValue(BAD_COPY)) {
           moved.put(
               file.name(),
@@ -121,6 +139,11 @@ final class ReplicaReader implements FileSource {
               unknown);
     }
 
+    private boolean fromOwnCopy() {
+      return (file.holders().contains(nodes.self()) || disk.has(file.name()))
+          && from(nodes.self(), HASTY);
+    }
+
     /** Asks each suitable holder once, a neighbour first, in a random order to spread the load. */
     private boolean fromUntried(Collection<String> holders, Predicate<String> suitable) {
       if (done == bytes.length) {
@@ -132,12 +155,75 @@ final class ReplicaReader implements FileSource {
           .filter(this::isNeighbour)
           .findFirst()
           .ifPresent(near -> Collections.swap(order, 0, order.indexOf(near)));
+      order.removeIf(node -> !suitable.test(node) || problems.containsKey(node));
+      if (done == 0 && order.size() > 1 && bytes.length <= MOST_HEDGED_BYTES) {
+        race(order);
+      }
       for (String node : order) {
-        if (suitable.test(node) && !problems.containsKey(node) && from(node, HASTY)) {
-          return true;
+        if (done < bytes.length && !problems.containsKey(node)) {
+          from(node, HASTY);
         }
       }
-      return false;
+      return done == bytes.length;
+    }
+
+    /**
+     * Asks one more holder whenever all so far are late, until one has answered or all have failed.
+     * The losers end by themselves, as an interrupt would close their connections.
+     */
+    private void race(List<String> order) {
+      CompletionService<Attempt> ended =
+          new ExecutorCompletionService<>(Thread::startVirtualThread);
+      List<String> open = new ArrayList<>(order.subList(0, 1));
+      long delay = hedges.early(bytes.length);
+      long begun = System.nanoTime();
+      byte[] buffer = bytes;
+      var _ = ended.submit(() -> attempt(order.getFirst(), buffer));
+      try {
+        for (int asked = 1; !open.isEmpty(); ) {
+          Future<Attempt> next = ended.poll(delay, TimeUnit.NANOSECONDS);
+          if (next != null) {
+            Attempt attempt = Waits.result(next);
+            if (adopt(attempt.read)) {
+              long waited = System.nanoTime() - begun;
+              open.subList(0, open.indexOf(attempt.node))
+                  .forEach(other -> nodes.doubts().overtaken(other, waited));
+              if (asked == 1) {
+                nodes.doubts().kept(attempt.node);
+              }
+              return;
+            }
+            open.remove(attempt.node);
+          } else if (asked < order.size() && hedges.allowsEarly()) {
+            String node = order.get(asked++);
+            open.add(node);
+            var _ = ended.submit(() -> attempt(node, new byte[buffer.length]));
+          } else {
+            delay = Long.MAX_VALUE;
+          }
+        }
+      } catch (InterruptedException e) {
+        throw Failure.interrupted(e);
+      }
+    }
+
+    private Attempt attempt(String node, byte[] buffer) {
+      Read attempt = new Read(file, offset, buffer);
+      long begun = System.nanoTime();
+      if (attempt.from(node, HASTY)) {
+        hedges.took(System.nanoTime() - begun, buffer.length);
+      }
+      return new Attempt(node, attempt);
+    }
+
+    /** Takes over what an ended attempt has got, and says whether that is all. */
+    private boolean adopt(Read attempt) {
+      problems.putAll(attempt.problems);
+      if (attempt.done > done) {
+        bytes = attempt.bytes;
+        done = attempt.done;
+      }
+      return done == bytes.length;
     }
 
     private boolean isNeighbour(String node) {

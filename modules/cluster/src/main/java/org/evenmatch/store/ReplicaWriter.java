@@ -19,6 +19,7 @@ import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import org.evenmatch.base.Failure;
 import org.evenmatch.durability.DurabilityPolicy;
 import org.evenmatch.files.FileNames;
@@ -34,20 +35,25 @@ final class ReplicaWriter {
 
   private static final Duration IDLE = Duration.ofSeconds(30);
   private static final Duration IDLE_IF_DOWN = Duration.ofSeconds(2);
-  private static final Duration LAG = Duration.ofSeconds(2);
-  private static final long LAG_NANOS_PER_BYTE = 100;
+  static final Duration SHORTEST_HEDGE = Duration.ofMillis(50);
 
-  private record Outcome(String node, @Nullable Failure problem) {}
+  /** How often a save that waits looks at the leader's verdicts. */
+  private static final long GLANCE_NANOS = 100_000_000;
+
+  private record Outcome(String node, @Nullable Failure problem, long nanos) {}
 
   private final StoreNodes nodes;
   private final Rpc rpc;
   private final ReplicaDisk disk;
   private final Executor threads;
   private final String prefix = HexFormat.of().toHexDigits(new SecureRandom().nextLong());
+  private final HedgeDelay hedges;
   private final AtomicLong saved = new AtomicLong();
   private final Spreader spreader = new Spreader(prefix.hashCode());
 
-  ReplicaWriter(StoreNodes nodes, Rpc rpc, ReplicaDisk disk, Executor threads) {
+  ReplicaWriter(
+      StoreNodes nodes, Rpc rpc, ReplicaDisk disk, Executor threads, Duration shortestHedge) {
+    hedges = new HedgeDelay(shortestHedge);
     this.nodes = nodes;
     this.rpc = rpc;
     this.disk = disk;
@@ -108,22 +114,40 @@ final class ReplicaWriter {
     }
 
     List<String> run() {
-      long timeout = LAG.toNanos() + LAG_NANOS_PER_BYTE * size;
+      long begun = System.nanoTime();
+      long early = hedges.early(size);
+      long late = HedgeDelay.late(size);
+      long quietSince = begun;
       try {
         while (!policy.isDurable(stored)) {
           addTargets();
           if (tried.size() == stored.size() + problems.size()) {
             throw nodes.tooFewCopies(stored, problems);
           }
-          Future<Outcome> done = outcomes.poll(timeout, TimeUnit.NANOSECONDS);
-          if (done == null) {
-            giveUpOnOne();
-            timeout *= 2;
-          } else {
+          // Until one copy is stored, the delay may be this node's own.
+          boolean soon = early < late && !stored.isEmpty();
+          long left = quietSince + (soon ? early : late) - System.nanoTime();
+          Future<Outcome> done = outcomes.poll(Math.min(left, GLANCE_NANOS), TimeUnit.NANOSECONDS);
+          if (done != null) {
             note(done.get());
+          } else if (left > GLANCE_NANOS) {
+            giveUpOnUnfit();
+            continue;
+          } else if (!soon) {
+            giveUpOnOne(_ -> true);
+            late *= 2;
+            early = late;
+          } else if (hasTrustedSpare() && hedges.allowsEarly()) {
+            giveUpOnOne(_ -> true);
+          } else {
+            early = late;
+            continue;
           }
+          quietSince = System.nanoTime();
         }
-        lagging.stream().filter(node -> !stored.contains(node)).forEach(nodes::doubt);
+        lagging.stream()
+            .filter(node -> !stored.contains(node) && !problems.containsKey(node))
+            .forEach(node -> nodes.doubts().overtaken(node, System.nanoTime() - begun));
         return tried.keySet().stream().filter(stored::contains).toList();
       } catch (InterruptedException e) {
         throw Failure.interrupted(e);
@@ -149,10 +173,21 @@ final class ReplicaWriter {
       }
     }
 
+    private boolean hasTrustedSpare() {
+      return nodes.next(start, ring, stored, tried.keySet()).filter(nodes::isTrusted).isPresent();
+    }
+
+    /** A node that has since been called down or slow gets no more time, if another is at hand. */
+    private void giveUpOnUnfit() {
+      if (hasTrustedSpare()) {
+        giveUpOnOne(node -> !nodes.isUp(node) || nodes.isAvoided(node));
+      }
+    }
+
     /** One at a time, because when all are slow the cause is load, which more copies make worse. */
-    private void giveUpOnOne() {
+    private void giveUpOnOne(Predicate<String> which) {
       for (String node : chosen.reversed()) {
-        if (!stored.contains(node)) {
+        if (!stored.contains(node) && which.test(node)) {
           chosen.remove(node);
           lagging.add(node);
           return;
@@ -165,6 +200,10 @@ final class ReplicaWriter {
       if (outcome.problem() == null) {
         stored.add(outcome.node());
         chosen.add(outcome.node());
+        hedges.took(outcome.nanos(), size);
+        if (!lagging.contains(outcome.node())) {
+          nodes.doubts().kept(outcome.node());
+        }
       } else {
         problems.put(outcome.node(), outcome.problem());
         nodes.doubt(outcome.node());
@@ -172,6 +211,7 @@ final class ReplicaWriter {
     }
 
     private Outcome send(String node) {
+      long begun = System.nanoTime();
       try {
         if (node.equals(nodes.self())) {
           InputStream bytes = new ByteArrayInputStream(content, 0, size);
@@ -182,9 +222,9 @@ final class ReplicaWriter {
           StoreOperations.Put put = new StoreOperations.Put(node, name, size, checksums);
           rpc.upload(nodes.address(node), operation, put, body, idle);
         }
-        return new Outcome(node, null);
+        return new Outcome(node, null, System.nanoTime() - begun);
       } catch (Failure e) {
-        return new Outcome(node, e);
+        return new Outcome(node, e, 0);
       }
     }
   }

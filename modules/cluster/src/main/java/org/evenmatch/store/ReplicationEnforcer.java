@@ -2,18 +2,28 @@ package org.evenmatch.store;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.Parallel;
 import org.evenmatch.files.FileRef;
+import org.evenmatch.membership.Cluster.Peer;
+import org.evenmatch.metadata.Metadata;
+import org.evenmatch.metadata.file.FindKeptFiles;
+import org.evenmatch.metadata.file.ListWeakPlacements;
 import org.evenmatch.rpc.Operation;
 import org.evenmatch.rpc.Rpc;
 
@@ -37,6 +47,8 @@ final class ReplicationEnforcer {
   private final StoreNodes nodes;
   private final Rpc rpc;
   private final FileLookup lookup;
+  private final Attendance attendance = new Attendance(this::answering, System::nanoTime);
+  private final Queue<List<Order>> underWay = new ConcurrentLinkedQueue<>();
   private final ReplicaInspector inspector;
 
   ReplicationEnforcer(StoreNodes nodes, Rpc rpc, FileLookup lookup, ReplicaInspector inspector) {
@@ -67,14 +79,74 @@ final class ReplicationEnforcer {
     return doubtful.isEmpty() ? List.of() : restoreThroughHolders(doubtful);
   }
 
+  void callRoll(String run, List<Peer> storage) {
+    attendance.begin(run, boots(storage));
+  }
+
+  /** See {@link Attendance#absent}. */
+  Set<String> absent() {
+    return attendance.absent();
+  }
+
+  private static Map<String, String> boots(List<Peer> storage) {
+    return storage.stream()
+        .filter(peer -> peer.up() && !peer.draining())
+        .collect(Collectors.toMap(peer -> peer.member().id(), Peer::boot));
+  }
+
+  /** See {@link LeaderFiles#endangered}. */
+  List<FileRef> endangered(
+      List<Peer> storage,
+      Metadata table,
+      Collection<String> kept,
+      List<String> pins,
+      List<String> round) {
+    List<Peer> lasting = storage.stream().filter(peer -> !peer.draining()).toList();
+    Map<String, String> boots = new HashMap<>(boots(storage));
+    boots.keySet().retainAll(attendance.since(round, boots));
+    Set<String> resting =
+        lasting.stream()
+            .filter(Peer::resting)
+            .map(peer -> peer.member().id())
+            .collect(Collectors.toSet());
+    List<List<String>> weak =
+        table.query(new ListWeakPlacements(boots, resting)).placements().stream()
+            .filter(placement -> !nodes.policy().isDurable(placement.counting()))
+            .map(ListWeakPlacements.Weak::holders)
+            .toList();
+    if (weak.isEmpty()) {
+      return List.of();
+    }
+    FindKeptFiles.Answer found = table.query(new FindKeptFiles(weak, Set.copyOf(kept), pins));
+    return Stream.concat(
+            found.kept().stream(),
+            found.pinned().stream().filter(file -> file.holders().stream().anyMatch(nodes::isUp)))
+        .distinct()
+        .toList();
+  }
+
+  private Set<String> answering(Set<String> asked) {
+    List<StoreOperations.Inspect> roll =
+        asked.stream().map(node -> new StoreOperations.Inspect(node, List.of(), false)).toList();
+    return roll.size() <= DIRECT_HOLDERS
+        ? Set.copyOf(inspector.vouching(new StoreOperations.RollCall(roll)))
+        : delegateRoll(roll);
+  }
+
   /** The holders that have all their files. Each is asked once, by one of a few delegates. */
   private Set<String> callRoll(Map<String, List<String>> byHolder) {
-    List<List<StoreOperations.Inspect>> shares =
+    return delegateRoll(
         byHolder.entrySet().stream()
             .filter(held -> nodes.isTrusted(held.getKey()))
             .filter(held -> held.getValue().size() <= ROLL_CALL_FILES)
             .map(held -> new StoreOperations.Inspect(held.getKey(), held.getValue(), false))
-            .gather(Gatherers.windowFixed(Math.ceilDiv(byHolder.size(), DELEGATES)))
+            .toList());
+  }
+
+  private Set<String> delegateRoll(List<StoreOperations.Inspect> roll) {
+    List<List<StoreOperations.Inspect>> shares =
+        roll.stream()
+            .gather(Gatherers.windowFixed(Math.max(1, Math.ceilDiv(roll.size(), DELEGATES))))
             .toList();
     Set<String> vouching = new HashSet<>();
     Parallel.map(shares, DELEGATES, this::callRoll).forEach(vouching::addAll);
@@ -82,14 +154,23 @@ final class ReplicationEnforcer {
   }
 
   private List<String> callRoll(List<StoreOperations.Inspect> share) {
-    try {
-      String delegate = nodes.address(share.getFirst().node());
-      StoreOperations.RollCall call = new StoreOperations.RollCall(share);
-      return rpc.call(delegate, StoreOperations.ROLL_CALL, call, ROLL_CALL_LIMIT).names();
-    } catch (Failure e) {
-      StoreNodes.checkInterrupt();
-      return List.of();
+    // A silent delegate must not make its whole share look absent.
+    List<String> delegates =
+        share.stream()
+            .map(StoreOperations.Inspect::node)
+            .sorted(Comparator.comparing(node -> !nodes.isTrusted(node)))
+            .limit(2)
+            .toList();
+    StoreOperations.RollCall question = new StoreOperations.RollCall(share);
+    for (String delegate : delegates) {
+      try {
+        return call(delegate, StoreOperations.ROLL_CALL, question, ROLL_CALL_LIMIT).names();
+      } catch (Failure e) {
+        StoreNodes.checkInterrupt();
+        nodes.doubt(delegate);
+      }
     }
+    return List.of();
   }
 
   private List<FileRef> restoreThroughHolders(List<FileRef> files) {
@@ -122,11 +203,7 @@ final class ReplicationEnforcer {
         return current.stream().filter(file -> !before.contains(file)).toList();
       }
       Map<String, Failure> failed = new ConcurrentHashMap<>();
-      List<FileRef> gained =
-          Parallel.map(orders, ReplicaInspector.CALLS_AT_ONCE, order -> fetch(order, failed))
-              .stream()
-              .flatMap(List::stream)
-              .toList();
+      List<FileRef> gained = fetchAll(orders, failed);
       StoreNodes.checkInterrupt();
       problems.putAll(failed);
       current = FileLookup.updated(current, gained);
@@ -194,10 +271,11 @@ final class ReplicationEnforcer {
     return nodes.whileUp(node, () -> rpc.call(nodes.address(node), operation, request, limit));
   }
 
-  /** One more copy for each file that is short. */
+  /** One more copy for each file that is short, those with the fewest first. */
   private List<Order> plan(List<FileRef> files, Map<String, Failure> problems) {
     Map<String, List<FileRef>> byTarget = new TreeMap<>();
-    for (FileRef file : files) {
+    for (FileRef file :
+        files.stream().sorted(Comparator.comparingInt(it -> it.holders().size())).toList()) {
       List<String> holders = file.holders();
       if (holders.isEmpty()) {
         throw Failure.notNow("no copy of file " + file.name() + " is within reach");
@@ -216,20 +294,51 @@ final class ReplicationEnforcer {
     return orders;
   }
 
+  /** The files that this node is having copied right now, and that healing can leave alone. */
+  Set<String> underWay() {
+    return underWay.stream()
+        .flatMap(List::stream)
+        .flatMap(order -> order.files().stream())
+        .map(FileRef::name)
+        .collect(Collectors.toSet());
+  }
+
+  private List<FileRef> fetchAll(List<Order> orders, Map<String, Failure> failed) {
+    underWay.add(orders);
+    try {
+      return Parallel.map(orders, ReplicaInspector.CALLS_AT_ONCE, order -> fetch(order, failed))
+          .stream()
+          .flatMap(List::stream)
+          .toList();
+    } finally {
+      underWay.remove(orders);
+    }
+  }
+
   private List<FileRef> fetch(Order order, Map<String, Failure> failed) {
+    return Parallel.map(
+            StoreOperations.batches(order.files()),
+            StoreOperations.BATCHES_AT_ONCE,
+            batch -> fetch(order.target(), batch, failed))
+        .stream()
+        .flatMap(List::stream)
+        .toList();
+  }
+
+  private List<FileRef> fetch(String target, List<FileRef> batch, Map<String, Failure> failed) {
     List<FileRef> gained = new ArrayList<>();
-    String target = order.target();
+    if (failed.containsKey(target)) {
+      return gained;
+    }
     Duration limit = nodes.isTrusted(target) ? FETCH_LIMIT : FETCH_LIMIT_IF_DOUBTED;
     try {
-      for (List<FileRef> batch : StoreOperations.batches(order.files())) {
-        StoreOperations.Fetch request = new StoreOperations.Fetch(target, batch, false);
-        Set<String> held = Set.copyOf(call(target, StoreOperations.FETCH, request, limit).names());
-        for (FileRef file : batch) {
-          if (held.contains(file.name())) {
-            gained.add(file.with(target));
-          } else {
-            failed.put(target, Failure.notNow("it could not copy file " + file.name()));
-          }
+      StoreOperations.Fetch request = new StoreOperations.Fetch(target, batch, false);
+      Set<String> held = Set.copyOf(call(target, StoreOperations.FETCH, request, limit).names());
+      for (FileRef file : batch) {
+        if (held.contains(file.name())) {
+          gained.add(file.with(target));
+        } else {
+          failed.put(target, Failure.notNow("it could not copy file " + file.name()));
         }
       }
     } catch (Failure e) {

@@ -11,11 +11,15 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.evenmatch.base.Parallel;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.membership.Cluster;
 import org.evenmatch.membership.Cluster.Peer;
 import org.evenmatch.membership.Leadership;
 import org.evenmatch.membership.Retry;
+import org.evenmatch.membership.Slowness;
 import org.evenmatch.membership.Threads;
 import org.evenmatch.metadata.ClusterState;
 import org.evenmatch.rpc.Rpc;
@@ -25,11 +29,18 @@ import org.evenmatch.store.ReplicationPlanner.Pending;
 /**
  * The leader's duty of carrying out what {@link ReplicationPlanner} decides. A node has one urgent
  * and one routine order at most, and neither waits for the other.
+ *
+ * <p>While a commit waits for files, or a data set is followed and so one soon will, healing is in
+ * a <i>hurry</i>: a node that is down gets no grace, a silent one is healed before it counts as
+ * down, and all orders are urgent.
  */
 final class ReplicationMonitor {
   static final Duration ORDER_LIMIT = Duration.ofSeconds(60);
 
-  /** A node that is back within this time, as after a restart, causes no routine copying. */
+  /**
+   * A node that is back within this time, as after a restart, causes no routine copying. Nor does
+   * one that has stopped cleanly, for as long as it rests.
+   */
   static final Duration GRACE = Duration.ofSeconds(5);
 
   /**
@@ -39,6 +50,7 @@ final class ReplicationMonitor {
   static final int URGENT_RETRIES = 4;
 
   private static final Duration TICK = Duration.ofMillis(100);
+  private static final Duration URGENT_TICK = Duration.ofMillis(10);
   private static final Duration IDLE_GAP = Duration.ofMillis(500);
   private static final Duration LONGEST_GAP = Duration.ofSeconds(10);
 
@@ -53,11 +65,21 @@ final class ReplicationMonitor {
    */
   private static final Duration LISTING_GAP = Duration.ofMinutes(1);
 
+  /** A node is idle from an order's end to the next plan, so an order should last far longer. */
+  private static final int BATCHES_PER_ORDER = 8;
+
   private record Plan(List<Order> orders, boolean busy) {}
+
+  private record Roster(List<String> takers, long up, Set<String> absent) {}
+
+  private record Survey(ReplicationPlanner planner, List<FileRef> unsettled) {}
 
   private final Cluster cluster;
   private final StoreNodes nodes;
   private final Rpc rpc;
+  private final Supplier<Set<String>> restoring;
+  private final Supplier<Set<String>> absent;
+  private final AwaitedFiles commits;
   private final OrderTracker urgent;
   private final OrderTracker routine;
   private final Map<String, Long> absentSince = new HashMap<>();
@@ -66,7 +88,21 @@ final class ReplicationMonitor {
   private long listedAt;
   private OptionalLong surveyDueAt = OptionalLong.empty();
 
-  ReplicationMonitor(Cluster cluster, StoreNodes nodes, Rpc rpc) {
+  /**
+   * It leaves alone the files that a commit is {@code restoring}.
+   *
+   * @param absent the nodes that have just missed a roll call
+   */
+  ReplicationMonitor(
+      Cluster cluster,
+      StoreNodes nodes,
+      Rpc rpc,
+      Supplier<Set<String>> restoring,
+      Supplier<Set<String>> absent,
+      AwaitedFiles commits) {
+    this.absent = absent;
+    this.commits = commits;
+    this.restoring = restoring;
     this.cluster = cluster;
     this.nodes = nodes;
     this.rpc = rpc;
@@ -77,25 +113,39 @@ final class ReplicationMonitor {
   /** Heals until the thread is interrupted. */
   void run(Leadership leadership) {
     try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
-      Retry.repeat(
-          "healing",
-          Duration.ZERO,
+      Runnable turn =
           () -> {
-            List<String> takers = nodes.takers();
+            Roster roster = roster();
             long start = System.nanoTime();
             step(leadership, threads, start);
-            pause(Duration.ofNanos(System.nanoTime() - start), takers);
-          });
+            pause(Duration.ofNanos(System.nanoTime() - start), roster);
+          };
+      commits.servedBy(() -> Retry.repeat("healing", Duration.ZERO, turn));
       threads.shutdownNow();
     }
   }
 
   /** Notes the orders that have ended, and sends new ones without waiting for their answers. */
   void step(Leadership leadership, ExecutorService threads, long now) {
-    Pending hurried = urgent.update(now);
-    Pending usual = routine.update(now);
-    List<Peer> peers = cluster.storage();
+    List<AwaitedFiles.Request> requests = commits.take();
+    Set<String> taken = restoring.get();
+    Pending hurried = urgent.update(now).with(taken);
+    Pending usual = routine.update(now).with(taken);
+    boolean inHurry = !requests.isEmpty() || leadership.read(ReplicationMonitor::isFollowing);
+    List<Peer> peers = inHurry ? withSilentDown(cluster.storage()) : cluster.storage();
     Copysets copysets = nodes.copysets();
+    if (inHurry) {
+      Survey survey =
+          leadership.read(
+              state -> {
+                ReplicationPlanner planner =
+                    new ReplicationPlanner(state.files().locations(), peers, copysets);
+                return new Survey(planner, planner.unsettled());
+              });
+      if (hurry(survey, requests, peers, hurried, threads, now)) {
+        return;
+      }
+    }
     Plan plan =
         leadership.read(
             state -> {
@@ -109,26 +159,88 @@ final class ReplicationMonitor {
               }
               return new Plan(orders, state.files().hasOpenOwners());
             });
+    start(plan, threads);
+  }
+
+  private static boolean isFollowing(ClusterState state) {
+    return state.orders().all().values().stream().anyMatch(order -> !order.live().isEmpty());
+  }
+
+  /**
+   * No round commits while a holder is silent, and the detector's verdict takes seconds more. A
+   * mistake costs only spare copies. More silent nodes than may fail together suggest overload,
+   * which copying would add to.
+   */
+  private List<Peer> withSilentDown(List<Peer> peers) {
+    Set<String> missed = absent.get();
+    Predicate<Peer> isSilent =
+        peer -> peer.slow() == Slowness.ANSWERS && missed.contains(peer.member().id());
+    return peers.stream().filter(isSilent).count() > cluster.tolerate()
+        ? peers
+        : peers.stream()
+            .map(it -> isSilent.test(it) ? it.with(false, it.departure()) : it)
+            .toList();
+  }
+
+  /** Plans without the state's lock, and returns whether urgent orders are out. */
+  private boolean hurry(
+      Survey survey,
+      List<AwaitedFiles.Request> requests,
+      List<Peer> peers,
+      Pending hurried,
+      ExecutorService threads,
+      long now) {
+    ReplicationPlanner planner = survey.planner();
+    Set<String> awaited = awaited(planner, peers, now);
+    peers.stream()
+        .filter(peer -> !peer.up() && !peer.resting())
+        .forEach(peer -> awaited.remove(peer.member().id()));
+    List<FileRef> lacking = planner.lacking(survey.unsettled(), awaited, hurried);
+    Predicate<String> wanted =
+        name -> requests.isEmpty() || requests.stream().anyMatch(it -> it.names().contains(name));
+    start(new Plan(planner.hurry(lacking, awaited, wanted, hurried), false), threads);
+    for (AwaitedFiles.Request request : requests) {
+      if (urgent.isIdle()
+          || lacking.stream().noneMatch(it -> request.names().contains(it.name()))) {
+        request.done().complete(true);
+      }
+    }
+    return !urgent.isIdle();
+  }
+
+  private void start(Plan plan, ExecutorService threads) {
     for (Order order : plan.orders()) {
-      List<FileRef> batch = StoreOperations.batches(order.files()).getFirst();
+      boolean gently = plan.busy() && !order.urgent();
+      List<List<FileRef>> batches =
+          StoreOperations.batches(order.files()).stream()
+              .limit(gently || order.trim() ? 1 : BATCHES_PER_ORDER)
+              .toList();
       (order.urgent() ? urgent : routine)
-          .start(order.node(), batch, () -> threads.submit(() -> send(order, batch, plan.busy())));
+          .start(
+              order.node(),
+              batches.stream().flatMap(List::stream).toList(),
+              () -> threads.submit(() -> sendAll(order, batches, gently)));
     }
   }
 
   /**
-   * Planning holds the state's lock, so it gets a twentieth of the time. It gets up to half when a
-   * node comes or goes or an urgent order ends, as an endangered file may then be waiting.
+   * Planning gets a twentieth of the time. It gets up to half when a node comes or goes, an urgent
+   * order ends or a commit asks, as an endangered file may then be waiting.
    */
-  private void pause(Duration planning, List<String> takers) {
+  private void pause(Duration planning, Roster roster) {
     long start = System.nanoTime();
     Duration least = urgent.isIdle() && routine.isIdle() ? IDLE_GAP : TICK;
     long gap = Math.clamp(20 * planning.toNanos(), least.toNanos(), LONGEST_GAP.toNanos());
     do {
-      Threads.sleep(TICK);
+      Threads.sleep(urgent.isIdle() ? TICK : URGENT_TICK);
     } while (System.nanoTime() - start < gap
         && !(Threads.passed(planning, start)
-            && (urgent.hasAnswer() || !takers.equals(nodes.takers()))));
+            && (urgent.hasAnswer() || commits.hasNews() || !roster.equals(roster()))));
+  }
+
+  private Roster roster() {
+    long up = cluster.peers().stream().filter(Peer::up).count();
+    return new Roster(nodes.takers(), up, absent.get());
   }
 
   private Set<String> awaited(ReplicationPlanner planner, List<Peer> peers, long now) {
@@ -138,7 +250,8 @@ final class ReplicationMonitor {
       String id = peer.member().id();
       if (planner.isLive(id)) {
         absentSince.remove(id);
-      } else if (now - absentSince.computeIfAbsent(id, _ -> now) < GRACE.toNanos()) {
+      } else if (now - absentSince.computeIfAbsent(id, _ -> now) < GRACE.toNanos()
+          || peer.resting()) {
         awaited.add(id);
       }
     }
@@ -170,12 +283,24 @@ final class ReplicationMonitor {
     return orders;
   }
 
-  /** A run's working files would distort the shares, and moves would take its time. */
+  /**
+   * A long run's working files would distort the shares, and moves would take its time. Small runs
+   * log no steps, and may follow each other all day.
+   */
   private static boolean mayBalance(ClusterState state) {
-    return state.runs().unfinished().isEmpty() && !state.recoveryMayBeUndone();
+    return state.runs().unfinished().stream().noneMatch(id -> state.runs().get(id).hasSteps())
+        && !state.recoveryMayBeUndone();
   }
 
-  private List<String> send(Order order, List<FileRef> files, boolean busy) {
+  private List<String> sendAll(Order order, List<List<FileRef>> batches, boolean gently) {
+    return Parallel.map(
+            batches, StoreOperations.BATCHES_AT_ONCE, batch -> send(order, batch, gently))
+        .stream()
+        .flatMap(List::stream)
+        .toList();
+  }
+
+  private List<String> send(Order order, List<FileRef> files, boolean gently) {
     String address = nodes.address(order.node());
     return order.trim()
         ? rpc.call(address, StoreOperations.TRIM, new StoreOperations.Batch(files), ORDER_LIMIT)
@@ -183,7 +308,7 @@ final class ReplicationMonitor {
         : rpc.call(
                 address,
                 StoreOperations.FETCH,
-                new StoreOperations.Fetch(order.node(), files, busy && !order.urgent()),
+                new StoreOperations.Fetch(order.node(), files, gently),
                 ORDER_LIMIT)
             .names();
   }

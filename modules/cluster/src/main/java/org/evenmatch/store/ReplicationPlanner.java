@@ -1,6 +1,7 @@
 package org.evenmatch.store;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -11,6 +12,7 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.evenmatch.durability.DurabilityPolicy;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.membership.Cluster.Peer;
@@ -40,6 +42,13 @@ public final class ReplicationPlanner {
   public record Pending(Set<String> underWay, Set<String> resting) {
     public static final Pending NONE = new Pending(Set.of(), Set.of());
 
+    /** The same, with further files under way. */
+    Pending with(Set<String> files) {
+      Set<String> all = new HashSet<>(underWay);
+      all.addAll(files);
+      return new Pending(all, resting);
+    }
+
     boolean bars(FileRef file) {
       return underWay.contains(file.name()) || resting.contains(file.name());
     }
@@ -56,6 +65,7 @@ public final class ReplicationPlanner {
   private final DurabilityPolicy policy;
   private final Balancer balancer;
   private final Map<String, String> leaving;
+  private final Set<String> live = new HashSet<>();
   private final Set<String> counting = new HashSet<>();
   private final Map<String, Peer> peers = new HashMap<>();
 
@@ -74,18 +84,55 @@ public final class ReplicationPlanner {
     this.copysets = copysets;
     this.leaving = leaving;
     peers.forEach(peer -> this.peers.put(peer.member().id(), peer));
-    List<Peer> live =
+    peers.stream()
+        .filter(it -> it.up() && table.ledger(it.member().id()).boot().equals(it.boot()))
+        .forEach(peer -> live.add(peer.member().id()));
+    List<Peer> lasting =
         peers.stream().filter(it -> isLive(it.member().id()) && !it.draining()).toList();
-    live.forEach(peer -> counting.add(peer.member().id()));
+    lasting.forEach(peer -> counting.add(peer.member().id()));
     policy =
         new DurabilityPolicy(table.requiredCopies() - 1, peers, it -> counts(it.member().id()));
-    balancer = new Balancer(table, policy, live, copysets::spares);
+    balancer = new Balancer(table, policy, lasting, copysets::spares);
   }
 
   /** Whether a node is up and has compared its disk with the table since it started. */
   public boolean isLive(String node) {
-    Peer peer = peers.get(node);
-    return peer != null && peer.up() && table.ledger(node).boot().equals(peer.boot());
+    return live.contains(node);
+  }
+
+  /** The files that may have too few or too many copies. */
+  public List<FileRef> unsettled() {
+    return table.unsettled(this::counts);
+  }
+
+  /**
+   * The files that lack a copy which could be made now. Like {@link #hurry}, this reads nothing of
+   * the table, and so needs no lock.
+   *
+   * @param awaited nodes that are not live, but whose copies are not worth replacing
+   */
+  List<FileRef> lacking(List<FileRef> unsettled, Set<String> awaited, Pending urgent) {
+    return unsettled.stream()
+        .filter(file -> expected(file, awaited) < policy.copies())
+        .filter(file -> urgent.isRested(file.name()) && !sources(file).isEmpty())
+        .toList();
+  }
+
+  /** Plans urgent orders for the endangered files among these, and then for the wanted ones. */
+  public List<Order> hurry(
+      List<FileRef> lacking, Set<String> awaited, Predicate<String> wanted, Pending urgent) {
+    Map<Boolean, List<FileRef>> byDanger =
+        lacking.stream()
+            .collect(Collectors.partitioningBy(it -> endangers(survivors(it, awaited))));
+    List<FileRef> files = new ArrayList<>(byDanger.getOrDefault(true, List.of()));
+    byDanger.getOrDefault(false, List.of()).stream()
+        .filter(file -> wanted.test(file.name()))
+        .forEach(files::add);
+    return planUrgent(files, urgent);
+  }
+
+  private long expected(FileRef file, Set<String> awaited) {
+    return file.holders().stream().filter(node -> counts(node) || awaited.contains(node)).count();
   }
 
   /**
@@ -96,7 +143,7 @@ public final class ReplicationPlanner {
    */
   public List<Order> plan(Set<String> awaited, Pending urgent, Pending routine) {
     Map<Integer, List<FileRef>> bySurvivors =
-        table.unsettled(this::counts).stream()
+        unsettled().stream()
             .collect(
                 Collectors.groupingBy(
                     file -> survivors(file, awaited), TreeMap::new, Collectors.toList()));
@@ -121,31 +168,45 @@ public final class ReplicationPlanner {
 
   private List<Order> planUrgent(List<FileRef> files, Pending urgent) {
     Map<String, List<FileRef>> fetches = new TreeMap<>();
+    Map<String, Long> fetched = new HashMap<>();
+    Map<String, Long> sent = new HashMap<>();
     for (FileRef file : files) {
-      if (!urgent.bars(file)) {
-        // The target may not have heard yet that the other holders are down.
-        FileRef reachable = file.heldBy(sources(file));
-        urgentTarget(file, counted(file), urgent)
-            .ifPresent(
-                node -> fetches.computeIfAbsent(node, _ -> new ArrayList<>()).add(reachable));
+      String target =
+          urgent.bars(file)
+              ? null
+              : leastBusy(urgentTargets(file, counted(file), urgent), fetched, file).orElse(null);
+      if (target != null) {
+        // The target looks the other holders up only if this one fails.
+        List<String> source = leastBusy(sources(file).stream(), sent, file).stream().toList();
+        fetches.computeIfAbsent(target, _ -> new ArrayList<>()).add(file.heldBy(source));
       }
     }
     return orders(fetches, /* trim= */ false, /* urgent= */ true);
   }
 
+  /** Picks the node that has the fewest bytes to move so far, and adds the file to those. */
+  private Optional<String> leastBusy(Stream<String> nodes, Map<String, Long> bytes, FileRef file) {
+    Optional<String> best =
+        nodes.min(
+            Comparator.comparing(this::isAvoided)
+                .thenComparingLong(node -> bytes.getOrDefault(node, 0L)));
+    best.ifPresent(node -> bytes.merge(node, StoreOperations.weight(file), Long::sum));
+    return best;
+  }
+
   /**
-   * A ring neighbour that has no urgent order yet. With none, the file waits for the first that is
-   * free: its source is busy anyway, and further nodes would only make new copysets.
+   * A few ring neighbours that have no urgent order yet. With none, the file waits for the first
+   * that is free: its source is busy anyway, and further nodes would only make new copysets.
    */
-  private Optional<String> urgentTarget(FileRef file, List<String> counted, Pending urgent) {
-    return IntStream.range(0, Copysets.RINGS)
+  private Stream<String> urgentTargets(FileRef file, List<String> counted, Pending urgent) {
+    return IntStream.range(0, Copysets.FEWEST_RINGS)
         .mapToObj(
             turn ->
-                target(file, turn, counted, urgent::isRested)
+                target(file, turn, counted, node -> urgent.isRested(node) && !isAvoided(node))
+                    .or(() -> target(file, turn, counted, urgent::isRested))
                     .or(() -> target(file, turn, counted, _ -> true)))
         .flatMap(Optional::stream)
-        .filter(node -> !urgent.underWay().contains(node))
-        .findFirst();
+        .filter(node -> !urgent.underWay().contains(node));
   }
 
   private List<Order> planRoutine(List<FileRef> files, Set<String> awaited, Pending routine) {
@@ -156,12 +217,11 @@ public final class ReplicationPlanner {
         continue;
       }
       List<String> counted = counted(file);
-      long expected = counted.size() + file.holders().stream().filter(awaited::contains).count();
       if (counted.size() > policy.copies()) {
         trims
             .computeIfAbsent(spare(file, counted), _ -> new ArrayList<>())
             .add(file.heldBy(counted));
-      } else if (expected < policy.copies()) {
+      } else if (expected(file, awaited) < policy.copies()) {
         target(file, 0, counted, routine::isRested)
             .ifPresent(node -> fetches.computeIfAbsent(node, _ -> new ArrayList<>()).add(file));
       }
@@ -250,6 +310,11 @@ public final class ReplicationPlanner {
     return peer != null && peer.up();
   }
 
+  private boolean isAvoided(String node) {
+    Peer peer = peers.get(node);
+    return peer != null && peer.avoided();
+  }
+
   private boolean hasFailingDisk(String node) {
     Peer peer = peers.get(node);
     return peer != null && peer.diskFault() != null;
@@ -279,7 +344,7 @@ public final class ReplicationPlanner {
       return Optional.empty();
     }
     int hash = file.name().hashCode() + turn;
-    String start = sources.get(Math.floorMod(hash / Copysets.RINGS, sources.size()));
+    String start = sources.get(Math.floorMod(hash / copysets.rings(), sources.size()));
     return copysets.next(start, hash, counted, node -> counts(node) && fit.test(node));
   }
 

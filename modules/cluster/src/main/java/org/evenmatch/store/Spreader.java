@@ -40,8 +40,8 @@ final class Spreader {
     }
     int bestRing = 0;
     List<String> best = List.of();
-    for (int i = 0; i < Copysets.RINGS; i++) {
-      int ring = Math.floorMod(turn + i, Copysets.RINGS);
+    for (int i = 0; i < copysets.rings(); i++) {
+      int ring = Math.floorMod(turn + i, copysets.rings());
       List<String> copyset = copysets.copyset(start, ring, copies, bytesSent::containsKey);
       if (i == 0 || bytesOn(copyset) < bytesOn(best)) {
         bestRing = ring;

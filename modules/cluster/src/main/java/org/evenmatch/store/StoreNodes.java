@@ -1,6 +1,5 @@
 package org.evenmatch.store;
 
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
@@ -9,23 +8,21 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.Waits;
 import org.evenmatch.durability.DurabilityPolicy;
+import org.evenmatch.files.FileRef;
 import org.evenmatch.membership.Cluster;
 import org.evenmatch.membership.Cluster.Peer;
 
 /** The other nodes as the store sees them: their copysets, and which have just let it down. */
 final class StoreNodes {
-  private static final Duration DOUBT = Duration.ofSeconds(10);
-
   private final Cluster cluster;
   private final String self;
-  private final Map<String, Long> doubtedUntil = new ConcurrentHashMap<>();
+  private final Doubts doubts = new Doubts(System::nanoTime);
   private Copysets copysets = new Copysets(List.of());
   private DurabilityPolicy policy = new DurabilityPolicy(0, List.of());
   private List<Peer> peersOfCopysets = List.of();
@@ -95,10 +92,17 @@ final class StoreNodes {
     return Waits.unless(() -> wasUp && !isUp(node), "it has gone down", call::get);
   }
 
-  /** Whether a node is up and has not failed a call lately. */
+  /** Whether a node is up, is not avoided, and has not let this one down lately. */
   boolean isTrusted(String node) {
-    Long until = doubtedUntil.get(node);
-    return isUp(node) && (until == null || until - System.nanoTime() < 0);
+    return isUp(node) && !isAvoided(node) && !doubts.has(node);
+  }
+
+  boolean isAvoided(String node) {
+    return cluster.peer(node).filter(Peer::avoided).isPresent();
+  }
+
+  Doubts doubts() {
+    return doubts;
   }
 
   /** Whether a node is a storage node that is not being emptied. */
@@ -109,9 +113,15 @@ final class StoreNodes {
         .isPresent();
   }
 
+  /** Whether enough of a file's holders count as up. */
+  boolean looksDurable(FileRef file) {
+    return policy()
+        .isDurable(file.holders().stream().filter(it -> isUp(it) && takesFiles(it)).toList());
+  }
+
   /** Sends a node to the back of the line for a while. */
   void doubt(String node) {
-    doubtedUntil.put(node, System.nanoTime() + DOUBT.toNanos());
+    doubts.failed(node);
   }
 
   /** The node for one more copy. Liveness may be stale, so nodes that seem down are only last. */
@@ -121,14 +131,15 @@ final class StoreNodes {
     Predicate<String> open =
         node -> !tried.contains(node) && takesFiles(node) && rules.helps(node, chosen);
     return sets.next(start, ring, chosen, open.and(this::isTrusted))
+        .or(() -> sets.next(start, ring, chosen, open.and(n -> isUp(n) && !isAvoided(n))))
         .or(() -> sets.next(start, ring, chosen, open.and(this::isUp)))
         .or(() -> sets.next(start, ring, chosen, open));
   }
 
-  /** The nodes that are up and take files. */
+  /** The nodes that should get new files. */
   List<String> takers() {
     return cluster.storage().stream()
-        .filter(peer -> peer.up() && !peer.draining())
+        .filter(Peer::preferred)
         .map(peer -> peer.member().id())
         .toList();
   }
@@ -137,7 +148,7 @@ final class StoreNodes {
   List<Peer> partners() {
     Copysets sets = copysets();
     Set<String> all = new HashSet<>();
-    for (int ring = 0; ring < Copysets.RINGS; ring++) {
+    for (int ring = 0; ring < sets.rings(); ring++) {
       all.addAll(sets.copyset(self, ring, copies(), node -> isUp(node) && takesFiles(node)));
     }
     all.remove(self);

@@ -12,6 +12,9 @@ import org.evenmatch.rpc.Rpc.Nothing;
 final class StoreOperations {
   record Put(String node, String name, int size, byte[] checksums) {}
 
+  /** Several files, whose own {@code node} is left empty. */
+  record PutAll(String node, List<Put> files) implements Packed {}
+
   record Range(String node, String name, int offset, int length) implements Packed {}
 
   /** Asks which copies are bad; if not {@code thorough}, judging by headers and lengths only. */
@@ -34,6 +37,10 @@ final class StoreOperations {
 
   /** Followed by the content. It goes straight to the nodes of the caller's own copysets. */
   static final Operation<Put, Nothing> PUT = new Operation<>("store.put", Put.class, Nothing.class);
+
+  /** Followed by the contents, one after another. */
+  static final Operation<PutAll, Nothing> PUT_ALL =
+      new Operation<>("store.putAll", PutAll.class, Nothing.class);
 
   /** Answered with the range, which ends early where the copy is missing or damaged. */
   static final Operation<Range, Nothing> READ =
@@ -64,6 +71,9 @@ final class StoreOperations {
 
   private static final int BATCH_FILES = 2048;
   static final long BATCH_BYTES = 64 << 20;
+
+  /** One batch travels while the last is synced and claimed. */
+  static final int BATCHES_AT_ONCE = 2;
 
   private StoreOperations() {}
 

@@ -33,7 +33,7 @@ class StoredBytes implements Closeable {
    * For the files of one folder. It reads the disk itself, as a good copy in the page cache would
    * hide a bad one there. Some file systems, such as those in memory, have no such reads.
    */
-  static Opener uncached() {
+  static Opener uncached(int windowBytes) {
     // The JDK reads the table of mounts to tell this, which takes longer than a small file does.
     AtomicInteger block = new AtomicInteger();
     return file -> {
@@ -41,7 +41,8 @@ class StoredBytes implements Closeable {
         if (block.get() == 0) {
           block.set(Math.toIntExact(Files.getFileStore(file).getBlockSize()));
         }
-        return new Direct(FileChannel.open(file, StandardOpenOption.READ, direct()), block.get());
+        return new Direct(
+            FileChannel.open(file, StandardOpenOption.READ, direct()), block.get(), windowBytes);
       } catch (NoSuchFileException e) {
         throw e;
       } catch (IOException | UnsupportedOperationException e) {
@@ -84,22 +85,22 @@ class StoredBytes implements Closeable {
 
   /** Direct reads take only whole blocks, into aligned memory. */
   private static final class Direct extends StoredBytes {
-    private static final int WINDOW_BYTES = 1 << 20;
-
     private final Arena arena = Arena.ofConfined();
     private final int block;
+    private final int windowBytes;
     private ByteBuffer window = ByteBuffer.allocate(0);
     private long start;
 
-    Direct(FileChannel channel, int block) {
+    Direct(FileChannel channel, int block, int windowBytes) {
       super(channel);
+      this.windowBytes = windowBytes;
       this.block = block;
     }
 
     @Override
     int read(ByteBuffer buffer, long position) throws IOException {
       if (window.capacity() == 0) {
-        long blocks = Math.ceilDiv(Math.clamp(size(), 1, WINDOW_BYTES), block);
+        long blocks = Math.ceilDiv(Math.clamp(size(), 1, windowBytes), block);
         window = arena.allocate(blocks * block, block).asByteBuffer().limit(0);
       }
       if (position < start || position >= start + window.limit()) {

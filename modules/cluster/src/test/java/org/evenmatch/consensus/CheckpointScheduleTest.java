@@ -46,6 +46,19 @@ final class CheckpointScheduleTest {
   }
 
   @Test
+  void aLargeStateRestsBetweenCompactions() {
+    ClusterState state = ClusterState.tolerating(2);
+    new LargeState(state, 5, 30_000);
+    state.files().retention().countCompaction();
+    CheckpointSchedule schedule = new CheckpointSchedule();
+
+    assertThat(
+            IntStream.range(0, 6)
+                .filter(second -> schedule.isDue(state, Duration.ofSeconds(second).toNanos())))
+        .containsExactly(0, 2, 4);
+  }
+
+  @Test
   void aNightOfReplacementsTakesOneCheckpointAtItsEnd(@TempDir Path scratch) {
     CompactionFixture fixture = new CompactionFixture(scratch);
     CheckpointSchedule schedule = new CheckpointSchedule();

@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.evenmatch.base.Failure;
-import org.evenmatch.base.KnownIssue;
 import org.evenmatch.base.Wire;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.membership.Cluster.Peer;
@@ -124,20 +123,6 @@ final class CheckpointsTest {
 
     assertThat(cluster.query(new FindFiles(List.of("f", "dropped"))).held())
         .isEqualTo(full ? List.of("f") : List.of("f", "dropped"));
-  }
-
-  @Test
-  @KnownIssue(
-      value = "what is dropped on disks too full for a checkpoint can return without its files",
-      failsAt = "the held files")
-  void anOlderLogFindsWhatWasDroppedOnFullDisks() {
-    holdADroppedFile();
-
-    failToSaveForAHeldFile(true);
-
-    assertThat(cluster.query(new FindFiles(List.of("dropped"))).held())
-        .as("the held files")
-        .isNotEmpty();
   }
 
   @Test

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,7 +16,6 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.evenmatch.base.FrameParts;
-import org.evenmatch.base.KnownIssue;
 import org.evenmatch.base.Wire;
 import org.evenmatch.dataset.Batch;
 import org.evenmatch.dataset.Snapshot;
@@ -258,8 +258,7 @@ class StateSizeTest {
   }
 
   @Test
-  @KnownIssue(value = "an equal cluster refuses a full one's backup", failsAt = "the state's size")
-  void aFullStateIsWithinWhatARestoreTakes() {
+  void anEqualClusterTakesTheBackupOfAFullOne() throws IOException {
     load();
     LeaderSession session = new LeaderSession(state, entry -> state.apply(entry, true));
     try {
@@ -267,9 +266,16 @@ class StateSizeTest {
     } finally {
       session.end();
     }
+    byte[] plain = state.read(Wire::encode);
+    assertThat((long) plain.length).isGreaterThan(StateLimit.bytesFor(List.of()));
 
-    long bytes = state.read(Wire::encode).length;
-    assertThat(bytes).as("the state's size").isLessThanOrEqualTo(StateLimit.bytesFor(List.of()));
+    ClusterState read = BackupState.read(new ByteArrayInputStream(state.encode()), List.of());
+    assertThat(Wire.encode(read)).isEqualTo(plain);
+
+    apply(new AdmitMember(new Member("a", "a", "a:1", "", 1, 512 << 20)));
+    assertThatThrownBy(() -> BackupState.read(new ByteArrayInputStream(state.encode()), List.of()))
+        .as("the same state, if larger nodes have held it")
+        .hasMessageContaining("over this cluster's limit of 32 MiB");
   }
 
   private static void fill(LeaderSession session) {

@@ -2,6 +2,7 @@ package org.evenmatch.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
@@ -49,7 +50,7 @@ class TermCheckTest {
 
   @Test
   void failsDuringAChangeOfVoters() {
-    assertThat(new TermCheck(TERM, Optional::empty, _ -> TERM).passes()).isFalse();
+    assertThat(new TermCheck(TERM, () -> 5, Optional::empty, _ -> TERM).passes()).isFalse();
   }
 
   @Test
@@ -76,7 +77,28 @@ class TermCheckTest {
     assertThat(late.join()).isFalse();
   }
 
+  @Test
+  void oneCallAnswersAllRoundsThatCameDuringTheCallBefore() throws InterruptedException {
+    AtomicLong calls = new AtomicLong();
+    CountDownLatch sent = new CountDownLatch(1);
+    TermCheck.Line line =
+        new TermCheck.Line(
+            () -> {
+              calls.incrementAndGet();
+              sent.countDown();
+              return resumed.join() == TERM;
+            });
+    List<CompletableFuture<Long>> rounds =
+        Stream.generate(CompletableFuture<Long>::new).limit(5).toList();
+    for (CompletableFuture<Long> round : rounds) {
+      line.ask(round, () -> round.complete(calls.get()));
+      sent.await();
+    }
+    resumed.complete(TERM);
+    assertThat(rounds.stream().map(CompletableFuture::join)).containsExactly(1L, 2L, 2L, 2L, 2L);
+  }
+
   private static TermCheck check(ToLongFunction<Voter> termOf) {
-    return new TermCheck(TERM, () -> Optional.of(FIVE), termOf);
+    return new TermCheck(TERM, () -> 5, () -> Optional.of(FIVE), termOf);
   }
 }

@@ -3,6 +3,7 @@ package org.evenmatch.execution;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,6 +12,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.evenmatch.base.DiskSpace;
 import org.evenmatch.base.MemoryBudget;
 import org.evenmatch.dataset.write.BatchWriter;
@@ -19,8 +21,8 @@ import org.evenmatch.execution.coordinator.RunClient;
 import org.evenmatch.execution.worker.Worker;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSink;
+import org.evenmatch.files.LeaderFiles;
 import org.evenmatch.files.MemoryFiles;
-import org.evenmatch.files.RunFiles;
 import org.evenmatch.membership.Cluster;
 import org.evenmatch.membership.FakeCluster;
 import org.evenmatch.metadata.DatasetTable;
@@ -44,6 +46,9 @@ public final class TestNodes implements AutoCloseable {
 
   /** The owner under whose name a run's files are saved. */
   public volatile UnaryOperator<String> owner = run -> run;
+
+  /** How long a small run goes without logging its steps. */
+  public volatile Duration unlogged = Duration.ofDays(1);
 
   public volatile Runnable beforeRead = () -> {};
 
@@ -108,7 +113,8 @@ public final class TestNodes implements AutoCloseable {
             new Store(),
             folder.resolve(id),
             budgets.get(id),
-            Map.of("test", factory, "child", factory)));
+            Map.of("test", factory, "child", factory),
+            () -> unlogged));
     if (id.equals("c") || first == null) {
       first = new RunClient(view);
     }
@@ -147,7 +153,39 @@ public final class TestNodes implements AutoCloseable {
   }
 
   /** A store that reads every file that it is asked to restore. */
-  private final class Store implements RunFiles {
+  private final class Store implements LeaderFiles {
+    @Override
+    public Drafts drafts(String run) {
+      return new Drafts() {
+        @Override
+        public FileRef name(int size) {
+          return files.name(owner.apply(run), size);
+        }
+
+        @Override
+        public List<FileRef> save(Map<FileRef, byte[]> contents) {
+          contents.forEach((file, content) -> disk.require(content.length));
+          contents.forEach(files::put);
+          return List.copyOf(contents.keySet());
+        }
+      };
+    }
+
+    /** It cannot tell, so all are. */
+    @Override
+    public List<FileRef> endangered(
+        Collection<String> kept, List<String> pins, List<String> round) {
+      return cluster.read(
+          state ->
+              Stream.concat(
+                      state.files().withListed(List.copyOf(kept)).stream()
+                          .flatMap(name -> state.files().find(name).stream()),
+                      pins.stream()
+                          .flatMap(
+                              pin -> state.datasets().pinnedFiles(pin, state.files()).stream()))
+                  .toList());
+    }
+
     @Override
     public byte[] read(FileRef file, int offset, int length) {
       beforeRead.run();

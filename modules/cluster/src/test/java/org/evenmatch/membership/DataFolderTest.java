@@ -71,6 +71,8 @@ final class DataFolderTest {
       assertThat(folder.nodeId()).isEqualTo("def");
       assertThatThrownBy(() -> folder.check(new Hello("abc", 1, 1), "an old node"))
           .hasMessageContaining("an old node has format version 1");
+      assertThat(dir.resolve("identity")).content().startsWith("format=1\n");
+      folder.raiseFormat(Hello.FORMAT);
     }
     assertThat(dir.resolve("identity"))
         .hasContent("format=" + Hello.FORMAT + "\nscoring=1\ncluster=abc\nnode=def\n");
@@ -80,7 +82,9 @@ final class DataFolderTest {
   void takesOverAnOlderFolderWhereNoFileCanBeMade() throws IOException {
     Files.writeString(dir.resolve("identity"), "format=4\nscoring=1\ncluster=abc\nnode=def\n");
     Files.createDirectories(dir.resolve("partial-identity/in-the-way"));
-    DataFolder.open(dir).close();
+    try (DataFolder folder = DataFolder.open(dir)) {
+      folder.raiseFormat(Hello.FORMAT);
+    }
     assertThat(dir.resolve("identity"))
         .hasContent("format=" + Hello.FORMAT + "\nscoring=1\ncluster=abc\nnode=def\n");
   }

@@ -7,9 +7,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
@@ -32,6 +34,12 @@ import org.jspecify.annotations.Nullable;
  * {@link Wire}. The first node added leads until {@link #setLeader} says otherwise.
  */
 public final class FakeCluster implements AutoCloseable {
+  /** Runs on a thread that has just been given the peers. */
+  public volatile Runnable afterPeers = () -> {};
+
+  /** The ids of the nodes that have a copy of the state. */
+  public final Set<String> voters = ConcurrentHashMap.newKeySet();
+
   private final int tolerate;
   private final Map<String, View> views = new TreeMap<>();
   private ClusterState state;
@@ -68,6 +76,11 @@ public final class FakeCluster implements AutoCloseable {
   /** Changes what all views say about a node. It does not stop the node or move the lead. */
   public synchronized void setUp(String id, boolean up) {
     views.get(id).up = up;
+    refresh();
+  }
+
+  public synchronized void setSlow(String id, @Nullable Slowness slow) {
+    views.get(id).slow = slow;
     refresh();
   }
 
@@ -186,6 +199,7 @@ public final class FakeCluster implements AutoCloseable {
     final String boot = UUID.randomUUID().toString();
     final Map<String, Consumer<Leadership>> duties = new LinkedHashMap<>();
     boolean up = true;
+    @Nullable Slowness slow;
     volatile boolean diskFails;
     long freeBytes = 1L << 40;
 
@@ -195,7 +209,16 @@ public final class FakeCluster implements AutoCloseable {
     }
 
     Peer describe() {
-      return new Peer(member, boot, up, false, state.members().draining(member.id()), freeBytes);
+      return new Peer(
+          member,
+          boot,
+          up,
+          false,
+          state.members().draining(member.id()),
+          freeBytes,
+          null,
+          slow,
+          Departure.NONE);
     }
 
     @Override
@@ -205,7 +228,9 @@ public final class FakeCluster implements AutoCloseable {
 
     @Override
     public List<Peer> peers() {
-      return peers;
+      List<Peer> now = peers;
+      afterPeers.run();
+      return now;
     }
 
     @Override
@@ -246,6 +271,11 @@ public final class FakeCluster implements AutoCloseable {
       if (diskFails) {
         throw Failure.notNow("its disk fails");
       }
+    }
+
+    @Override
+    public Optional<StateReader> voterState() {
+      return voters.contains(member.id()) ? Optional.of(FakeCluster.this::read) : Optional.empty();
     }
 
     @Override

@@ -3,14 +3,14 @@ package org.evenmatch.membership;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.apache.commons.io.file.PathUtils;
-import org.evenmatch.base.KnownIssue;
+import org.evenmatch.base.Wire;
 import org.evenmatch.consensus.RestoredFolders;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -33,9 +33,25 @@ final class FolderPlaceTest {
   }
 
   @Test
-  void aDiskThatWasPutBackAndAnOriginalWithOtherSettingsStart() {
+  void aDiskThatWasPutBackStarts() {
     assertThatCode(() -> start("copy", "a", "c b a d", false)).doesNotThrowAnyException();
-    assertThatCode(() -> start("original", "x", "x y", false)).doesNotThrowAnyException();
+  }
+
+  /** An image has the original's inodes and times. */
+  @Test
+  void aDiskImageWithOtherSettingsIsRefused() {
+    assertThatThrownBy(() -> start("original", "x", "a b c", false))
+        .hasMessageContaining("--moved");
+    assertThatThrownBy(() -> start("original", "a", "a x y", false))
+        .hasMessageContaining("--moved");
+  }
+
+  @Test
+  void theNoteOfFormat7Counts() throws IOException {
+    Map<String, Object> note = Map.of("lock", "1 2", "address", "a", "seeds", List.of("a"));
+    Files.write(dir.resolve("copy/place"), Wire.encode(note));
+
+    assertThatThrownBy(() -> start("copy", "x", "a", false)).hasMessageContaining("last ran at a");
   }
 
   @Test
@@ -70,19 +86,17 @@ final class FolderPlaceTest {
 
     RestoredFolders.restore(List.of(dir.resolve("drill")), "0123456789abcdef", () -> {});
 
-    assertThatThrownBy(() -> start("drill", "x", "x z", false)).hasMessageContaining("is a copy");
+    assertThatThrownBy(() -> start("drill", "x", "x z", false))
+        .hasMessageContaining("last ran at x");
   }
 
   @Test
-  @KnownIssue(
-      value = "a copy from before format 7 is like an original with other seeds",
-      failsAt = "the refusal")
-  void aCopyWithoutANoteOfItsPlaceIsRefused() throws IOException {
+  void aFolderFromBeforeFormat7IsBoundToItsFirstPlace() throws IOException {
     Files.delete(dir.resolve("copy/place"));
 
-    assertThat(catchThrowable(() -> start("copy", "a", "a x y", false)))
-        .as("the refusal")
-        .isNotNull();
+    start("copy", "a", "a x y", false);
+
+    assertThatThrownBy(() -> start("copy", "a", "a b c", false)).hasMessageContaining("--moved");
   }
 
   private void start(String name, String address, String seeds, boolean moved) {
@@ -91,6 +105,25 @@ final class FolderPlaceTest {
       if (folder.hello().cluster().isEmpty()) {
         folder.adopt(Hello.of("abc"), "a seed");
       }
+    }
+  }
+
+  @Test
+  void aFolderOfFormat7StaysAsItWasUntilItsNodeTakesPart() throws IOException {
+    Path identity =
+        Files.writeString(dir.resolve("identity"), "format=7\nscoring=1\ncluster=abc\nnode=def\n");
+    byte[] old =
+        Wire.encode(Map.of("address", "a:1", "seeds", List.of("a:1"), "cluster", "", "lock", "7"));
+    Path place = Files.write(dir.resolve("place"), old);
+    try (DataFolder folder = DataFolder.open(dir)) {
+      FolderPlace.take(folder, "a:1", List.of("a:1"), false);
+      assertThat(identity).content().startsWith("format=7");
+      assertThat(place).hasBinaryContent(old);
+
+      folder.raiseFormat(Hello.FORMAT);
+
+      assertThat(Wire.decode(Files.readAllBytes(place), FolderPlace.class).cluster())
+          .isEqualTo("abc");
     }
   }
 }

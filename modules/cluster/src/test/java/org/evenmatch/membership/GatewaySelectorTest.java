@@ -28,7 +28,8 @@ final class GatewaySelectorTest {
     Map<String, Integer> callers = new HashMap<>();
     for (Peer peer : peers) {
       List<String> choices = GatewaySelector.of(peer.member().id(), peers);
-      assertThat(choices).hasSize(peer.voter() || gateways.contains(peer) ? 0 : 3);
+      boolean direct = peer.voter() || gateways.contains(peer) || peers.indexOf(peer) < 80;
+      assertThat(choices).hasSize(direct ? 0 : 3);
       choices.stream().limit(1).forEach(first -> callers.merge(first, 1, Integer::sum));
     }
     assertThat(callers.values()).hasSize(10).allMatch(count -> count < 135);

@@ -168,7 +168,23 @@ final class MembershipTrackerTest {
 
     answer(
         new HeartbeatRequest(
-            HELLO, spot, "", false, "boot", true, false, true, 1, "", Map.of(), "", true, true, 0));
+            HELLO,
+            spot,
+            "",
+            false,
+            "boot",
+            true,
+            Phase.READY,
+            false,
+            true,
+            1,
+            "",
+            Vitals.Readings.SOUND,
+            Map.of(),
+            "",
+            true,
+            true,
+            0));
 
     boolean draining = cluster.read(state -> state.members().draining("spot"));
     assertThat(draining).isTrue();
@@ -206,8 +222,23 @@ final class MembershipTrackerTest {
   private MemberTable.Standing onReturn(Member member, String from) {
     return answer(
             new HeartbeatRequest(
-                HELLO, member, from, true, "boot", true, false, false, 1, "", Map.of(), "", true,
-                true, 0))
+                HELLO,
+                member,
+                from,
+                true,
+                "boot",
+                true,
+                Phase.READY,
+                false,
+                false,
+                1,
+                "",
+                Vitals.Readings.SOUND,
+                Map.of(),
+                "",
+                true,
+                true,
+                0))
         .standing();
   }
 
@@ -228,7 +259,22 @@ final class MembershipTrackerTest {
 
   private static HeartbeatRequest heartbeat(Member member, Hello hello, long view) {
     return new HeartbeatRequest(
-        hello, member, "", false, "boot", true, false, false, 1, "", Map.of(), "", true, false,
+        hello,
+        member,
+        "",
+        false,
+        "boot",
+        true,
+        Phase.READY,
+        false,
+        false,
+        1,
+        "",
+        Vitals.Readings.SOUND,
+        Map.of(),
+        "",
+        true,
+        false,
         view);
   }
 }

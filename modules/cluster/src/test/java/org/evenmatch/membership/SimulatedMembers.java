@@ -26,6 +26,7 @@ final class SimulatedMembers {
     boolean sendsHeartbeats = true;
     boolean quiet = true;
     String diskFault = "";
+    Vitals.Readings readings = Vitals.Readings.SOUND;
 
     /** By member, since when its echoes have failed. */
     final Map<Integer, Long> unreachedSince = new HashMap<>();
@@ -41,6 +42,7 @@ final class SimulatedMembers {
 
   final Random random = new Random(1);
   final Set<Integer> everDown = new TreeSet<>();
+  final Set<Integer> everAvoided = new TreeSet<>();
   final Set<Integer> checked = new TreeSet<>();
   long now;
 
@@ -106,6 +108,10 @@ final class SimulatedMembers {
     return detector.describe(members.get(index), false).up();
   }
 
+  Peer peer(int index) {
+    return detector.describe(members.get(index), false);
+  }
+
   List<Integer> down() {
     return IntStream.range(0, nodes.size()).filter(i -> !up(i)).boxed().toList();
   }
@@ -141,6 +147,7 @@ final class SimulatedMembers {
       nextTickAt = now + FailureDetector.tickPeriod(nodes.size()).toMillis();
       detector.tick(members, VOTERS).forEach(this::start);
       everDown.addAll(down());
+      IntStream.range(0, nodes.size()).filter(i -> peer(i).avoided()).forEach(everAvoided::add);
     }
     while (!events.isEmpty() && events.element().at <= now) {
       events.remove().action.run();
@@ -168,10 +175,12 @@ final class SimulatedMembers {
         false,
         "" + index,
         true,
+        Phase.READY,
         false,
         false,
         0,
         node(index).diskFault,
+        node(index).readings,
         ages,
         doubts ? "" + next : "",
         node(index).quiet,

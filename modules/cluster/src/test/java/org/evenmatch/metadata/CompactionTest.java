@@ -20,6 +20,7 @@ import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.dataset.Batch;
 import org.evenmatch.dataset.Snapshot;
+import org.evenmatch.dataset.SnapshotChanges;
 import org.evenmatch.dataset.TestSnapshots;
 import org.evenmatch.dataset.TestSnapshots.Row;
 import org.evenmatch.dataset.index.CraftedIds;
@@ -28,6 +29,7 @@ import org.evenmatch.dataset.write.BatchWriter;
 import org.evenmatch.files.FileWork;
 import org.evenmatch.files.MemoryFiles;
 import org.evenmatch.metadata.batch.BeginUpload;
+import org.evenmatch.metadata.batch.ChangesBetween;
 import org.evenmatch.metadata.legacy.CommitBatch;
 import org.evenmatch.metadata.legacy.DropDataset;
 import org.evenmatch.metadata.run.DropRun;
@@ -211,6 +213,22 @@ class CompactionTest {
       }
       jobs.forEach(
           (id, job) -> expect(job.inUse() == null ? fixture.of(id) : job.inUse(), job.records()));
+      List<String> kept = List.copyOf(jobs.keySet());
+      for (int i = 1; i < kept.size(); i++) {
+        expectChanges(kept.get(i - 1), kept.get(i));
+      }
+    }
+
+    private void expectChanges(String earlier, String later) {
+      SnapshotChanges changes = new ChangesBetween(earlier, later).read(fixture.state);
+      List<Batch> overlaid = new ArrayList<>(fixture.of(earlier).batches());
+      overlaid.addAll(changes.appended().batches());
+      Map<String, String> records = new HashMap<>(fixture.read(new Snapshot(overlaid)));
+      records.keySet().removeAll(fixture.read(changes.before()).keySet());
+      records.putAll(fixture.read(changes.after()));
+      assertThat(records).isEqualTo(jobs.get(later).records());
+      assertThat(changes.gained())
+          .isIn(null, (long) records.size() - jobs.get(earlier).records().size());
     }
 
     private void expect(Snapshot snapshot, Map<String, String> records) {
@@ -254,6 +272,50 @@ class CompactionTest {
       applied += history.applied;
     }
     assertThat(applied).isGreaterThan(3 * seeds);
+  }
+
+  @Test
+  void aJobGetsJustTheBatchesSinceTheLastOneThroughCompactions() {
+    fixture.load("b", true, List.of(new Row("b:1", "v")));
+    IntStream.range(0, 20).forEach(i -> fixture.load("a", false, List.of(new Row("a:" + i, "v"))));
+    String parent = fixture.startJob();
+    fixture.commitJob(parent);
+    IntStream.range(0, 9).forEach(i -> fixture.load("a", false, List.of(new Row("a:" + i, "w"))));
+    fixture.load("b", true, List.of(new Row("b:2", "w")));
+    fixture.compact(WHOLE);
+
+    SnapshotChanges changes = new ChangesBetween(parent, fixture.startJob()).read(fixture.state);
+
+    assertThat(fixture.current().batches()).hasSize(4);
+    assertThat(fixture.read(changes.appended())).hasSize(9).doesNotContainValue("v");
+    assertThat(fixture.read(changes.before())).containsOnlyKeys("b:1");
+    assertThat(fixture.read(changes.after())).containsOnlyKeys("b:2");
+  }
+
+  /** What an earlier release merged or indexed stands for all changes up to then. */
+  @Test
+  void aMergeOfOlderBatchesDoesNotHideAnUndo() {
+    IntStream.range(0, 9).forEach(i -> fixture.load("a", false, List.of(new Row("a:1", "v" + i))));
+    DatasetTable table = fixture.state.datasets();
+    BatchList.Entry latest = table.batches(DATASET).all().getLast();
+    table
+        .batches(DATASET)
+        .rewrite(
+            entry ->
+                List.of(
+                    entry.equals(latest)
+                        ? entry
+                        : entry.renewed(entry.batch(), table.nextForCompaction())));
+    String parent = fixture.startJob();
+    fixture.commitJob(parent);
+    fixture.compact(WHOLE);
+    fixture.undo("a");
+
+    SnapshotChanges changes = new ChangesBetween(parent, fixture.startJob()).read(fixture.state);
+
+    assertThat(fixture.current().batches()).hasSize(1);
+    assertThat(fixture.read(changes.before())).containsEntry("a:1", "v8");
+    assertThat(fixture.read(changes.after())).containsEntry("a:1", "v7");
   }
 
   @Test

@@ -33,7 +33,8 @@ class ComputeMembersTest {
             Map.of(
                 "id", "a", "name", "n", "address", "n:1", "zone", "", "threads", 1, "memory", 1));
 
-    assertThat(Wire.decode(stored, Member.class)).isEqualTo(new Member("a", "n", "n:1", "", 1, 1));
+    assertThat(Wire.decode(stored, Member.class))
+        .isEqualTo(new Member("a", "n", "n:1", "", 1, 1, Member.Role.STORAGE, Release.EARLIER));
   }
 
   @Test

@@ -85,7 +85,8 @@ class DatasetTableTest {
             new RunTable(),
             new RequestTable(),
             new CredentialTable(),
-            new BackupTable()));
+            new BackupTable(),
+            new OrderTable()));
   }
 
   @Test

@@ -44,6 +44,16 @@ final class HeldFilesTest {
   }
 
   @Test
+  void filesThatAreHeldAfterAQuestionCountToo() {
+    release();
+    assertThat(find().held()).isEmpty();
+    replace();
+    replace();
+    release();
+    assertThat(find().held()).isEqualTo(first);
+  }
+
+  @Test
   void aDropOfAnEarlierLogFreesAllWithoutACheckpoint() {
     fixture.state.files().retention().holdWhatIsDropped(false);
     replace();

@@ -21,6 +21,7 @@ import org.evenmatch.metadata.file.FindFiles;
 import org.evenmatch.metadata.file.FindStranded;
 import org.evenmatch.metadata.file.MarkCheckpoint;
 import org.evenmatch.metadata.reference.ListReferences;
+import org.evenmatch.metadata.reference.SealTime;
 import org.evenmatch.metadata.reference.SwapReferences;
 import org.evenmatch.metadata.run.AbortRun;
 import org.evenmatch.metadata.run.CommitRun;
@@ -46,6 +47,27 @@ final class ReferencesTest {
     fixture = new CompactionFixture(scratch);
     fixture.state.files().locations().requireCopies(3);
     fixture.load("s", true, List.of(new Row("a", "first")));
+  }
+
+  @Test
+  void aSwapCannotClaimASecondThatIsSealedWhateverTheNextLeadersClockSays() {
+    fixture.state.runs().stamp(7_900L);
+    SwapReferences early = timed(6_999);
+    assertThat(apply(early)).isTrue();
+    assertThat(new SealTime().apply(fixture.state)).isEqualTo(7_000);
+    fixture.state.runs().stamp(2_000L);
+
+    assertThat(new SealTime().apply(fixture.state)).isEqualTo(7_000);
+    assertThat(list("").sealed()).isEqualTo(7_000);
+    assertThat(apply(early)).as("a repeat").isTrue();
+    assertThat(apply(timed(6_999))).isFalse();
+    assertThat(apply(timed(7_000))).isTrue();
+    assertThat(put(keeping("untimed", List.of()))).isTrue();
+  }
+
+  private SwapReferences timed(long time) {
+    return new SwapReferences(
+        "swap" + keys++, list("").position(), List.of(keeping("head", List.of())), List.of(), time);
   }
 
   @Test

@@ -33,4 +33,21 @@ final class RepeatedDumpTest {
         .extracting(Batch::rows)
         .containsExactly(2);
   }
+
+  @Test
+  void aMergeKeepsTheNoteOfItsDump(@TempDir Path scratch) {
+    CompactionFixture fixture = new CompactionFixture(scratch);
+    fixture.fingerprint = BatchFingerprint.of(1, 1).number();
+    fixture.load("lib", true, List.of(new Row("1", "a")));
+    BatchList batches = fixture.state.datasets().batches(CompactionFixture.DATASET);
+    BatchList.Dump dump = batches.ownOf("lib").getFirst().dump();
+    for (int id = 0; id < 12; id++) {
+      fixture.load("lib", false, List.of(new Row("" + id, "b")));
+    }
+
+    fixture.compact(1000);
+
+    assertThat(batches.ownOf("lib").getFirst().merged()).isTrue();
+    assertThat(batches.ownOf("lib").getFirst().dump()).isNotNull().isEqualTo(dump);
+  }
 }

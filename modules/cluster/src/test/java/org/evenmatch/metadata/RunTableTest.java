@@ -20,6 +20,7 @@ import org.evenmatch.files.MemoryFiles;
 import org.evenmatch.metadata.batch.BeginUpload;
 import org.evenmatch.metadata.batch.DropDatasetOnce;
 import org.evenmatch.metadata.batch.PinnedSnapshot;
+import org.evenmatch.metadata.file.MarkCheckpoint;
 import org.evenmatch.metadata.legacy.CommitBatch;
 import org.evenmatch.metadata.legacy.DropDataset;
 import org.evenmatch.metadata.legacy.JoinMember;
@@ -36,6 +37,7 @@ import org.evenmatch.metadata.run.StartOnce;
 import org.evenmatch.metadata.run.StartRun;
 import org.evenmatch.schedule.LostFiles;
 import org.evenmatch.schedule.RunKey;
+import org.evenmatch.task.Flow;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -333,6 +335,87 @@ class RunTableTest {
       id = startOn("night " + night, id);
     }
     assertThat(sizes[4] - sizes[1]).isLessThan(3000);
+  }
+
+  @Test
+  void aListKeepsItsFilesUnderOneNameUntilItsLastKeeperGoes() {
+    List<FileRef> layer = IntStream.range(0, 2000).mapToObj(this::accept).toList();
+    FileRef inner = accept(2000);
+    FileRef outer = accept(2001);
+    byte[] first =
+        commitLists(
+            List.of(), Map.of(inner, layer, outer, List.of(inner, outer)), Map.of("stage", 2002));
+    assertThat(first).hasSizeLessThan(1000);
+    String base = id;
+
+    id = startOn("second", base);
+    assertThat(commitLists(List.of(outer), Map.of(), Map.of())).hasSizeLessThan(300);
+    assertThat(state.files().keptBy(id)).containsExactly(outer.name());
+    String second = id;
+    new DropRun(base).apply(state);
+    assertThat(layer).noneMatch(file -> state.files().isGarbage(file.name()));
+
+    // A fold keeps one piece of the layer, under a list of its own.
+    id = startOn("third", second);
+    FileRef folded = accept(0);
+    commitLists(List.of(), Map.of(folded, layer.subList(0, 1)), Map.of("stage", 1));
+    ClusterState copy = Wire.decode(Wire.encode(state), ClusterState.class);
+    assertThat(copy.files().keeps(second, layer.getLast().name())).isTrue();
+    assertThat(copy.files().keeps(id, layer.getLast().name())).isFalse();
+
+    new DropRun(second).apply(copy);
+    assertThat(layer)
+        .filteredOn(file -> !copy.files().isGarbage(file.name()))
+        .containsExactly(layer.getFirst());
+    assertThat(copy.files().retention().awaitsCheckpoint(layer.getLast().name())).isTrue();
+    new DropRun(id).apply(copy);
+    assertThat(List.of(layer.getFirst(), inner, outer, folded))
+        .allMatch(file -> copy.files().isGarbage(file.name()));
+  }
+
+  @Test
+  void listsInACircleOrOfAnotherRunAreRefused() {
+    FileRef one = accept(0);
+    FileRef other = accept(1);
+    assertThatThrownBy(
+            () ->
+                commitLists(List.of(), Map.of(one, List.of(other), other, List.of(one)), Map.of()))
+        .hasMessageContaining("circle");
+    commitLists(List.of(one, other), Map.of(), Map.of());
+
+    id = startOn("next", id);
+    assertThatThrownBy(() -> commitLists(List.of(), Map.of(one, List.of(other)), Map.of()))
+        .hasMessageContaining("not its own");
+  }
+
+  @Test
+  void theStateDoesNotGrowWithTheNumberOfRounds() {
+    FileRef base = accept(0);
+    commitLists(List.of(), Map.of(base, List.of(accept(1))), Map.of("stage", 2));
+    List<Integer> sizes = new ArrayList<>();
+    for (int round = 1; round <= 10_000; round++) {
+      String parent = id;
+      id = startOn("round " + round, parent);
+      commitLists(List.of(), Map.of(accept(0), List.of(accept(1), base)), Map.of("stage", 2));
+      new DropRun(parent).apply(state);
+      if (round % 1000 == 0) {
+        new MarkCheckpoint(0, List.of(), state.files().held().releases()).apply(state);
+        sizes.add(Wire.encode(state).length);
+      }
+    }
+
+    assertThat(sizes.getLast()).isLessThan(sizes.getFirst() + 100);
+    assertThat(state.files().locations().count()).isLessThan(10);
+  }
+
+  private byte[] commitLists(
+      List<FileRef> keep, Map<FileRef, List<FileRef>> lists, Map<String, Integer> sizes) {
+    List<String> names =
+        new Flow.Commit(true, keep, lists).keep().stream().map(FileRef::name).toList();
+    CommitRun commit = new CommitRun(id, 0, sizes, List.of(), names, NOTHING, RunFigures.NONE, 5);
+    byte[] logged = Wire.encode(commit.with(lists).abridged(state));
+    Wire.decode(logged, CommitRun.class).apply(state);
+    return logged;
   }
 
   @Test

@@ -19,7 +19,7 @@ public final class FreePorts {
   /** The same, without touching ports that other threads are about to bind. */
   public static int find(int count, Set<Integer> taken) {
     // A killed node's ports look free, so test JVMs that run side by side keep to their own.
-    int lowest = 10_000 + 750 * (Integer.getInteger("evenmatch.fork", 0) % 8);
+    int lowest = 10_000 + 750 * (Integer.getInteger("evenmatch.fork", 0) % 16);
     while (true) {
       int first = ThreadLocalRandom.current().nextInt(lowest, lowest + 750 - count);
       if (IntStream.range(first, first + count)

@@ -7,11 +7,15 @@ import static org.evenmatch.schedule.UniformStage.SECOND;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.evenmatch.task.Task;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The limit of 1.25 times the mean, where no worker fails and the first is far the fastest. */
@@ -33,6 +37,44 @@ class ComparisonQuotaTest {
     cluster.playAll(run, FOREVER);
     assertThat(run.complete("light") && run.complete("tiles")).isTrue();
     assertThat(cluster.maxOverMean()).isBetween(1.15, 1.25);
+  }
+
+  /** A later job plans for fewer workers than it may use, and reports the mean of those it used. */
+  @ParameterizedTest
+  @CsvSource({"2,false", "4,false", "2,true", "4,true"})
+  void workersOutsideThePlanDoNotLowerTheMean(int planned, boolean widened) {
+    UniformStage cluster = new UniformStage(5);
+    List<UniformStage.Machine> scorers = cluster.machines.subList(0, planned);
+    RunSchedule run = cluster.scheduler.open(new RunKey("run", 0));
+    if (widened) {
+      run.confine(scorers.stream().map(machine -> machine.id).collect(Collectors.toSet()));
+    }
+    for (long pairs : new long[] {PAIRS, Task.UNCOUNTED}) {
+      List<TaskPlan> tasks = new ArrayList<>();
+      scorers.forEach(m -> tasks.addAll(Collections.nCopies(EACH, task(m.id, pairs))));
+      run.submit("stage " + pairs, tasks, List.of(), false);
+      run.confine(Set.of());
+    }
+    cluster.playAll(run, FOREVER);
+
+    DoubleSummaryStatistics used =
+        cluster.machines.stream().mapToDouble(m -> m.pairs).filter(p -> p > 0).summaryStatistics();
+    assertThat(used.getCount()).isEqualTo(planned);
+    assertThat(used.getSum()).isGreaterThanOrEqualTo(0.99 * 2 * planned * EACH * PAIRS);
+    assertThat(used.getMax() / used.getAverage()).isLessThan(1.25);
+  }
+
+  @Test
+  void aWorkerOutsideThePlanTakesOverAfterAFailure() {
+    UniformStage cluster = new UniformStage(2);
+    RunSchedule run = cluster.scheduler.open(new RunKey("run", 0));
+    run.submit("stage", Collections.nCopies(10, task("w0", PAIRS)), List.of(), false);
+    cluster.play(run, 2);
+    cluster.machines.getFirst().speed = 0;
+
+    cluster.play(run, FOREVER);
+
+    assertThat(run.complete("stage")).isTrue();
   }
 
   @Test

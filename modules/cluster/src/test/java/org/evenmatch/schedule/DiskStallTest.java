@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.stream.Stream;
-import org.evenmatch.base.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 /** When full disks end a run, in simulated time. */
@@ -82,16 +81,17 @@ class DiskStallTest {
   @Test
   void ofTwoRunsThatBlockEachOtherOneGetsTheRoomOfTheOther() {
     List<RunSchedule> runs = List.of(cluster.submit("a", 5), cluster.submit("b", 5));
-    for (int second = 1; second <= 100; second++) {
-      for (RunSchedule run : runs) {
-        run.diskFull("full", second * UniformStage.SECOND);
-      }
+    while (runs.stream().anyMatch(run -> run.progress().getFirst().tasksDone() == 0)) {
+      runs.forEach(cluster::step);
+    }
+    cluster.machines.forEach(machine -> machine.full = _ -> true);
+    for (long end = cluster.now + 100 * UniformStage.SECOND; cluster.now < end; ) {
+      runs.forEach(cluster::step);
     }
     assertThat(runs).filteredOn(run -> run.failure() == null).hasSize(1);
   }
 
   @Test
-  @KnownIssue(value = "each run that fails gives the others another minute", failsAt = "the runs")
   void eachRunFailsAfterItsOwnMinute() {
     assertThat(stallFourRuns(80)).as("the runs").allMatch(run -> run.failure() != null);
   }

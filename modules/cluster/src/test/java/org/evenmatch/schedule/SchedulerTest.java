@@ -2,6 +2,7 @@ package org.evenmatch.schedule;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -31,6 +32,25 @@ class SchedulerTest {
         IntStream.range(0, 8).mapToObj(i -> cluster.submit("long" + i, EACH)).toList();
     cluster.play(longRuns.getFirst(), 3);
     assertThat(cluster.play(cluster.submit("short", 1), FOREVER)).isLessThan(3 + 1.1);
+  }
+
+  @Test
+  void runsThatGiveWayShareOnePlaceOnASmallWorkerAndStillEnd() {
+    UniformStage cluster = new UniformStage(2);
+    List<RunSchedule> upkeep = new ArrayList<>();
+    for (String name : List.of("fold", "compaction")) {
+      upkeep.add(cluster.scheduler.open(new RunKey(name, 0)));
+      upkeep.getLast().giveWay();
+      upkeep
+          .getLast()
+          .submit("stage", Collections.nCopies(4, task("w0", List.of())), List.of(), false);
+    }
+    cluster.play(upkeep.getFirst(), 1);
+
+    assertThat(cluster.machines.getFirst().queue)
+        .hasSize(1)
+        .noneMatch(assignment -> assignment.priority().urgent());
+    upkeep.forEach(run -> assertThat(cluster.play(run, FOREVER)).isLessThan(10));
   }
 
   @Test

@@ -18,12 +18,19 @@ class CopysetsTest {
   @Test
   void aThousandNodesHaveFewSetsAndEqualShares() {
     List<List<String>> sets = sets(members(1000, 1));
-    assertThat(sets).hasSize(1000 * Copysets.RINGS).allMatch(set -> Set.copyOf(set).size() == 3);
+    assertThat(sets).hasSize(1000 * 4).allMatch(set -> Set.copyOf(set).size() == 3);
     Map<String, Long> shares =
         sets.stream()
             .flatMap(List::stream)
             .collect(Collectors.groupingBy(id -> id, Collectors.counting()));
-    assertThat(shares.values()).containsOnly(3L * Copysets.RINGS);
+    assertThat(shares.values()).containsOnly(3L * 4);
+  }
+
+  @Test
+  void aQuarterOfAMiddlingClusterSharesFilesWithEachNode() {
+    List<List<String>> sets = sets(members(200, 1));
+    assertThat(sets.stream().filter(set -> set.contains("0")).flatMap(List::stream).distinct())
+        .hasSizeGreaterThan(50);
   }
 
   @Test
@@ -41,7 +48,7 @@ class CopysetsTest {
   void aNewNodeChangesOnlyTheSetsBesideIt() {
     List<List<String>> kept = new ArrayList<>(sets(members(200, 1)));
     kept.retainAll(new HashSet<>(sets(members(201, 1))));
-    assertThat(kept).hasSize((200 - 2) * Copysets.RINGS);
+    assertThat(kept).hasSize((200 - 2) * 16);
   }
 
   @Test
@@ -81,7 +88,7 @@ class CopysetsTest {
   private static List<List<String>> sets(List<Member> members, Copysets copysets) {
     List<List<String>> sets = new ArrayList<>();
     for (Member member : members) {
-      for (int ring = 0; ring < Copysets.RINGS; ring++) {
+      for (int ring = 0; ring < copysets.rings(); ring++) {
         List<String> set = new ArrayList<>();
         while (set.size() < 3) {
           set.add(copysets.next(member.id(), ring, set, _ -> true).orElseThrow());

@@ -86,7 +86,7 @@ class FileStoreTest {
     fixture.network.cutOff("n1");
     fixture.paused.add("n2");
     fixture.full.add("n0");
-    for (int i = 0; i < Copysets.RINGS; i++) {
+    for (int i = 0; i < Copysets.FEWEST_RINGS; i++) {
       FileRef file = fixture.save("n0", CONTENT);
       assertThat(file.holders()).containsExactlyInAnyOrder("n3", "n4", "n5");
       assertThat(fixture.goodCopies(file)).containsExactly("n3", "n4", "n5");

@@ -6,7 +6,9 @@ import static org.evenmatch.store.StoreFixture.bytes;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.AbstractExecutorService;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -14,6 +16,8 @@ import java.util.stream.IntStream;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.membership.Cluster;
 import org.evenmatch.membership.Leadership;
+import org.evenmatch.membership.Slowness;
+import org.evenmatch.metadata.StandingOrder;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -22,6 +26,8 @@ import org.junit.jupiter.api.io.TempDir;
 /** The leader's healing, step by step. The clock stands still, and orders run when they are let. */
 class RepairPriorityTest {
   private final Orders orders = new Orders();
+  private final AwaitedFiles awaited = new AwaitedFiles();
+  private final Set<String> absent = new HashSet<>();
   @TempDir private Path root;
   private StoreFixture fixture;
   private Leadership leadership;
@@ -37,7 +43,13 @@ class RepairPriorityTest {
     leader.whileLeading("test", term::complete);
     leadership = term.join();
     monitor =
-        new ReplicationMonitor(leader, new StoreNodes(leader), fixture.network.node("caller"));
+        new ReplicationMonitor(
+            leader,
+            new StoreNodes(leader),
+            fixture.network.node("caller"),
+            Set::of,
+            () -> absent,
+            awaited);
   }
 
   @AfterEach
@@ -149,6 +161,94 @@ class RepairPriorityTest {
     }
     loseForGood("n1");
     assertThat(step()).hasSizeGreaterThan(7);
+  }
+
+  @Test
+  void aFollowedDataSetGivesADeadNodeNoGrace() {
+    FileRef file = storeOn("n1", "n2", "n3");
+    follow();
+    fixture.start("n1");
+    assertThat(step()).as("a node that is comparing its disk").isEmpty();
+
+    fixture.kill("n1");
+    step().forEach(Runnable::run);
+    assertThat(fixture.goodCopies(file)).hasSize(3);
+  }
+
+  @Test
+  void aFollowedDataSetHasASilentNodeHealedBeforeItCountsAsDown() {
+    FileRef file = storeOn("n1", "n2", "n3");
+    fallSilent("n1");
+    assertThat(step()).as("nothing is followed").isEmpty();
+
+    follow();
+    step().forEach(Runnable::run);
+    assertThat(fixture.goodCopies(file)).hasSize(4).contains("n1");
+    assertThat(step()).as("the new copy is no spare while the silence lasts").isEmpty();
+
+    absent.clear();
+    step().forEach(Runnable::run);
+    assertThat(fixture.goodCopies(file)).hasSize(3);
+  }
+
+  @Test
+  void neitherSlownessNorOneMissedCallIsSilence() {
+    storeOn("n1", "n2", "n3");
+    follow();
+    fixture.cluster.setSlow("n1", Slowness.ANSWERS);
+    fixture.cluster.setSlow("n2", Slowness.SYNCS);
+    absent.addAll(List.of("n2", "n3"));
+
+    assertThat(step()).isEmpty();
+  }
+
+  @Test
+  void manySilentNodesWaitForTheDetector() {
+    storeOn("n1", "n2", "n3");
+    follow();
+    List.of("n1", "n4", "n5").forEach(this::fallSilent);
+
+    assertThat(step()).isEmpty();
+  }
+
+  @Test
+  void theFilesThatACommitWaitsForComeFirst() {
+    FileRef other = storeOn("n1", "n2", "n3");
+    FileRef wanted = storeOn("n1", "n4", "n5");
+    List<FileRef> asLarge = List.of(new FileRef(wanted.name(), 1 << 30, wanted.holders()));
+    fixture.kill("n1");
+    awaited.servedBy(
+        () -> {
+          var left =
+              CompletableFuture.supplyAsync(
+                  () ->
+                      awaited.await(
+                          () -> fixture.goodCopies(wanted).size() < 3 ? asLarge : List.of(),
+                          _ -> false),
+                  Thread::startVirtualThread);
+          StoreFixture.eventually("the request", awaited::hasNews);
+
+          List<Runnable> sent = step();
+          assertThat(awaited.take()).as("the commit still waits").hasSize(1);
+          sent.forEach(Runnable::run);
+          step();
+
+          assertThat(left.join()).isEmpty();
+        });
+    assertThat(fixture.goodCopies(other)).hasSize(2);
+  }
+
+  private void follow() {
+    fixture.cluster.read(
+        state -> {
+          state.orders().place("d", new StandingOrder.Rules(1, "", 0, 0, false, null));
+          return true;
+        });
+  }
+
+  private void fallSilent(String node) {
+    fixture.cluster.setSlow(node, Slowness.ANSWERS);
+    absent.add(node);
   }
 
   private FileRef storeOn(String... holders) {

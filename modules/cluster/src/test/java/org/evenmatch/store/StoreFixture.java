@@ -48,6 +48,9 @@ final class StoreFixture implements AutoCloseable {
   /** Calls to these addresses hang until their time is up. */
   final Set<String> paused = ConcurrentHashMap.newKeySet();
 
+  /** Calls to these addresses hang until the fixture is closed. */
+  final Set<String> hung = ConcurrentHashMap.newKeySet();
+
   /** Syncs fail on these nodes, as on a full disk. */
   final Set<String> full = ConcurrentHashMap.newKeySet();
 
@@ -62,6 +65,7 @@ final class StoreFixture implements AutoCloseable {
 
   private final Path root;
   private final boolean background;
+  private final Duration shortestHedge;
   private final Map<String, FileStore> stores = new TreeMap<>();
   private final Map<String, Cluster> views = new TreeMap<>();
   private final Map<Object, byte[]> syncedBytes = new ConcurrentHashMap<>();
@@ -71,6 +75,12 @@ final class StoreFixture implements AutoCloseable {
    * Starts nodes n0, n1 and so on. Without {@code background}, the test does all the maintenance.
    */
   StoreFixture(Path root, int nodes, boolean background) {
+    // An early hedge would leave a further copy whenever the machine is busy.
+    this(root, nodes, background, HedgeDelay.LONGEST);
+  }
+
+  StoreFixture(Path root, int nodes, boolean background, Duration shortestHedge) {
+    this.shortestHedge = shortestHedge;
     this.root = root;
     this.background = background;
     for (int i = 0; i < nodes; i++) {
@@ -91,7 +101,10 @@ final class StoreFixture implements AutoCloseable {
         background
             ? new FileStore(root.resolve(id), view, rpc)
             : new FileStore(
-                new ReplicaDisk(root.resolve(id), (file, path) -> sync(id, file, path)), view, rpc);
+                new ReplicaDisk(root.resolve(id), (file, path) -> sync(id, file, path)),
+                view,
+                rpc,
+                shortestHedge);
     stores.put(id, store);
     return store;
   }
@@ -195,6 +208,7 @@ final class StoreFixture implements AutoCloseable {
 
   @Override
   public void close() {
+    hung.clear();
     cluster.close();
     stores.values().forEach(FileStore::close);
   }
@@ -251,6 +265,9 @@ final class StoreFixture implements AutoCloseable {
             (_, method, args) -> {
               if (args != null && args.length > 2 && args[0] instanceof String address) {
                 calls.add(caller + " " + address + " " + ((Operation<?, ?>) args[1]).name());
+                while (hung.contains(address)) {
+                  Threads.sleep(Duration.ofMillis(50));
+                }
                 if (paused.contains(address)) {
                   Threads.sleep((Duration) args[args.length - 1]);
                   throw Failure.notNow("timed out");

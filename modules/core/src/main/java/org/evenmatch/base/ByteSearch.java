@@ -27,10 +27,20 @@ public final class ByteSearch {
     return ~(((difference & ~HIGH_BITS) + ~HIGH_BITS) | difference) & HIGH_BITS;
   }
 
-  /** The same, but cheaper, as bits above the lowest may be set wrongly. */
+  /** The same as the lowest eight bits. */
+  public static long matchBits(long word, int character) {
+    return (matches(word, character) * 0x0002040810204081L) >>> 56;
+  }
+
+  /** Like {@link #matches}, but cheaper, as bits above the lowest may be set wrongly. */
   public static long mayMatch(long word, int character) {
     long difference = word ^ (ONES * character);
     return (difference - ONES) & ~difference & HIGH_BITS;
+  }
+
+  /** The high bit of each byte from 0xF8 on, which UTF-8 lacks. */
+  public static long beyondUtf8(long word) {
+    return ((word & ~HIGH_BITS) + (HIGH_BITS >>> 4)) & word & HIGH_BITS;
   }
 
   /** The first place of an ASCII character other than NUL, or {@code to}. */

@@ -25,7 +25,7 @@ public final class Compression {
   /** Making a context takes longer than a short frame does, so a few are kept. */
   private static final int CONTEXTS_KEPT = Math.max(2, Runtime.getRuntime().availableProcessors());
 
-  private static final int KEPT_ROOM_BYTES = 256 << 10;
+  private static final int KEPT_ROOM_BYTES = 576 << 10;
   private static final Queue<Packer> PACKERS = new ArrayBlockingQueue<>(CONTEXTS_KEPT);
   private static final Queue<Packer> QUICK_PACKERS = new ArrayBlockingQueue<>(CONTEXTS_KEPT);
   private static final Queue<ZstdDecompressCtx> UNPACKERS = new ArrayBlockingQueue<>(CONTEXTS_KEPT);
@@ -37,12 +37,13 @@ public final class Compression {
 
     Packer(boolean quick) {
       if (quick) {
-        context.setMinMatch(7).setHashLog(13);
+        context.setMinMatch(6).setHashLog(15);
       }
     }
 
     byte[] room(int bytes) {
-      byte[] room = bytes <= kept.length ? kept : new byte[bytes];
+      byte[] room =
+          bytes <= kept.length ? kept : new byte[bytes + Math.min(bytes, KEPT_ROOM_BYTES) / 16];
       kept = room.length <= KEPT_ROOM_BYTES ? room : kept;
       return room;
     }
@@ -69,7 +70,7 @@ public final class Compression {
   }
 
   public static byte[] compress(byte[] source, int offset, int length) {
-    return pack(source, offset, length, false);
+    return pack(source, offset, offset, offset + length, false);
   }
 
   /** Streams content of any size into a frame with a checksum, which only {@link #open} reads. */
@@ -83,25 +84,47 @@ public final class Compression {
     return frame.toByteArray();
   }
 
-  /**
-   * Takes only longer matches, from a table that fits the nearest cache. See
-   * journal/cheap-loads.md.
-   */
+  /** Takes only longer matches. See journal/cheap-loads.md. */
   public static byte[] compressQuickly(ByteWriter source) {
-    return pack(source.array(), 0, source.size(), true);
+    return compressQuickly(source, 0);
   }
 
-  private static byte[] pack(byte[] source, int offset, int length, boolean quick) {
+  /** The same as two frames, of which the first has so many bytes, or as one if that is 0. */
+  public static byte[] compressQuickly(ByteWriter source, int cut) {
+    return pack(source.array(), 0, cut, source.size(), true);
+  }
+
+  private static byte[] pack(byte[] source, int from, int cut, int to, boolean quick) {
     Queue<Packer> packers = quick ? QUICK_PACKERS : PACKERS;
     Packer kept = packers.poll();
     Packer packer = kept != null ? kept : new Packer(quick);
-    byte[] room = packer.room((int) Zstd.compressBound(length));
-    int size = packer.context.compressByteArray(room, 0, room.length, source, offset, length);
-    byte[] frame = Arrays.copyOf(room, size);
+    byte[] room =
+        packer.room((int) (Zstd.compressBound(cut - from) + Zstd.compressBound(to - cut)));
+    ZstdCompressCtx context = packer.context;
+    int size =
+        cut == from ? 0 : context.compressByteArray(room, 0, room.length, source, from, cut - from);
+    size += context.compressByteArray(room, size, room.length - size, source, cut, to - cut);
+    byte[] frames = Arrays.copyOf(room, size);
     if (!packers.offer(packer)) {
-      packer.context.close();
+      context.close();
     }
-    return frame;
+    return frames;
+  }
+
+  /** The stored size of the frame that starts at an offset. */
+  public static int frameBytes(byte[] frames, int offset) {
+    return (int) Zstd.findFrameCompressedSize(frames, offset);
+  }
+
+  /** The contents of several frames, end to end. */
+  public static byte[] decompressFrames(byte[] frames) {
+    int size = 0;
+    for (int at = 0; at < frames.length; at += frameBytes(frames, at)) {
+      size += contentSize(frames, at, frames.length - at);
+    }
+    byte[] content = new byte[size];
+    unpack(frames, 0, frames.length, content);
+    return content;
   }
 
   public static InputStream open(byte[] frame) throws IOException {

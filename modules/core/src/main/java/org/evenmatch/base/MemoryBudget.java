@@ -7,10 +7,12 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -84,6 +86,10 @@ public final class MemoryBudget {
   /** The reservations that have been asked for, and not closed. */
   private final Set<Reservation> unclosed = new HashSet<>();
 
+  private record Loan(Reservation reservation, LongConsumer giveBack) {}
+
+  private final List<Loan> loans = new CopyOnWriteArrayList<>();
+
   /** The capacity is raised to the sum of the floors if it is less. */
   public MemoryBudget(long capacity, Map<MemoryUse, Quota> quotas) {
     this.quotas = Map.copyOf(quotas);
@@ -108,6 +114,7 @@ public final class MemoryBudget {
     private long wanted;
     private long bytes;
     private boolean isParked;
+    private boolean isLoan;
 
     private Reservation(MemoryUse use, long wanted) {
       this.use = use;
@@ -120,6 +127,7 @@ public final class MemoryBudget {
      * reservation from {@link #open}.
      */
     public long resize(long least, long most) {
+      recallLoans(this, use, most);
       synchronized (MemoryBudget.this) {
         long before = bytes;
         set(0, 0);
@@ -138,6 +146,7 @@ public final class MemoryBudget {
      * passes waiting requests, so only one holder at a time may use it.
      */
     public long grow(long most) {
+      recallLoans(this, use, most);
       synchronized (MemoryBudget.this) {
         set(wanted, bytes + Math.clamp(most - bytes, 0, room(use, false)));
         return bytes;
@@ -146,6 +155,7 @@ public final class MemoryBudget {
 
     /** Asks for more without waiting. It gets it within its use's limit, or as the only holder. */
     public boolean tryEnlarge(long most) {
+      recallLoans(this, use, most);
       synchronized (MemoryBudget.this) {
         long others = asked[use.ordinal()] - wanted;
         if (others > 0 && others + most > quota(use).limit) {
@@ -170,6 +180,7 @@ public final class MemoryBudget {
 
     /** Waits for so many bytes in all, or for all that waiting can bring it. */
     public void resume(long most, Consumer<Runnable> waiting) {
+      recallLoans(this, use, most);
       CountDownLatch next = new CountDownLatch(1);
       synchronized (MemoryBudget.this) {
         line.add((int) line.stream().filter(other -> other.isParked).count(), this);
@@ -183,6 +194,9 @@ public final class MemoryBudget {
     /** Gives back its bytes, or its place in the line. */
     @Override
     public void close() {
+      if (isLoan) {
+        loans.removeIf(loan -> loan.reservation.equals(this));
+      }
       synchronized (MemoryBudget.this) {
         unclosed.remove(this);
         if (line.remove(this)) {
@@ -229,6 +243,11 @@ public final class MemoryBudget {
     return line.stream().anyMatch(next -> next.use == use || owed[next.use.ordinal()] > 0);
   }
 
+  /** How many requests of a use wait. */
+  public synchronized long waiting(MemoryUse use) {
+    return line.stream().filter(next -> next.use == use).count();
+  }
+
   /** Whether a request of a use waits although that use is within its limit. */
   public synchronized boolean lacksRoom(MemoryUse use) {
     return owed[use.ordinal()] > 0;
@@ -246,6 +265,39 @@ public final class MemoryBudget {
   /** A reservation of no bytes, for a use that only {@linkplain Reservation#resize resizes}. */
   public Reservation open(MemoryUse use) {
     return new Reservation(use, 0);
+  }
+
+  /**
+   * The same, for memory that its use does not need at the moment. Whoever would lack room first
+   * tells the borrower how many bytes to give back.
+   */
+  public Reservation borrow(MemoryUse use, LongConsumer giveBack) {
+    Reservation borrowed = open(use);
+    borrowed.isLoan = true;
+    loans.add(new Loan(borrowed, giveBack));
+    return borrowed;
+  }
+
+  /** The borrower has a lock of its own, and so is never called under the budget's. */
+  private void recallLoans(@Nullable Reservation growing, MemoryUse use, long bytes) {
+    if (use != MemoryUse.CACHE && !Thread.holdsLock(this) && (growing == null || !growing.isLoan)) {
+      loans.forEach(loan -> recall(loan, growing, use, bytes));
+    }
+  }
+
+  private void recall(Loan lent, @Nullable Reservation growing, MemoryUse use, long bytes) {
+    long lacking;
+    synchronized (this) {
+      long more = Math.min(bytes, quota(use).limit) - (growing == null ? 0 : growing.bytes);
+      long free = room(use, true);
+      if (use == lent.reservation.use) {
+        free = Math.min(free, quota(use).limit - asked[use.ordinal()]);
+      }
+      lacking = Math.min(more - free, lent.reservation.bytes);
+    }
+    if (lacking > 0) {
+      lent.giveBack.accept(lacking);
+    }
   }
 
   /** Waits for the use's usual share. */
@@ -306,16 +358,19 @@ public final class MemoryBudget {
     }
   }
 
-  private synchronized Reservation enqueue(MemoryUse use, long bytes) {
+  private Reservation enqueue(MemoryUse use, long bytes) {
     if (bytes > capacity) {
       throw Failure.badInput(
           "the work needs %d MiB at once, over the limit of %d MiB; give it more with --memory"
               .formatted(Math.ceilDiv(bytes, 1 << 20), capacity >> 20));
     }
+    recallLoans(null, use, bytes);
     Reservation request = new Reservation(use, bytes);
-    unclosed.add(request);
-    line.add(request);
-    grant();
+    synchronized (this) {
+      unclosed.add(request);
+      line.add(request);
+      grant();
+    }
     return request;
   }
 

@@ -4,7 +4,7 @@ package org.evenmatch.base;
  * What a reservation of a {@link MemoryBudget} is for.
  *
  * <p>The order is the order of waiting: work that holds a reservation may wait only for one of a
- * later use, on its own node or on another. The first three uses never wait.
+ * later use, on its own node or on another. The first five uses never wait.
  */
 public enum MemoryUse {
   /** Partitions on the heap. Without room they go to scratch files. */
@@ -13,10 +13,16 @@ public enum MemoryUse {
   CACHE,
   /** Pieces of a file that wait for their readers. Without room, one piece is read at a time. */
   READ_AHEAD,
+  /** Files of a small run that wait for its commit. Without room they are saved at once. */
+  UNSAVED,
+  /** What the leader holds for a run that it drives. Without room, the run begins later. */
+  RUN,
   /** A pass over a whole result: a Parquet row group, and the pairs that are fetched ahead. */
   EXPORT,
   /** A load, with the chunk that it is parsing. */
   LOAD,
+  /** A {@code match} or a {@code find}, which so waits for no export and no load. */
+  SEARCH,
 
   /** The {@link WorkingMemory} of a request that needs far more than its share. */
   OVERSIZE,

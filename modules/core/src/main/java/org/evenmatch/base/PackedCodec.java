@@ -30,6 +30,9 @@ import org.jspecify.annotations.Nullable;
  * Writes values of one type by position, for {@link Packed} records. It knows records, numbers,
  * texts, enums, arrays, lists, sets, maps, and sealed and {@link Tagged} interfaces. Any other
  * value goes as CBOR. Jackson's arrays cost the leader more: see journal/the-leader-at-1000.md.
+ *
+ * <p>A message's first byte is the highest {@link Since} among the fields that it holds, or 0. So
+ * an upgrade does not change the bytes of a message without such fields.
  */
 record PackedCodec(BiConsumer<ByteWriter, Object> writer, Function<ByteReader, Object> reader) {
   private static final Map<Type, PackedCodec> CODECS = new ConcurrentHashMap<>();
@@ -59,14 +62,17 @@ record PackedCodec(BiConsumer<ByteWriter, Object> writer, Function<ByteReader, O
   }
 
   static byte[] encode(Object message) {
+    int version = FormatVersion.current();
     ByteWriter out = new ByteWriter();
+    out.writeByte(0);
     ofMessage(message.getClass()).writer.accept(out, message);
-    return out.toArray();
+    return version == FormatVersion.current() ? out.toArray() : encode(message);
   }
 
   static <T> T decode(byte[] bytes, Class<T> type) {
     ByteReader in = new ByteReader(bytes);
     try {
+      in.readByte();
       T message = type.cast(ofMessage(type).reader.apply(in));
       if (in.hasMore()) {
         throw new IllegalArgumentException("bytes are left after a " + type.getName());
@@ -142,7 +148,24 @@ record PackedCodec(BiConsumer<ByteWriter, Object> writer, Function<ByteReader, O
         in -> in.readByte() == 0 ? null : present.reader.apply(in));
   }
 
-  @SuppressWarnings("EnumOrdinal") // Only the same release reads it.
+  @SuppressWarnings("NullAway") // A field that was left out is null.
+  private static PackedCodec field(RecordComponent component) {
+    PackedCodec present = nullable(component.getGenericType());
+    Since since = component.getAnnotation(Since.class);
+    if (since == null) {
+      return present;
+    }
+    return new PackedCodec(
+        (out, value) -> {
+          if (since.value() <= FormatVersion.current()) {
+            out.array()[0] = (byte) Math.max(out.array()[0], since.value());
+            present.writer.accept(out, value);
+          }
+        },
+        in -> since.value() <= in.array()[0] ? present.reader.apply(in) : null);
+  }
+
+  @SuppressWarnings("EnumOrdinal") // New constants go last.
   private static PackedCodec constant(Object[] constants) {
     return new PackedCodec(
         (out, value) -> out.writeVar(((Enum<?>) value).ordinal()),
@@ -352,10 +375,7 @@ record PackedCodec(BiConsumer<ByteWriter, Object> writer, Function<ByteReader, O
     private PackedCodec[] codecs() {
       PackedCodec[] found = codecs;
       if (found == null) {
-        found =
-            Stream.of(components)
-                .map(component -> nullable(component.getGenericType()))
-                .toArray(PackedCodec[]::new);
+        found = Stream.of(components).map(PackedCodec::field).toArray(PackedCodec[]::new);
         codecs = found;
       }
       return found;

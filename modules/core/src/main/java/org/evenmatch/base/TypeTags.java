@@ -59,6 +59,12 @@ final class TypeTags extends TypeIdResolverBase {
   }
 
   static String tagOf(Class<?> tagged, Class<?> type) {
+    Since since = type.getAnnotation(Since.class);
+    if (since != null && since.value() > FormatVersion.current()) {
+      throw Failure.badInput(
+          "this needs the cluster at version %d; run `evenmatch cluster upgrade` first"
+              .formatted(since.value()));
+    }
     Table table = TABLES.get(tagged);
     String tag = table.tags().get(type.getName());
     if (tag == null) {

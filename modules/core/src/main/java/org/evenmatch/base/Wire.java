@@ -7,18 +7,23 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.lang.reflect.Type;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonGenerator;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.ObjectMapper;
+import tools.jackson.databind.module.SimpleModule;
 import tools.jackson.dataformat.cbor.CBORMapper;
 import tools.jackson.dataformat.cbor.CBORWriteFeature;
 
 /**
  * Encodes records for messages between nodes, log entries and file directories. All but {@link
- * Packed} ones are CBOR, where a field that the type lacks is an error.
+ * Packed} ones are CBOR, where a field that the type lacks is an error. So a new field is marked
+ * {@link Since}.
  */
 public final class Wire {
   private static final ObjectMapper BY_NAME =
       CBORMapper.builder()
+          .addModule(new SimpleModule().setSerializerModifier(new NewerFields()))
           .enable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
           // Half a character becomes U+FFFD, so that no text makes a message unwritable.
           .enable(CBORWriteFeature.LENIENT_UTF_ENCODING)
@@ -38,6 +43,10 @@ public final class Wire {
   /** Streams CBOR, and closes the stream. */
   public static void write(Object value, OutputStream out) {
     BY_NAME.writeValue(out, value);
+  }
+
+  static void record(Object value, JsonGenerator recording) {
+    BY_NAME.writeValue(recording, value);
   }
 
   /** Reads what {@link #encode} or {@link #compress} gave. */
@@ -67,7 +76,11 @@ public final class Wire {
   }
 
   static byte[] encodeByName(Object value) {
-    return BY_NAME.writeValueAsBytes(value);
+    try {
+      return BY_NAME.writeValueAsBytes(value);
+    } catch (JacksonException e) {
+      throw e.getCause() instanceof Failure refusal ? refusal : e;
+    }
   }
 
   static Object decodeByName(byte[] bytes, Type type) {

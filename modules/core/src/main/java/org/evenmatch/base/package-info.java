@@ -1,4 +1,4 @@
-/** Errors, byte buffers, message encoding, waits and synced writes that every layer shares. */
+/** Errors, byte buffers, message encoding, waits and synced writes that every module shares. */
 @NullMarked
 package org.evenmatch.base;
 

@@ -1,4 +1,4 @@
-/** What the pure layers know of stored files: immutable bytes under a name. */
+/** What the engine knows of stored files: immutable bytes under a name. */
 @NullMarked
 package org.evenmatch.files;
 

@@ -5,12 +5,11 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import org.evenmatch.base.ByteReader;
+import org.evenmatch.base.ByteSearch;
 import org.evenmatch.base.ByteWriter;
 
 /** Builds a {@link Column} row by row. It keeps values exactly as given. */
 public final class ColumnBuilder {
-  private static final long TOP_BITS = 0x8080808080808080L;
-
   private final ByteWriter bytes;
   private int[] rowStarts;
   private int[] valueStarts;
@@ -44,6 +43,12 @@ public final class ColumnBuilder {
     bytes.writeValue(utf8, offset, length);
   }
 
+  /** The same, with a space between the two. */
+  public void beginWithSpace(byte[] utf8, int offset, int length) {
+    begin(utf8, offset, length);
+    bytes.writeByte(' ');
+  }
+
   /**
    * Adds the bytes up to the first from 0xF8 on, which UTF-8 lacks. Returns the offset of that
    * byte, after which the array must have seven more.
@@ -61,7 +66,7 @@ public final class ColumnBuilder {
       }
       long word = ByteReader.longAt(text, at);
       ByteWriter.setLong(target, at + shift, word);
-      marks = ((word & ~TOP_BITS) + (TOP_BITS >>> 4)) & word & TOP_BITS;
+      marks = ByteSearch.beyondUtf8(word);
     } while (marks == 0);
     at += Long.numberOfTrailingZeros(marks) >>> 3;
     bytes.truncate(at + shift);

@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.evenmatch.base.ByteReader;
 import org.evenmatch.base.ByteWriter;
 import org.evenmatch.base.Compression;
 import org.jspecify.annotations.Nullable;
@@ -18,15 +17,18 @@ public final class Originals {
   /** Any number of rows without originals. */
   public static final Originals NONE = new Originals(new Shelf(List.of()), new int[0]);
 
-  /** A page ends with the original that takes it past this size. See journal/originals.md. */
-  private static final int PAGE_BYTES = 240 << 10;
+  /**
+   * A page ends with the original that takes it past this size. See journal/marc-stored-once.md.
+   */
+  private static final int PAGE_BYTES = 500 << 10;
 
   private static final int NO_SLOT = -1;
 
   /**
    * Consecutive rows.
    *
-   * @param frame their originals, each after its length, compressed; empty if they have none
+   * @param frame their originals in a form of {@link TagStreams}, as one zstd frame, or as two if
+   *     they have a head; empty if they have none
    */
   public record Page(int rows, byte[] frame) {
     /** Rows without originals. */
@@ -36,6 +38,12 @@ public final class Originals {
 
     public boolean isGap() {
       return frame.length == 0;
+    }
+
+    /** The size of the head's frame, or 0. */
+    public int headBytes() {
+      int first = isGap() ? 0 : Compression.frameBytes(frame, 0);
+      return first < frame.length ? first : 0;
     }
   }
 
@@ -124,7 +132,7 @@ public final class Originals {
 
   /** Pages, of which the one read last is kept open. */
   private static final class Shelf {
-    private record Open(int page, byte[] content, int[] starts) {}
+    private record Open(int page, OpenPage content) {}
 
     final List<Page> pages;
     final int[] firstSlots;
@@ -147,22 +155,10 @@ public final class Originals {
       int page = pageOf(slot);
       Open open = latest;
       if (open == null || open.page() != page) {
-        open = open(page);
+        open = new Open(page, OpenPage.of(pages.get(page)));
         latest = open;
       }
-      int index = slot - firstSlots[page];
-      return Arrays.copyOfRange(
-          open.content(), open.starts()[index] + Integer.BYTES, open.starts()[index + 1]);
-    }
-
-    private Open open(int page) {
-      ByteReader in = new ByteReader(Compression.decompress(pages.get(page).frame()));
-      int[] starts = new int[pages.get(page).rows() + 1];
-      for (int index = 1; index < starts.length; index++) {
-        in.skip(in.readInt());
-        starts[index] = in.position();
-      }
-      return new Open(page, in.array(), starts);
+      return open.content().get(slot - firstSlots[page]);
     }
   }
 
@@ -170,6 +166,7 @@ public final class Originals {
   public static final class Builder {
     private final List<Page> pages = new ArrayList<>();
     private final ByteWriter open = new ByteWriter();
+    private @Nullable TagStreams streams;
 
     /** The rows in the pages, and those in the open one. */
     private int closedRows;
@@ -182,6 +179,10 @@ public final class Originals {
     public void add(int row, byte[] original, int length) {
       if (row > closedRows + openRows || open.size() >= PAGE_BYTES) {
         closeUpTo(row);
+      }
+      if (streams == null && TagStreams.suits(open)) {
+        streams = new TagStreams();
+        open.room(PAGE_BYTES);
       }
       open.writeInt(length);
       latestStart = open.size();
@@ -218,13 +219,19 @@ public final class Originals {
 
     private void closeUpTo(int row) {
       if (openRows > 0) {
-        close(new Page(openRows, Compression.compressQuickly(open)));
+        close(new Page(openRows, compress()));
         open.truncate(0);
         openRows = 0;
       }
       if (row > closedRows) {
         close(Page.gap(row - closedRows));
       }
+    }
+
+    private byte[] compress() {
+      return streams != null && TagStreams.suits(open)
+          ? streams.compress(open, openRows)
+          : Compression.compressQuickly(open);
     }
 
     private void close(Page page) {

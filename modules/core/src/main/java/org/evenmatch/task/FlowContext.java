@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.evenmatch.base.ValueCache;
 import org.evenmatch.files.FileSink;
 import org.evenmatch.files.FileSource;
 
@@ -30,7 +31,10 @@ public interface FlowContext {
   /** Where one consumer of an exchange reads, and the worker that it is best run on. */
   record Route(Input input, String worker) {}
 
-  /** The live workers, in a stable order, never none. It varies between replays. */
+  /**
+   * The live workers, in a stable order, never none. It varies between replays. A flow that {@link
+   * Flow#startsSmall} gets only as many as it has announced work for.
+   */
   List<Worker> workers();
 
   /**
@@ -43,6 +47,11 @@ public interface FlowContext {
   /** Computes a value once and logs it. Replays, and tasks of this run, get the logged value. */
   <T> T decide(String name, Class<T> type, Supplier<T> decision);
 
+  /** The name by which a task asks for a decision of this context. */
+  default String wholeName(String decision) {
+    return decision;
+  }
+
   /** Names the phase that the run has reached, for progress and for the report's times. */
   void phase(String name);
 
@@ -50,6 +59,12 @@ public interface FlowContext {
    * Says that its tasks will take at least so long in all. A long run may then wait for its turn.
    */
   default void expect(double nanos) {}
+
+  /** Says that its tasks will score about so many pairs in all. */
+  default void expectComparisons(long pairs) {}
+
+  /** Says that the run is not small, however little it has to do. */
+  default void useAllWorkers() {}
 
   /** Starts a stage without waiting. Of a worker's tasks, those of earlier stages go first. */
   <S> Stage<S> submit(String name, Class<S> summary, List<Task<S>> tasks);
@@ -103,6 +118,11 @@ public interface FlowContext {
   void release(Stage<?> stage);
 
   FileSource files();
+
+  /** What this process keeps beyond the run, such as a large list that every small run reads. */
+  default ValueCache kept() {
+    return ValueCache.NONE;
+  }
 
   /** Stores files for this run. Only those in the commit's {@code keep} stay. */
   FileSink sink();

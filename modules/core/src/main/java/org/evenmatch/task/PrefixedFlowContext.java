@@ -3,12 +3,13 @@ package org.evenmatch.task;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
+import org.evenmatch.base.ValueCache;
 import org.evenmatch.files.FileSink;
 import org.evenmatch.files.FileSource;
 
 /**
  * Puts a prefix and a hyphen before the names of stages and decisions, so that a flow can take the
- * same steps twice. A task that reads such a decision must ask for its whole name.
+ * same steps twice. A task that reads such a decision must ask for its {@link #wholeName}.
  */
 public record PrefixedFlowContext(FlowContext flow, String prefix) implements FlowContext {
   private String named(String name) {
@@ -31,6 +32,11 @@ public record PrefixedFlowContext(FlowContext flow, String prefix) implements Fl
   }
 
   @Override
+  public String wholeName(String decision) {
+    return flow.wholeName(named(decision));
+  }
+
+  @Override
   public void phase(String name) {
     flow.phase(name);
   }
@@ -38,6 +44,16 @@ public record PrefixedFlowContext(FlowContext flow, String prefix) implements Fl
   @Override
   public void expect(double nanos) {
     flow.expect(nanos);
+  }
+
+  @Override
+  public void expectComparisons(long pairs) {
+    flow.expectComparisons(pairs);
+  }
+
+  @Override
+  public void useAllWorkers() {
+    flow.useAllWorkers();
   }
 
   @Override
@@ -74,6 +90,11 @@ public record PrefixedFlowContext(FlowContext flow, String prefix) implements Fl
   @Override
   public FileSource files() {
     return flow.files();
+  }
+
+  @Override
+  public ValueCache kept() {
+    return flow.kept();
   }
 
   @Override

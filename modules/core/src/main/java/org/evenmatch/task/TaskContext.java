@@ -4,6 +4,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.evenmatch.base.ByteReader;
+import org.evenmatch.base.ValueCache;
 import org.evenmatch.files.FileSink;
 import org.evenmatch.files.FileSource;
 
@@ -34,6 +35,12 @@ public interface TaskContext {
 
   PartitionWriter output(int partitions);
 
+  /**
+   * An output of which one partition has a single reader. Once that has finished on this worker,
+   * the partition makes room for others, and a repeat of the reader finds the output lost.
+   */
+  PartitionWriter output(int partitions, int readOnce);
+
   Scratch scratch(int partitions);
 
   FileSource files();
@@ -51,6 +58,11 @@ public interface TaskContext {
 
   /** Shares a value between this run's tasks on this worker while memory allows. */
   <T> T cached(String key, Class<T> type, Supplier<T> loader, ToLongFunction<T> heapBytes);
+
+  /** What this worker keeps beyond the run, for later runs and for requests. */
+  default ValueCache kept() {
+    return ValueCache.NONE;
+  }
 
   /** The heap that this task may use, in bytes. */
   long memory();

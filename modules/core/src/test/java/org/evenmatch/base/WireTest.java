@@ -93,4 +93,33 @@ class WireTest {
   private static String text(Object value) {
     return new String(Wire.encode(value), StandardCharsets.ISO_8859_1);
   }
+
+  record Before(String kept, long last) {}
+
+  record After(String kept, @Since(99) @Nullable String next, long last) {
+    /** An accessor that is written out does not inherit the mark. */
+    @Override
+    public @Nullable String next() {
+      return next;
+    }
+  }
+
+  record PackedBefore(List<Before> all) implements Packed {}
+
+  record PackedAfter(List<After> all) implements Packed {}
+
+  record Reached(@Since(FormatVersion.OLDEST) String field) implements Packed {}
+
+  @Test
+  void aFieldOfALaterVersionIsLeftOutAndReadAsNull() {
+    After after = new After("a", "new", 7);
+    Before before = new Before("a", 7);
+    byte[] packed = Wire.encode(new PackedAfter(List.of(after, after)));
+
+    assertThat(Wire.encode(after)).isEqualTo(Wire.encode(before));
+    assertThat(packed).isEqualTo(Wire.encode(new PackedBefore(List.of(before, before))));
+    assertThat(Wire.decode(Wire.encode(before), After.class)).isEqualTo(new After("a", null, 7));
+    assertThat(Wire.decode(packed, PackedAfter.class).all()).containsOnly(new After("a", null, 7));
+    assertThat(Wire.decode(Wire.encode(new Reached("x")), Reached.class).field()).isEqualTo("x");
+  }
 }

@@ -9,7 +9,7 @@ import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** Stored files in memory, for tests of the layers that only read and write them. */
+/** Stored files in memory, for tests of code that only reads and writes them. */
 public final class MemoryFiles implements FileSource, FileSink {
   /** The holders that every file claims. */
   public static final List<String> HOLDERS = List.of("a", "b", "c");
@@ -29,10 +29,19 @@ public final class MemoryFiles implements FileSource, FileSink {
       if (length > MAX_BYTES) {
         throw new IllegalArgumentException("a file of " + length + " bytes is too large");
       }
-      String name = FileNames.of(owner, Long.toString(saved.incrementAndGet()));
-      contents.put(name, Arrays.copyOf(content, length));
-      return new FileRef(name, length, HOLDERS);
+      FileRef file = name(owner, length);
+      put(file, content);
+      return file;
     };
+  }
+
+  /** A file that has no content until it is {@linkplain #put put}. */
+  public FileRef name(String owner, int size) {
+    return new FileRef(FileNames.of(owner, Long.toString(saved.incrementAndGet())), size, HOLDERS);
+  }
+
+  public void put(FileRef file, byte[] content) {
+    contents.put(file.name(), Arrays.copyOf(content, file.size()));
   }
 
   @Override

@@ -11,6 +11,7 @@ import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.evenmatch.dataset.index.IndexFile;
+import org.evenmatch.dataset.legacy.OlderBatches;
 import org.evenmatch.dataset.segment.Part;
 import org.evenmatch.dataset.segment.Segment;
 import org.evenmatch.dataset.segment.SnapshotPart;
@@ -32,6 +33,8 @@ import tools.jackson.databind.annotation.JsonSerialize;
  * @param marcReader the version of the oldest reader that made a MARC record in it, or {@link
  *     #NO_MARC}
  * @param omissions null if it has all rows of its segments, numbered from 0 without a gap
+ * @param ends null before format 8; a merged dump has those of the dump alone
+ * @param dump only a batch that {@code replaces} has one
  */
 public record Batch(
     @Nullable String source,
@@ -47,7 +50,10 @@ public record Batch(
     int deletions,
     int displaced,
     int marcReader,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Omissions omissions) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Omissions omissions,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable FileEnds ends,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable DumpNote dump) {
+
   /** The most rows and deletions in one batch. */
   public static final int MAX_ROWS = 1_000_000_000;
 
@@ -84,6 +90,8 @@ public record Batch(
         deletions,
         displaced,
         marcReader,
+        null,
+        null,
         null);
   }
 
@@ -110,8 +118,7 @@ public record Batch(
         rows,
         deletions,
         displaced,
-        NO_MARC,
-        null);
+        NO_MARC);
   }
 
   /** Formats 1 to 5 did not store the reader. */
@@ -128,7 +135,9 @@ public record Batch(
       @JsonProperty("deletions") int deletions,
       @JsonProperty("displaced") int displaced,
       @JsonProperty("marcReader") @Nullable Integer marcReader,
-      @JsonProperty("omissions") @Nullable Omissions omissions) {
+      @JsonProperty("omissions") @Nullable Omissions omissions,
+      @JsonProperty("ends") @Nullable FileEnds ends,
+      @JsonProperty("dump") @Nullable DumpNote dump) {
     return new Batch(
         source,
         replaces,
@@ -143,7 +152,9 @@ public record Batch(
         marcReader != null
             ? marcReader
             : OlderBatches.marcReader(source, FieldSizes.copyOf(fieldBytes).names(), index),
-        omissions);
+        omissions,
+        ends,
+        dump);
   }
 
   /** The oldest reader of the MARC records in some batches, or {@link #NO_MARC}. */
@@ -174,7 +185,46 @@ public record Batch(
         deletions,
         displaced,
         reader,
-        omissions);
+        omissions,
+        ends,
+        dump);
+  }
+
+  public Batch withNotes(@Nullable FileEnds fileEnds, @Nullable DumpNote note) {
+    return new Batch(
+        source,
+        replaces,
+        segments,
+        index,
+        ids,
+        idBytes,
+        fieldBytes,
+        rows,
+        deletions,
+        displaced,
+        marcReader,
+        omissions,
+        fileEnds,
+        note);
+  }
+
+  /** Its {@link #ends}, or the safe reading of an older batch. */
+  public FileEnds fileEnds() {
+    if (ends != null) {
+      return ends;
+    }
+    return rows == 0 && !replaces ? FileEnds.NONE : FileEnds.ANY;
+  }
+
+  public DumpNote.@Nullable Hold hold() {
+    return dump == null ? null : dump.hold();
+  }
+
+  /** The segments with the records that it holds. */
+  public List<Segment> heldSegments() {
+    DumpNote.Hold hold = hold();
+    return segments.subList(
+        segments.size() - (hold == null ? 0 : hold.segments()), segments.size());
   }
 
   /** The names of its fields. Batches with the same fields give the same list object. */
@@ -182,11 +232,14 @@ public record Batch(
     return FieldSizes.copyOf(fieldBytes).names();
   }
 
-  /** Where its segments, its index files and its masks are stored. */
+  /** Where its segments, its index files, its masks and its files' ends are stored. */
   public List<Part> parts() {
     Stream<Part> masks = omissions == null ? Stream.of() : omissions.masks().stream();
     return Stream.of(
-            segments.stream().map(Segment::part), index.stream().map(IndexFile::part), masks)
+            segments.stream().map(Segment::part),
+            index.stream().map(IndexFile::part),
+            masks,
+            Stream.ofNullable(ends == null ? null : ends.many()))
         .flatMap(parts -> parts)
         .toList();
   }
@@ -227,7 +280,9 @@ public record Batch(
         deletions,
         displaced,
         marcReader,
-        omissions == null ? null : omissions.withParts(move));
+        omissions == null ? null : omissions.withParts(move),
+        ends == null ? null : ends.withParts(move),
+        dump);
   }
 
   /** The same batch with another index of the same entries. */
@@ -244,7 +299,9 @@ public record Batch(
         deletions,
         displaced,
         marcReader,
-        omissions);
+        omissions,
+        ends,
+        dump);
   }
 
   /** Whether it has rows that a release before 0.5.0 indexed. */
@@ -279,6 +336,13 @@ public record Batch(
     return omissions == null
         ? startsOf(segments)
         : omissions.starts().stream().mapToInt(Integer::intValue).toArray();
+  }
+
+  /** The number after those of all its segments' rows. */
+  public int nextRow() {
+    return segments.isEmpty()
+        ? 0
+        : segmentStarts()[segments.size() - 1] + segments.getLast().rows();
   }
 
   /** The same for segments whose rows are numbered without a gap. */

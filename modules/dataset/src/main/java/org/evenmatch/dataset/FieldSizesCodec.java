@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
+import org.evenmatch.base.Frozen;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -32,6 +33,10 @@ final class FieldSizesCodec {
     public void serialize(
         Map<String, Long> value, JsonGenerator out, SerializationContext context) {
       FieldSizes fields = FieldSizes.copyOf(value);
+      Frozen.inOrder(out, context, (later, document) -> write(fields, later, document));
+    }
+
+    private static void write(FieldSizes fields, JsonGenerator out, SerializationContext context) {
       Seen seen =
           ofDocument(context, Seen.class, () -> new Seen(new IdentityHashMap<>(), new HashMap<>()));
       out.writeStartArray();

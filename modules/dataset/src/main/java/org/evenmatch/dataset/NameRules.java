@@ -1,6 +1,7 @@
 package org.evenmatch.dataset;
 
 import java.nio.charset.StandardCharsets;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.evenmatch.base.Failure;
 import org.jspecify.annotations.Nullable;
@@ -8,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 /** The rules for the names that users give to data sets, sources, requests and readers. */
 public final class NameRules {
   private static final Pattern DATASET = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_.-]{0,63}");
+  private static final Pattern DATE = Pattern.compile("position-[0-9]{1,18}-");
   private static final Pattern TOKEN = Pattern.compile("[A-Za-z0-9_.-]{1,128}");
   private static final int SOURCE_BYTES = 100;
 
@@ -18,6 +20,12 @@ public final class NameRules {
     token(
         "an Idempotency-Key", text.length() > 128 ? text.replaceFirst("\\.[0-9]{1,3}$", "") : text);
     return text;
+  }
+
+  /** The start of a key that states a position, such as {@code position-41-}, or else nothing. */
+  public static String dateOfKey(String key) {
+    Matcher date = DATE.matcher(key);
+    return date.lookingAt() ? date.group() : "";
   }
 
   /** Returns a bundle's key or a reader's name, if it is one. */

@@ -1,20 +1,29 @@
 package org.evenmatch.dataset;
 
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 
 /** A data set at one moment: its batches, in the order in which they were confirmed. */
 public record Snapshot(List<Batch> batches) {
   /** The fields that any batch has, in the order of first appearance. */
   public Set<String> fields() {
     Set<String> fields = new LinkedHashSet<>();
-    batches.forEach(batch -> fields.addAll(batch.fields()));
+    Set<List<String>> seen = Collections.newSetFromMap(new IdentityHashMap<>());
+    batches.stream().map(Batch::fields).filter(seen::add).forEach(fields::addAll);
     return fields;
+  }
+
+  /** The sources that its batches name, in the order of first appearance. */
+  public Set<String> sources() {
+    Set<String> sources = LinkedHashSet.newLinkedHashSet(batches.size());
+    batches.stream().map(Batch::source).filter(Objects::nonNull).forEach(sources::add);
+    return sources;
   }
 
   /** The batches that are of a source, or have ids of it. */
@@ -32,7 +41,7 @@ public record Snapshot(List<Batch> batches) {
     for (Batch batch : batches) {
       if (batch.hasMarc()) {
         byReader
-            .computeIfAbsent(batch.marcReader(), _ -> new TreeSet<>())
+            .computeIfAbsent(batch.marcReader(), _ -> new LinkedHashSet<>())
             .add(Objects.requireNonNull(batch.source()));
       }
     }

@@ -13,13 +13,16 @@ import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.ObjDoubleConsumer;
+import java.util.function.UnaryOperator;
 import org.evenmatch.base.Failure;
 import org.evenmatch.dataset.NameRules;
 import org.evenmatch.dataset.Snapshot;
 import org.evenmatch.dataset.export.LiveRecords;
 import org.evenmatch.dataset.override.Decision;
 import org.evenmatch.dataset.override.DecisionGraph;
+import org.evenmatch.dataset.override.RenamedDecisions;
 import org.evenmatch.dataset.read.RecordLookup;
+import org.evenmatch.dataset.rename.Renaming;
 import org.evenmatch.evaluate.Labels;
 import org.evenmatch.files.FileWork;
 import org.evenmatch.format.ReadOptions;
@@ -27,14 +30,15 @@ import org.evenmatch.format.Reject;
 import org.evenmatch.format.output.OutputFormat;
 import org.evenmatch.format.read.RecordFiles;
 import org.evenmatch.io.RecordExport;
-import org.evenmatch.job.JobFamily;
 import org.evenmatch.job.JobFile;
 import org.evenmatch.job.JobSpec;
 import org.evenmatch.match.IncrementalFlow;
 import org.evenmatch.match.MatchFlow;
 import org.evenmatch.match.Origin;
 import org.evenmatch.runtime.LocalRunner;
+import org.evenmatch.suggest.Suggester;
 import org.evenmatch.task.Flow;
+import org.evenmatch.train.Sampler;
 import org.evenmatch.train.Trainer;
 import org.evenmatch.train.Training;
 import org.evenmatch.train.TrainingFlow;
@@ -72,8 +76,36 @@ public final class Engine implements AutoCloseable {
     }
   }
 
-  /** A file, an archive or a folder, and how to read it. */
-  public record Input(Path path, ReadOptions options, boolean skipUnreadable) {}
+  /**
+   * The files, archives or folders of one load, and how to read them.
+   *
+   * @param numberRows whether the tables' records get the ids 1, 2 and so on, in their order
+   */
+  public record Input(
+      List<Path> paths, ReadOptions options, boolean skipUnreadable, boolean numberRows) {
+    public Input {
+      if (numberRows && (skipUnreadable || options.idColumn() != null)) {
+        throw Failure.badInput("--number-rows goes with neither --id nor --skip-unreadable");
+      }
+      paths = List.copyOf(paths);
+      if (paths.isEmpty()) {
+        throw Failure.badInput("a load needs a file");
+      }
+    }
+
+    public Input(List<Path> paths, ReadOptions options, boolean skipUnreadable) {
+      this(paths, options, skipUnreadable, false);
+    }
+
+    public Input(Path path, ReadOptions options, boolean skipUnreadable) {
+      this(List.of(path), options, skipUnreadable);
+    }
+
+    /** The first of the paths. */
+    public Path path() {
+      return paths.getFirst();
+    }
+  }
 
   /**
    * What a load read.
@@ -97,7 +129,7 @@ public final class Engine implements AutoCloseable {
   private final EngineCatalogue catalogue;
   private final SequencedSet<Decision> overrides = new LinkedHashSet<>();
   private final DecisionGraph decided = new DecisionGraph();
-  private final Map<JobFamily, JobResult> latest = new HashMap<>();
+  private final Map<String, JobResult> latest = new HashMap<>();
   private final long memory;
   private int jobs;
 
@@ -105,7 +137,7 @@ public final class Engine implements AutoCloseable {
     memory = settings.memory();
     workspace = new EngineResources(settings);
     batches = new LocalBatches(workspace, workspace.streams());
-    catalogue = new EngineCatalogue(workspace);
+    catalogue = new EngineCatalogue(workspace, batches);
   }
 
   public static Engine open() throws IOException {
@@ -119,6 +151,15 @@ public final class Engine implements AutoCloseable {
   /** Adds a file, an archive or a folder. A record replaces an earlier one with its id. */
   public synchronized Loaded load(Path path, ReadOptions options) throws IOException {
     return batches.load(new Input(path, options, false));
+  }
+
+  /**
+   * The same, after giving records new ids. They keep their lasting ids and their overrides.
+   *
+   * @param renamed a table of {@code old_id} and {@code new_id}, without the source's name
+   */
+  public synchronized Loaded load(Path path, ReadOptions options, Path renamed) throws IOException {
+    return batches.load(new Input(path, options, false), renamed, this::renameOverrides);
   }
 
   /** Like {@link #load}, but goes on without the records that cannot be read. */
@@ -155,11 +196,16 @@ public final class Engine implements AutoCloseable {
   }
 
   /**
-   * Keeps two live records in one entity in every later job, whatever they score. The decision
-   * replaces the pair's earlier one, and is refused if it contradicts others.
+   * Joins the whole entities of two live records in every later job, whatever they score. The
+   * decision replaces the pair's earlier one, and is refused if it contradicts others.
    */
   public void together(String one, String other, @Nullable String by, @Nullable String reason) {
     decide(Decision.of(one, other, note(Decision.Kind.TOGETHER, by, reason)));
+  }
+
+  /** Like {@link #together}, but other records follow the two only where the rules allow. */
+  public void move(String one, String other, @Nullable String by, @Nullable String reason) {
+    decide(Decision.of(one, other, note(Decision.Kind.MOVE, by, reason)));
   }
 
   /** Like {@link #together}, but keeps the records in different entities. */
@@ -210,7 +256,7 @@ public final class Engine implements AutoCloseable {
    * The same. The calling thread tells {@code progress} the phase, and the share done of its stage.
    */
   public JobResult run(String jobFile, ObjDoubleConsumer<String> progress) {
-    return start(jobFile, false, progress);
+    return start(jobFile, UnaryOperator.identity(), true, progress);
   }
 
   /** Like {@link #run(String)}, but scores every pair. The answers are the same. */
@@ -219,39 +265,77 @@ public final class Engine implements AutoCloseable {
   }
 
   public JobResult runFull(String jobFile, ObjDoubleConsumer<String> progress) {
-    return start(jobFile, true, progress);
+    return start(jobFile, flow -> flow.because(Origin.ASKED), false, progress);
+  }
+
+  /**
+   * Runs a job that no later one builds on, and that is not published. It saves the time and disk
+   * of the tables that those need.
+   */
+  public JobResult runOnce(String jobFile, ObjDoubleConsumer<String> progress) {
+    return start(jobFile, MatchFlow::withoutTables, false, progress);
   }
 
   private synchronized JobResult start(
-      String jobFile, boolean full, ObjDoubleConsumer<String> progress) {
+      String jobFile,
+      UnaryOperator<MatchFlow> variant,
+      boolean buildsOn,
+      ObjDoubleConsumer<String> progress) {
     long start = System.currentTimeMillis();
     Snapshot snapshot = batches.snapshot();
     MatchFlow flow = new MatchFlow(jobFile, JobFile.parse(jobFile, snapshot.fields()), snapshot);
+    flow.job().model().requireWeights();
     List<Decision> decisions = overrides();
-    JobFamily family = JobFamily.of(flow.job());
+    String family = IncrementalFlow.family(flow.job());
     JobResult parent = latest.get(family);
-    Flow chosen = parent == null ? flow : new IncrementalFlow(flow, parent.asParent());
-    LocalRunner.Finished finished =
-        workspace.run(full ? flow.because(Origin.ASKED) : chosen, snapshot, progress);
+    Flow chosen =
+        parent != null && buildsOn
+            ? new IncrementalFlow(flow, parent.asParent())
+            : variant.apply(flow);
+    LocalRunner.Finished finished = workspace.run(chosen, snapshot, progress);
     JobResult result =
         new JobResult(workspace, "job-" + ++jobs, flow, decisions, parent, finished, start);
     latest.put(family, result);
     return result;
   }
 
-  /** Fits a job file's weights, prior, threshold and entity rules to the records so far. */
+  /** Fits a job file's weights, prior, threshold and {@code apart_below} to the records so far. */
   public Training train(String jobFile) {
     return train(jobFile, null);
   }
 
   /** The same, from labels unless they are null. */
   public synchronized Training train(String jobFile, @Nullable Labels labels) {
-    Snapshot snapshot = batches.snapshot();
-    JobSpec job = JobFile.parse(jobFile, snapshot.fields());
+    var _ = JobFile.parse(jobFile, batches.snapshot().fields());
     Trainer trainer = new Trainer(jobFile, labels);
-    Flow flow = new TrainingFlow(trainer.request(), job, snapshot);
+    return draw(trainer.request(), trainer::fit);
+  }
+
+  /**
+   * Writes and trains a job file for the records so far, which are those of a table.
+   *
+   * @param dataset the name that the job file gives them
+   * @param link whether no source has duplicates of its own. With null, records are refused if they
+   *     leave that in doubt.
+   */
+  public synchronized Training suggest(
+      String dataset, @Nullable Boolean link, @Nullable Labels labels) {
+    return new Suggester(
+            dataset, List.copyOf(batches.snapshot().fields()), hasMarc(), link, this::draw)
+        .suggest(labels != null, jobFile -> train(jobFile, labels));
+  }
+
+  /** Whether some load so far was of MARC records. */
+  public synchronized boolean hasMarc() {
+    return !batches.snapshot().marcSources().isEmpty();
+  }
+
+  private <T> T draw(TrainingFlow.Request request, Sampler.Reader<T> reader) {
+    Snapshot snapshot = batches.snapshot();
+    JobSpec job = JobFile.parse(request.jobFile(), snapshot.fields());
+    Flow flow = new TrainingFlow(request, job, snapshot);
     Object drawn = workspace.run(flow, snapshot, (_, _) -> {}).commit().result();
-    return trainer.fit(
+    return reader.read(
         workspace.files(), (TrainingFlow.Drawn) drawn, bytes -> Trainer.require(bytes, memory));
   }
 
@@ -265,7 +349,7 @@ public final class Engine implements AutoCloseable {
       @Nullable String source, OutputFormat format, OutputStream out) throws IOException {
     NameRules.checkSource(source);
     Snapshot snapshot = batches.snapshot();
-    Flow flow = RecordExport.flow(snapshot, source, format);
+    Flow flow = RecordExport.flow(snapshot, source, false, format);
     LiveRecords records =
         (LiveRecords) workspace.run(flow, snapshot, (_, _) -> {}).commit().result();
     new RecordExport(workspace.files(), records, format).write(0, records.parts(), out);
@@ -299,6 +383,25 @@ public final class Engine implements AutoCloseable {
     Set<String> live =
         RecordLookup.liveIds(FileWork.Runner.here(workspace.files()), batches.snapshot(), ids);
     return ids.stream().filter(id -> !live.contains(id)).toList();
+  }
+
+  private Runnable renameOverrides(List<Renaming> steps) {
+    List<Decision> standing = overrides();
+    Map<String, String> ids =
+        Renaming.follow(
+            steps, standing.stream().flatMap(Decision::ids).toList(), workspace.files());
+    RenamedDecisions renamed = RenamedDecisions.of(standing, ids, (_, _) -> true);
+    return () -> {
+      standing.forEach(this::remove);
+      standing.stream()
+          .filter(decision -> !renamed.repeated().contains(decision))
+          .map(decision -> renamed.copies().getOrDefault(decision, decision))
+          .forEach(
+              decision -> {
+                decided.add(decision);
+                overrides.add(decision);
+              });
+    };
   }
 
   private void remove(Decision decision) {

@@ -10,35 +10,32 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Predicate;
 import org.evenmatch.base.Failure;
+import org.evenmatch.base.ValueCache;
 import org.evenmatch.catalogue.Catalogue;
 import org.evenmatch.catalogue.CatalogueTables;
 import org.evenmatch.catalogue.ChangeCounts;
-import org.evenmatch.catalogue.LastingId;
 import org.evenmatch.catalogue.PreparedEdition;
-import org.evenmatch.catalogue.PublishedChanges;
 import org.evenmatch.catalogue.PublishedEntities;
 import org.evenmatch.catalogue.PublishedJob;
 import org.evenmatch.catalogue.PublishedKeys;
+import org.evenmatch.catalogue.PublishingRules;
 import org.evenmatch.catalogue.export.MergeFlow;
 import org.evenmatch.catalogue.publish.PublishFlow;
+import org.evenmatch.catalogue.read.CatalogueReader;
+import org.evenmatch.catalogue.read.Editions;
 import org.evenmatch.catalogue.search.MatchSearch;
 import org.evenmatch.catalogue.search.NewRecords;
-import org.evenmatch.catalogue.search.PublishedRecords;
-import org.evenmatch.catalogue.search.PublishedRules;
 import org.evenmatch.catalogue.search.WordSearch;
-import org.evenmatch.catalogue.table.ByteSlice;
-import org.evenmatch.catalogue.table.HashSpan;
-import org.evenmatch.dataset.NameRules;
 import org.evenmatch.dataset.Snapshot;
 import org.evenmatch.files.FileSource;
 import org.evenmatch.files.FileWork;
 import org.evenmatch.format.ReadOptions;
 import org.evenmatch.format.output.OutputFormat;
-import org.evenmatch.format.output.RowWriter;
 import org.evenmatch.format.output.TableFormat;
 import org.evenmatch.io.ResultTables;
+import org.evenmatch.runtime.RunCache;
+import org.evenmatch.table.ByteSlice;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -67,11 +64,14 @@ public final class EngineCatalogue {
       ChangeCounts counts) {}
 
   private final EngineResources workspace;
+  private final LocalBatches batches;
   private final Map<String, JobResult> jobs = new ConcurrentHashMap<>();
+  private final Editions editions = new KeptJobs();
   private volatile Catalogue catalogue = Catalogue.empty("the engine");
   private long issues;
 
-  EngineCatalogue(EngineResources workspace) {
+  EngineCatalogue(EngineResources workspace, LocalBatches batches) {
+    this.batches = batches;
     this.workspace = workspace;
   }
 
@@ -82,7 +82,7 @@ public final class EngineCatalogue {
 
   /** The same, if so many percent of the published records may leave or change their entity id. */
   public long publish(JobResult result, double maxChurn) {
-    Catalogue.checkMaxChurn(maxChurn);
+    PublishingRules.checkMaxChurn(maxChurn);
     if (!result.belongsTo(workspace)) {
       throw Failure.badInput("only the engine that ran a job can publish it");
     }
@@ -96,12 +96,17 @@ public final class EngineCatalogue {
     int changes = snapshot.batches().size();
     PublishedJob job =
         new PublishedJob(result.id(), changes, changes, PublishedKeys.of(result.stored()));
-    if (!catalogue.hasPublished(job, kept -> result.hasRulesOf(jobOf(kept)))) {
-      catalogue.requireNoneTakenBackSince(seen);
+    if (new PublishingRules(catalogue)
+        .needsPublishing(job, result::rules, kept -> jobOf(kept).rules(), seen)) {
       PublishFlow.Previous previous =
           catalogue.editions().stream()
               .findFirst()
-              .map(kept -> new PublishFlow.Previous(kept, jobOf(kept).snapshot()))
+              .map(
+                  kept ->
+                      new PublishFlow.Previous(
+                          kept,
+                          jobOf(kept).snapshot(),
+                          batches.renamings(jobOf(kept).snapshot(), snapshot)))
               .orElse(null);
       Object next =
           workspace
@@ -151,48 +156,28 @@ public final class EngineCatalogue {
 
   /** What a publication changed for each source. The empty name stands for no source. */
   public Map<String, ChangeCounts> changeCounts(long publication) {
-    return catalogue.get(publication).sources(workspace.files());
+    return new CatalogueReader(editions, catalogue, publication).changeCounts();
   }
 
   /** Writes {@code id} and {@code entity_id} for a source's records, or for null all records. */
   public void writePublished(@Nullable String source, TableFormat format, OutputStream out) {
-    Predicate<ByteSlice> wanted = ofSource(source);
-    PublishedEntities published = latest();
-    RowWriter rows = ResultTables.openEntities(format, out);
-    CatalogueTables.writeRecords(published, HashSpan.ALL, wanted, rows);
-    rows.finish();
+    latestWith(source).records(source).writeAll(ResultTables.openEntities(format, out));
   }
 
   /** Writes {@code id}, {@code old_entity_id} and {@code new_entity_id} where the two differ. */
   public void writeChanges(
       long since, @Nullable String source, TableFormat format, OutputStream out) {
-    Predicate<ByteSlice> wanted = ofSource(source);
-    Catalogue now = catalogue;
-    PublishedChanges changes =
-        PublishedChanges.between(workspace.files(), now, since, now.latest().number());
-    RowWriter rows = CatalogueTables.openChanges(format, out);
-    changes.forEach(workspace.files(), HashSpan.ALL, CatalogueTables.changeWriter(wanted, rows));
-    rows.finish();
-  }
-
-  private Predicate<ByteSlice> ofSource(@Nullable String source) {
-    Predicate<ByteSlice> wanted = CatalogueTables.ofSource(source);
-    Catalogue now = catalogue;
-    CatalogueTables.requireKnown(
-        source, now, workspace.files(), () -> jobOf(latestEdition(now)).snapshot());
-    return wanted;
+    latestWith(source).changes(since, source).writeAll(CatalogueTables.openChanges(format, out));
   }
 
   /** The entity of a lasting id, or the successor of a retired one. */
   public Optional<Entity> entity(String id) {
-    PublishedEntities published = latest();
-    return LastingId.parse(id).flatMap(published::entity).map(EngineCatalogue::read);
+    return latest().entity(id).map(EngineCatalogue::read);
   }
 
   /** The entity of a published record. */
   public Optional<Entity> entityOf(String recordId) {
-    PublishedEntities published = latest();
-    return published.entityOf(recordId).flatMap(published::entity).map(EngineCatalogue::read);
+    return latest().entityOf(recordId).map(EngineCatalogue::read);
   }
 
   /**
@@ -209,14 +194,17 @@ public final class EngineCatalogue {
       OutputFormat format,
       OutputStream out)
       throws IOException {
-    NameRules.checkSource(source);
-    prefer.forEach(NameRules::checkSource);
-    Catalogue now = catalogue;
-    JobResult job = jobOf(latestEdition(now));
+    CatalogueReader latest = latest();
+    Catalogue now = latest.forMerging(since, source, prefer);
+    JobResult job = jobOf(latest.edition());
     // A MARC record names its data set, and only the job file has that name.
     Catalogue named =
         new Catalogue(
-            job.stored().spec().dataset(), now.lastNumber(), now.publications(), now.editions());
+            job.stored().spec().dataset(),
+            now.lastNumber(),
+            now.publications(),
+            now.editions(),
+            now.archive());
     job.writeMerged(
         MergeFlow.ofPublished(named, job.snapshot(), since, source, prefer, format), format, out);
   }
@@ -238,13 +226,16 @@ public final class EngineCatalogue {
     if (limit < 1) {
       throw Failure.badInput("the limit must be at least 1, not " + limit);
     }
-    new WordSearch(searchable(), terms, isbn, after, limit).write(format, out);
+    latest()
+        .search(
+            here(ValueCache.NONE),
+            published -> new WordSearch(published, terms, isbn, after, limit).write(format, out));
   }
 
   /**
    * Writes {@code id}, {@code match_id}, {@code entity_id} and {@code score} for the published
-   * records that a file's records would match. It saves nothing, and logs a warning if dates fit no
-   * format.
+   * records that a file's records would match. It saves nothing, and logs a warning if something
+   * may have hidden matches, such as a lacking column.
    *
    * @param minScore null for the published job's threshold
    */
@@ -256,8 +247,7 @@ public final class EngineCatalogue {
       OutputStream out)
       throws IOException {
     try (InputStream in = Files.newInputStream(file)) {
-      MatchSearch.write(
-          searchable(), newRecords(file.toString(), in, options), minScore, format, out, LOG::warn);
+      match(latest(), newRecords(file.toString(), in, options), minScore, format, out);
     }
   }
 
@@ -272,7 +262,23 @@ public final class EngineCatalogue {
     NewRecords read =
         newRecords(
             "records", new JsonLinesStream(records.iterator()), JsonLinesStream.options(source));
-    MatchSearch.write(searchable(), read, minScore, format, out, LOG::warn);
+    match(latest(), read, minScore, format, out);
+  }
+
+  private void match(
+      CatalogueReader reader,
+      NewRecords records,
+      @Nullable Double minScore,
+      TableFormat format,
+      OutputStream out) {
+    RunCache cache = new RunCache(workspace.budget());
+    try {
+      reader.match(
+          here(cache),
+          target -> MatchSearch.write(target, records, minScore, format, out, LOG::warn));
+    } finally {
+      cache.close();
+    }
   }
 
   private NewRecords newRecords(String name, InputStream in, ReadOptions options)
@@ -282,30 +288,38 @@ public final class EngineCatalogue {
     return records;
   }
 
-  private PublishedRecords searchable() {
-    FileSource files = workspace.files();
-    Catalogue.Kept edition = latestEdition(catalogue);
-    PublishedEntities entities = PublishedEntities.open(files, edition);
-    return new PublishedRecords(
-        jobOf(edition).snapshot(),
-        entities,
-        PublishedRules.read(files, entities, edition.job().keys()),
-        FileWork.Runner.here(files));
+  FileWork.Runner here(ValueCache cache) {
+    return FileWork.Runner.here(workspace.files(), cache);
   }
 
   private JobResult jobOf(Catalogue.Kept edition) {
     return Objects.requireNonNull(jobs.get(edition.job().id()));
   }
 
-  private static Catalogue.Kept latestEdition(Catalogue catalogue) {
-    return catalogue.edition(catalogue.latest().number());
-  }
-
   private static Entity read(PublishedEntities.Entity entity) {
     return new Entity(entity.id().toString(), entity.members().map(ByteSlice::toString).toList());
   }
 
-  private PublishedEntities latest() {
-    return PublishedEntities.open(workspace.files(), latestEdition(catalogue));
+  CatalogueReader latest() {
+    return new CatalogueReader(editions, catalogue, null);
+  }
+
+  private CatalogueReader latestWith(@Nullable String source) {
+    CatalogueReader latest = latest();
+    latest.requireKnown(source);
+    return latest;
+  }
+
+  /** An edition's records are those of its job, which the engine keeps. */
+  private final class KeptJobs implements Editions {
+    @Override
+    public FileSource files() {
+      return workspace.files();
+    }
+
+    @Override
+    public Snapshot snapshot(String dataset, Catalogue.Kept edition) {
+      return jobOf(edition).snapshot();
+    }
   }
 }

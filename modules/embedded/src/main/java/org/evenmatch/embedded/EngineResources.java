@@ -27,6 +27,9 @@ final class EngineResources implements AutoCloseable {
 
   private static final long BYTES_PER_THREAD = 256 << 10;
 
+  /** Growing the heap for more takes as long as spilling, and takes the user's memory. */
+  private static final long MOST_PARTITION_BYTES = 384 << 20;
+
   private final MemoryBudget budget;
   private final TemporaryFolder temporary;
   private final Path scratch;
@@ -39,7 +42,9 @@ final class EngineResources implements AutoCloseable {
   EngineResources(Engine.Settings settings) throws IOException {
     VectorModule.require();
     Compression.load();
-    plan = MemoryPlan.of(settings.memory(), settings.threads());
+    MemoryPlan whole = MemoryPlan.of(settings.memory(), settings.threads());
+    long held = Math.min(whole.partitions(), MOST_PARTITION_BYTES);
+    plan = new MemoryPlan(whole.memory(), held, whole.cache(), whole.tasks(), whole.task());
     streams = MemoryPlan.streamsAtOnce(settings.memory(), settings.threads());
     budget = plan.libraryBudget(settings.threads());
     slots = new ChunkSlots(budget);

@@ -6,12 +6,11 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import org.evenmatch.catalogue.PublishedKeys;
+import org.evenmatch.catalogue.JobRules;
 import org.evenmatch.catalogue.export.MarcOptions;
 import org.evenmatch.catalogue.export.MergeFlow;
 import org.evenmatch.catalogue.export.MergedExport;
@@ -44,6 +43,7 @@ import org.evenmatch.record.Column;
 import org.evenmatch.result.PairBatch;
 import org.evenmatch.result.PairScans;
 import org.evenmatch.runtime.LocalRunner;
+import org.evenmatch.table.HashSpan;
 import org.evenmatch.task.Flow;
 import org.evenmatch.task.RunEvent;
 import org.evenmatch.task.WorkerFigures;
@@ -59,8 +59,8 @@ public final class JobResult {
     void accept(String left, String right, double score);
   }
 
-  /** So many pages of stored entities repay a read. */
-  private static final int ENTITY_PAGES = 4;
+  /** So many rows of stored entities repay a read. */
+  private static final int ENTITY_ROWS = 8192;
 
   private final EngineResources workspace;
   private final Snapshot snapshot;
@@ -69,6 +69,7 @@ public final class JobResult {
   private final Report report;
   private final String id;
   private final @Nullable JobResult parent;
+  private final boolean keepsTables;
 
   /** The directories of its entities, by their lowest score. */
   private final Map<Double, FileRef> entities = new ConcurrentHashMap<>();
@@ -84,6 +85,7 @@ public final class JobResult {
     this.workspace = workspace;
     this.overrides = overrides;
     snapshot = flow.snapshot();
+    keepsTables = flow.keepsTables();
     stored =
         StoredResult.open(workspace.files(), flow.yaml(), (MatchResult) finished.commit().result());
     this.id = id;
@@ -155,10 +157,9 @@ public final class JobResult {
     try (ParallelRows rows =
         new ParallelRows(
             format, workspace.streams(), out, to -> ResultTables.openEntities(format, to))) {
-      for (int part = 0; part < set.parts().size(); part++) {
-        for (int page = 0; page < set.pages(); page += ENTITY_PAGES) {
-          rows.add(ParallelRows.PAGE_ROWS, entityRows(set, part, page));
-        }
+      int spans = (int) (set.records() / ENTITY_ROWS) + 1;
+      for (int span = 0; span < spans; span++) {
+        rows.add(ParallelRows.PAGE_ROWS, entityRows(set, HashSpan.part(span, spans)));
       }
       rows.finish();
     }
@@ -166,18 +167,15 @@ public final class JobResult {
 
   /** The largest of those entities that have several records, largest first. At most 100. */
   public List<LargestEntities.Sized> largestEntities(double minScore, int limit) {
-    return Objects.requireNonNull(entities(minScore).largest()).first(limit);
+    return entities(minScore).largest().first(limit);
   }
 
   /** The thread that formats these rows also reads them. */
-  private Consumer<RowWriter> entityRows(EntitySet set, int part, int firstPage) {
-    int endPage = Math.min(set.pages(), firstPage + ENTITY_PAGES);
+  private Consumer<RowWriter> entityRows(EntitySet set, HashSpan span) {
     return to ->
-        set.readPages(
+        set.readSpan(
             workspace.files(),
-            part,
-            firstPage,
-            endPage,
+            span,
             (ids, entityIds) -> ResultTables.writeEntities(ids, entityIds, to));
   }
 
@@ -222,8 +220,7 @@ public final class JobResult {
       throws IOException {
     prefer.forEach(NameRules::checkSource);
     Flow flow =
-        MergeFlow.ofJob(
-                stored.spec().dataset(), entityDirectory(minScore), snapshot, prefer, format)
+        MergeFlow.ofJob(stored.spec(), entityDirectory(minScore), snapshot, prefer, format)
             .with(new MarcOptions(adapt, null));
     writeMerged(flow, format, out);
   }
@@ -252,7 +249,7 @@ public final class JobResult {
   }
 
   private void readEntities(EntitySet set, BiConsumer<Column, Column> rows) {
-    for (int part = 0; part < set.parts().size(); part++) {
+    for (int part = 0; part < set.parts(); part++) {
       set.readPart(workspace.files(), part, rows);
     }
   }
@@ -273,18 +270,16 @@ public final class JobResult {
     return stored;
   }
 
-  boolean hasRulesOf(JobResult other) {
-    return stored.yaml().equals(other.stored.yaml()) && overrides.equals(other.overrides);
+  JobRules rules() {
+    return new JobRules(stored.yaml(), overrides);
   }
 
   PublishFlow publishFlow(long issue, PublishFlow.@Nullable Previous previous) {
-    return new PublishFlow(
-        issue,
-        stored.yaml(),
-        snapshot,
-        entityDirectory(threshold()),
-        PublishedKeys.of(stored),
-        previous);
+    FileRef directory =
+        keepsTables
+            ? entityDirectory(threshold())
+            : workspace.inTurn(() -> run(fullFlow(threshold(), true)));
+    return new PublishFlow(issue, stored.yaml(), snapshot, directory, previous);
   }
 
   IncrementalFlow.Parent asParent() {
@@ -301,26 +296,30 @@ public final class JobResult {
   }
 
   private FileRef computeEntities(double minScore) {
-    return entities.computeIfAbsent(
+    return entities.computeIfAbsent(stored.lowestScore(minScore), _ -> run(entityFlow(minScore)));
+  }
+
+  private FileRef run(Flow entityFlow) {
+    return (FileRef) workspace.run(entityFlow, snapshot, (_, _) -> {}).commit().result();
+  }
+
+  private EntityFlow fullFlow(double minScore, boolean forLookUps) {
+    return new EntityFlow(
+        snapshot,
+        stored.manifest(),
+        stored.yaml(),
         stored.lowestScore(minScore),
-        _ ->
-            (FileRef)
-                workspace.run(entityFlow(minScore), snapshot, (_, _) -> {}).commit().result());
+        stored.result().commonValues(),
+        overrides,
+        forLookUps);
   }
 
   private Flow entityFlow(double minScore) {
-    EntityFlow full =
-        new EntityFlow(
-            snapshot,
-            stored.manifest(),
-            stored.yaml(),
-            stored.lowestScore(minScore),
-            stored.result().commonValues(),
-            overrides);
+    EntityFlow full = fullFlow(minScore, keepsTables);
     List<MatchResult> since = new ArrayList<>(List.of(stored.result()));
     for (JobResult job = parent; job != null; job = job.parent) {
       FileRef earlier = job.storedEntities(minScore);
-      if (earlier != null && IncrementalEntityFlow.agree(stored.spec(), job.stored.spec())) {
+      if (earlier != null && IncrementalEntityFlow.mayBuild(stored.spec(), job.stored.result())) {
 
         return new IncrementalEntityFlow(
             full, new IncrementalEntityFlow.Earlier(job.asParent(), job.overrides, earlier, since));

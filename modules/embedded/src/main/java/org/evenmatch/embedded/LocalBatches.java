@@ -7,11 +7,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.commons.io.function.IOConsumer;
@@ -21,11 +24,15 @@ import org.evenmatch.base.Waits;
 import org.evenmatch.dataset.Batch;
 import org.evenmatch.dataset.NameRules;
 import org.evenmatch.dataset.Snapshot;
+import org.evenmatch.dataset.rename.RenamedSource;
+import org.evenmatch.dataset.rename.Renaming;
 import org.evenmatch.dataset.write.BatchWriter;
 import org.evenmatch.dataset.write.SourcePrefixes;
 import org.evenmatch.embedded.Engine.Input;
 import org.evenmatch.embedded.Engine.Loaded;
+import org.evenmatch.files.FileRef;
 import org.evenmatch.format.ReadOptions;
+import org.evenmatch.format.RecordSink;
 import org.evenmatch.format.Reject;
 import org.evenmatch.format.input.InputFolders;
 import org.evenmatch.format.input.WatchedFile;
@@ -33,6 +40,7 @@ import org.evenmatch.format.parquet.ParquetFooter;
 import org.evenmatch.format.read.RecordFiles;
 import org.evenmatch.io.LoadSink;
 import org.evenmatch.io.RejectList;
+import org.evenmatch.io.RenamingTables;
 import org.evenmatch.io.RoundedIds;
 import org.evenmatch.io.StoredTitles;
 import org.evenmatch.runtime.LocalFiles;
@@ -49,6 +57,9 @@ final class LocalBatches {
   private final int loadsAtOnce;
   private final List<Batch> batches = new ArrayList<>();
 
+  /** By the place of the batch that made each. */
+  private final NavigableMap<Integer, Renaming> renamings = new ConcurrentSkipListMap<>();
+
   LocalBatches(EngineResources workspace, int loadsAtOnce) {
     this.workspace = workspace;
     this.loadsAtOnce = loadsAtOnce;
@@ -56,6 +67,48 @@ final class LocalBatches {
 
   Snapshot snapshot() {
     return new Snapshot(List.copyOf(batches));
+  }
+
+  /** The renamings that a snapshot has had, and an earlier one has not. Any thread may ask. */
+  List<Renaming> renamings(Snapshot earlier, Snapshot later) {
+    int end = later.batches().size();
+    return List.copyOf(renamings.subMap(Math.min(end, earlier.batches().size()), end).values());
+  }
+
+  /**
+   * Renames records by a table, and then loads.
+   *
+   * @param overrides checks that the decisions can follow, and returns what makes them do so
+   */
+  Loaded load(Input input, Path table, Function<List<Renaming>, Runnable> overrides)
+      throws IOException {
+    InputFolders.requireReadable(table);
+    try (LocalFiles.Owner files = workspace.files().newOwner();
+        InputStream in = new WatchedFile(table).open()) {
+      Draft draft = read(new Turn(files, 1, this::snapshot), input);
+      RenamedSource renamed =
+          new RenamedSource(
+              new RenamedSource.Workspace(
+                  workspace.files(), files, workspace.scratch(), workspace.slots()),
+              snapshot(),
+              draft.batch(),
+              (_, _) -> false,
+              null);
+      renamed.rename(RenamingTables.read(table.toString(), in, input.options().source(), files));
+      Runnable follow = overrides.apply(renamed.steps());
+      List<FileRef> tables =
+          renamed.steps().stream().flatMap(step -> step.files().stream()).toList();
+      Loaded loaded =
+          keep(
+              new Draft(renamed.completedLoad(), draft.prefixedIds(), draft.counts()),
+              files,
+              tables);
+      renamed.steps().forEach(step -> renamings.put(batches.size() - 1, step));
+      follow.run();
+      return loaded;
+    } finally {
+      workspace.noteNewFiles();
+    }
   }
 
   Loaded load(Input input) throws IOException {
@@ -66,7 +119,7 @@ final class LocalBatches {
       throws IOException {
     try (LocalFiles.Owner files = workspace.files().newOwner()) {
       Turn turn = new Turn(files, 1, this::snapshot);
-      return keep(read(turn, options, skipUnreadable, records), files);
+      return keep(read(turn, options, skipUnreadable, records), files, List.of());
     } finally {
       workspace.noteNewFiles();
     }
@@ -74,7 +127,10 @@ final class LocalBatches {
 
   void loadAll(List<Input> inputs, BiConsumer<Input, Loaded> done) throws IOException {
     int atOnce = Math.min(loadsAtOnce, inputs.size());
-    if (atOnce <= 1 || !inputs.stream().map(Input::path).allMatch(LocalBatches::canBeReadEarly)) {
+    if (atOnce <= 1
+        || !inputs.stream()
+            .flatMap(input -> input.paths().stream())
+            .allMatch(LocalBatches::canBeReadEarly)) {
       for (Input input : inputs) {
         done.accept(input, load(input));
       }
@@ -94,7 +150,7 @@ final class LocalBatches {
           drafts.add(threads.submit(() -> Uncheck.get(() -> read(turn, input))));
         }
         for (int i = 0; i < inputs.size(); i++) {
-          done.accept(inputs.get(i), keep(Waits.result(drafts.get(i)), owners.get(i)));
+          done.accept(inputs.get(i), keep(Waits.result(drafts.get(i)), owners.get(i), List.of()));
         }
       } finally {
         threads.shutdownNow();
@@ -130,18 +186,19 @@ final class LocalBatches {
     try (BatchWriter writer =
             new BatchWriter(turn.files(), workspace.scratch(), workspace.slots());
         LocalPieceReaders readers =
-            new LocalPieceReaders(workspace, turn.files(), writer::append, turn.atOnce())) {
-      LoadSink sink =
-          new LoadSink(
-              writer,
-              readers,
-              skipUnreadable ? reject -> RejectList.add(reject, rejects) : null,
-              null,
-              id -> StoredTitles.has(workspace.files(), turn.before().get(), id),
-              workspace.budget());
+            new LocalPieceReaders(workspace, turn.files(), writer::append, turn.atOnce());
+        LoadSink sink =
+            new LoadSink(
+                writer,
+                readers,
+                skipUnreadable ? reject -> RejectList.add(reject, rejects) : null,
+                null,
+                id -> StoredTitles.has(workspace.files(), turn.before().get(), id),
+                workspace.budget(),
+                workspace.scratch())) {
       records.accept(sink);
       Batch batch = writer.finish(options.source(), false);
-      sink.checkOrder(writer);
+      sink.checkOrder(writer, options);
       List<String> suspects = RoundedIds.suspects(sink.doubtedIds());
       String rounded =
           suspects.isEmpty()
@@ -165,7 +222,7 @@ final class LocalBatches {
     }
   }
 
-  private Loaded keep(Draft draft, LocalFiles.Owner files) {
+  private Loaded keep(Draft draft, LocalFiles.Owner files, List<FileRef> more) {
     Batch batch = draft.batch();
     String source = batch.source();
     if (!draft.prefixedIds() && source == null) {
@@ -174,13 +231,18 @@ final class LocalBatches {
     } else if (!draft.prefixedIds() && source != null) {
       SourcePrefixes.checkName(workspace.files(), source, batches);
     }
-    files.keep(batch.files());
+    files.keep(Stream.concat(batch.files().stream(), more.stream()).toList());
     batches.add(batch);
     return draft.counts();
   }
 
-  private void readFiles(Input input, LoadSink sink) throws IOException {
-    for (Path file : InputFolders.files(input.path())) {
+  private void readFiles(Input input, LoadSink load) throws IOException {
+    RecordSink sink = input.numberRows() ? new NumberedRows(load, input.options().source()) : load;
+    List<Path> files = new ArrayList<>();
+    for (Path path : input.paths()) {
+      files.addAll(InputFolders.files(path));
+    }
+    for (Path file : files) {
       InputFolders.requireReadable(file);
       try (InputStream in = new WatchedFile(file).open()) {
         byte[] footer = Files.isRegularFile(file) ? ParquetFooter.of(file) : new byte[0];

@@ -20,7 +20,7 @@ import org.apache.commons.io.file.PathUtils;
  * A folder that ends with this process. One that a killed process left is no longer locked, and the
  * next folder beside it deletes it.
  */
-final class TemporaryFolder implements AutoCloseable {
+public final class TemporaryFolder implements AutoCloseable {
   private static final String PREFIX = "evenmatch-engine-";
   private static final String LOCK = "lock";
   private static final long MARKING_NANOS = 10_000_000;
@@ -34,7 +34,7 @@ final class TemporaryFolder implements AutoCloseable {
   private volatile boolean deleted;
   private volatile boolean ending;
 
-  TemporaryFolder(Path parent) throws IOException {
+  public TemporaryFolder(Path parent) throws IOException {
     // In a container, every process may have the same id.
     ProcessHandle self = ProcessHandle.current();
     String own =
@@ -62,7 +62,7 @@ final class TemporaryFolder implements AutoCloseable {
     }
   }
 
-  Path path() {
+  public Path path() {
     return path;
   }
 

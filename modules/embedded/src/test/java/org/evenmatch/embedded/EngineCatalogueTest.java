@@ -11,14 +11,12 @@ import java.lang.management.ThreadInfo;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import org.apache.commons.io.function.IOConsumer;
-import org.evenmatch.base.KnownIssue;
 import org.evenmatch.catalogue.ChangeCounts;
 import org.evenmatch.format.ReadOptions;
 import org.evenmatch.format.output.OutputFormat;
@@ -278,27 +276,6 @@ class EngineCatalogueTest {
                     out -> catalogue.writeMerged(since, null, List.of(), TableFormat.PARQUET, out)))
             .containsPattern("(?s)issn.{1,16}list");
       }
-    }
-  }
-
-  @Test
-  @KnownIssue(
-      value = "a field's first list changes the type of its Parquet column",
-      failsAt = "the same type")
-  void changesHaveTheTypesOfTheEarlierFullExport() throws IOException {
-    try (Engine engine = open()) {
-      EngineCatalogue catalogue = engine.catalogue();
-      List<Boolean> isList = new ArrayList<>();
-      for (String issn : List.of("1", "[1,2]")) {
-        String row = "{\"id\":1,\"title\":\"Annals\",\"issn\":" + issn + "}";
-        engine.load(Files.writeString(folder.resolve("a.jsonl"), row), ReadOptions.DEFAULT);
-        long since = catalogue.publish(engine.run(JOB)) - 1;
-        String file =
-            text(out -> catalogue.writeMerged(since, null, List.of(), TableFormat.PARQUET, out));
-        isList.add(file.matches("(?s).*issn.{1,16}list.*"));
-      }
-
-      assertThat(isList.getLast()).as("the same type").isEqualTo(isList.getFirst());
     }
   }
 

@@ -128,6 +128,17 @@ class EngineTest {
   }
 
   @Test
+  void togetherTakesCopiesAlongThatAMoveLeavesBehind() throws IOException {
+    engine.load(file("id,k,v\na,1,x\nb,1,x\nc,2,y\n"), ReadOptions.DEFAULT);
+    String ruled = JOB + "entities: {apart_below: 0}\n";
+
+    engine.move("b", "c", null, null);
+    assertThat(entities(engine.run(ruled), 1)).isEqualTo(Map.of("a", "a", "b", "b", "c", "b"));
+    engine.together("b", "c", null, null);
+    assertThat(entities(engine.run(ruled), 1)).isEqualTo(Map.of("a", "a", "b", "a", "c", "a"));
+  }
+
+  @Test
   void badInputChangesNothing() throws IOException {
     Path faulty = file("id,k,v\na,1,x\n,1,x\n");
     assertThatThrownBy(() -> engine.load(faulty, ReadOptions.DEFAULT))

@@ -2,63 +2,26 @@ package org.evenmatch.embedded;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Random;
-import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.apache.commons.io.function.Uncheck;
-import org.evenmatch.base.KnownIssue;
-import org.evenmatch.evaluate.Labels;
 import org.evenmatch.format.ReadOptions;
-import org.evenmatch.format.output.TableFormat;
-import org.evenmatch.job.Comparison;
 import org.evenmatch.job.JobFile;
 import org.evenmatch.job.Presets;
 import org.evenmatch.train.Training;
-import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
-class EngineTrainingTest {
-  private static final String JOB =
-      """
-      dataset: people
-      blocking: [[last], [street], [born]]
-      compare:
-        - {field: first, levels: &text [{exact: true, weight: 0}, {levenshtein: 1, weight: 0}]}
-        - {field: last, levels: *text}
-        - {field: born, levels: *text}
-        - {field: street, levels: *text}
-        - {field: suburb, levels: *text}
-        - {field: postcode, levels: [{exact: true, weight: 0}]}
-      """;
-
-  private final InventedPeople people = new InventedPeople();
-  private final Engine engine;
-  private final Path labelFile;
-
-  EngineTrainingTest(@TempDir Path temp) throws IOException {
-    engine = Engine.open();
-    labelFile = temp.resolve("labels.csv");
-  }
-
-  @AfterEach
-  void close() throws IOException {
-    engine.close();
-  }
-
+class EngineTrainingTest extends TrainingFixture {
   @Test
   void relativesAreNoMatchesAlthoughTheyAgreeOnMostFields() {
     add(null, people.households(2000, 5, 0.2));
@@ -145,40 +108,115 @@ class EngineTrainingTest {
     assertThat(f1(training)).isGreaterThan(0.95);
   }
 
-  @Test
-  void onePerSourceIsChosenOnlyWhileNoSourceHasDuplicates() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aStatedOnePerSourceStaysWhateverTheRecordsShow(boolean stated) {
+    String job = JOB + "entities: {one_per_source: %s}".formatted(stated);
     addAsTwoSources(people.households(1500, 2, 0.6));
-    String trained = engine.train(JOB).jobFile();
-    assertThat(JobFile.parse(trained).entities().onePerSource()).isTrue();
+    assertThat(JobFile.parse(engine.train(job).jobFile()).entities().onePerSource())
+        .isEqualTo(stated);
     add("dirty", people.households(200, 1, 0.3));
-    assertThat(engine.train(JOB).onePerSource()).isFalse();
-    assertThat(engine.train(trained).onePerSource()).isFalse();
+    assertThat(JobFile.parse(engine.train(job).jobFile()).entities().onePerSource())
+        .isEqualTo(stated);
   }
 
   @Test
-  void theJobFileOrLabelsSayWhetherAFewMatchesWithinASourceAreDuplicates() throws IOException {
-    List<Map<String, String>> all = people.households(1500, 2, 0.6);
-    List<Map<String, String>> duplicates = people.households(3, 1, 1);
-    addAsTwoSources(all);
-    add("s0", duplicates);
-    Labels truth =
-        labels(
-            "id,entity_id",
-            Stream.concat(all.stream(), duplicates.stream())
-                .map(record -> id(record) + "," + InventedPeople.person(id(record))));
+  void oneSourceNeedsNoStatementAndGetsNone() {
+    add("only", people.households(1000, 1, 0.3));
+    assertThat(engine.train(JOB).jobFile()).doesNotContain("one_per_source");
+    assertThatThrownBy(() -> engine.train(JOB + CLEAN))
+        .hasMessageContainingAll("too few duplicates", "parted", "one_per_source");
+  }
 
-    assertThat(engine.train(JOB + "entities: {one_per_source: false}").onePerSource()).isFalse();
-    assertThat(engine.train(JOB + "entities: {one_per_source: true}").onePerSource()).isTrue();
-    assertThat(engine.train(JOB, truth).onePerSource()).isFalse();
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4})
+  void theMatchesDoNotDriftToRelatedStrangers(int seed) {
+    add(null, new InventedThings(seed).books(4000));
+    assertThat(f1(engine.train(InventedThings.BOOKS))).isGreaterThan(0.93);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void fewDuplicatesMayDifferInAFieldWithFewValues(int seed) {
+    add(null, new InventedThings(seed).shops(700));
+    assertThat(f1(engine.train(InventedThings.SHOPS))).isGreaterThan(0.95);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"300, 0.7, 1", "20000, 0.15, 0.25"})
+  void aRecordsPairsCompeteForItsOnePartnerAlsoInASample(int lines, double least, double most) {
+    List<Map<String, String>> records = new InventedThings(1).products(lines);
+    addAsTwoSources(records);
+    Training training = engine.train(InventedThings.PRODUCTS);
+
+    assertThat((double) training.matches() / ofCopy(records, "1").size()).isBetween(least, most);
+    // A copy has its original among about 21 candidates.
+    assertThat(training.pairs() / training.matches()).isBetween(20L, 30L);
   }
 
   @Test
-  @KnownIssue(value = "a few duplicates in a source pass for look-alikes", failsAt = "the rule")
-  void aFewDuplicatesTurnOnePerSourceOff() {
-    addAsTwoSources(people.households(1500, 2, 0.6));
-    add("s0", people.households(3, 1, 1));
+  void aSmallSourceBesideALargeOneIsSampledWhole() {
+    add("large", people.households(200_000, 1, 0));
+    List<Map<String, String>> shared = people.households(40, 1, 1);
+    add("large", ofCopy(shared, "0"));
+    add("small", ofCopy(shared, "1"));
+    Training training =
+        engine.train(JOB.replace("[last], [street], [born]", "[street], [born]") + CLEAN);
+    assertThat(training.matches()).isBetween(37L, 42L);
+  }
 
-    assertThat(engine.train(JOB).onePerSource()).as("the rule").isFalse();
+  @Test
+  void theOrderOfTheRulesDoesNotDecideWhichPairsCompeteAsAClass() {
+    addAsTwoSources(people.households(1500, 3, 0.5));
+    String reversed = JOB.replace("[last], [street], [born]", "[born], [street], [last]");
+    assertThat(engine.train(reversed + CLEAN).levels())
+        .usingRecursiveComparison()
+        .withEqualsForType((one, other) -> Math.abs(one - other) < 1e-9, Double.class)
+        .isEqualTo(engine.train(JOB + CLEAN).levels());
+  }
+
+  @Test
+  void namesakesAndRelativesInAnotherSourceAreNoPartners() {
+    List<Map<String, String>> records = people.households(3000, 4, 0.3);
+    Map<Boolean, List<Map<String, String>>> halves =
+        records.stream()
+            .collect(Collectors.partitioningBy(record -> id(record).hashCode() % 2 == 0));
+    halves.forEach((even, half) -> add("s" + even, half));
+    assertThat(f1(engine.train(JOB + CLEAN))).isGreaterThan(0.95);
+  }
+
+  @Test
+  void matchesThatNearlyAllLieWithinASourceAreWarnedOf() {
+    add("dirty", people.households(1000, 1, 0.3));
+    add("other", people.households(500, 1, 0));
+    assertThat(engine.train(JOB + CLEAN.replace("true", "false")).warnings())
+        .anyMatch(text -> text.contains("of the matches lie within a source"));
+  }
+
+  @Test
+  void aSampleOfRecordsWithTheirPairsDependsOnlyOnTheLiveRecords() throws IOException {
+    List<Map<String, String>> records = new InventedThings(1).products(6000);
+    addAsTwoSources(records);
+    Engine.Settings usual = Engine.Settings.defaults();
+    try (Engine other = Engine.open(new Engine.Settings(1, usual.memory(), usual.folder()))) {
+      for (String copy : List.of("1", "0")) {
+        List<Map<String, String>> own = ofCopy(records, copy).reversed();
+        other.add("s" + copy, own.subList(0, 5000));
+        other.add("s" + copy, own.subList(4000, own.size()));
+      }
+      assertThat(other.train(InventedThings.PRODUCTS))
+          .isEqualTo(engine.train(InventedThings.PRODUCTS));
+    }
+  }
+
+  @Test
+  void aJobWithoutWeightsIsTrainedButNotRun() {
+    add(null, people.households(300, 1, 0.3));
+    assertThatThrownBy(() -> engine.run(JOB)).hasMessageContainingAll("all weights", "train");
+    assertThatThrownBy(() -> engine.runFull(JOB + "prior: -3")).hasMessageContaining("all weights");
+    assertThat(engine.run(JOB.replace("born, levels", "born, else: -1, levels")).countPairs(0))
+        .isPositive();
+    assertThat(engine.run("{dataset: people, blocking: [[born]]}").countPairs(0)).isPositive();
   }
 
   @Test
@@ -190,7 +228,9 @@ class EngineTrainingTest {
       }
     }
     addAsTwoSources(records);
-    assertThat(f1(engine.train(JOB))).isGreaterThan(0.95);
+    for (String stated : List.of(CLEAN, CLEAN.replace("true", "false"))) {
+      assertThat(f1(engine.train(JOB + stated))).isGreaterThan(0.95);
+    }
   }
 
   @Test
@@ -208,38 +248,6 @@ class EngineTrainingTest {
     Training training = engine.train(JOB.replace("[last], [street], [born]", "[passport]"));
     assertThat(training.warnings()).anyMatch(text -> text.contains("nearly all"));
     assertThat(f1(training)).isGreaterThan(0.99);
-  }
-
-  @Test
-  void learnsFromEachKindOfLabels() throws IOException {
-    List<Map<String, String>> records = people.households(1500, 4, 0.3);
-    add("lib", records);
-    List<String> ids = records.stream().map(EngineTrainingTest::id).toList();
-    List<String> neighbours =
-        IntStream.range(0, 1500)
-            .mapToObj(i -> ids.get(i) + "," + ids.get(i + 1) + "," + ids.get(i).endsWith("-1"))
-            .toList();
-    for (Labels labels :
-        List.of(
-            labels(
-                "id,entity_id",
-                ids.stream().limit(2000).map(id -> id + "," + InventedPeople.person(id))),
-            labels(
-                "id_l,id_r",
-                ids.stream()
-                    .filter(id -> id.endsWith("-1"))
-                    .map(id -> id + "," + id.replace("-1", "-0"))),
-            labels("id_l,id_r,label", neighbours.stream()))) {
-      assertThat(f1(engine.train(JOB, labels))).isGreaterThan(0.95);
-    }
-    for (String kind : List.of("true", "false")) {
-      Labels oneKind =
-          labels("id_l,id_r,label", neighbours.stream().filter(row -> row.endsWith(kind)));
-      assertThatThrownBy(() -> engine.train(JOB, oneKind))
-          .hasMessageContaining("matches and non-matches");
-    }
-    Labels strangers = labels("id_l,id_r", Stream.of("x,y"));
-    assertThatThrownBy(() -> engine.train(JOB, strangers)).hasMessageContaining("name no record");
   }
 
   @Test
@@ -302,18 +310,7 @@ class EngineTrainingTest {
   }
 
   @Test
-  @KnownIssue(value = "without duplicates, households pass for matches", failsAt = "refusal")
-  void householdsWithoutDuplicatesAreRefused() {
-    add(null, people.households(2000, 1, 0));
-    add(null, people.households(500, 4, 0));
-    assertThat(catchThrowable(() -> engine.train(JOB))).as("refusal").isNotNull();
-  }
-
-  @Test
-  @KnownIssue(
-      value = "training undoes the preset's guards against look-alikes",
-      failsAt = "trained")
-  void theTrainedPresetStillPartsLookAlikes(@TempDir Path folder) throws IOException {
+  void aTrainedPresetThatWouldMergeLookAlikesIsRefused(@TempDir Path folder) throws IOException {
     Random random = new Random(1);
     StringBuilder books = new StringBuilder();
     for (int book = 0; book < 600; book++) {
@@ -326,19 +323,7 @@ class EngineTrainingTest {
     engine.load(
         Files.writeString(folder.resolve("books.mrk"), books), ReadOptions.DEFAULT.withSource("s"));
     String preset = Presets.jobFile("marc21", "books");
-    String trained = engine.train(preset).jobFile();
-
-    try (Engine other = Engine.open()) {
-      String twins =
-          book("1", "Velloway", "The mills of Virginia", 2004, 312)
-              + book("2", "Velloway", "The mills of West Virginia", 2004, 312);
-      other.load(
-          Files.writeString(folder.resolve("twins.mrk"), twins),
-          ReadOptions.DEFAULT.withSource("s"));
-      assertThat(other.run(preset).countPairs(0)).as("the preset's matches").isZero();
-      JobResult result = other.run(trained);
-      assertThat(result.countPairs(result.threshold())).as("trained").isZero();
-    }
+    assertThatThrownBy(() -> engine.train(preset)).hasMessageContaining("would merge look-alikes");
   }
 
   private static String book(String id, String author, String title, int year, int pages) {
@@ -352,56 +337,5 @@ class EngineTrainingTest {
 
         """
         .formatted(id, author, title, year, pages);
-  }
-
-  private void add(@Nullable String source, List<Map<String, String>> records) {
-    Uncheck.run(() -> engine.add(source, records));
-  }
-
-  private void addAsTwoSources(List<Map<String, String>> records) {
-    for (String copy : List.of("0", "1")) {
-      add("s" + copy, records.stream().filter(record -> id(record).endsWith(copy)).toList());
-    }
-  }
-
-  private Labels labels(String header, Stream<String> rows) throws IOException {
-    return new Labels(
-        Files.write(labelFile, Stream.concat(Stream.of(header), rows).toList()), List.of());
-  }
-
-  private static String id(Map<String, String> record) {
-    return Objects.requireNonNull(record.get("id"));
-  }
-
-  /** A field's weights in the printed job file, with its {@code else} last. */
-  private static List<Double> weights(Training training, String field) {
-    return JobFile.parse(training.jobFile()).model().comparisons().stream()
-        .filter(comparison -> comparison.field().equals(field))
-        .flatMap(
-            c ->
-                Stream.concat(
-                    c.levels().stream().map(Comparison.Level::weight), Stream.of(c.otherwise())))
-        .toList();
-  }
-
-  /** Of the pairs that share an entity under the trained job. */
-  private double f1(Training training) {
-    JobResult result = engine.run(training.jobFile());
-    ByteArrayOutputStream table = new ByteArrayOutputStream();
-    result.writeEntities(result.threshold(), TableFormat.CSV, table);
-    List<String> rows = table.toString(StandardCharsets.UTF_8).lines().skip(1).toList();
-    UnaryOperator<String> entity = row -> row.substring(row.indexOf(','));
-    return 2.0
-        * pairs(rows, row -> InventedPeople.person(row) + entity.apply(row))
-        / (pairs(rows, entity) + pairs(rows, InventedPeople::person));
-  }
-
-  private static long pairs(List<String> rows, UnaryOperator<String> group) {
-    return rows.stream()
-        .collect(Collectors.groupingBy(group, Collectors.counting()))
-        .values()
-        .stream()
-        .mapToLong(size -> size * (size - 1) / 2)
-        .sum();
   }
 }

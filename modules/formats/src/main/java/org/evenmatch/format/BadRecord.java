@@ -5,17 +5,19 @@ import org.jspecify.annotations.Nullable;
 
 /** The record being read is unusable, but the next one can be found. */
 public final class BadRecord extends RuntimeException {
+  /** Ends the refusal of a table that lacks the id column. */
+  public static final String WITHOUT_IDS =
+      ". If it has no ids, dedupe, suggest and train take --number-rows";
+
   private final @Nullable String id;
-  private final @Nullable String content;
 
   public BadRecord(String cause) {
-    this(cause, null, null);
+    this(cause, null);
   }
 
-  private BadRecord(String cause, @Nullable String id, @Nullable String content) {
+  private BadRecord(String cause, @Nullable String id) {
     super(cause, null, false, false);
     this.id = id;
-    this.content = content;
   }
 
   public static BadRecord noSubfield(String tag) {
@@ -39,20 +41,11 @@ public final class BadRecord extends RuntimeException {
 
   /** The same fault in a record of sound structure with this id, or for null in damaged bytes. */
   public BadRecord withId(@Nullable String readId) {
-    return new BadRecord(reason(), readId, content);
-  }
-
-  /** The same fault, with all that the record holds. Equal content means the same record. */
-  public BadRecord in(CharSequence record) {
-    return new BadRecord(reason(), id, record.toString());
+    return new BadRecord(reason(), readId);
   }
 
   public @Nullable String id() {
     return id;
-  }
-
-  public @Nullable String content() {
-    return content;
   }
 
   public String reason() {

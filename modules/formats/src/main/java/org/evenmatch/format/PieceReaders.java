@@ -20,7 +20,7 @@ public interface PieceReaders {
       ReaderState state,
       int rows,
       List<RejectedRecord> rejects,
-      List<Flaw> flaws,
+      List<Reject> flaws,
       Set<String> enclosedIds,
       @Nullable LossyOriginals lossy,
       Runnable keep) {}

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -41,20 +42,8 @@ public record ReaderState(
     return all;
   }
 
-  /** A table's latest header, and what its rows show of its quotes. */
-  public record Table(String delimiter, List<String> header, QuoteEvidence quotes) {
-    /** Whether the same bytes make the same rows under both. */
-    static boolean readAlike(@Nullable Table one, @Nullable Table other) {
-      return (one == null || other == null)
-          ? (one == null && other == null)
-          : (one.delimiter.equals(other.delimiter) && one.header.equals(other.header));
-    }
-
-    /** This table after a piece, whose positions are short by so many lines. */
-    Table then(Table later, long shift) {
-      return new Table(later.delimiter, later.header, quotes.then(later.quotes, shift));
-    }
-  }
+  /** A table's latest header. */
+  public record Table(String delimiter, List<String> header) {}
 
   /**
    * What binary MARC has shown of its encoding.
@@ -75,7 +64,7 @@ public record ReaderState(
     allNames.addAll(reached.names);
     List<String> ids = new ArrayList<>(reached.onceIds);
     ids.removeAll(assumed.onceIds);
-    if (!Table.readAlike(table, assumed.table)
+    if (!Objects.equals(table, assumed.table)
         || allNames.size() >= InputLimits.FIELDS
         || !Collections.disjoint(ids, onceIds)) {
       return null;
@@ -99,7 +88,7 @@ public record ReaderState(
         ids,
         hasExactLongId || reached.hasExactLongId,
         hexIdsAnd(reached.hexIds),
-        (table == null || reached.table == null) ? reached.table : table.then(reached.table, shift),
+        reached.table,
         sum);
   }
 }

@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 /** Takes what a reader finds, in the order of the file. */
 @FunctionalInterface
 public interface RecordSink {
+  /** What a record without an id gets, unless the sink {@link #needsIds}. No id is blank. */
+  String NO_ID = " ";
+
   /** The chunk is the sink's to keep. A file without records gives one chunk without rows. */
   void accept(RecordChunk chunk);
 
@@ -24,6 +27,14 @@ public interface RecordSink {
   default boolean numbersRows() {
     return false;
   }
+
+  /** Whether ids must tell the records apart. If not, any id passes, and so does none. */
+  default boolean needsIds() {
+    return true;
+  }
+
+  /** Hears that a row of the next chunk is only the start of a record, which follows it whole. */
+  default void continued(int row) {}
 
   /** Whether MARC needs a source, which keeps stored ids apart. */
   default boolean needsSource() {
@@ -64,7 +75,12 @@ public interface RecordSink {
   /** Hears the id of a MARC file's last record. */
   default void endedMarc(String lastId) {}
 
-  /** Hears of a page of an OAI-PMH harvest. */
+  /** Hears of each harvested record, and tells whether no newer version of it has come before. */
+  default boolean isLatest(OaiHeader header) {
+    return true;
+  }
+
+  /** Hears of a page of an OAI-PMH harvest, after its records. */
   default void harvested(OaiPage page) {}
 
   /** Where readers reserve memory. By default, each Parquet reader has the heap to itself. */
@@ -94,10 +110,17 @@ public interface RecordSink {
     throw Failure.badInput(record.reject().message());
   }
 
-  /** Hears of a sign of damage, apart from any reject that it causes. */
-  default void flawed(Flaw flaw) {}
+  /**
+   * Hears of the first sign of damage in a file or a piece, apart from rejects. Damage can join one
+   * record's start to a later one's end and leave a sound structure, so even a record that loads
+   * may stand for others.
+   */
+  default void flawed(Reject flaw) {}
 
-  /** Hears the id, with its source, of what is a row if the quotes around it are stray. */
+  /**
+   * Hears the id, with its source, of what may be a row: a line in quotes, or one of the wrong
+   * width.
+   */
   default void enclosed(String id) {}
 
   /** Hears that the file ends inside a record, and so was probably cut short. */
@@ -107,7 +130,10 @@ public interface RecordSink {
   default void endedInZeros(Reject place) {}
 
   /** Hears that nothing ends a file's last record. Some are written so, and others cut. */
-  default void endedOpen(String file, boolean packed) {}
+  default void endedOpen(String file) {}
+
+  /** Hears the id of a reject that is its file's last record. */
+  default void endedWithReject(String id) {}
 
   /** Hears that a file's records are about to come. */
   default void begins(String file, boolean inArchive) {}

@@ -23,7 +23,7 @@ public final class Loaded implements RecordSink {
   public final List<RecordChunk> chunks = new ArrayList<>();
   public final List<String> rejects = new ArrayList<>();
   public final List<RejectedRecord> rejected = new ArrayList<>();
-  public final List<Flaw> flaws = new ArrayList<>();
+  public final List<Reject> flaws = new ArrayList<>();
   final Set<String> enclosedIds = new TreeSet<>();
   final List<String> unread = new ArrayList<>();
   public @Nullable LossyOriginals lossy;
@@ -107,7 +107,7 @@ public final class Loaded implements RecordSink {
   }
 
   @Override
-  public void flawed(Flaw flaw) {
+  public void flawed(Reject flaw) {
     flaws.add(flaw);
   }
 
@@ -127,7 +127,7 @@ public final class Loaded implements RecordSink {
   }
 
   @Override
-  public void endedOpen(String file, boolean packed) {
+  public void endedOpen(String file) {
     mayBeCut = true;
   }
 }

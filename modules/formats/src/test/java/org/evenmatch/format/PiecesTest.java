@@ -16,11 +16,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
-import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -91,8 +89,10 @@ class PiecesTest {
   }
 
   @Test
-  void quotesAreJudgedByTheWholeFile() throws IOException {
-    String[] odd = {"1,\"a, 1\n2,b, 2\n3,c\", 3", "1,\"a, 1\n2,b, 2\n3,c\", 3", "4,\"a,b\",c"};
+  void quotesAreJudgedAlikeInEveryPiece() throws IOException {
+    String[] odd = {
+      "1,\"a, 1\n2,b, 2\n3,c\", 3", "1,\"a, 1\n2,b\n3\", 3", "1,a,\"1\n\n2,b\"", "4,\"a,b\",c"
+    };
     for (int round = 0; round < ROUNDS; round++) {
       compare("a.csv", ("id,a,b\n" + lines("%d,é,\"x\"", odd)).getBytes(UTF_8), NO_FOOTER);
     }
@@ -244,12 +244,9 @@ class PiecesTest {
     }
     List<String> all = new ArrayList<>(sink.loaded.rows());
     all.addAll(sink.loaded.rejects);
-    sink.loaded.rejected.forEach(reject -> all.add(reject.id() + " " + reject.hash()));
-    // Each piece reports a habit anew.
-    Set<Long> habits = new HashSet<>();
-    sink.loaded.flaws.stream()
-        .filter(flaw -> flaw.kind() != Flaw.Kind.HABIT || habits.add(flaw.hash()))
-        .forEach(flaw -> all.add(flaw.toString()));
+    sink.loaded.rejected.forEach(reject -> all.add("" + reject.id()));
+    // Each piece reports its own first flaw.
+    sink.loaded.flaws.stream().limit(1).forEach(flaw -> all.add(flaw.toString()));
     all.addAll(sink.loaded.enclosedIds);
     TreeSet<String> fields = new TreeSet<>();
     sink.loaded.chunks.forEach(chunk -> fields.addAll(chunk.fields().keySet()));
@@ -278,7 +275,7 @@ class PiecesTest {
     }
 
     @Override
-    public void flawed(Flaw flaw) {
+    public void flawed(Reject flaw) {
       loaded.flawed(flaw);
     }
 

@@ -5,9 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.evenmatch.format.MarcSamples.book;
 
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.List;
-import org.apache.commons.codec.digest.DigestUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -71,11 +69,11 @@ class RejectedRecordTest {
   }
 
   @Test
-  void aLineThatIsTooLongHasNeitherAnIdNorAHash() throws IOException {
+  void aLineThatIsTooLongHasNoId() throws IOException {
     String line = "{\"id\":1,\"t\":\"" + "x".repeat(InputLimits.RECORD_BYTES) + "\"}\n";
     assertThat(read("a.jsonl", line).rejected)
         .singleElement()
-        .matches(reject -> reject.id() == null && reject.hash() == null);
+        .matches(reject -> reject.id() == null);
   }
 
   @ParameterizedTest
@@ -96,36 +94,6 @@ class RejectedRecordTest {
     String whole = marc(name, book("1", TITLE));
     String cut = whole.substring(0, whole.indexOf("orchards"));
     assertNoIds(read(name, cut + marc(name, book("2", TITLE)) + "\n"));
-  }
-
-  @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      value = {
-        "a.csv | id,t~,%s~",
-        "a.csv | id,t~1,a,%s~",
-        "a.jsonl | {\"t\":\"%s\"}~",
-        "a.jsonl | {\"t\":\"%s~",
-        "a.json | [{\"t\":\"%s\"}]",
-        "a.json | [{\"u\":\"é\",\"t\":\"%s\"}]",
-        "a.mrk | =LDR  00000nam a2200000 a 4500~=001  1~%s~~",
-        "a.xml | <record><leader>00000nam a2200000 a 4500</leader>"
-            + "<datafield tag='245'><subfield code='a'>%s</subfield></datafield></record>"
-      })
-  void theHashOfARejectWithoutAnIdFollowsItsContent(String name, String form) throws IOException {
-    String text = form.replace('~', '\n');
-    Long hash = read(name, text.formatted("Emma")).rejected.getFirst().hash();
-    assertThat(hash)
-        .isNotNull()
-        .isEqualTo(read(name, "\n" + text.formatted("Emma")).rejected.getFirst().hash())
-        .isNotEqualTo(read(name, text.formatted("Dune")).rejected.getFirst().hash());
-  }
-
-  @Test
-  void aLongRowWithoutAnIdKeepsTheHashThatFormat6Stored() throws IOException {
-    String kept = "\n" + "x".repeat(InputLimits.ID_BYTES + 1);
-    assertThat(read("a.csv", "id,t\n," + "x".repeat(1500) + "\n").rejected.getFirst().hash())
-        .isEqualTo(ByteBuffer.wrap(DigestUtils.sha256(kept)).getLong());
   }
 
   private static void assertNoIds(Loaded loaded) {

@@ -13,17 +13,24 @@ public final class PartitionSorter implements TaskContext.PartitionWriter {
   private static final int MIN_BYTES = 4 << 20;
   private static final int BYTES_PER_PARTITION = 2 << 10;
 
+  /** The partition that is read once has a buffer of this fraction of the others'. */
+  private static final int APART_SHARE = 8;
+
   /** The arrays that one task after another reuses. */
   static final class Buffer {
     final ByteWriter bytes = new ByteWriter(64 << 10);
 
     /** The partition and the length of each stretch of records. */
     final IntArrayList stretches = new IntArrayList();
+
+    /** The records of the partition that is read once, which need no sorting. */
+    final ByteWriter apart = new ByteWriter();
   }
 
   private final PartitionSet output;
   private final ByteWriter bytes;
   private final IntArrayList stretches;
+  private final ByteWriter apart;
   private final int limit;
   private final @Nullable CRC32C[] checksums;
   private int[] sizes;
@@ -33,6 +40,7 @@ public final class PartitionSorter implements TaskContext.PartitionWriter {
     this.output = output;
     this.bytes = buffer.bytes;
     this.stretches = buffer.stretches;
+    this.apart = buffer.apart;
     this.limit =
         (int)
             Math.min(
@@ -42,16 +50,20 @@ public final class PartitionSorter implements TaskContext.PartitionWriter {
     this.sizes = new int[partitions + 1];
     bytes.truncate(0);
     stretches.clear();
+    apart.truncate(0);
   }
 
   @Override
   public void write(int partition, byte[] record, int offset, int length) {
     Objects.checkIndex(partition, checksums.length);
+    if (partition == output.readOnce()) {
+      writeApart(record, offset, length);
+      return;
+    }
     if ((long) stretches.size() * Integer.BYTES + bytes.size() + length > limit) {
       flush();
       if (length > limit) {
-        checksum(partition, record, offset, length);
-        output.append(partition, new int[] {0, length}, record, offset, false);
+        append(partition, record, offset, length);
         return;
       }
     }
@@ -66,9 +78,34 @@ public final class PartitionSorter implements TaskContext.PartitionWriter {
     }
   }
 
+  private void writeApart(byte[] record, int offset, int length) {
+    if (apart.size() + (long) length > limit / APART_SHARE) {
+      flushApart();
+    }
+    if (length > limit / APART_SHARE) {
+      append(output.readOnce(), record, offset, length);
+    } else {
+      apart.write(record, offset, length);
+    }
+  }
+
+  private void flushApart() {
+    Waits.checkInterrupt();
+    if (apart.size() > 0) {
+      append(output.readOnce(), apart.array(), 0, apart.size());
+      apart.truncate(0);
+    }
+  }
+
+  private void append(int partition, byte[] records, int offset, int length) {
+    checksum(partition, records, offset, length);
+    output.append(partition, records, offset, length);
+  }
+
   /** Ends the output and returns a digest of it that does not depend on the buffer's size. */
   public long finish() {
     flush();
+    flushApart();
     long digest = 0;
     for (CRC32C checksum : checksums) {
       digest = digest * 0x9E3779B97F4A7C15L + (checksum == null ? 0 : checksum.getValue());

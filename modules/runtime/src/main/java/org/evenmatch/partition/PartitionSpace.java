@@ -4,6 +4,9 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.evenmatch.base.MemoryBudget;
@@ -15,6 +18,7 @@ final class PartitionSpace {
   private final long heap;
   private final MemoryBudget.Reservation reservation;
   private final AtomicLong files = new AtomicLong();
+  private final Set<PartitionSet> spent = new LinkedHashSet<>();
   private long used;
 
   /** Deletes the partitions of an earlier process. A disk of its own also has lost+found. */
@@ -24,7 +28,7 @@ final class PartitionSpace {
     this.reservation = budget.open(MemoryUse.PARTITIONS);
     try (Stream<Path> leftovers = Files.list(Files.createDirectories(folder))) {
       for (Path file : leftovers.filter(Files::isRegularFile).toList()) {
-        Files.delete(file);
+        Files.deleteIfExists(file);
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -53,6 +57,23 @@ final class PartitionSpace {
   synchronized void giveBack(long bytes) {
     used -= bytes;
     reservation.resize(used, used);
+  }
+
+  synchronized void spend(PartitionSet output) {
+    spent.add(output);
+  }
+
+  synchronized void forget(PartitionSet output) {
+    spent.remove(output);
+  }
+
+  /** Frees the partition that was spent first, if there is one. The caller holds no set's lock. */
+  boolean evict() {
+    List<PartitionSet> oldestFirst;
+    synchronized (this) {
+      oldestFirst = List.copyOf(spent);
+    }
+    return oldestFirst.stream().anyMatch(PartitionSet::evict);
   }
 
   synchronized long used() {

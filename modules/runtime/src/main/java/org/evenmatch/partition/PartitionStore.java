@@ -51,8 +51,9 @@ public final class PartitionStore {
         Objects.requireNonNullElseGet(buffers.poll(), PartitionSorter.Buffer::new);
     private final PartitionSorter sorter;
 
-    private Draft(int partitions, long memory) {
-      sorter = new PartitionSorter(new PartitionSet(self, space), buffer, partitions, memory);
+    private Draft(int partitions, int readOnce, long memory) {
+      PartitionSet output = new PartitionSet(self, space, readOnce);
+      sorter = new PartitionSorter(output, buffer, partitions, memory);
     }
 
     public PartitionSorter sorter() {
@@ -79,7 +80,11 @@ public final class PartitionStore {
 
   /** Starts an output. Its buffers take up to a third of {@code memory}. */
   public Draft draft(int partitions, long memory) {
-    return new Draft(partitions, memory);
+    return draft(partitions, PartitionSet.NO_PARTITION, memory);
+  }
+
+  Draft draft(int partitions, int readOnce, long memory) {
+    return new Draft(partitions, readOnce, memory);
   }
 
   /** Keeps a set as a task's output. The caller still closes its own use of it. */
@@ -104,6 +109,11 @@ public final class PartitionStore {
             output.close();
           }
         });
+  }
+
+  /** Whether no run has an output here. */
+  public boolean isEmpty() {
+    return outputs.isEmpty();
   }
 
   /** The bytes of partitions on the heap. */

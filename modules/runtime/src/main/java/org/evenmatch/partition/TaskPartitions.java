@@ -41,11 +41,11 @@ public final class TaskPartitions implements AutoCloseable {
     };
   }
 
-  public TaskContext.PartitionWriter output(int partitions) {
+  public TaskContext.PartitionWriter output(int partitions, int readOnce) {
     if (draft != null) {
       throw new IllegalStateException("a task has one output");
     }
-    draft = store.draft(partitions, memory);
+    draft = store.draft(partitions, readOnce, memory);
     return draft.sorter();
   }
 
@@ -62,9 +62,11 @@ public final class TaskPartitions implements AutoCloseable {
     return digest;
   }
 
-  /** Keeps the finished output for its readers. */
+  /** Keeps the finished output for its readers, and gives up what only this task had to read. */
   public void publish(String run, String stage, int task) {
     store.publish(run, stage, task, draft != null ? draft.sorter().output() : store.empty());
+    inputs.forEach(
+        input -> input.records.spend(input.range.firstPartition(), input.range.endPartition()));
   }
 
   @Override

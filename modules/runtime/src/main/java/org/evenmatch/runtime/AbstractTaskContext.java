@@ -5,7 +5,9 @@ import java.util.Collections;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
+import org.evenmatch.base.ValueCache;
 import org.evenmatch.files.FileRef;
+import org.evenmatch.partition.PartitionSet;
 import org.evenmatch.partition.TaskPartitions;
 import org.evenmatch.task.TaskContext;
 
@@ -39,7 +41,12 @@ public abstract class AbstractTaskContext implements TaskContext {
 
   @Override
   public PartitionWriter output(int count) {
-    return partitions.output(count);
+    return output(count, PartitionSet.NO_PARTITION);
+  }
+
+  @Override
+  public PartitionWriter output(int count, int readOnce) {
+    return partitions.output(count, readOnce);
   }
 
   @Override
@@ -49,12 +56,18 @@ public abstract class AbstractTaskContext implements TaskContext {
 
   @Override
   public <T> T decision(String name, Class<T> type) {
-    return shared("decision", name, type, () -> fetchDecision(name, type), _ -> 0);
+    RunCache.Key key = RunCache.Key.ofDecision(run, name);
+    return type.cast(cache.get(key, () -> fetchDecision(name, type), _ -> 0, this::block));
   }
 
   @Override
   public <T> T cached(String key, Class<T> type, Supplier<T> loader, ToLongFunction<T> heapBytes) {
     return shared("value", key, type, loader, heapBytes);
+  }
+
+  @Override
+  public ValueCache kept() {
+    return cache.waitingThrough(this::block);
   }
 
   @Override

@@ -102,7 +102,7 @@ public record LocalRunner(
     try (LocalFlowContext context = new LocalFlowContext(this, id, listener)) {
       Flow.Commit commit = flow.run(context);
       Object result = Wire.decode(Wire.encode(commit.result()), commit.result().getClass());
-      return context.finish(new Flow.Commit(result, commit.keep()));
+      return context.finish(new Flow.Commit(result, commit.keep(), commit.lists()));
     }
   }
 

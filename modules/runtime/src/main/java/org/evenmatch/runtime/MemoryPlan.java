@@ -31,6 +31,9 @@ public record MemoryPlan(long memory, long partitions, long cache, long tasks, l
   /** Enough for nearly every request that outgrows its share, so that few must ask twice. */
   private static final long OVERSIZE = 256 << 20;
 
+  /** A node keeps so many idle scorers for searches, and any further search must make its own. */
+  private static final int SEARCHES = 16;
+
   /** The plan for a heap of {@code memory} bytes, and for up to {@code slots} tasks at once. */
   public static MemoryPlan of(long memory, int slots) {
     long heap = Math.max(memory - BASE, memory / 2);
@@ -58,8 +61,17 @@ public record MemoryPlan(long memory, long partitions, long cache, long tasks, l
   public MemoryBudget nodeBudget(int threads) {
     Map<MemoryUse, Quota> quotas = loadQuotas(threads);
     quotas.put(MemoryUse.CACHE, Quota.upTo(cache));
+    quotas.put(MemoryUse.UNSAVED, Quota.upTo(memory / 32));
+    quotas.put(MemoryUse.RUN, Quota.upTo(memory / 16));
     quotas.put(MemoryUse.TASK, new Quota(task, task, tasks));
-    quotas.put(MemoryUse.EXPORT, Quota.shares(unit() * 3 / 2, exportsAtOnce(memory)));
+    Quota exports = Quota.shares(unit() * 3 / 2, exportsAtOnce(memory));
+    quotas.put(MemoryUse.EXPORT, exports);
+    // A small heap has no room for another floor. A search then takes what the exports leave.
+    long searchFloor = memory < 32 * CHUNK ? 0 : CHUNK;
+    quotas.put(
+        MemoryUse.SEARCH,
+        new Quota(
+            exports.share(), searchFloor, exports.share() * Math.min(exports.atOnce(), SEARCHES)));
     int atOnce = Math.clamp(memory / 4 / CHUNK, 2, 64);
     quotas.put(MemoryUse.LOAD, Quota.shares(unit(), atOnce));
     quotas.put(MemoryUse.OVERSIZE, new Quota(Math.min(memory / 2, OVERSIZE), 0, memory / 4));

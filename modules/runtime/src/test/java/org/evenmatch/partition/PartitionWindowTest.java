@@ -61,7 +61,8 @@ class PartitionWindowTest {
     List<ByteWriter> written = Stream.generate(ByteWriter::new).limit(PARTITIONS).toList();
     for (int task = 0; task < TASKS; task++) {
       try (TaskPartitions partitions = new TaskPartitions(store, 8000)) {
-        TaskContext.PartitionWriter output = partitions.output(PARTITIONS);
+        TaskContext.PartitionWriter output =
+            partitions.output(PARTITIONS, PartitionSet.NO_PARTITION);
         for (int i = 0; i < 300; i++) {
           byte[] record = new byte[i % 100 == 50 ? 1500 : random.nextInt(1, 40)];
           random.nextBytes(record);

@@ -73,7 +73,7 @@ final class AnswerStream extends OutputStream {
   private boolean lacksRoom(Exception e) {
     return e instanceof WorkingMemory.NoRoom refusal
         && refusal.kind() == Failure.Kind.NOT_NOW
-        && running.shareUse() == MemoryUse.EXPORT;
+        && (running.shareUse() == MemoryUse.EXPORT || running.shareUse() == MemoryUse.SEARCH);
   }
 
   @Override

@@ -1,7 +1,7 @@
 package org.evenmatch.api;
 
 import java.util.List;
-import java.util.function.Predicate;
+import java.util.concurrent.Future;
 import java.util.stream.Stream;
 import org.evenmatch.base.MemoryBudget;
 import org.evenmatch.execution.ExecutionService;
@@ -13,8 +13,10 @@ import org.evenmatch.service.Jobs;
 import org.evenmatch.service.ReadLeases;
 import org.evenmatch.service.Results;
 import org.evenmatch.service.Verifier;
+import org.evenmatch.service.catalogue.Harvests;
 import org.evenmatch.service.catalogue.Publications;
 import org.evenmatch.service.catalogue.Publisher;
+import org.evenmatch.service.follow.Orders;
 import org.evenmatch.service.load.Datasets;
 import org.evenmatch.service.load.Overrides;
 import org.evenmatch.store.FileStore;
@@ -35,11 +37,11 @@ public final class Api implements AutoCloseable {
       Entities entities,
       Verifier verifier,
       Publisher publisher,
-      Publications publications) {}
-
-  private static final int NODES_NAMED = 5;
+      Publications publications,
+      Harvests harvests) {}
 
   private final ApiHandler handler;
+  private final StoppingHandler graceful;
 
   public Api(TlsRpc rpc, MemoryBudget budget, Services services) {
     Metrics metrics = new Metrics(services, rpc);
@@ -50,26 +52,25 @@ public final class Api implements AutoCloseable {
             new RequestMemory(
                 services.cluster().self().member().memory(), budget, services.datasets().scratch()),
             metrics::served,
-            () -> otherNodes(services.cluster()),
+            new OtherNodes(services::cluster),
             services::cluster);
-    rpc.mount(handler);
+    graceful = new StoppingHandler(handler);
+    rpc.mount(graceful);
+  }
+
+  /** From now on, every answer says that this node is stopping. */
+  public void announceStop() {
+    graceful.announce();
+  }
+
+  /** Sends new requests elsewhere, with 503. The future is done once the others are answered. */
+  public Future<?> finishRequests() {
+    return graceful.shutdown();
   }
 
   /** How many requests have come so far. */
   public long requests() {
     return handler.requests();
-  }
-
-  /** The live storage nodes that follow this node in the list, so that clients spread out. */
-  private static List<String> otherNodes(Cluster cluster) {
-    String self = cluster.self().member().id();
-    List<Cluster.Peer> peers = cluster.storage();
-    Predicate<Cluster.Peer> other = peer -> !peer.member().id().equals(self);
-    return Stream.concat(peers.stream().dropWhile(other), peers.stream().takeWhile(other))
-        .filter(peer -> peer.up() && !peer.draining() && other.test(peer))
-        .limit(NODES_NAMED)
-        .map(peer -> peer.member().address())
-        .toList();
   }
 
   static List<Route> routes(Services services, Metrics metrics) {
@@ -85,7 +86,11 @@ public final class Api implements AutoCloseable {
             new ResultRoutes(services).routes(),
             new RecordRoutes(services).routes(),
             new CatalogueRoutes(services, datasets).routes(),
+            new OrderRoutes(new Orders(services.cluster(), services.jobs()), datasets).routes(),
+            new SourceRoutes(services).routes(),
+            new OldIdRoutes(services).routes(),
             new SearchRoutes(services).routes(),
+            new HarvestRoutes(services).routes(),
             new BackupRoutes(services).routes(),
             new ReviewRoutes(services).routes(),
             Assets.routes().stream().map(Route::asLight).toList())
@@ -95,13 +100,11 @@ public final class Api implements AutoCloseable {
   }
 
   private static Route needingDisk(Route route, Services services) {
-    Route.Endpoint guarded =
+    return route.answeredBy(
         request -> {
           ClusterRoutes.requireWorkingDisk(services.cluster());
           return route.endpoint().answer(request);
-        };
-    return new Route(
-        route.method(), route.template(), true, route.light(), route.parameters(), guarded);
+        });
   }
 
   @Override

@@ -84,6 +84,7 @@ final class ApiHandler extends JsonHandler {
       Executors.newCachedThreadPool(Thread.ofPlatform().name("api-", 0).daemon().factory());
   private final ExecutorService lightThreads = Executors.newVirtualThreadPerTaskExecutor();
   private final Semaphore freeThreads;
+  private final Semaphore searchThreads;
   private final SourceTurns sourceTurns;
   private final LongAdder requests = new LongAdder();
 
@@ -98,6 +99,7 @@ final class ApiHandler extends JsonHandler {
     this.members = members;
     this.memory = memory;
     this.freeThreads = new Semaphore(memory.threads(), true);
+    this.searchThreads = new Semaphore(memory.threads() / 4, true);
     this.sourceTurns = new SourceTurns(memory);
     this.cluster = cluster;
     this.otherNodes = otherNodes;
@@ -124,8 +126,10 @@ final class ApiHandler extends JsonHandler {
           }
         };
     try {
-      if (match.isPresent() && !match.get().route().light()) {
-        lightThreads.execute(() -> inTurn(serving, request, callback));
+      Route.Kind kind = match.map(found -> found.route().kind()).orElse(Route.Kind.LIGHT);
+      if (kind != Route.Kind.LIGHT) {
+        Semaphore free = kind == Route.Kind.SEARCH ? searchThreads : freeThreads;
+        lightThreads.execute(() -> inTurn(serving, free, request, callback));
       } else if (Thread.currentThread().isVirtual() && !lightThreads.isShutdown()) {
         serving.run(null, List.of(), null);
       } else {
@@ -148,7 +152,7 @@ final class ApiHandler extends JsonHandler {
   }
 
   /** Waits until fewer than the most requests have a thread of the system. */
-  private void inTurn(Serving serving, Request request, Callback callback) {
+  private void inTurn(Serving serving, Semaphore free, Request request, Callback callback) {
     try {
       String source;
       try {
@@ -158,10 +162,10 @@ final class ApiHandler extends JsonHandler {
         return;
       }
       if (source == null) {
-        inTurn(serving, null, List.of(freeThreads));
+        inTurn(serving, null, List.of(free));
       } else {
         // Its certificate is looked up again after the wait, as it may be revoked by then.
-        sourceTurns.serve(source, own -> inTurn(serving, own, List.of(own.threads(), freeThreads)));
+        sourceTurns.serve(source, own -> inTurn(serving, own, List.of(own.threads(), free)));
       }
     } catch (RuntimeException | OutOfMemoryError e) {
       abort(request, callback, e);
@@ -219,10 +223,7 @@ final class ApiHandler extends JsonHandler {
       requireMeant(request, own);
       Match match = found.orElseGet(() -> find(request));
       template = match.route().template();
-      if (match.route().changes() && TlsRpc.role(request) == Role.READ_ONLY) {
-        throw new HttpFailure(
-            403, Failure.badInput("the read-only credential cannot change anything"));
-      }
+      match.route().rights().require(TlsRpc.role(request));
       ApiRequest apiRequest =
           source == null
               ? new ApiRequest(request, body, running, match.route(), match.variables(), null)

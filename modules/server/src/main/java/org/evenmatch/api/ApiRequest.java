@@ -19,6 +19,7 @@ import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.apache.commons.io.IOUtils;
+import org.apache.commons.io.function.Uncheck;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.http.HttpMethod;
 import org.eclipse.jetty.http.MultiPart;
@@ -118,6 +119,11 @@ final class ApiRequest {
     running.takeShare(MemoryUse.LOOK_UP, budget().quota(MemoryUse.LOOK_UP).share() / 8);
   }
 
+  /** See {@link RunningRequest#takeSearchShare}. */
+  void takeSearchShare(boolean quick) {
+    running.takeSearchShare(quick);
+  }
+
   /** Gives the share back for a wait, as for a run or for the log, and then takes it again. */
   <T> T waiting(Supplier<T> wait) {
     MemoryUse use = running.shareUse();
@@ -128,6 +134,18 @@ final class ApiRequest {
     T result = wait.get();
     running.takeShare(use);
     return result;
+  }
+
+  /** Runs part of a download, and reserves the {@code WorkingMemory} that it announces. */
+  void reserving(Runnable work) {
+    var _ =
+        Uncheck.get(
+            () ->
+                running.reserving(
+                    () -> {
+                      work.run();
+                      return true;
+                    }));
   }
 
   /** Waits for a permit, which the request keeps to its end. */
@@ -163,6 +181,15 @@ final class ApiRequest {
 
   String variable(String name) {
     return Objects.requireNonNull(variables.get(name));
+  }
+
+  Map<String, String> variables() {
+    return variables;
+  }
+
+  /** Those that the request has. */
+  Set<String> parameterNames() {
+    return parameters.keySet();
   }
 
   List<String> all(String name) {
@@ -310,7 +337,7 @@ final class ApiRequest {
   }
 
   /**
-   * Copies the files to disk until the request ends, so that a slow caller holds no memory.
+   * Copies the files until the request ends, so that a slow caller holds next to no memory.
    *
    * @param copies a permit for each request that may have such copies at once
    * @param tooLong the refusal of files that have over {@code mostBytes} together
@@ -319,7 +346,18 @@ final class ApiRequest {
       throws IOException {
     running.giveShareBack();
     running.admitCopy(copies);
-    CopiedFiles copied = new CopiedFiles(running.scratch());
+    return copy(() -> {}, mostBytes, tooLong);
+  }
+
+  /** The same for a request without a share, which needs no permit if its files are small. */
+  CopiedFiles copySearchFiles(Semaphore copies, long mostBytes, Supplier<Failure> tooLong)
+      throws IOException {
+    return copy(() -> running.admitCopy(copies), mostBytes, tooLong);
+  }
+
+  private CopiedFiles copy(Runnable admission, long mostBytes, Supplier<Failure> tooLong)
+      throws IOException {
+    CopiedFiles copied = new CopiedFiles(running.scratch(), admission);
     atEnd(() -> IOUtils.closeQuietly(copied));
     copied.addAll(files(body), mostBytes, tooLong);
     return copied;

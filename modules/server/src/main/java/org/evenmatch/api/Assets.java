@@ -21,9 +21,9 @@ final class Assets {
 
   static List<Route> routes() {
     return List.of(
-        Route.get("/", _ -> asset("page/index.html")),
-        Route.get("/page/{file}", request -> pageFile(request.variable("file"))),
-        Route.get("/openapi.yaml", _ -> asset("openapi.yaml")));
+        Route.get("/", Rights.READERS, _ -> asset("page/index.html")),
+        Route.get("/page/{file}", Rights.READERS, request -> pageFile(request.variable("file"))),
+        Route.get("/openapi.yaml", Rights.EVERYONE, _ -> asset("openapi.yaml")));
   }
 
   private static Download pageFile(String name) throws IOException {

@@ -31,14 +31,14 @@ final class BackupRoutes {
 
   List<Route> routes() {
     return List.of(
-        Route.post("/v1/backups", this::open).taking("after", "epoch"),
-        Route.post(BACKUP, this::renew),
-        Route.delete(BACKUP, this::close),
-        Route.get(BACKUP + "/file", this::file).taking("name", "resume"),
-        Route.get(BACKUP + "/checksum", this::checksum).taking("name"),
-        Route.post("/v1/restores", this::begin).taking("format"),
-        Route.post(RESTORE + "/file", this::add).taking("name", "size", "crc32c"),
-        Route.post(RESTORE, this::finish).taking("credentials"));
+        Route.post("/v1/backups", Rights.OPERATORS, this::open).taking("after", "epoch"),
+        Route.post(BACKUP, Rights.OPERATORS, this::renew),
+        Route.delete(BACKUP, Rights.OPERATORS, this::close),
+        Route.get(BACKUP + "/file", Rights.READERS, this::file).taking("name", "resume"),
+        Route.get(BACKUP + "/checksum", Rights.READERS, this::checksum).taking("name"),
+        Route.post("/v1/restores", Rights.OPERATORS, this::begin).taking("format"),
+        Route.post(RESTORE + "/file", Rights.OPERATORS, this::add).taking("name", "size", "crc32c"),
+        Route.post(RESTORE, Rights.OPERATORS, this::finish).taking("credentials"));
   }
 
   private Object open(ApiRequest request) throws IOException {

@@ -7,27 +7,26 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.Predicate;
+import java.util.function.BiFunction;
+import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.catalogue.Catalogue;
-import org.evenmatch.catalogue.CatalogueTables;
 import org.evenmatch.catalogue.ChangeCounts;
-import org.evenmatch.catalogue.LastingId;
 import org.evenmatch.catalogue.PublicationInfo;
-import org.evenmatch.catalogue.PublishedChanges;
 import org.evenmatch.catalogue.PublishedEntities;
-import org.evenmatch.catalogue.table.ByteSlice;
-import org.evenmatch.catalogue.table.HashSpan;
-import org.evenmatch.io.ResultTables;
+import org.evenmatch.catalogue.read.CatalogueReader;
 import org.evenmatch.metadata.RunInfo;
 import org.evenmatch.service.catalogue.Publications;
 import org.evenmatch.service.catalogue.Publisher;
 import org.evenmatch.service.load.Caller;
+import org.evenmatch.table.ByteSlice;
 import org.jspecify.annotations.Nullable;
 
 /** Publishing jobs, and reading what is published. */
 final class CatalogueRoutes {
   private static final String DATASET = "/v1/datasets/{dataset}/";
+
+  private static final int LISTED_AT_ONCE = 1_024;
 
   /** Records without a source are counted under null. */
   private record OfSource(@Nullable String source, @JsonUnwrapped ChangeCounts counts) {}
@@ -56,37 +55,40 @@ final class CatalogueRoutes {
 
   private record Entity(String entityId, Iterator<String> members) {}
 
-  /** The parts of a table, and the publication to ask them of. */
-  private record Parts(long publication, @JsonUnwrapped PartedTables.Layout layout) {}
-
-  /** The publication that a request reads. */
-  private record Chosen(Catalogue catalogue, PublicationInfo info) {}
-
   private final Api.Services services;
   private final DatasetRoutes datasets;
+  private final PublishedTables tables;
 
   CatalogueRoutes(Api.Services services, DatasetRoutes datasets) {
     this.services = services;
     this.datasets = datasets;
+    tables = new PublishedTables(services);
   }
 
   List<Route> routes() {
     return List.of(
-        Route.post("/v1/jobs/{job}/publish", datasets.change(this::publish))
-            .taking("max_churn", "seen", "position"),
-        Route.post(DATASET + "revert", datasets.change(this::revert))
-            .taking("publication", "seen", "position"),
-        Route.post(DATASET + "trim", datasets.change(this::trim)).taking("before", "position"),
-        Route.delete(DATASET + "publications", datasets.change(this::drop)).taking("position"),
-        Route.get(DATASET + "publications", this::list),
-        Route.get(DATASET + "publications/{publication}", this::describe),
-        Route.get(DATASET + "published", this::published)
-            .taking("publication", "source", "format", "part", "resume"),
-        Route.get(DATASET + "published/parts", this::publishedParts).taking("publication"),
-        Route.get(DATASET + "changes", this::changes)
-            .taking("since", "publication", "source", "format", "part", "resume"),
-        Route.get(DATASET + "changes/parts", this::changeParts).taking("since", "publication"),
-        Route.get(DATASET + "entity", this::entity).taking("id", "record").asLight());
+        Route.post("/v1/jobs/{job}/publish", Rights.OPERATORS, datasets.change(this::publish))
+            .taking("max_churn", "seen", "ids", "position"),
+        Route.post(DATASET + "revert", Rights.OPERATORS, datasets.change(this::revert))
+            .taking("publication", "seen", "to", "position"),
+        Route.post(DATASET + "trim", Rights.OPERATORS, datasets.change(this::trim))
+            .taking("before", "position"),
+        Route.delete(DATASET + "publications", Rights.OPERATORS, datasets.change(this::drop))
+            .taking("position"),
+        Route.get(DATASET + "publications", Rights.EVERYONE, this::list).taking("limit"),
+        Route.get(DATASET + "publications/{publication}", Rights.EVERYONE, this::describe),
+        Route.get(DATASET + "published", Rights.EVERYONE, tables::published)
+            .taking("publication", "source", "format", "part", "resume", "export", "reader"),
+        Route.get(DATASET + "published/parts", Rights.EVERYONE, tables::publishedParts)
+            .taking("publication", "reader"),
+        Route.get(DATASET + "changes", Rights.EVERYONE, tables::changes)
+            .taking(
+                "since", "publication", "source", "format", "part", "resume", "export", "reader"),
+        Route.get(DATASET + "changes/parts", Rights.EVERYONE, tables::changeParts)
+            .taking("since", "publication", "reader"),
+        Route.get(DATASET + "entity", Rights.EVERYONE, this::entity)
+            .taking("id", "record")
+            .asLight());
   }
 
   private Summary publish(ApiRequest request, Caller caller) {
@@ -104,16 +106,25 @@ final class CatalogueRoutes {
       return summary(services.publisher().publishedBefore(job, maxChurn, caller, failure));
     }
     return summary(
-        services.publisher().publish(JobHolds.requireEnded(run), maxChurn, seen, caller));
+        services
+            .publisher()
+            .publish(JobHolds.requireEnded(run), maxChurn, seen, request.optional("ids"), caller));
   }
 
   private Summary revert(ApiRequest request, Caller caller) {
     Long named = optionalNumber(request, "publication");
     Long seen = optionalNumber(request, "seen");
-    return summary(services.publisher().revert(dataset(request), named, seen, caller));
+    Long to = optionalNumber(request, "to");
+    if (to != null && named != null) {
+      throw Failure.badInput("name either the publication to take back, or the one to go back to");
+    }
+    return summary(
+        to != null
+            ? services.publisher().revertTo(dataset(request), to, caller)
+            : services.publisher().revert(dataset(request), named, seen, caller));
   }
 
-  private static @Nullable Long optionalNumber(ApiRequest request, String name) {
+  static @Nullable Long optionalNumber(ApiRequest request, String name) {
     String text = request.optional(name);
     return text == null ? null : number(name, text);
   }
@@ -129,16 +140,42 @@ final class CatalogueRoutes {
     return Map.of("dropped", dataset(request));
   }
 
+  /** The list may be long, so it is read in pages, each from the catalogue as it then is. */
   private Object list(ApiRequest request) {
+    String dataset = dataset(request);
+    Catalogue catalogue = services.publications().catalogue(dataset);
+    long last = catalogue.hasPublications() ? catalogue.latest().number() : 0;
+    long first =
+        Math.max(0, last + 1 - request.integer("limit", Integer.MAX_VALUE, 1, Integer.MAX_VALUE));
+    BiFunction<Catalogue, Long, List<PublicationInfo>> page =
+        (now, from) ->
+            now.history(services.publications().files())
+                .from(from)
+                .takeWhile(each -> each.number() <= last)
+                .limit(LISTED_AT_ONCE)
+                .toList();
     return Map.of(
         "publications",
-        catalogue(request).publications().stream().map(each -> Summary.of(each, null)).toList());
+        Stream.iterate(
+                page.apply(catalogue, request.optional("limit") == null ? 0 : first),
+                some -> !some.isEmpty(),
+                some ->
+                    some.size() < LISTED_AT_ONCE
+                        ? List.of()
+                        : page.apply(
+                            services.publications().catalogue(dataset),
+                            some.getLast().number() + 1))
+            .flatMap(List::stream)
+            .map(each -> Summary.of(each, null))
+            .iterator());
   }
 
   private Summary describe(ApiRequest request) {
-    PublicationInfo info =
-        catalogue(request).get(number("publication", request.variable("publication")));
-    return summary(new Publisher.Published(info, info.sources(services.publications().files())));
+    CatalogueReader reader =
+        services
+            .publications()
+            .reader(dataset(request), number("publication", request.variable("publication")));
+    return summary(new Publisher.Published(reader.info(), reader.changeCounts()));
   }
 
   private static Summary summary(Publisher.Published published) {
@@ -149,72 +186,6 @@ final class CatalogueRoutes {
                 each ->
                     new OfSource(each.getKey().isEmpty() ? null : each.getKey(), each.getValue()))
             .toList());
-  }
-
-  private Download published(ApiRequest request) {
-    Predicate<ByteSlice> wanted = ofSource(request);
-    Chosen chosen = choose(request);
-    PublishedEntities published =
-        services.publications().open(chosen.catalogue(), chosen.info().number());
-    int parts = PublishedEntities.parts(chosen.info().records());
-    return PartedTables.download(
-        request,
-        ResultTables::openEntities,
-        parts,
-        (part, rows) ->
-            CatalogueTables.writeRecords(published, HashSpan.part(part, parts), wanted, rows));
-  }
-
-  private Parts publishedParts(ApiRequest request) {
-    Chosen chosen = choose(request);
-    return parts(chosen, chosen.info().records());
-  }
-
-  private Download changes(ApiRequest request) {
-    Predicate<ByteSlice> wanted = ofSource(request);
-    PublishedChanges changes = changesUntil(choose(request), request);
-    int parts = PublishedEntities.parts(changes.storedRows());
-    return PartedTables.download(
-        request,
-        CatalogueTables::openChanges,
-        parts,
-        (part, rows) ->
-            changes.forEach(
-                services.publications().files(),
-                HashSpan.part(part, parts),
-                CatalogueTables.changeWriter(wanted, rows)));
-  }
-
-  private Parts changeParts(ApiRequest request) {
-    Chosen chosen = choose(request);
-    return parts(chosen, changesUntil(chosen, request).storedRows());
-  }
-
-  /** Of a table in parts, the first answers for an unknown source. */
-  private Predicate<ByteSlice> ofSource(ApiRequest request) {
-    String source = request.optional("source");
-    Predicate<ByteSlice> wanted = CatalogueTables.ofSource(source);
-    if (source != null && Objects.requireNonNullElse(request.optional("part"), "0").equals("0")) {
-      Catalogue catalogue = catalogue(request);
-      CatalogueTables.requireKnown(
-          source,
-          catalogue,
-          services.publications().files(),
-          () -> services.publications().snapshot(catalogue, catalogue.latest().number()));
-    }
-    return wanted;
-  }
-
-  private PublishedChanges changesUntil(Chosen chosen, ApiRequest request) {
-    long since = number("since", request.required("since"));
-    return PublishedChanges.between(
-        services.publications().files(), chosen.catalogue(), since, chosen.info().number());
-  }
-
-  private Parts parts(Chosen chosen, long rows) {
-    return new Parts(
-        chosen.info().number(),
-        PartedTables.layout(services.cluster(), PublishedEntities.parts(rows)));
   }
 
   /** The members are read as they are sent, so a look-up holds a few pages. */
@@ -231,9 +202,8 @@ final class CatalogueRoutes {
     if ((id == null) == (record == null)) {
       throw Failure.badInput("give either an entity's id or a record's");
     }
-    PublishedEntities published = publications.latest(dataset(request));
-    return (id != null ? LastingId.parse(id) : published.entityOf(request.required("record")))
-        .flatMap(published::entity)
+    CatalogueReader latest = publications.reader(dataset(request), null);
+    return (id != null ? latest.entity(id) : latest.entityOf(request.required("record")))
         .orElseThrow(
             () ->
                 Failure.notFound(
@@ -243,22 +213,6 @@ final class CatalogueRoutes {
                             id != null
                                 ? "entity " + id + ", and no successor of it"
                                 : "record " + record)));
-  }
-
-  private Chosen choose(ApiRequest request) {
-    String number = request.optional("publication");
-    if (number == null && request.optional("part") != null) {
-      throw Failure.badInput(
-          "part needs publication, so that all parts are of one; the list of parts names it");
-    }
-    Catalogue catalogue = catalogue(request);
-    return new Chosen(
-        catalogue,
-        number == null ? catalogue.latest() : catalogue.get(number("publication", number)));
-  }
-
-  private Catalogue catalogue(ApiRequest request) {
-    return services.publications().catalogue(dataset(request));
   }
 
   private static String dataset(ApiRequest request) {

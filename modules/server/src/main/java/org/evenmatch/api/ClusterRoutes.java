@@ -4,9 +4,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.evenmatch.base.Failure;
+import org.evenmatch.base.FormatVersion;
 import org.evenmatch.durability.Survival;
 import org.evenmatch.membership.Cluster;
 import org.evenmatch.metadata.Member;
+import org.evenmatch.metadata.order.ListOrders;
 import org.evenmatch.store.FileStore;
 import org.jspecify.annotations.Nullable;
 
@@ -19,10 +21,12 @@ final class ClusterRoutes {
       String address,
       String zone,
       String role,
+      String release,
       boolean up,
       boolean voter,
       boolean leader,
       boolean draining,
+      @Nullable String slow,
       int threads,
       long memoryBytes,
       long freeBytes) {}
@@ -30,12 +34,14 @@ final class ClusterRoutes {
   /** Only a leader can tell what the cluster survives. */
   record ClusterView(
       String servedBy,
+      int version,
       int tolerate,
       @Nullable Long underReplicated,
       Survival.@Nullable Losses survives,
       boolean healed,
       String problem,
       List<String> expired,
+      List<OrderRoutes.Following> following,
       List<NodeView> nodes) {}
 
   private final Cluster cluster;
@@ -50,10 +56,10 @@ final class ClusterRoutes {
 
   List<Route> routes() {
     return List.of(
-        Route.get("/health", _ -> new Health(name(), "alive")),
-        Route.get("/ready", _ -> ready()),
-        Route.get("/metrics", _ -> metrics.scrape()),
-        Route.get("/v1/cluster", _ -> view()));
+        Route.get("/health", Rights.EVERYONE, _ -> new Health(name(), "alive")),
+        Route.get("/ready", Rights.EVERYONE, _ -> ready()),
+        Route.get("/metrics", Rights.READERS, _ -> metrics.scrape()),
+        Route.get("/v1/cluster", Rights.READERS, _ -> view()));
   }
 
   /** Refuses what would wait for a failing disk, so that the client turns to another node. */
@@ -75,6 +81,9 @@ final class ClusterRoutes {
 
   private static void requireReady(Cluster cluster) {
     requireWorkingDisk(cluster);
+    if (!cluster.transition().isEmpty()) {
+      throw Failure.notNow(cluster.transition());
+    }
     if (cluster.leader().isEmpty()) {
       throw Failure.notNow("no leader is in reach; 'evenmatch cluster status' shows who is down");
     }
@@ -100,10 +109,12 @@ final class ClusterRoutes {
               member.address(),
               member.zone(),
               member.role().label(),
+              member.release().name(),
               peer.up(),
               peer.voter(),
               member.id().equals(leader),
               peer.draining(),
+              peer.slow() == null ? null : peer.slow().label(),
               member.threads(),
               member.memory(),
               peer.freeBytes()));
@@ -112,12 +123,18 @@ final class ClusterRoutes {
         leader.isEmpty() ? Optional.empty() : Optional.of(store.survival());
     return new ClusterView(
         name(),
+        FormatVersion.current(),
         cluster.tolerate(),
         survival.map(Survival::shortFiles).orElse(null),
         survival.map(Survival::losses).orElse(null),
         survival.filter(Survival::healed).isPresent(),
         survival.map(Survival::unhealed).orElse("no leader is in reach"),
         survival.map(Survival::expired).orElse(List.of()),
+        leader.isEmpty()
+            ? List.of()
+            : cluster.metadata().query(new ListOrders(null, null)).orders().stream()
+                .map(OrderRoutes.Following::of)
+                .toList(),
         nodes);
   }
 

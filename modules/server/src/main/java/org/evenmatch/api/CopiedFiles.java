@@ -1,5 +1,6 @@
 package org.evenmatch.api;
 
+import java.io.ByteArrayInputStream;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
@@ -7,6 +8,7 @@ import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Supplier;
@@ -17,9 +19,11 @@ import org.evenmatch.base.Failure;
 import org.evenmatch.base.NamelessFile;
 import org.evenmatch.base.SyncedFiles;
 import org.evenmatch.service.load.Datasets;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The files of a request in one temporary file, from which they can be read any number of times.
+ * The files of a request, which can be read any number of times. Unless they are small, they lie in
+ * one temporary file.
  */
 final class CopiedFiles implements Closeable {
   /** What a file counts for beside its bytes and its name, so that empty ones are bounded too. */
@@ -27,13 +31,21 @@ final class CopiedFiles implements Closeable {
 
   private static final int MOST_NAME_BYTES = 2 << 20;
 
+  /** Creating a file may wait for the disk's journal. */
+  static final int SMALL_BYTES = 16 << 10;
+
   record Entry(String name, long start, long length) {}
 
   private final List<Entry> entries = new ArrayList<>();
-  private final FileChannel copy;
+  private final Path scratch;
+  private final Runnable admission;
+  private byte[] small = {};
+  private @Nullable FileChannel copy;
 
-  CopiedFiles(Path scratch) throws IOException {
-    copy = NamelessFile.in(SyncedFiles.restoreFolder(scratch));
+  /** The admission may wait, and comes before the disk is used. */
+  CopiedFiles(Path scratch, Runnable admission) {
+    this.admission = admission;
+    this.scratch = scratch;
   }
 
   void addAll(Iterator<Datasets.File> files, long mostBytes, Supplier<Failure> tooLong)
@@ -41,12 +53,15 @@ final class CopiedFiles implements Closeable {
     long names = 0;
     while (files.hasNext()) {
       Datasets.File file = files.next();
-      long start = copy.position();
+      long start = copy == null ? small.length : copy.position();
       long length = append(file.bytes(), mostBytes - start + 1);
       if (start + length > mostBytes) {
         throw tooLong.get();
       }
       names += ENTRY_BYTES + file.name().length();
+      if (names > SMALL_BYTES && copy == null) {
+        copy = spill();
+      }
       if (names > MOST_NAME_BYTES) {
         throw Failure.badInput(
             "the names of the request's files are over the limit of %d MiB; send an archive"
@@ -58,7 +73,18 @@ final class CopiedFiles implements Closeable {
 
   private long append(InputStream bytes, long most) throws IOException {
     try {
-      return IOUtils.copyLarge(bytes, Channels.newOutputStream(copy), 0, most);
+      int first = 0;
+      if (copy == null) {
+        byte[] head = bytes.readNBytes((int) Math.min(most, SMALL_BYTES + 1 - small.length));
+        first = head.length;
+        small = Arrays.copyOf(small, small.length + first);
+        System.arraycopy(head, 0, small, small.length - first, first);
+        if (small.length <= SMALL_BYTES) {
+          return first;
+        }
+        copy = spill();
+      }
+      return first + IOUtils.copyLarge(bytes, Channels.newOutputStream(copy), 0, most - first);
     } catch (IOException e) {
       if (DiskSpace.ranOut(e)) {
         throw new Failure(
@@ -68,12 +94,26 @@ final class CopiedFiles implements Closeable {
     }
   }
 
+  private FileChannel spill() throws IOException {
+    admission.run();
+    copy = NamelessFile.in(SyncedFiles.restoreFolder(scratch));
+    Channels.newOutputStream(copy).write(small);
+    return copy;
+  }
+
+  boolean areSmall() {
+    return copy == null;
+  }
+
   List<Entry> entries() {
     return entries;
   }
 
   /** Reads a file from its start. Only one may be read at a time. */
   InputStream open(Entry file) throws IOException {
+    if (copy == null) {
+      return new ByteArrayInputStream(small, (int) file.start(), (int) file.length());
+    }
     return BoundedInputStream.builder()
         .setInputStream(Channels.newInputStream(copy.position(file.start())))
         .setMaxCount(file.length())
@@ -83,6 +123,6 @@ final class CopiedFiles implements Closeable {
 
   @Override
   public void close() throws IOException {
-    copy.close();
+    IOUtils.close(copy);
   }
 }

@@ -28,9 +28,11 @@ final class CredentialRoutes {
 
   List<Route> routes() {
     return List.of(
-        Route.get(PATH, this::list).taking("source"),
-        Route.post(PATH, changes.change(this::add)).taking("source", "sha256", "position"),
-        Route.delete(PATH, changes.change(this::revoke)).taking("source", "sha256", "position"));
+        Route.get(PATH, Rights.READERS, this::list).taking("source"),
+        Route.post(PATH, Rights.OPERATORS, changes.change(this::add))
+            .taking("source", "sha256", "position"),
+        Route.delete(PATH, Rights.OPERATORS, changes.change(this::revoke))
+            .taking("source", "sha256", "position"));
   }
 
   private Object list(ApiRequest request) {

@@ -12,10 +12,13 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.MemoryUse;
+import org.evenmatch.dataset.NameRules;
 import org.evenmatch.format.ReadOptions;
 import org.evenmatch.format.Reject;
+import org.evenmatch.format.chunk.PaddedIds;
 import org.evenmatch.io.RejectList;
 import org.evenmatch.metadata.BatchReceipt;
+import org.evenmatch.metadata.ProgressTable;
 import org.evenmatch.service.load.BundleOutcome;
 import org.evenmatch.service.load.Caller;
 import org.evenmatch.service.load.Datasets;
@@ -47,12 +50,16 @@ final class DatasetRoutes {
 
   List<Route> routes() {
     return List.of(
-        Route.get("/v1/position", _ -> Map.of("position", positions.of(datasets.position())))
+        Route.get(
+                "/v1/position",
+                Rights.EVERYONE,
+                _ -> Map.of("position", positions.of(datasets.position())))
             .asLight(),
-        Route.get("/v1/datasets", this::list),
-        Route.get("/v1/datasets/{dataset}", this::describe),
-        Route.delete("/v1/datasets/{dataset}", change(this::drop)).taking("position"),
-        Route.post("/v1/datasets/{dataset}/batches", change(this::load))
+        Route.get("/v1/datasets", Rights.READERS, this::list),
+        Route.get("/v1/datasets/{dataset}", Rights.READERS, this::describe),
+        Route.delete("/v1/datasets/{dataset}", Rights.OPERATORS, change(this::drop))
+            .taking("position"),
+        Route.post("/v1/datasets/{dataset}/batches", Rights.OWN_SOURCE, change(this::load))
             .taking(
                 reading(
                     "source",
@@ -60,36 +67,65 @@ final class DatasetRoutes {
                     "footer_bytes",
                     "replace",
                     "max_shrink",
-                    "usual_flaws",
+                    "whole",
+                    "allow_lost_fields",
+                    "unfinished",
                     "rejects",
-                    "prefixed_ids")),
-        Route.post("/v1/datasets/{dataset}/bundles", change(this::loadBundle))
-            .taking(reading("replace", "max_shrink", "usual_flaws", "prefixed_ids")),
-        Route.post("/v1/datasets/{dataset}/deletions", change(this::delete))
-            .taking(reading("source", "file", "footer_bytes")),
-        Route.post("/v1/datasets/{dataset}/undo", change(this::undo)).taking("source", "position"),
-        Route.post("/v1/datasets/{dataset}/uploads/{upload}", this::confirm).taking("position"));
+                    "renamed",
+                    "after",
+                    "mark",
+                    "prefixed_ids",
+                    "suppressed",
+                    "later_wins")),
+        Route.post("/v1/datasets/{dataset}/bundles", Rights.OPERATORS, change(this::loadBundle))
+            .taking(
+                reading(
+                    "replace",
+                    "max_shrink",
+                    "whole",
+                    "allow_lost_fields",
+                    "prefixed_ids",
+                    "suppressed",
+                    "later_wins")),
+        Route.post("/v1/datasets/{dataset}/deletions", Rights.OWN_SOURCE, change(this::delete))
+            .taking(reading("source", "file", "footer_bytes", "pad", "after", "mark")),
+        Route.get(
+                "/v1/datasets/{dataset}/progress",
+                Rights.READERS_AND_OWN_SOURCE,
+                request -> datasets.queries().progress(name(request), request.required("source")))
+            .taking("source"),
+        Route.post("/v1/datasets/{dataset}/undo", Rights.OWN_SOURCE, change(this::undo))
+            .taking("source", "position"),
+        Route.post("/v1/datasets/{dataset}/uploads/{upload}", Rights.OWN_UPLOAD, this::confirm)
+            .taking("position"));
   }
 
   private Object list(ApiRequest request) {
     request.takeShare(MemoryUse.LOOK_UP);
     return Map.of(
-        "datasets", datasets.list(), "dropped_but_published", datasets.droppedButPublished());
+        "datasets",
+        datasets.queries().list(),
+        "dropped_but_published",
+        datasets.queries().droppedButPublished());
   }
 
   private Object describe(ApiRequest request) {
     request.takeShare(MemoryUse.LOOK_UP);
-    return datasets.describe(name(request));
+    return datasets.queries().describe(name(request));
   }
 
-  /** An endpoint that gives a change its key and position, and tells if it was overtaken. */
+  /**
+   * An endpoint that gives a change its key, fingerprint and position, and tells if it was
+   * overtaken.
+   */
   Route.Endpoint change(Change change) {
     return request -> {
       String key = request.idempotencyKey();
-      Caller caller =
+      Caller placed =
           request.optional("position") == null
               ? Caller.withoutPosition(key)
               : new Caller(key, positions.sequenceOf(request.position()));
+      Caller caller = placed.asking(Fingerprints.of(request));
       try {
         return change.apply(request, request.callerSource() == null ? caller : caller.asLibrary());
       } catch (Overtaken overtaken) {
@@ -143,9 +179,10 @@ final class DatasetRoutes {
       BatchReceipt batch =
           datasets.load(
               name(request),
-              caller,
+              stepping(request, dated(caller)),
               ReadOptions.fromParameters(request::optional),
               replacement(request),
+              request.flag("renamed"),
               request.files(),
               rejects == null ? null : reject -> RejectList.add(reject, rejects));
       return new Receipt(batch, rejects);
@@ -177,25 +214,34 @@ final class DatasetRoutes {
   /** Null unless the batch replaces its source. */
   private static @Nullable Replacement replacement(ApiRequest request) {
     Double percent = request.number("max_shrink");
-    boolean usualFlaws = request.flag("usual_flaws");
+    boolean whole = request.flag("whole");
+    boolean lostFields = request.flag("allow_lost_fields");
+    boolean unfinished = request.flag("unfinished");
     if (!request.flag("replace")) {
-      if (percent != null || usualFlaws) {
+      if (unfinished) {
+        throw Failure.badInput("unfinished needs replace");
+      }
+      if (percent != null || whole || lostFields) {
         throw Failure.badInput(
-            (usualFlaws ? "--usual-flaws" : "--max-shrink") + " needs --replace");
+            (whole ? "--whole" : lostFields ? "--allow-lost-fields" : "--max-shrink")
+                + " needs --replace");
       }
       return null;
     }
     if (percent != null && (percent < 0 || percent > 100)) {
       throw Failure.badInput("--max-shrink is a percentage from 0 to 100");
     }
-    return new Replacement(percent == null ? Replacement.DEFAULT.maxShrink() : percent, usualFlaws);
+    return new Replacement(
+        percent == null ? Replacement.DEFAULT.maxShrink() : percent, whole, lostFields, unfinished);
   }
 
   private Object confirm(ApiRequest request) {
     long position = positions.sequenceOf(request.position());
     try {
       return new Receipt(
-          datasets.confirm(name(request), request.variable("upload"), position), null);
+          datasets.confirm(
+              name(request), request.variable("upload"), position, request.callerSource()),
+          null);
     } catch (Overtaken change) {
       throw change.upload() != null
           ? overtaken(request, change, null)
@@ -210,8 +256,42 @@ final class DatasetRoutes {
   private Receipt delete(ApiRequest request, Caller caller) throws IOException {
     BatchReceipt batch =
         datasets.delete(
-            name(request), caller, ReadOptions.fromParameters(request::optional), request.files());
+            name(request),
+            stepping(request, dated(caller)),
+            ReadOptions.fromParameters(request::optional),
+            digits(request),
+            request.files());
     return new Receipt(batch, null);
+  }
+
+  private static int digits(ApiRequest request) {
+    Double digits = request.number("pad");
+    if (digits != null && (digits < 0 || digits > PaddedIds.MOST_DIGITS || digits % 1 != 0)) {
+      throw Failure.badInput("--pad is a number of digits, up to " + PaddedIds.MOST_DIGITS);
+    }
+    return digits == null ? 0 : digits.intValue();
+  }
+
+  /** A batch may change the progress of its source. */
+  private static Caller stepping(ApiRequest request, Caller caller) {
+    String after = request.optional("after");
+    if (after == null && request.all("mark").isEmpty()) {
+      return caller;
+    }
+    if (after == null || !after.matches("[0-9]{1,18}") || request.optional("source") == null) {
+      throw Failure.badInput("marks need a source, and the version of its progress as after");
+    }
+    return caller.taking(ProgressTable.Step.parse(Long.parseLong(after), request.all("mark")));
+  }
+
+  /** A batch's key may state a position. */
+  private Caller dated(Caller caller) {
+    String date = NameRules.dateOfKey(caller.key());
+    if (!date.isEmpty()) {
+      return caller.withKeyDated(
+          positions.sequenceOf(Long.parseLong(date.replaceAll("[^0-9]", ""))));
+    }
+    return caller;
   }
 
   private static String name(ApiRequest request) {

@@ -47,21 +47,27 @@ final class JobRoutes {
 
   List<Route> routes() {
     return List.of(
-        Route.post("/v1/previews", this::preview).taking("matrix"),
-        Route.post("/v1/jobs", this::submit).taking("full"),
-        Route.get("/v1/jobs", this::list).taking("all"),
-        Route.get("/v1/jobs/{job}", this::status).taking("wait").asLight(),
-        Route.delete("/v1/jobs/{job}", this::drop),
+        Route.post("/v1/previews", Rights.OPERATORS, this::preview).taking("matrix"),
+        Route.post("/v1/jobs", Rights.OPERATORS, this::submit).taking("full"),
+        Route.get("/v1/jobs", Rights.READERS, this::list).taking("all"),
+        Route.get("/v1/jobs/{job}", Rights.READERS, this::status).taking("wait").asLight(),
+        Route.delete("/v1/jobs/{job}", Rights.OPERATORS, this::drop),
         Route.post(
                 "/v1/jobs/{job}/cancel",
+                Rights.OPERATORS,
                 request -> Summary.of(runs.cancel(request.variable("job"))))
             .asLight(),
-        Route.get("/v1/jobs/{job}/report", this::report));
+        Route.get("/v1/jobs/{job}/report", Rights.READERS, this::report));
   }
 
   private Object submit(ApiRequest request) throws IOException {
     return Map.of(
-        "job", jobs.submit(request.idempotencyKey(), request.jobFile(), request.flag("full")));
+        "job",
+        jobs.submit(
+            request.idempotencyKey(),
+            Fingerprints.of(request),
+            request.jobFile(),
+            request.flag("full")));
   }
 
   private Object report(ApiRequest request) {

@@ -8,6 +8,7 @@ import java.util.concurrent.Semaphore;
 import java.util.function.BiConsumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.apache.commons.io.function.Uncheck;
 import org.evenmatch.base.Failure;
@@ -16,8 +17,11 @@ import org.evenmatch.evaluate.Evaluation;
 import org.evenmatch.evaluate.Evaluator;
 import org.evenmatch.evaluate.JobOutput;
 import org.evenmatch.evaluate.Labels;
+import org.evenmatch.metadata.batch.DatasetFields;
 import org.evenmatch.service.CommittedJob;
 import org.evenmatch.service.Results;
+import org.evenmatch.suggest.Suggester;
+import org.evenmatch.train.Sampler;
 import org.evenmatch.train.Trainer;
 import org.evenmatch.train.Training;
 import org.evenmatch.train.TrainingFlow;
@@ -49,8 +53,10 @@ final class LabelRoutes {
 
   List<Route> routes() {
     return List.of(
-        Route.post("/v1/trainings", this::train).taking("source"),
-        Route.post("/v1/jobs/{job}/evaluations", this::evaluate)
+        Route.post("/v1/trainings", Rights.OPERATORS, this::train).taking("source"),
+        Route.post("/v1/datasets/{dataset}/suggestions", Rights.OPERATORS, this::suggest)
+            .taking("link", "source", "file"),
+        Route.post("/v1/jobs/{job}/evaluations", Rights.OPERATORS, this::evaluate)
             .taking("source", "file", "min_score", "sweep", "reader"));
   }
 
@@ -59,15 +65,45 @@ final class LabelRoutes {
       String jobFile = request.jobFile();
       TrainingFlow.Request sample = new Trainer(jobFile, null).request();
       request.takeTurn(turn);
-      return train(request, jobFile, () -> null, sample);
+      return fit(request, request.idempotencyKey(), sample, () -> null);
     }
     CopiedFiles files = receive(request, 2);
     String jobFile = ApiRequest.text(files.open(files.entries().getFirst()));
-    TrainingFlow.Request sample;
-    try (var _ = new TrainingMemory(request.budget())) {
-      sample = new Trainer(jobFile, labels(request, files, _ -> {})).request();
+    Supplier<@Nullable Labels> labels = () -> labels(request, files, _ -> {});
+    return fit(request, request.idempotencyKey(), sample(request, jobFile, labels), labels);
+  }
+
+  private Training suggest(ApiRequest request) throws IOException {
+    String dataset = request.variable("dataset");
+    boolean labelled = request.isMultipart() || request.optional("file") != null;
+    CopiedFiles files = labelled ? receive(request, 1) : null;
+    if (files == null) {
+      if (!request.jobFile().isEmpty()) {
+        throw Failure.badInput("send no body, or send labels and name their file in 'file'");
+      }
+      request.takeTurn(turn);
     }
-    return train(request, jobFile, () -> labels(request, files, _ -> {}), sample);
+    DatasetFields.Answer fields = services.cluster().metadata().query(new DatasetFields(dataset));
+    if (!fields.exists()) {
+      throw Failure.notFound("there is no data set named " + dataset);
+    }
+    // Each job file has a key of its own, as a repeat may see other records and write others.
+    String key = request.idempotencyKey();
+    UnaryOperator<String> keyOf = job -> key + " " + job.hashCode();
+    Sampler sampler =
+        new Sampler() {
+          @Override
+          public <T> T draw(TrainingFlow.Request sample, Reader<T> reader) {
+            return LabelRoutes.this.draw(request, keyOf.apply(sample.jobFile()), sample, reader);
+          }
+        };
+    Supplier<@Nullable Labels> labels =
+        () -> files == null ? null : labels(request, files, _ -> {});
+    boolean hasMarc = !fields.marcSources().isEmpty();
+    Boolean link = request.optional("link") == null ? null : request.flag("link");
+    return new Suggester(dataset, fields.names(), hasMarc, link, sampler)
+        .suggest(
+            labelled, job -> fit(request, keyOf.apply(job), sample(request, job, labels), labels));
   }
 
   /** Takes so many files, of which the last has the labels, and only then waits for the turn. */
@@ -149,25 +185,42 @@ final class LabelRoutes {
     };
   }
 
+  private static TrainingFlow.Request sample(
+      ApiRequest request, String jobFile, Supplier<@Nullable Labels> labels) {
+    try (var _ = new TrainingMemory(request.budget())) {
+      return new Trainer(jobFile, labels.get()).request();
+    }
+  }
+
   /** The labels are read twice, as no memory may be held while the cluster draws the sample. */
-  private Training train(
+  private Training fit(
       ApiRequest request,
-      String jobFile,
-      Supplier<@Nullable Labels> labels,
-      TrainingFlow.Request sample) {
+      String key,
+      TrainingFlow.Request sample,
+      Supplier<@Nullable Labels> labels) {
+    return draw(
+        request,
+        key,
+        sample,
+        (files, drawn, heap) -> {
+          Labels known = labels.get();
+          long held = known == null ? 0 : known.heapBytes();
+          return new Trainer(sample.jobFile(), known)
+              .fit(files, drawn, bytes -> heap.accept(held + bytes));
+        });
+  }
+
+  private <T> T draw(
+      ApiRequest request, String key, TrainingFlow.Request sample, Sampler.Reader<T> reader) {
     return services
         .jobs()
-        .train(
-            request.idempotencyKey(),
-            jobFile,
+        .sample(
+            key,
             sample,
             LONGEST_TRAINING,
             (files, drawn) -> {
               try (TrainingMemory memory = new TrainingMemory(request.budget())) {
-                Labels known = labels.get();
-                long held = known == null ? 0 : known.heapBytes();
-                return new Trainer(jobFile, known)
-                    .fit(files, drawn, bytes -> memory.need(held + bytes));
+                return reader.read(files, drawn, memory::need);
               }
             })
         .orElseThrow(() -> HttpFailure.conflict("the training has not ended after a day"));

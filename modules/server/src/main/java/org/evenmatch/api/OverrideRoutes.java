@@ -1,14 +1,17 @@
 package org.evenmatch.api;
 
 import java.io.IOException;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.Semaphore;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.Json;
 import org.evenmatch.base.MemoryUse;
 import org.evenmatch.format.output.TableFormat;
 import org.evenmatch.io.OverrideTables;
 import org.evenmatch.service.load.Caller;
+import org.evenmatch.service.load.Datasets;
 import org.evenmatch.service.load.Overrides;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.StreamReadFeature;
@@ -32,6 +35,9 @@ final class OverrideRoutes {
   private final Overrides overrides;
   private final DatasetRoutes changes;
 
+  /** A table is held whole. */
+  private final Semaphore tables = new Semaphore(1, true);
+
   OverrideRoutes(Overrides overrides, DatasetRoutes changes) {
     this.overrides = overrides;
     this.changes = changes;
@@ -39,8 +45,20 @@ final class OverrideRoutes {
 
   List<Route> routes() {
     return List.of(
-        Route.get(PATH, this::list).taking("format", "resume"),
-        Route.post(PATH, changes.change(this::change)).taking("position"));
+        Route.get(PATH, Rights.READERS, this::list).taking("format", "resume"),
+        Route.post(PATH, Rights.OPERATORS, changes.change(this::change)).taking("position"),
+        Route.post(PATH + "/table", Rights.OPERATORS, changes.change(this::addAll))
+            .taking("file", "footer_bytes", "position"));
+  }
+
+  private Object addAll(ApiRequest request, Caller caller) throws IOException {
+    Iterator<Datasets.File> files = request.files();
+    if (files instanceof MultipartFiles) {
+      throw Failure.badInput("send the one table as the body, with its name as the parameter file");
+    }
+    request.takeTurn(tables);
+    request.takeShare(MemoryUse.LOAD);
+    return overrides.addAll(request.variable("dataset"), caller, files.next());
   }
 
   private Object change(ApiRequest request, Caller caller) throws IOException {
@@ -60,7 +78,7 @@ final class OverrideRoutes {
       // Refused below.
     }
     throw Failure.badInput(
-        "the body must be a JSON object with 'action' (together, apart, split or forget), 'ids' (a"
+        "the body must be a JSON object with 'action' (together, move, apart, split or forget), 'ids' (a"
             + " list of record ids), and perhaps the texts 'by' and 'reason'");
   }
 

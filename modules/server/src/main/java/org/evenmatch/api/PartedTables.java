@@ -74,8 +74,7 @@ final class PartedTables {
   /** Writing rows costs far more than fetching their codes, so parts go round the nodes evenly. */
   static Layout layout(Cluster cluster, int parts) {
     List<Member> live =
-        cluster.peers().stream()
-            .filter(Cluster.Peer::up)
+        Cluster.Peer.best(cluster.peers()).stream()
             .map(Cluster.Peer::member)
             .collect(Collectors.toCollection(ArrayList::new));
     Collections.shuffle(live);

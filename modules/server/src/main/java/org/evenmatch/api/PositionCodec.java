@@ -2,6 +2,7 @@ package org.evenmatch.api;
 
 import java.nio.charset.StandardCharsets;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import org.evenmatch.base.Failure;
@@ -21,8 +22,8 @@ final class PositionCodec {
 
   private final LongPredicate had;
 
-  /** Many changes share one position, which is then checked once. */
-  private volatile long checked = -1;
+  /** Recent numbers that the sequence has had, each plus one. Many changes share a position. */
+  private final AtomicLongArray known = new AtomicLongArray(256);
 
   /** The predicate tells whether the cluster's sequence ever had a number. */
   PositionCodec(Supplier<String> cluster, LongPredicate had) {
@@ -31,13 +32,14 @@ final class PositionCodec {
   }
 
   long of(long sequence) {
+    known.set(slotOf(sequence), sequence + 1);
     return (sequence + offset()) & MASK;
   }
 
   /** The refusal of a foreign position holds no new one, so that no client goes on by itself. */
   long sequenceOf(long position) {
     long sequence = (position - offset()) & MASK;
-    if (position > MASK || (sequence != checked && !had.test(sequence))) {
+    if (position > MASK || (known.get(slotOf(sequence)) != sequence + 1 && !had.test(sequence))) {
       throw new HttpFailure(
           421,
           Failure.notNow(
@@ -45,8 +47,12 @@ final class PositionCodec {
                       + " changed. If you mean this cluster, take a position from GET /v1/position")
                   .formatted(cluster.get(), position)));
     }
-    checked = sequence;
+    known.set(slotOf(sequence), sequence + 1);
     return sequence;
+  }
+
+  private int slotOf(long sequence) {
+    return Math.floorMod(sequence, known.length());
   }
 
   private long offset() {

@@ -3,7 +3,6 @@ package org.evenmatch.api;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
@@ -42,18 +41,35 @@ final class RecordRoutes {
   List<Route> routes() {
     String reader = "/v1/exports/{export}/readers/{reader}";
     return List.of(
-        Route.get("/v1/datasets/{dataset}/records", request -> whole(request, this::begin))
-            .taking("source", "format", "resume"),
-        Route.get("/v1/datasets/{dataset}/records/parts", request -> parts(request, this::begin))
-            .taking("source", "format", "reader"),
-        Route.get("/v1/datasets/{dataset}/merged", request -> whole(request, this::merge))
-            .taking("prefer", "adapt", "publication", "since", "source", "format", "resume"),
-        Route.get("/v1/datasets/{dataset}/merged/parts", request -> parts(request, this::merge))
-            .taking("prefer", "adapt", "publication", "since", "source", "format", "reader"),
-        Route.get("/v1/exports/{export}", request -> holds.during(request, this::download))
+        Route.get(
+                "/v1/datasets/{dataset}/records",
+                Rights.READERS,
+                request -> whole(request, this::begin))
+            .taking("source", "held", "format", "resume"),
+        Route.get(
+                "/v1/datasets/{dataset}/records/parts",
+                Rights.READERS,
+                request -> parts(request, this::begin))
+            .taking("source", "held", "format", "reader"),
+        Route.get(
+                "/v1/datasets/{dataset}/merged",
+                Rights.EVERYONE,
+                request -> whole(request, this::merge))
+            .taking(
+                "prefer", "adapt", "publication", "since", "source", "entity", "format", "resume"),
+        Route.get(
+                "/v1/datasets/{dataset}/merged/parts",
+                Rights.EVERYONE,
+                request -> parts(request, this::merge))
+            .taking(
+                "prefer", "adapt", "publication", "since", "source", "entity", "format", "reader"),
+        Route.get(
+                "/v1/exports/{export}",
+                Rights.MERGED_EXPORT,
+                request -> holds.during(request, this::download))
             .taking("reader", "format", "part", "resume"),
-        new Route("POST", reader, false, true, Set.of(), holds::renew),
-        new Route("DELETE", reader, false, true, Set.of(), holds::release));
+        Route.post(reader, Rights.MERGED_EXPORT, holds::renew).asLight(),
+        Route.delete(reader, Rights.MERGED_EXPORT, holds::release).asLight());
   }
 
   /** No other request knows this export, so it is freed as soon as the answer ends. */
@@ -90,7 +106,11 @@ final class RecordRoutes {
 
   private RunInfo begin(ApiRequest request, RecordExports.Reader reader) {
     return exports.begin(
-        request.variable("dataset"), request.optional("source"), format(request), reader);
+        request.variable("dataset"),
+        request.optional("source"),
+        request.flag("held"),
+        format(request),
+        reader);
   }
 
   private RunInfo merge(ApiRequest request, RecordExports.Reader reader) {
@@ -104,7 +124,8 @@ final class RecordRoutes {
             request.optional("source"),
             request.all("prefer"),
             format(request).label(),
-            new MarcOptions(request.flag("adapt"), request.callerSource())),
+            new MarcOptions(request.flag("adapt"), request.callerSource()),
+            request.optional("entity")),
         reader);
   }
 
@@ -132,6 +153,9 @@ final class RecordRoutes {
 
   private String export(ApiRequest request) {
     String export = request.variable("export");
+    if (export.startsWith(RecordExports.READ + "-") && request.variables().containsKey("reader")) {
+      return export;
+    }
     if (!export.startsWith(RecordExports.KIND + "-")
         && !export.startsWith(RecordExports.MERGED + "-")) {
       throw Failure.notFound("there is no export " + export);

@@ -4,7 +4,6 @@ import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.MemoryUse;
@@ -50,12 +49,13 @@ final class ResultRoutes {
         read("explanation", this::explain, "id_l", "id_r", "min_score", "pair_only"),
         read("plan", this::plan),
         read("verification", this::verify),
-        new Route("POST", reader, false, true, Set.of(), holds::renew),
-        new Route("DELETE", reader, false, true, Set.of(), holds::release));
+        Route.post(reader, Rights.READERS, holds::renew).asLight(),
+        Route.delete(reader, Rights.READERS, holds::release).asLight());
   }
 
   private Route read(String path, JobHolds.Read read, String... parameters) {
-    return Route.get("/v1/jobs/{job}/" + path, request -> holds.during(request, read))
+    return Route.get(
+            "/v1/jobs/{job}/" + path, Rights.READERS, request -> holds.during(request, read))
         .taking(Stream.concat(Stream.of(parameters), Stream.of("reader")).toArray(String[]::new));
   }
 

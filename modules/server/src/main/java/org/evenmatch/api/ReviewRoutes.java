@@ -9,21 +9,27 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.MemoryUse;
-import org.evenmatch.catalogue.Catalogue;
 import org.evenmatch.catalogue.EntitySize;
 import org.evenmatch.catalogue.PublicationInfo;
 import org.evenmatch.catalogue.PublishedEntities;
+import org.evenmatch.catalogue.read.CatalogueReader;
 import org.evenmatch.catalogue.review.ChangePage;
 import org.evenmatch.catalogue.review.PairReasons;
 import org.evenmatch.catalogue.review.ShownRecords;
 import org.evenmatch.catalogue.search.PublishedRecords;
-import org.evenmatch.catalogue.table.ByteSlice;
 import org.evenmatch.dataset.override.Decision;
 import org.evenmatch.entity.stored.EntitySet;
+import org.evenmatch.metadata.RunInfo;
 import org.evenmatch.metadata.batch.ListOverrides;
+import org.evenmatch.service.CommittedJob;
+import org.evenmatch.service.NearestPairs;
+import org.evenmatch.service.ReviewQueue;
+import org.evenmatch.table.ByteSlice;
+import org.jspecify.annotations.Nullable;
 
 /** The short lists and single records that a person reviews. Each answer takes bounded work. */
 final class ReviewRoutes {
@@ -33,6 +39,31 @@ final class ReviewRoutes {
 
   /** A decision names so many records of each side. */
   private static final int SIDE_IDS = 5;
+
+  /** The decisions among more members take the memory of an export. */
+  private static final int FEW_MEMBERS = 1_000;
+
+  /** A queue is made of so many pairs, or of all these if those leave too few cases. */
+  private static final int FIRST_PAIRS = NearestPairs.MOST_PAIRS;
+
+  private static final int MOST_PAIRS = 10_000;
+  private static final int MOST_CASES = 1_000;
+
+  /**
+   * The open cases among so many {@code pairs}.
+   *
+   * @param more whether there may be further cases
+   */
+  private record Queue(
+      long publication,
+      double threshold,
+      int pairs,
+      boolean complete,
+      boolean more,
+      List<ReviewQueue.Case> cases) {}
+
+  /** A publication, and the job that has its pairs. */
+  private record Reviewed(CatalogueReader publication, RunInfo job) {}
 
   private record Overview(
       long publication, String job, long records, long entities, List<String> fields) {}
@@ -72,16 +103,20 @@ final class ReviewRoutes {
 
   List<Route> routes() {
     return List.of(
-        Route.get(DATASET + "published/summary", this::summary),
-        Route.get(DATASET + "published/records", this::records).taking("record", "marc"),
-        Route.get(DATASET + "published/comparison", this::comparison).taking("id_l", "id_r"),
-        Route.get(DATASET + "published/largest", this::largest).taking("offset", "limit"),
-        Route.get(DATASET + "entity/members", this::members)
+        Route.get(DATASET + "published/summary", Rights.READERS, this::summary),
+        Route.get(DATASET + "published/records", Rights.READERS, this::records)
+            .taking("record", "marc"),
+        Route.get(DATASET + "published/comparison", Rights.READERS, this::comparison)
+            .taking("id_l", "id_r"),
+        Route.get(DATASET + "published/largest", Rights.READERS, this::largest)
+            .taking("offset", "limit"),
+        Route.get(DATASET + "review", Rights.READERS, this::queue).taking("below", "limit"),
+        Route.get(DATASET + "entity/members", Rights.READERS, this::members)
             .taking("id", "record", "offset", "limit"),
-        Route.get(DATASET + "publications/{publication}/changes", this::changes)
+        Route.get(DATASET + "publications/{publication}/changes", Rights.EVERYONE, this::changes)
             .taking("source", "start", "limit"),
-        Route.get(DATASET + "overrides/latest", this::decisions)
-            .taking("id_l", "id_r", "offset", "limit"));
+        Route.get(DATASET + "overrides/latest", Rights.READERS, this::decisions)
+            .taking("id_l", "id_r", "entity_of", "offset", "limit"));
   }
 
   private Overview summary(ApiRequest request) {
@@ -93,7 +128,7 @@ final class ReviewRoutes {
                 info.job(),
                 info.records(),
                 info.entities(),
-                List.copyOf(published.snapshot().fields())));
+                List.copyOf(published.batches().fields())));
   }
 
   private Object records(ApiRequest request) {
@@ -114,21 +149,17 @@ final class ReviewRoutes {
 
   private <T> T read(ApiRequest request, BiFunction<PublicationInfo, PublishedRecords, T> reader) {
     request.takeShare(MemoryUse.LOOK_UP);
-    Catalogue catalogue = services.publications().catalogue(request.variable("dataset"));
-    PublicationInfo latest = catalogue.latest();
+    CatalogueReader latest = services.publications().reader(request.variable("dataset"), null);
     List<T> answer = new ArrayList<>();
-    services
-        .publications()
-        .search(
-            catalogue,
-            latest.number(),
-            services.results().holders(),
-            published -> answer.add(reader.apply(latest, published)));
+    latest.search(
+        services.results().holders(),
+        published -> answer.add(reader.apply(latest.info(), published)));
     return answer.getFirst();
   }
 
   private Object largest(ApiRequest request) {
-    PublishedEntities published = services.publications().latest(request.variable("dataset"));
+    PublishedEntities published =
+        services.publications().reader(request.variable("dataset"), null).entities();
     List<EntitySize> all = published.largest().stream().filter(each -> each.members() > 1).toList();
     Function<EntitySize, Large> named =
         each ->
@@ -141,6 +172,61 @@ final class ReviewRoutes {
                     .orElseThrow()
                     .toString());
     return Map.of("total", all.size(), "entities", page(request, all.stream()).map(named).toList());
+  }
+
+  private Queue queue(ApiRequest request) {
+    int limit = request.integer("limit", USUAL_LIMIT, 1, MOST_CASES);
+    Reviewed held = request.waiting(() -> holdLatest(request));
+    try (var _ = services.leases().renew(held.job.id(), null)) {
+      CommittedJob opened = services.results().open(held.job);
+      Queue first = queue(request, held.publication, opened, FIRST_PAIRS, limit);
+      if (first.pairs < FIRST_PAIRS || first.cases.size() == limit) {
+        return first;
+      }
+      request.takeShare(MemoryUse.EXPORT);
+      return queue(request, held.publication, opened, MOST_PAIRS, limit);
+    }
+  }
+
+  /** A standing order drops a publication's job and tables as it goes on. */
+  private Reviewed holdLatest(ApiRequest request) {
+    String dataset = request.variable("dataset");
+    while (true) {
+      CatalogueReader latest = services.publications().reader(dataset, null);
+      try {
+        RunInfo job = services.leases().hold(latest.info().job(), null, false);
+        new PublishedTables(services).keep(request, latest);
+        return new Reviewed(latest, job);
+      } catch (Failure failure) {
+        if (latest.info().number()
+            == services.publications().catalogue(dataset).latest().number()) {
+          throw failure;
+        }
+      }
+    }
+  }
+
+  private Queue queue(
+      ApiRequest request, CatalogueReader latest, CommittedJob job, int depth, int limit) {
+    String dataset = request.variable("dataset");
+    NearestPairs nearest =
+        NearestPairs.of(job, services.results().holders(), !request.flag("below"), depth);
+    PublishedEntities published = latest.entities();
+    List<ReviewQueue.Case> open =
+        ReviewQueue.of(
+            nearest,
+            id -> published.entityOf(id).map(String::valueOf),
+            ids ->
+                List.of(
+                    services.cluster().metadata().query(new ListOverrides(dataset, null, ids))));
+    int pairs = nearest.pairs().size();
+    return new Queue(
+        latest.info().number(),
+        nearest.threshold(),
+        pairs,
+        nearest.complete(),
+        open.size() > limit || (pairs == depth && depth < MOST_PAIRS),
+        open.stream().limit(limit).toList());
   }
 
   private MemberPage members(ApiRequest request) {
@@ -171,30 +257,53 @@ final class ReviewRoutes {
       throw Failure.badInput("start must be the 'next' of an earlier page, not '" + start + "'");
     }
     request.takeShare(MemoryUse.LOOK_UP);
-    return ChangePage.read(
-        services.publications().files(),
-        services.publications().catalogue(request.variable("dataset")).get(number),
-        request.optional("source"),
-        Long.parseLong(start),
-        limit(request));
+    return services
+        .publications()
+        .reader(request.variable("dataset"), number)
+        .changePage(request.optional("source"), Long.parseLong(start), limit(request));
   }
 
   private Object decisions(ApiRequest request) {
-    boolean ofPair = request.optional("id_l") != null || request.optional("id_r") != null;
-    List<String> pair =
-        ofPair ? List.of(request.required("id_l"), request.required("id_r")) : List.of();
-    request.takeShare(ofPair ? MemoryUse.LOOK_UP : MemoryUse.EXPORT);
-    ListOverrides query =
-        new ListOverrides(request.variable("dataset"), null, ofPair ? Set.copyOf(pair) : null);
+    Set<String> among = decidedAmong(request);
+    ListOverrides query = new ListOverrides(request.variable("dataset"), null, among);
     List<Decision> all =
         Stream.of(services.cluster().metadata().query(query))
-            .filter(each -> !ofPair || each.concerns(pair.getFirst(), pair.getLast()))
+            .filter(each -> among == null || each.isAmong(among))
             .toList();
     return Map.of(
         "total",
         all.size(),
         "decisions",
         page(request, all.reversed().stream()).map(Noted::of).toList());
+  }
+
+  /**
+   * The records among which decisions are wanted, or null for all. It takes the memory for them.
+   */
+  private @Nullable Set<String> decidedAmong(ApiRequest request) {
+    String member = request.optional("entity_of");
+    if (request.optional("id_l") != null || request.optional("id_r") != null) {
+      if (member != null) {
+        throw Failure.badInput("give either entity_of, or id_l and id_r");
+      }
+      request.takeShare(MemoryUse.LOOK_UP);
+      return Set.copyOf(List.of(request.required("id_l"), request.required("id_r")));
+    }
+    if (member == null) {
+      request.takeShare(MemoryUse.EXPORT);
+      return null;
+    }
+    IntFunction<List<String>> first =
+        most ->
+            services.publications().membersWith(request.variable("dataset"), null, member, most);
+    List<String> few = first.apply(FEW_MEMBERS + 1);
+    request.takeShare(few.size() > FEW_MEMBERS ? MemoryUse.EXPORT : MemoryUse.LOOK_UP);
+    List<String> members = few.size() > FEW_MEMBERS ? first.apply(Decision.MAX_RECORDS + 1) : few;
+    if (members.size() > Decision.MAX_RECORDS) {
+      throw Failure.badInput(
+          "entity_of takes an entity of at most %,d records".formatted(Decision.MAX_RECORDS));
+    }
+    return Set.copyOf(members);
   }
 
   private static <T> Stream<T> page(ApiRequest request, Stream<T> all) {

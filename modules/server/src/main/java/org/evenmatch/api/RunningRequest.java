@@ -51,7 +51,8 @@ final class RunningRequest implements AutoCloseable {
     void run() throws IOException;
   }
 
-  private record Share(MemoryUse use, long bytes, MemoryBudget.Reservation reservation) {}
+  private record Share(
+      MemoryUse use, long bytes, MemoryBudget.Reservation reservation, List<Semaphore> turns) {}
 
   private final Thread thread = Thread.currentThread();
   private final RequestMemory memory;
@@ -111,6 +112,23 @@ final class RunningRequest implements AutoCloseable {
 
   /** The same for a share of so many bytes. */
   void takeShare(MemoryUse use, long bytes) {
+    takeShare(use, bytes, null);
+  }
+
+  /** The same for a search, which is refused at once if many of its kind wait already. */
+  void takeSearchShare(boolean quick) {
+    long waiting =
+        quick ? budget().waiting(MemoryUse.SEARCH) : memory.longSearches().getQueueLength();
+    if (waiting >= memory.waitingSearches()) {
+      throw Failure.notNow("this node has more searches waiting than it can answer in time");
+    }
+    takeShare(
+        MemoryUse.SEARCH,
+        budget().quota(MemoryUse.SEARCH).share(),
+        quick ? null : memory.longSearches());
+  }
+
+  private void takeShare(MemoryUse use, long bytes, @Nullable Semaphore ofKind) {
     synchronized (this) {
       if (share != null && share.use() == use && share.bytes() == bytes) {
         return;
@@ -118,33 +136,42 @@ final class RunningRequest implements AutoCloseable {
     }
     giveShareBack();
     watchHeap();
-    Semaphore turn = turnAt(use);
-    if (turn != null) {
-      Waits.acquire(turn, 1);
-    }
+    List<Semaphore> taken = new ArrayList<>(2);
     MemoryBudget.Reservation reservation = null;
     try {
+      for (Semaphore turn : Arrays.asList(turnAt(use), ofKind)) {
+        if (turn != null) {
+          Waits.acquire(turn, 1);
+          taken.add(turn);
+        }
+      }
       reservation = budget().reserve(use, bytes, Runnable::run);
       synchronized (this) {
-        share = new Share(use, bytes, reservation);
+        share = new Share(use, bytes, reservation, taken);
       }
     } catch (RuntimeException | OutOfMemoryError e) {
-      release(use, reservation);
+      release(reservation, taken);
       throw e;
     }
   }
 
   private @Nullable Semaphore turnAt(MemoryUse use) {
-    return source != null && use == MemoryUse.EXPORT ? source.exports() : null;
+    if (source == null) {
+      return null;
+    }
+    return use == MemoryUse.EXPORT
+        ? source.exports()
+        : use == MemoryUse.SEARCH ? source.searches() : null;
   }
 
-  private void release(MemoryUse use, MemoryBudget.@Nullable Reservation reservation) {
+  /** It allocates nothing, as it also runs in a full heap. */
+  private static void release(
+      MemoryBudget.@Nullable Reservation reservation, List<Semaphore> taken) {
     if (reservation != null) {
       reservation.close();
     }
-    Semaphore turn = turnAt(use);
-    if (turn != null) {
-      turn.release();
+    while (!taken.isEmpty()) {
+      taken.removeLast().release();
     }
   }
 
@@ -169,7 +196,7 @@ final class RunningRequest implements AutoCloseable {
 
   synchronized void giveShareBack() {
     if (share != null) {
-      release(share.use(), share.reservation());
+      release(share.reservation(), share.turns());
       share = null;
     }
   }
@@ -309,9 +336,9 @@ final class RunningRequest implements AutoCloseable {
   }
 
   private synchronized boolean isAwaited() {
-    Semaphore turn = share == null ? null : turnAt(share.use());
+
     return Arrays.stream(MemoryUse.values()).anyMatch(use -> budget().isHeldUpBy(thread, use))
-        || (turn != null && turn.hasQueuedThreads());
+        || (share != null && share.turns().stream().anyMatch(Semaphore::hasQueuedThreads));
   }
 
   private static boolean isLongAgo(long nanos) {

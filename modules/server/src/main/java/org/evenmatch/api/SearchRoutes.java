@@ -8,21 +8,22 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import org.apache.commons.io.function.Uncheck;
 import org.evenmatch.base.MemoryBudget;
-import org.evenmatch.catalogue.Catalogue;
+import org.evenmatch.catalogue.read.CatalogueReader;
 import org.evenmatch.catalogue.search.MatchSearch;
 import org.evenmatch.catalogue.search.NewRecords;
-import org.evenmatch.catalogue.search.PublishedRecords;
 import org.evenmatch.catalogue.search.WordSearch;
+import org.evenmatch.files.FileWork;
 import org.evenmatch.format.ReadOptions;
 import org.evenmatch.format.output.TableFormat;
 
 /** Searching the published records, by words or by new records. */
 final class SearchRoutes {
   private interface Search {
-    void write(PublishedRecords published, TableFormat format, OutputStream out);
+    void write(
+        CatalogueReader reader, FileWork.Runner holders, TableFormat format, OutputStream out);
   }
 
   /** So many requests may have their files on the node's disk. */
@@ -47,42 +48,53 @@ final class SearchRoutes {
             "publication",
             "resume"));
     return List.of(
-        Route.get("/v1/datasets/{dataset}/find", this::find)
-            .taking("where", "isbn", "after", "limit", "publication", "format", "resume"),
-        new Route("POST", "/v1/datasets/{dataset}/match", false, false, matching, this::match));
+        Route.get("/v1/datasets/{dataset}/find", Rights.EVERYONE, this::find)
+            .taking("where", "isbn", "after", "limit", "publication", "format", "resume")
+            .asSearch(),
+        Route.post("/v1/datasets/{dataset}/match", Rights.EVERYONE, this::match)
+            .taking(matching.toArray(String[]::new))
+            .asSearch());
   }
 
   private Download find(ApiRequest request) {
     int limit = request.integer("limit", Integer.MAX_VALUE, 1, Integer.MAX_VALUE);
     return table(request)
         .apply(
-            (published, format, out) ->
-                new WordSearch(
-                        published,
-                        request.all("where"),
-                        request.optional("isbn"),
-                        request.optional("after"),
-                        limit)
-                    .write(format, out));
+            false,
+            (reader, holders, format, out) ->
+                reader.search(
+                    holders,
+                    published ->
+                        new WordSearch(
+                                published,
+                                request.all("where"),
+                                request.optional("isbn"),
+                                request.optional("after"),
+                                limit)
+                            .write(format, out)));
   }
 
   private Download match(ApiRequest request) throws IOException {
     Double minScore = request.number("min_score");
-    Function<Search, Download> table = table(request);
+    BiFunction<Boolean, Search, Download> table = table(request);
     ReadOptions options =
         ReadOptions.fromParameters(
             name -> request.optional(name.equals("format") ? "input_format" : name));
     CopiedFiles files =
-        request.copyFiles(copies, NewRecords.MOST_FILE_BYTES, NewRecords::filesTooLong);
+        request.copySearchFiles(copies, NewRecords.MOST_FILE_BYTES, NewRecords::filesTooLong);
     return table.apply(
-        (published, format, out) ->
-            MatchSearch.write(
-                published,
-                read(files, new NewRecords(options, published), request.budget()),
-                minScore,
-                format,
-                out,
-                request::warn));
+        files.areSmall(),
+        (reader, holders, format, out) ->
+            reader.match(
+                holders,
+                target ->
+                    MatchSearch.write(
+                        target,
+                        read(files, new NewRecords(options, target), request.budget()),
+                        minScore,
+                        format,
+                        out,
+                        request::warn)));
   }
 
   private static NewRecords read(CopiedFiles files, NewRecords records, MemoryBudget budget) {
@@ -94,25 +106,18 @@ final class SearchRoutes {
   }
 
   /** Fixes the publication and the format, so that either is refused before a file is read. */
-  private Function<Search, Download> table(ApiRequest request) {
+  private BiFunction<Boolean, Search, Download> table(ApiRequest request) {
     TableFormat format =
         TableFormat.named(Objects.requireNonNullElse(request.optional("format"), "csv"));
-    Catalogue catalogue = services.publications().catalogue(request.variable("dataset"));
-    String asked = request.optional("publication");
-    long number =
-        asked == null ? catalogue.latest().number() : CatalogueRoutes.number("publication", asked);
-    return search ->
-        PartedTables.download(
-            request,
-            format,
-            1,
-            (_, _, out) ->
-                services
-                    .publications()
-                    .search(
-                        catalogue,
-                        number,
-                        services.results().holders(),
-                        published -> search.write(published, format, out)));
+    CatalogueReader reader = new PublishedTables(services).withRecords(request);
+    return (quick, search) ->
+        new Download(
+            format.contentType(),
+            ResumedStream.from(
+                request.optional("resume"),
+                out -> {
+                  request.takeSearchShare(quick);
+                  search.write(reader, services.results().holders(), format, out);
+                }));
   }
 }

@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Supplier;
@@ -16,8 +15,6 @@ import org.evenmatch.dataset.NameRules;
 import org.evenmatch.membership.Cluster;
 import org.evenmatch.metadata.CredentialTable;
 import org.evenmatch.metadata.Metadata;
-import org.evenmatch.metadata.StagedBatch;
-import org.evenmatch.metadata.batch.FindStagedBatch;
 import org.evenmatch.metadata.reference.DroppedButPublished;
 import org.evenmatch.rpc.TlsRpc;
 import org.evenmatch.security.Credentials;
@@ -81,17 +78,11 @@ final class SourceCaller {
       Route route,
       Map<String, String> variables)
       throws IOException {
-    SourceRights.requireOpen(route, source);
+    route.rights().requireOpen(source);
     String dataset = variables.get("dataset");
     ApiRequest admitted =
-        new ApiRequest(
-            withOwnKey(request),
-            untilRevoked(body),
-            running,
-            route,
-            withOwnUpload(variables),
-            source);
-    SourceRights.require(route, admitted, source);
+        new ApiRequest(withOwnKey(request), untilRevoked(body), running, route, variables, source);
+    route.rights().require(admitted, source);
     // A load is refused too, as it would open the publications again.
     if (dataset != null && metadata.query(new DroppedButPublished(dataset)).length > 0) {
       throw Failure.notFound(
@@ -108,25 +99,14 @@ final class SourceCaller {
     }
     byte[] scoped = (source + ":" + NameRules.key(key)).getBytes(StandardCharsets.UTF_8);
     HttpFields headers =
-        HttpFields.build(request.getHeaders()).put(KEY, Credentials.sha256(scoped));
+        HttpFields.build(request.getHeaders())
+            .put(KEY, NameRules.dateOfKey(key) + Credentials.sha256(scoped));
     return new Request.Wrapper(request) {
       @Override
       public HttpFields getHeaders() {
         return headers;
       }
     };
-  }
-
-  /** Another source's waiting upload looks like one that does not exist. */
-  private Map<String, String> withOwnUpload(Map<String, String> variables) {
-    Map<String, String> visible = new HashMap<>(variables);
-    visible.computeIfPresent(
-        "upload",
-        (_, id) -> {
-          StagedBatch staged = metadata.query(new FindStagedBatch(id)).staged();
-          return staged != null && source.equals(staged.batch().source()) ? id : "";
-        });
-    return visible;
   }
 
   private static @Nullable String sourceOf(Metadata metadata, String sha256) {

@@ -9,7 +9,12 @@ import org.evenmatch.base.MemoryUse;
 /** Keeps each source to a part of what a node has, so that the others get the rest. */
 final class SourceTurns {
   /** What the requests of one source take turns at. */
-  record Turns(Semaphore threads, Semaphore loads, Semaphore exports, Semaphore copies) {}
+  record Turns(
+      Semaphore threads,
+      Semaphore loads,
+      Semaphore exports,
+      Semaphore searches,
+      Semaphore copies) {}
 
   private record Used(Turns turns, int requests) {}
 
@@ -37,7 +42,15 @@ final class SourceTurns {
     if (used == null) {
       Semaphore threads = new Semaphore(memory.threads() / 8, true);
       Semaphore copies = new Semaphore(COPIES, true);
-      used = new Used(new Turns(threads, half(MemoryUse.LOAD), half(MemoryUse.EXPORT), copies), 0);
+      used =
+          new Used(
+              new Turns(
+                  threads,
+                  half(MemoryUse.LOAD),
+                  half(MemoryUse.EXPORT),
+                  half(MemoryUse.SEARCH),
+                  copies),
+              0);
     }
     if (used.requests() + more > 0) {
       bySource.put(source, new Used(used.turns(), used.requests() + more));
@@ -46,6 +59,6 @@ final class SourceTurns {
   }
 
   private Semaphore half(MemoryUse use) {
-    return new Semaphore(Math.max(1, memory.budget().quota(use).atOnce() / 2), true);
+    return RequestMemory.half(memory.budget(), use);
   }
 }

@@ -16,6 +16,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
+import org.evenmatch.base.FormatVersion;
 import org.evenmatch.consensus.AdminService;
 import org.evenmatch.consensus.NodeStatus;
 import org.evenmatch.consensus.RemoteMetadata;
@@ -28,6 +29,7 @@ import org.evenmatch.membership.Retry;
 import org.evenmatch.membership.Threads;
 import org.evenmatch.metadata.Ancestry;
 import org.evenmatch.metadata.Metadata;
+import org.evenmatch.metadata.order.ListOrders;
 import org.evenmatch.rpc.AdminCalls;
 import org.evenmatch.rpc.Operation;
 import org.evenmatch.rpc.Rpc.Nothing;
@@ -72,6 +74,8 @@ public final class AdminClient {
     this.cluster = cluster;
     this.addresses = addresses;
     this.learned = learned;
+    // Its calls must be readable whatever the version of the cluster.
+    FormatVersion.awaitCluster();
   }
 
   /** A client for the cluster of this id, which asks these nodes too. */
@@ -242,6 +246,19 @@ public final class AdminClient {
           .map(leader -> leader.query(new AssessSurvival(report.boots(_ -> true), report.votes())));
     } catch (Failure noLongerLeading) {
       return Optional.empty();
+    }
+  }
+
+  /** The standing orders, or none without a leader. */
+  public List<ListOrders.Status> orders(ClusterReport report) {
+    try {
+      return report
+          .leader()
+          .map(leader -> metadataAt(leader.self().member().address()))
+          .map(leader -> leader.query(new ListOrders(null, null)).orders())
+          .orElse(List.of());
+    } catch (Failure noLongerLeading) {
+      return List.of();
     }
   }
 

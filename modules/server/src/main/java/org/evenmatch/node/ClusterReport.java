@@ -4,6 +4,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -155,6 +156,14 @@ public record ClusterReport(
     return answers.values().stream()
         .filter(node -> node.holdsLog() && node.cluster().equals(cluster))
         .count();
+  }
+
+  /** The cluster's version, as far as the nodes that answer know it. */
+  public OptionalInt version() {
+    return answers.values().stream()
+        .filter(node -> !node.cluster().isEmpty())
+        .mapToInt(node -> node.hello().oldest())
+        .max();
   }
 
   /** Why there is no leader. */

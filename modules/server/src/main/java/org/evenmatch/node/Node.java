@@ -2,9 +2,9 @@ package org.evenmatch.node;
 
 import java.util.ArrayDeque;
 import java.util.Map;
+import java.util.concurrent.Future;
 import org.evenmatch.api.Api;
 import org.evenmatch.base.MemoryBudget;
-import org.evenmatch.dataset.compact.Compaction;
 import org.evenmatch.exchange.ExchangeWarmUp;
 import org.evenmatch.execution.ExecutionService;
 import org.evenmatch.execution.coordinator.FlowFactory;
@@ -18,13 +18,14 @@ import org.evenmatch.service.CommittedJobs;
 import org.evenmatch.service.Entities;
 import org.evenmatch.service.Jobs;
 import org.evenmatch.service.ReadLeases;
-import org.evenmatch.service.RecordExports;
 import org.evenmatch.service.ResultCalls;
 import org.evenmatch.service.Results;
 import org.evenmatch.service.Verifier;
-import org.evenmatch.service.catalogue.MergedExports;
+import org.evenmatch.service.catalogue.Archiver;
+import org.evenmatch.service.catalogue.Harvests;
 import org.evenmatch.service.catalogue.Publications;
 import org.evenmatch.service.catalogue.Publisher;
+import org.evenmatch.service.follow.Follower;
 import org.evenmatch.service.load.Compactor;
 import org.evenmatch.service.load.Datasets;
 import org.evenmatch.service.load.Overrides;
@@ -38,39 +39,28 @@ public final class Node implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);
 
   private final ArrayDeque<AutoCloseable> services = new ArrayDeque<>();
+  private final ExecutionService stages;
+  private final Api api;
 
   public Node(NodeConfig config, DataFolder folder, TlsRpc rpc, Cluster cluster) {
-    FileStore store = own(new FileStore(folder.part("store"), cluster, rpc));
+    MemoryBudget budget = Worker.budget(cluster.self().member());
+    FileStore store = own(new FileStore(folder.part("store"), cluster, rpc, budget));
     own(new GridRouter(cluster.self().member().id(), rpc, cluster::peers, store::partners));
     RunClient runs = new RunClient(cluster);
     CommittedJobs committed = new CommittedJobs(cluster.metadata(), runs, store);
-    Map<String, FlowFactory> flows =
-        Map.of(
-            Jobs.MATCH,
-            Jobs::matchFlow,
-            Jobs.PREVIEW,
-            (run, snapshot) -> Jobs.previewFlow(run, snapshot.get()),
-            Jobs.TRAINING,
-            (run, snapshot) -> Jobs.trainingFlow(run, snapshot.get()),
-            Entities.KIND,
-            (run, pinned) -> Entities.flow(committed, run, pinned),
-            RecordExports.KIND,
-            (run, snapshot) -> RecordExports.flow(run, snapshot.get()),
-            RecordExports.MERGED,
-            (run, snapshot) -> MergedExports.flow(run, snapshot.get()),
-            Publisher.KIND,
-            (run, snapshot) -> Publisher.flow(cluster.metadata(), committed, run, snapshot.get()),
-            Compaction.KIND,
-            (run, _) -> Compactor.flow(run));
-    MemoryBudget budget = Worker.budget(cluster.self().member());
-    ExecutionService stages =
-        own(new ExecutionService(cluster, rpc, store, folder.part("scratch"), budget, flows));
+    Map<String, FlowFactory> flows = RunKinds.flows(cluster.metadata(), store, committed);
+    stages = own(new ExecutionService(cluster, rpc, store, folder.part("scratch"), budget, flows));
     Datasets datasets = new Datasets(cluster, rpc, store, folder.part("uploads"), budget);
     Compactor.start(cluster);
-    Entities entities = new Entities(runs, store, committed, folder.part("uploads"));
-    Publications publications = new Publications(cluster, store);
-    ResultCalls calls = new ResultCalls(cluster, rpc, store);
-    Api api =
+    Archiver.start(cluster, store, runs);
+    Entities entities =
+        new Entities(runs, store, stages.cache(), committed, folder.part("uploads"));
+    Publications publications = new Publications(cluster, store, stages.cache());
+    Publisher publisher = new Publisher(cluster, store, runs, committed, entities);
+    Follower.start(rpc, new Follower.Services(cluster, store, runs, entities, publisher));
+    ResultCalls calls = new ResultCalls(cluster, rpc, store, stages.cache());
+    stages.lookUpThrough(calls);
+    api =
         new Api(
             rpc,
             budget,
@@ -86,8 +76,9 @@ public final class Node implements AutoCloseable {
                 new Results(committed, calls),
                 entities,
                 new Verifier(store, store::check, committed, calls),
-                new Publisher(cluster, store, runs, committed, entities),
-                publications));
+                publisher,
+                publications,
+                new Harvests(cluster, publications.files(), datasets.scratch())));
     own(api);
     own(IdleGc.start(stages::isIdle, api::requests));
     ExchangeWarmUp warmUp =
@@ -96,6 +87,20 @@ public final class Node implements AutoCloseable {
             stages, datasets::isLoading, warmUp, config.data(), config.threads(), config.crowded())
         .start();
     LOG.info("node {} serves at {}", config.name(), cluster.self().member().address());
+  }
+
+  /** Whether no run would have to repeat a task without this node. */
+  boolean holdsNoWork() {
+    return stages.totals().tasksRunning() == 0 && stages.partitions().isEmpty();
+  }
+
+  void announceStop() {
+    api.announceStop();
+  }
+
+  /** See {@link Api#finishRequests}. */
+  Future<?> finishRequests() {
+    return api.finishRequests();
   }
 
   /** Closes the service when the node stops. */

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param credentials the folder with the cluster's credentials
  * @param listen the host and port to listen on; voters use the next port too
  * @param advertise the host and port that others call
+ * @param probePort for plain probes, or 0 for none
  * @param seeds addresses of nodes to ask for the leader
  * @param role null for the one that the folder has
  * @param moved whether a copied folder is meant to stay in its cluster
@@ -24,6 +25,7 @@ public record NodeConfig(
     Path credentials,
     String listen,
     String advertise,
+    int probePort,
     List<String> seeds,
     String zone,
     Member.@Nullable Role role,

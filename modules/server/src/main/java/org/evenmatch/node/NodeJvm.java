@@ -9,6 +9,7 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
+import java.security.Security;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -40,6 +41,8 @@ public record NodeJvm(int threads, long memory) {
           "-XX:Tier4MinInvocationThreshold=10",
           "-XX:Tier4BackEdgeThreshold=1000000");
 
+  private static final int SIGHUP = 1;
+  private static final MemorySegment SIG_IGN = MemorySegment.ofAddress(1);
   private static final String TUNED = "evenmatch.tuned";
   private static final String MAIN = "org.evenmatch.cli.Main";
   private static final Pattern SIZE =
@@ -109,6 +112,19 @@ public record NodeJvm(int threads, long memory) {
     return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
   }
 
+  /**
+   * A restarted node may have another address under its old name, and Java would keep the old one
+   * for 30 s. This must come before the first look-up.
+   */
+  public static void lookNamesUpOften() {
+    Security.setProperty("networkaddress.cache.ttl", "1");
+    Security.setProperty("networkaddress.cache.negative.ttl", "1");
+    // The last answer serves while the name server fails.
+    Security.setProperty("networkaddress.cache.stale.ttl", "3600");
+    // For Raft's gRPC, which has a cache of its own.
+    System.setProperty("networkaddress.cache.ttl", "1");
+  }
+
   /** Whether this process was started by {@link #command}. */
   public static boolean isCurrent() {
     return Boolean.getBoolean(TUNED);
@@ -156,7 +172,7 @@ public record NodeJvm(int threads, long memory) {
     command.add("-XX:CompileCommand=quiet");
     command.addAll(optimizerThresholds());
     command.addAll(Scorers.JVM_OPTIONS);
-    // Inlined, the transport's layers of streams make huge units, which each new path throws away.
+    // Inlined, the transport's nested streams make huge units, which each new path throws away.
     command.add("-XX:CompileCommand=dontinline,org.evenmatch.rpc.*::*");
 
     // The optimizing compiler gives up at once on a method with so low a limit.
@@ -209,6 +225,12 @@ public record NodeJvm(int threads, long memory) {
     Linker linker = Linker.nativeLinker();
     AddressLayout pointer = ValueLayout.ADDRESS;
     try (Arena arena = Arena.ofConfined()) {
+      // Operators send SIGHUP after a change of certificates. An ignored signal stays so.
+      linker
+          .downcallHandle(
+              linker.defaultLookup().findOrThrow("signal"),
+              FunctionDescriptor.of(pointer, ValueLayout.JAVA_INT, pointer))
+          .invokeWithArguments(SIGHUP, SIG_IGN);
       linker
           .downcallHandle(
               linker.defaultLookup().findOrThrow("execve"),

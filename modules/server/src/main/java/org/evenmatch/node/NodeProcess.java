@@ -1,8 +1,10 @@
 package org.evenmatch.node;
 
 import java.time.Duration;
+import org.evenmatch.api.ProbeServer;
 import org.evenmatch.api.StartupApi;
 import org.evenmatch.base.Compression;
+import org.evenmatch.base.FormatVersion;
 import org.evenmatch.consensus.LiveCluster;
 import org.evenmatch.membership.Address;
 import org.evenmatch.membership.DataFolder;
@@ -28,14 +30,20 @@ public final class NodeProcess {
   public static String run(NodeConfig config) {
     OutOfMemoryHandler.haltsThisProcess();
     Compression.load();
+    FormatVersion.awaitCluster();
     Credentials credentials = Credentials.load(config.credentials(), Role.NODE);
     Address listen = Address.parse(config.listen());
     String host = Address.parse(config.advertise()).host();
-    try (DataFolder folder = DataFolder.open(config.data());
+    try (Shutdown shutdown = new Shutdown();
+        DataFolder folder = DataFolder.open(config.data());
         TlsRpc rpc = new TlsRpc(credentials, listen.host(), listen.port(), host);
         LiveCluster cluster =
             new LiveCluster(
-                rpc, folder, member(config, folder), listen, config.seeds(), credentials)) {
+                rpc, folder, member(config, folder), listen, config.seeds(), credentials);
+        ProbeServer _ =
+            config.probePort() == 0
+                ? null
+                : new ProbeServer(listen.host(), config.probePort(), cluster)) {
       LOG.info("node {} listens on {}", config.name(), listen);
       if (!Threads.await(cluster.joined(), STAND_IN_AFTER)) {
         rpc.mount(new StartupApi(config.name(), cluster::trouble));
@@ -44,7 +52,8 @@ public final class NodeProcess {
         LOG.info("not joined yet: {}", cluster.trouble());
       }
       Threads.get(cluster.joined());
-      try (Node _ = new Node(config, folder, rpc, cluster)) {
+      try (Node node = new Node(config, folder, rpc, cluster)) {
+        shutdown.serving(node, cluster);
         cluster.serve();
         return Threads.get(cluster.expelled());
       }

@@ -34,6 +34,10 @@ public final class CommittedJobs {
     this.files = files;
   }
 
+  FileSource files() {
+    return files;
+  }
+
   /** Fails with NOT_NOW before the commit, and with JOB_ENDED if there will be none. */
   public CommittedJob open(String job) {
     return open(requireJob(runs.info(job)));

@@ -1,24 +1,29 @@
 package org.evenmatch.service;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
+import org.evenmatch.base.ValueCache;
 import org.evenmatch.base.Wire;
 import org.evenmatch.dataset.override.Decision;
 import org.evenmatch.dataset.read.RecordLookup;
 import org.evenmatch.entity.EntityFlow;
 import org.evenmatch.entity.IncrementalEntityFlow;
+import org.evenmatch.entity.component.EntityJob;
 import org.evenmatch.entity.explain.EntityExplainer;
-import org.evenmatch.entity.stored.EntityRanking;
 import org.evenmatch.entity.stored.EntitySet;
 import org.evenmatch.entity.stored.LargestEntities;
 import org.evenmatch.execution.coordinator.FlowFactory;
@@ -27,10 +32,13 @@ import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSource;
 import org.evenmatch.files.FileWork;
 import org.evenmatch.job.JobFile;
+import org.evenmatch.job.JobSpec;
+import org.evenmatch.job.LinkedSources;
 import org.evenmatch.match.MatchResult;
 import org.evenmatch.metadata.Run;
 import org.evenmatch.metadata.RunInfo;
 import org.evenmatch.record.Column;
+import org.evenmatch.table.FoldedLayers;
 import org.evenmatch.task.Flow;
 import org.jspecify.annotations.Nullable;
 
@@ -41,34 +49,32 @@ public final class Entities {
 
   private static final int FEW = 16;
 
+  /** Formats before 8 stored entities up to this revision. */
+  private static final int OLDER_REVISION = 3;
+
   /**
    * A run's input.
    *
    * @param asked every limit from this up to {@code minScore} selects the same pairs; null before
    *     format 6
-   * @param toRank if not null, the run only finds the largest entities of this stored set
    * @param replacesLost true if earlier entities for this limit were lost
+   * @param folds not null for a round of a standing order
    */
+  @JsonIgnoreProperties("toRank") // Formats 6 and 7 had runs that only ranked a set.
   record Request(
       double minScore,
       @Nullable Double asked,
-      @Nullable FileRef toRank,
-      @Nullable Boolean replacesLost) {
-    Request(double minScore, @Nullable Double asked, @Nullable FileRef toRank) {
-      this(minScore, asked, toRank, null);
-    }
-
-    static Request of(CommittedJob job, @Nullable Double minScore) {
-      return new Request(
-          lowest(job, minScore), minScore == null ? job.spec().threshold() : minScore, null);
-    }
-
+      @Nullable Boolean replacesLost,
+      @Nullable Folds folds) {
     boolean serves(Request later) {
       return asked != null
           && later.asked != null
           && Math.max(asked, later.asked) <= Math.min(minScore, later.minScore);
     }
   }
+
+  /** The fold that a round adopts, if any. It is the last of the run's inputs. */
+  record Folds(@Nullable String run) {}
 
   private record Key(String job, @Nullable Double minScore) {}
 
@@ -78,12 +84,15 @@ public final class Entities {
 
   private final RunClient runs;
   private final FileSource files;
+  private final ValueCache cache;
   private final CommittedJobs committed;
   private final Path scratch;
   private final Cache<Key, Opened> kept =
       Caffeine.newBuilder().maximumSize(1).executor(Runnable::run).build();
 
-  public Entities(RunClient runs, FileSource files, CommittedJobs committed, Path scratch) {
+  public Entities(
+      RunClient runs, FileSource files, ValueCache cache, CommittedJobs committed, Path scratch) {
+    this.cache = cache;
     this.scratch = scratch;
     this.runs = runs;
     this.files = files;
@@ -93,47 +102,56 @@ public final class Entities {
   /** The flow of a run of this {@link #KIND}, which has the snapshot of its job. */
   public static Flow flow(CommittedJobs committed, RunInfo run, FlowFactory.Pinned pinned) {
     Request request = Wire.decode(run.input(), Request.class);
-    if (request.toRank != null) {
-      return new EntityRanking(pinned.get(), request.toRank);
-    }
-    CommittedJob job = committed.open(run.pin());
-    EntityFlow full =
-        new EntityFlow(
-            pinned.get(),
-            job.manifest(),
-            job.yaml(),
-            request.minScore(),
-            job.result().commonValues(),
-            pinned.overridesOf(run));
+    RunInfo job = pinned.read(run.pin(), Run::info);
+    List<Decision> overrides = pinned.overridesOf(run);
+    Supplier<EntityFlow> full =
+        () -> {
+          CommittedJob opened = committed.open(job);
+          return new EntityFlow(
+              pinned.get(),
+              opened.manifest(),
+              opened.yaml(),
+              request.minScore(),
+              opened.result().commonValues(),
+              overrides);
+        };
     if (run.inputRuns().isEmpty()) {
-      return full;
+      return full.get();
     }
     RunInfo entities = pinned.read(run.inputRuns().getFirst(), Run::info);
     RunInfo earlier = pinned.read(entities.pin(), Run::info);
+    String fold = request.folds == null ? null : request.folds.run;
+    FoldedLayers folded =
+        fold != null
+            ? FoldOutcome.of(pinned.read(fold, Run::info)).layers(committed.files())
+            : request.folds != null ? FoldedLayers.NOT_YET : FoldedLayers.NEVER;
     List<MatchResult> since =
-        Stream.concat(run.inputRuns().stream().skip(1), Stream.of(job.id()))
-            .map(id -> resultOf(pinned.read(id, Run::info)))
+        Stream.concat(
+                run.inputRuns().stream()
+                    .skip(1)
+                    .filter(id -> !id.equals(fold))
+                    .map(id -> pinned.read(id, Run::info)),
+                Stream.of(job))
+            .map(Entities::resultOf)
             .toList();
     return new IncrementalEntityFlow(
-        full,
+        new IncrementalEntityFlow.Later(
+            new EntityJob.Shared(yamlOf(job), request.minScore(), false),
+            overrides,
+            pinned::get,
+            full),
         new IncrementalEntityFlow.Earlier(
-            Jobs.asParent(earlier, pinned),
+            resultOf(earlier),
+            () -> pinned.snapshotOf(earlier),
             pinned.overridesOf(earlier),
-            Wire.decode(CommittedJobs.result(entities), FileRef.class),
-            since));
+            directoryOf(entities),
+            since),
+        IncrementalEntityFlow.Limits.DEFAULT,
+        folded);
   }
 
-  /** The largest entities. For a set of an older release, the cluster counts them once. */
   public LargestEntities largest(String job, @Nullable Double minScore) {
-    Opened opened = find(job, minScore);
-    LargestEntities stored = opened.set().largest();
-    if (stored != null) {
-      return stored;
-    }
-    FileRef directory = Wire.decode(CommittedJobs.result(opened.run()), FileRef.class);
-    byte[] request = Wire.encode(new Request(0, null, directory));
-    RunInfo run = runs.runChild("largest " + directory.name(), KIND, job, request);
-    return Wire.decode(CommittedJobs.result(run), LargestEntities.class);
+    return open(job, minScore).largest();
   }
 
   /**
@@ -142,7 +160,18 @@ public final class Entities {
    * @param minScore null for the job's threshold
    */
   public int prepare(String job, @Nullable Double minScore) {
-    return open(job, minScore).parts().size();
+    return open(job, minScore).parts();
+  }
+
+  /**
+   * The same at the threshold, for a round whose large layers are merged beside it.
+   *
+   * @param fold a committed run of a {@code LayerFold} to adopt, if there is one
+   */
+  public EntitySet prepareRound(String job, @Nullable String fold) {
+    Opened opened = compute(job, null, new Folds(fold));
+    kept.put(new Key(job, null), opened);
+    return opened.set;
   }
 
   /**
@@ -152,7 +181,7 @@ public final class Entities {
    */
   public int preparePart(String job, @Nullable Double minScore, @Nullable Integer parts) {
     Opened opened = find(job, minScore);
-    int count = opened.set.parts().size();
+    int count = opened.set.parts();
     if (parts == null ? opened.replacesLost : parts != count) {
       throw Failure.badInput(
           ("these entities have %d parts, and any that were listed before a loss do not fit them;"
@@ -168,7 +197,7 @@ public final class Entities {
   public void read(
       String job, @Nullable Double minScore, int part, int parts, BiConsumer<Column, Column> rows) {
     Opened opened = find(job, minScore);
-    if (parts != opened.set.parts().size()) {
+    if (parts != opened.set.parts()) {
       throw lost(job);
     }
     opened.set.readPart(opened.files, part, rows);
@@ -185,6 +214,10 @@ public final class Entities {
   public EntityExplainer explainer(
       CommittedJob job, @Nullable Double minScore, EntityExplainer.Pairs pairs) {
     Opened opened = find(job.id(), minScore);
+    LinkedSources sources =
+        job.spec().entities().onePerSource()
+            ? LinkedSources.all(job.snapshot().get())
+            : LinkedSources.NONE;
     return new EntityExplainer(
         opened.files,
         opened.set,
@@ -192,6 +225,7 @@ public final class Entities {
         lowest(job, minScore),
         pairs,
         ids -> overrides(job, ids),
+        id -> sources.numberOf(id) >= 0,
         scratch);
   }
 
@@ -214,11 +248,21 @@ public final class Entities {
    * @param anyLost tells whether one of some files has no good copy
    */
   public FileRef directory(String job, Predicate<List<FileRef>> anyLost) {
-    Opened opened = compute(job, null);
+    Opened opened = find(job, null);
     if (anyLost.test(opened.set.files())) {
       throw replace(opened.run);
     }
-    return Wire.decode(CommittedJobs.result(opened.run), FileRef.class);
+    return directoryOf(opened.run);
+  }
+
+  /** The same, without a look at their files. */
+  public FileRef directory(String job) {
+    return directoryOf(find(job, null).run);
+  }
+
+  /** Where this node keeps the large layers of tables decoded. */
+  public ValueCache cache() {
+    return cache;
   }
 
   /** The stored entities, with their counts. */
@@ -230,7 +274,7 @@ public final class Entities {
     Key key = new Key(job, minScore);
     Opened opened = kept.getIfPresent(key);
     if (opened == null || !isCurrent(opened)) {
-      opened = compute(job, minScore);
+      opened = compute(job, minScore, null);
       kept.put(key, opened);
     }
     return opened;
@@ -242,30 +286,44 @@ public final class Entities {
    */
   public void startIfFew(String jobId, @Nullable Double minScore) {
     if (minScore != null && kept.getIfPresent(new Key(jobId, minScore)) == null) {
-      CommittedJob job = committed.open(jobId);
-      double lowest = lowest(job, minScore);
-      if (lowest != lowest(job, null)) {
-        dropOutdated(job, lowest);
+      RunInfo job = CommittedJobs.requireJob(runs.info(jobId));
+      Request request = request(job, minScore);
+      if (request.minScore() != JobFile.parse(yamlOf(job)).threshold()) {
+        dropOutdated(job, request.minScore());
         runs.startChildIfFew(
-            key(job, lowest), KIND, jobId, Wire.encode(Request.of(job, minScore)), FEW);
+            key(jobId, request.minScore()), KIND, jobId, Wire.encode(request), FEW);
       }
     }
   }
 
-  private Opened compute(String jobId, @Nullable Double minScore) {
-    CommittedJob job = committed.open(jobId);
-    double lowest = lowest(job, minScore);
-    dropOutdated(job, lowest);
-    Request request = Request.of(job, minScore);
-    if (job.result().origin().parent() != null && runs.idOf(key(job, lowest)) == null) {
-      startFromEarlier(job, request);
+  /**
+   * Limits that select the same pairs share one run. The threshold's needs no look at the pairs.
+   */
+  private Request request(RunInfo job, @Nullable Double minScore) {
+    double threshold = JobFile.parse(yamlOf(job)).threshold();
+    if (minScore != null) {
+      CommittedJob opened = committed.open(job);
+      if (lowest(opened, minScore) != lowest(opened, null)) {
+        return new Request(lowest(opened, minScore), minScore, null, null);
+      }
     }
-    RunInfo run = runs.runChild(key(job, lowest), KIND, jobId, Wire.encode(request));
+    return new Request(threshold, threshold, null, null);
+  }
+
+  private Opened compute(String jobId, @Nullable Double minScore, @Nullable Folds folds) {
+    RunInfo job = CommittedJobs.requireJob(runs.info(jobId));
+    String parent = resultOf(job).origin().parent();
+    Request request = request(job, minScore);
+    String key = key(jobId, request.minScore());
+    dropOutdated(job, request.minScore());
+    if (parent != null && runs.idOf(key) == null) {
+      startFromEarlier(job, parent, new Request(request.minScore, request.asked, null, folds));
+    }
+    RunInfo run = runs.runChild(key, KIND, jobId, Wire.encode(request));
     boolean replacesLost =
         Boolean.TRUE.equals(Wire.decode(run.input(), Request.class).replacesLost);
     FileSource own = filesOf(run);
-    FileRef directory = Wire.decode(CommittedJobs.result(run), FileRef.class);
-    return new Opened(key(job, lowest), run, EntitySet.read(own, directory), own, replacesLost);
+    return new Opened(key, run, EntitySet.read(own, cache, directoryOf(run)), own, replacesLost);
   }
 
   private FileSource filesOf(RunInfo run) {
@@ -283,7 +341,11 @@ public final class Entities {
     for (RunInfo listed : stored()) {
       try {
         RunInfo run = runs.info(listed.id());
-        if (Wire.decode(run.input(), Request.class).toRank == null && isLost(run, anyLost)) {
+        if (!run.id()
+            .equals(runs.idOf(key(run.pin(), Wire.decode(run.input(), Request.class).minScore)))) {
+          // Nothing reads what an earlier revision stored.
+          var _ = runs.drop(run.id());
+        } else if (isLost(run, anyLost)) {
           var _ = replace(run);
         }
       } catch (Failure failure) {
@@ -296,7 +358,7 @@ public final class Entities {
   }
 
   private boolean isLost(RunInfo run, Predicate<List<FileRef>> anyLost) {
-    FileRef directory = Wire.decode(CommittedJobs.result(run), FileRef.class);
+    FileRef directory = directoryOf(run);
     return anyLost.test(List.of(directory))
         || anyLost.test(EntitySet.read(files, directory).files());
   }
@@ -310,7 +372,7 @@ public final class Entities {
   /** Has lost entities computed again from the job's result, and tells the caller to come back. */
   private Failure replace(RunInfo run) {
     Request lost = Wire.decode(run.input(), Request.class);
-    runs.replaceChild(run.id(), Wire.encode(new Request(lost.minScore, lost.asked, null, true)));
+    runs.replaceChild(run.id(), Wire.encode(new Request(lost.minScore, lost.asked, true, null)));
     return lost(run.pin());
   }
 
@@ -322,17 +384,22 @@ public final class Entities {
    * Starts the run on the entities of the job's nearest ancestor that has fitting ones, if any. The
    * run's inputs are those entities, and then the jobs in between.
    */
-  private void startFromEarlier(CommittedJob job, Request request) {
+  private void startFromEarlier(RunInfo job, String parent, Request request) {
+    JobSpec spec = JobFile.parse(yamlOf(job));
     List<RunInfo> stored = stored();
     List<String> inputs = new ArrayList<>();
     try {
-      for (String id = job.result().origin().parent(); id != null; ) {
+      for (String id = parent; id != null; ) {
         RunInfo ancestor = runs.info(id);
         for (RunInfo earlier : stored) {
-          if (earlier.pin().equals(id) && fits(job, request, ancestor, runs.info(earlier.id()))) {
+          if (earlier.pin().equals(id) && fits(spec, request, ancestor, runs.info(earlier.id()))) {
             inputs.addFirst(earlier.id());
+            Stream.ofNullable(request.folds)
+                .map(Folds::run)
+                .filter(Objects::nonNull)
+                .forEach(inputs::add);
             runs.startChild(
-                key(job, request.minScore()), KIND, job.id(), inputs, Wire.encode(request));
+                key(job.id(), request.minScore()), KIND, job.id(), inputs, Wire.encode(request));
             return;
           }
         }
@@ -351,25 +418,33 @@ public final class Entities {
     return Wire.decode(CommittedJobs.result(job), MatchResult.class);
   }
 
-  private boolean fits(CommittedJob job, Request request, RunInfo ancestor, RunInfo entities) {
+  private static String yamlOf(RunInfo job) {
+    return new String(job.input(), StandardCharsets.UTF_8);
+  }
+
+  private static FileRef directoryOf(RunInfo entities) {
+    return Wire.decode(CommittedJobs.result(entities), FileRef.class);
+  }
+
+  private boolean fits(JobSpec job, Request request, RunInfo ancestor, RunInfo entities) {
     Request earlier = Wire.decode(entities.input(), Request.class);
     return earlier.serves(request)
-        && IncrementalEntityFlow.agree(job.spec(), JobFile.parse(Jobs.yaml(ancestor)))
-        && entities
-            .id()
-            .equals(
-                runs.idOf(key(ancestor.id(), earlier.minScore(), EntityFlow.revision(job.spec()))));
+        && IncrementalEntityFlow.mayBuild(job, resultOf(ancestor))
+        && entities.id().equals(runs.idOf(key(ancestor.id(), earlier.minScore())));
   }
 
   /** Frees what earlier revisions stored for this limit, which nothing reads any more. */
-  private void dropOutdated(CommittedJob job, double lowest) {
-    for (int revision = 1; revision < EntityFlow.revision(job.spec()); revision++) {
-      runs.discard(key(job.id(), lowest, revision));
+  private void dropOutdated(RunInfo job, double minScore) {
+    if (resultOf(job).inputs() == null) {
+      double lowest = lowest(committed.open(job), minScore);
+      for (int revision = 1; revision <= OLDER_REVISION; revision++) {
+        runs.discard(key(job.id(), lowest, revision));
+      }
     }
   }
 
-  private static String key(CommittedJob job, double lowest) {
-    return key(job.id(), lowest, EntityFlow.revision(job.spec()));
+  private static String key(String job, double minScore) {
+    return key(job, minScore, EntityFlow.REVISION);
   }
 
   /** Releases up to 0.5.0 named no revision. */
@@ -377,7 +452,6 @@ public final class Entities {
     return KIND + " " + job + " " + lowest + (revision == 1 ? "" : " r" + revision);
   }
 
-  /** Limits that select the same pairs share one run. */
   private static double lowest(CommittedJob job, @Nullable Double minScore) {
     return job.stored().lowestScore(minScore == null ? job.spec().threshold() : minScore);
   }

@@ -25,17 +25,28 @@ final class HedgedCaller {
   /** When all answers are late this node is the cause, and more calls would only slow it. */
   static final int EXTRA_CALLS = 4;
 
+  /** A holder with so many open calls is probably silent. */
+  static final int STICKY_CALLS = 16;
+
   private final Map<String, Integer> openCalls = new HashMap<>();
   private final Semaphore extraCalls = new Semaphore(EXTRA_CALLS);
 
-  /** The first answer of any holder, or that of {@code otherwise} if all fail with NOT_NOW. */
+  /**
+   * The first answer of any holder, or that of {@code otherwise} if all fail with NOT_NOW.
+   *
+   * @param inOrder whether the first holder is the best, unless it is far busier than another
+   */
   <A> A ask(
-      List<String> holders, Duration timeout, Function<String, A> call, Supplier<A> otherwise) {
+      List<String> holders,
+      boolean inOrder,
+      Duration timeout,
+      Function<String, A> call,
+      Supplier<A> otherwise) {
     List<String> untried = new ArrayList<>(holders);
     BlockingQueue<Future<A>> ended = new LinkedBlockingQueue<>();
     for (int running = 0; running > 0 || !untried.isEmpty(); ) {
       if (running == 0) {
-        start(take(untried), call, ended, 0);
+        start(take(untried, inOrder), call, ended, 0);
         running++;
       }
       try {
@@ -45,7 +56,7 @@ final class HedgedCaller {
           return Waits.result(answer);
         }
         if (!untried.isEmpty() && extraCalls.tryAcquire()) {
-          start(take(untried), call, ended, 1);
+          start(take(untried, inOrder), call, ended, 1);
           running++;
         }
       } catch (InterruptedException e) {
@@ -77,10 +88,11 @@ final class HedgedCaller {
         });
   }
 
-  private synchronized String take(List<String> untried) {
+  private synchronized String take(List<String> untried, boolean inOrder) {
+    int step = inOrder ? STICKY_CALLS : 1;
     String holder =
         untried.stream()
-            .min(Comparator.comparingInt(node -> openCalls.getOrDefault(node, 0)))
+            .min(Comparator.comparingInt(node -> openCalls.getOrDefault(node, 0) / step))
             .orElseThrow();
     untried.remove(holder);
     openCalls.merge(holder, 1, Integer::sum);

@@ -11,10 +11,25 @@ import org.evenmatch.job.JobFile;
 import org.evenmatch.job.JobSpec;
 import org.evenmatch.match.OlderMarc;
 import org.evenmatch.metadata.batch.DatasetFields;
+import org.jspecify.annotations.Nullable;
 
 /** Checks a job file against its data set: the fields must exist, and be read as they are today. */
 final class JobCheck {
+  private record Passed(String yaml, DatasetFields.Answer dataset, JobSpec job) {}
+
+  /** The rounds of a standing order check the same file against the same fields. */
+  private static volatile @Nullable Passed latest;
+
   private JobCheck() {}
+
+  static JobSpec parse(String yaml, DatasetFields.Answer dataset) {
+    Passed passed = latest;
+    if (passed == null || !passed.yaml.equals(yaml) || !passed.dataset.equals(dataset)) {
+      passed = new Passed(yaml, dataset, parse(yaml, _ -> dataset));
+      latest = passed;
+    }
+    return passed.job;
+  }
 
   static JobSpec parse(String yaml, Function<String, DatasetFields.Answer> datasets) {
     Map<String, DatasetFields.Answer> asked = new HashMap<>();

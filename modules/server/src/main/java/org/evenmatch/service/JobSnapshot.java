@@ -2,7 +2,9 @@ package org.evenmatch.service;
 
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.evenmatch.base.Parallel;
@@ -14,6 +16,7 @@ import org.evenmatch.files.FileWork;
 import org.evenmatch.metadata.Metadata;
 import org.evenmatch.metadata.batch.BatchesAround;
 import org.evenmatch.metadata.batch.ListOverrides;
+import org.evenmatch.metadata.batch.PinnedOutline;
 import org.evenmatch.metadata.batch.PinnedSnapshot;
 import org.evenmatch.metadata.run.CountCompactions;
 import org.evenmatch.record.RecordChunk;
@@ -35,6 +38,7 @@ public final class JobSnapshot {
   private final String pin;
   private volatile @Nullable Fetched whole;
   private volatile boolean overlapping;
+  private final Map<Boolean, Snapshot> outlines = new ConcurrentHashMap<>();
 
   public JobSnapshot(Metadata metadata, String pin) {
     this.metadata = metadata;
@@ -52,6 +56,16 @@ public final class JobSnapshot {
     return fetched.snapshot();
   }
 
+  /** Empty batches that name its fields and, if asked, its sources. */
+  public Snapshot outline(boolean withSources) {
+    Snapshot outline = outlines.get(withSources);
+    if (outline == null) {
+      outline = metadata.query(new PinnedOutline(pin, withSources));
+      outlines.put(withSources, outline);
+    }
+    return outline;
+  }
+
   /** Gives the live records among these ids, as {@link RecordLookup#visit} does. */
   boolean visit(
       FileWork.Runner runner,
@@ -61,7 +75,7 @@ public final class JobSnapshot {
     if (whole != null || overlapping || ids.size() > FEW_IDS) {
       return RecordLookup.visit(runner, get(), ids, fields, visitor);
     }
-    List<Snapshot> around = Parallel.map(ids, FEW_IDS, this::around);
+    List<Snapshot> around = Parallel.map(ids, FEW_IDS, id -> around(List.of(id)));
     return IntStream.range(0, ids.size())
         .allMatch(
             i -> RecordLookup.visit(runner, around.get(i), List.of(ids.get(i)), fields, visitor));
@@ -72,10 +86,12 @@ public final class JobSnapshot {
     return List.of(metadata.query(new ListOverrides(dataset, pin, ids)));
   }
 
-  private Snapshot around(String id) {
-    Snapshot some =
-        metadata.query(new BatchesAround(pin, IdRange.of(id.getBytes(StandardCharsets.UTF_8))));
-    if (some.batches().size() > FEW_BATCHES) {
+  /** The batches that decide which of some ids are live. */
+  public Snapshot around(List<String> ids) {
+    List<IdRange> ranges =
+        ids.stream().map(id -> IdRange.of(id.getBytes(StandardCharsets.UTF_8))).toList();
+    Snapshot some = metadata.query(new BatchesAround(pin, ranges));
+    if (some.batches().size() > FEW_BATCHES * ids.size()) {
       overlapping = true;
     }
     return some;

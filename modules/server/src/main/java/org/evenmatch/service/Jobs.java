@@ -15,32 +15,39 @@ import org.evenmatch.execution.coordinator.RunClient;
 import org.evenmatch.execution.coordinator.RunStatus;
 import org.evenmatch.files.FileSource;
 import org.evenmatch.files.FileWork;
-import org.evenmatch.job.JobFamily;
 import org.evenmatch.job.JobFile;
 import org.evenmatch.job.JobSpec;
+import org.evenmatch.match.FoldFlow;
 import org.evenmatch.match.IncrementalFlow;
 import org.evenmatch.match.MatchFlow;
 import org.evenmatch.match.MatchResult;
+import org.evenmatch.match.NewBaseFlow;
 import org.evenmatch.match.Origin;
 import org.evenmatch.match.PreviewFlow;
 import org.evenmatch.match.Report;
 import org.evenmatch.membership.Cluster;
 import org.evenmatch.metadata.Kinship;
+import org.evenmatch.metadata.Metadata;
 import org.evenmatch.metadata.Refusals;
 import org.evenmatch.metadata.RequestedRun;
 import org.evenmatch.metadata.Run;
 import org.evenmatch.metadata.RunInfo;
 import org.evenmatch.metadata.batch.DatasetFields;
 import org.evenmatch.metadata.batch.PinnedSnapshot;
+import org.evenmatch.metadata.order.NoteMismatch;
+import org.evenmatch.metadata.order.OwnJobs;
 import org.evenmatch.metadata.run.FindRun;
 import org.evenmatch.metadata.run.RefuseStart;
-import org.evenmatch.metadata.run.StartOnce;
+import org.evenmatch.service.legacy.OlderFingerprints;
 import org.evenmatch.task.Flow;
-import org.evenmatch.train.Training;
 import org.evenmatch.train.TrainingFlow;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Submits and previews jobs, and reports on them. */
 public final class Jobs {
+  private static final Logger LOG = LoggerFactory.getLogger(Jobs.class);
+
   public static final String MATCH = "job";
   public static final String PREVIEW = "preview";
   public static final String TRAINING = "training";
@@ -60,15 +67,48 @@ public final class Jobs {
     cluster.whileLeading("preview-expiry", term -> new PreviewExpiry(term).run());
   }
 
-  public static Flow matchFlow(RunInfo run, FlowFactory.Pinned pinned) {
+  public static Flow matchFlow(Metadata metadata, RunInfo run, FlowFactory.Pinned pinned) {
     Snapshot snapshot = pinned.get();
     MatchFlow full = new MatchFlow(yaml(run), spec(yaml(run), snapshot), snapshot);
+    boolean asked = pinned.read(run.id(), Run::kinship).filter(kin -> !kin.builds()).isPresent();
     if (run.inputRuns().isEmpty()) {
-      boolean asked = pinned.read(run.id(), Run::kinship).filter(kin -> !kin.builds()).isPresent();
       return asked ? full.because(Origin.ASKED) : full;
     }
     RunInfo parent = pinned.read(run.inputRuns().getFirst(), Run::info);
-    return new IncrementalFlow(full, asParent(parent, pinned));
+    if (asked) {
+      return new NewBaseFlow(
+          full.because(Origin.ASKED),
+          Wire.decode(CommittedJobs.result(parent), MatchResult.class),
+          how -> noteMismatch(metadata, parent, run, how));
+    }
+    IncrementalFlow later =
+        new IncrementalFlow(full, asParent(parent, pinned).changedBy(pinned.changesSince(parent)));
+    if (!pinned.read(run.id(), OwnJobs::isOwn)) {
+      return later;
+    }
+    return later.following(
+        run.inputRuns().stream()
+            .skip(1)
+            .map(fold -> CommittedJobs.result(pinned.read(fold, Run::info)))
+            .map(result -> Wire.decode(result, FoldFlow.Folded.class))
+            .findAny()
+            .orElse(null));
+  }
+
+  /** It comes before the base's commit, so a new leader that finds it missing compares again. */
+  private static void noteMismatch(Metadata metadata, RunInfo chain, RunInfo base, String how) {
+    String text =
+        "%s was wrong, and %s replaces it: it has %s".formatted(chain.id(), base.id(), how);
+    LOG.error(text);
+    var _ =
+        metadata.submit(
+            new NoteMismatch(base.dataset(), base.id(), text, System.currentTimeMillis()));
+  }
+
+  /** The flow of a run of the kind {@link OwnJobs#FOLD}, whose input run is a job. */
+  public static Flow foldFlow(RunInfo run, FlowFactory.Pinned pinned) {
+    RunInfo job = pinned.read(run.inputRuns().getFirst(), Run::info);
+    return new FoldFlow(yaml(job), Wire.decode(CommittedJobs.result(job), MatchResult.class));
   }
 
   static IncrementalFlow.Parent asParent(RunInfo job, FlowFactory.Pinned pinned) {
@@ -91,7 +131,7 @@ public final class Jobs {
 
   /** The data set may have been replaced between the check at submission and the snapshot. */
   private static JobSpec spec(String yaml, Snapshot snapshot) {
-    return JobCheck.parse(yaml, _ -> DatasetFields.Answer.of(snapshot));
+    return JobCheck.parse(yaml, DatasetFields.Answer.of(snapshot));
   }
 
   /**
@@ -99,11 +139,14 @@ public final class Jobs {
    *
    * @param full whether it must build on no earlier job
    */
-  public String submit(String key, String yaml, boolean full) {
+  public String submit(String key, RequestFingerprint request, String yaml, boolean full) {
     byte[] input = yaml.getBytes(StandardCharsets.UTF_8);
-    RequestedRun run = start(key, input, () -> startOrRefuse(key, yaml, input, full));
+    long fingerprint = request.with(input);
+    RequestedRun run = start(key, input, () -> startOrRefuse(key, fingerprint, yaml, input, full));
     Long first = run.fingerprint();
-    if (first != null && first != StartOnce.fingerprintOf(input, !full)) {
+    if (first != null
+        && first != fingerprint
+        && !OlderFingerprints.isOfFullJob(first, request, input)) {
       throw Failure.badInput(
           "this Idempotency-Key started "
               + run.id()
@@ -138,20 +181,20 @@ public final class Jobs {
         });
   }
 
-  /** Has the cluster draw a sample, and keeps the sample while {@code fit} runs here. */
-  public Optional<Training> train(
+  /** Has the cluster draw a sample, and keeps the sample while {@code reader} runs here. */
+  public <T> Optional<T> sample(
       String key,
-      String yaml,
       TrainingFlow.Request sample,
       Duration wait,
-      BiFunction<FileSource, TrainingFlow.Drawn, Training> fit) {
+      BiFunction<FileSource, TrainingFlow.Drawn, T> reader) {
     return collect(
         TRAINING,
         key,
-        yaml,
+        sample.jobFile(),
         Wire.encode(sample),
         wait,
-        run -> fit.apply(files, Wire.decode(CommittedJobs.result(run), TrainingFlow.Drawn.class)));
+        run ->
+            reader.apply(files, Wire.decode(CommittedJobs.result(run), TrainingFlow.Drawn.class)));
   }
 
   /** Starts a run, reads its result and drops it. Empty if the run outlasts the wait. */
@@ -255,11 +298,12 @@ public final class Jobs {
   }
 
   /** The log decides between attempts under one key, of which some may find the job file fit. */
-  private RequestedRun startOrRefuse(String key, String yaml, byte[] input, boolean full) {
+  private RequestedRun startOrRefuse(
+      String key, long fingerprint, String yaml, byte[] input, boolean full) {
     try {
       JobSpec job = check(yaml);
-      Kinship kinship = new Kinship(JobFamily.of(job).name(), JobFamily.variant(job), !full);
-      return runs.startOnce(key, MATCH, job.dataset(), input, kinship);
+      job.model().requireWeights();
+      return runs.startOnce(key, MATCH, job.dataset(), input, kinship(job, full), fingerprint);
     } catch (Failure failure) {
       if (!Refusals.isRefusal(failure)) {
         throw failure;
@@ -274,8 +318,13 @@ public final class Jobs {
     }
   }
 
+  /** Which earlier jobs a job can build on. */
+  public static Kinship kinship(JobSpec job, boolean full) {
+    return new Kinship(IncrementalFlow.family(job), IncrementalFlow.variant(job), !full);
+  }
+
   /** Checks a job file against its data set. */
-  private JobSpec check(String yaml) {
+  public JobSpec check(String yaml) {
     return JobCheck.parse(yaml, name -> cluster.metadata().query(new DatasetFields(name)));
   }
 }

@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.PriorityQueue;
@@ -30,6 +31,9 @@ import org.evenmatch.score.Scorer;
 public record NearestPairs(double threshold, List<Near> pairs, boolean complete) {
   public static final int MOST_PAIRS = 200;
 
+  /** A longer list ends once its ids have so many characters. */
+  private static final int MOST_CHARACTERS = 600_000;
+
   private static final int MOST_FILES = 256;
   private static final int FILES_AT_ONCE = 16;
 
@@ -39,7 +43,7 @@ public record NearestPairs(double threshold, List<Near> pairs, boolean complete)
   record Picked(List<Near> pairs) implements Packed {}
 
   /** Picks one file's nearest pairs. It decodes no page that cannot improve on those it has. */
-  record Pick(String yaml, MaskedFile source, double threshold, boolean matches)
+  record Pick(String yaml, MaskedFile source, double threshold, boolean matches, int most)
       implements FileWork<Picked> {
     private record Place(int section, int left, int right, double score) {}
 
@@ -69,7 +73,10 @@ public record NearestPairs(double threshold, List<Near> pairs, boolean complete)
           .forEach(
               (section, places) -> {
                 Column ids = sections.get(section).ids();
-                places.forEach(place -> pairs.add(name(place, ids)));
+                places.sort(Comparator.comparingDouble(place -> distance(place.score())));
+                pairs.addAll(fitting(places.stream().map(place -> name(place, ids))));
+                pairs.sort(Comparator.comparingDouble(pair -> distance(pair.score())));
+                pairs.subList(fitting(pairs.stream()).size(), pairs.size()).clear();
               });
       return new Picked(pairs);
     }
@@ -79,8 +86,7 @@ public record NearestPairs(double threshold, List<Near> pairs, boolean complete)
       DoublePredicate wanted =
           score ->
               (score >= threshold) == matches
-                  && (kept.size() < MOST_PAIRS
-                      || distance(score) < distance(kept.element().score()));
+                  && (kept.size() < most || distance(score) < distance(kept.element().score()));
       double[] scores =
           Arrays.stream(page.codes().outcomes())
               .mapToDouble(
@@ -91,7 +97,7 @@ public record NearestPairs(double threshold, List<Near> pairs, boolean complete)
           (left, right, outcome) -> {
             if (wanted.test(scores[outcome])) {
               kept.add(new Place(section, left, right, scores[outcome]));
-              if (kept.size() > MOST_PAIRS) {
+              if (kept.size() > most) {
                 kept.remove();
               }
             }
@@ -109,6 +115,18 @@ public record NearestPairs(double threshold, List<Near> pairs, boolean complete)
           ? new Near(left, right, place.score())
           : new Near(right, left, place.score());
     }
+  }
+
+  /** The first of some pairs, of which the others are never made. */
+  private static List<Near> fitting(Stream<Near> nearestFirst) {
+    List<Near> pairs = new ArrayList<>();
+    long characters = 0;
+    for (Iterator<Near> rest = nearestFirst.iterator();
+        (pairs.size() < MOST_PAIRS || characters < MOST_CHARACTERS) && rest.hasNext(); ) {
+      pairs.add(rest.next());
+      characters += pairs.getLast().idL().length() + pairs.getLast().idR().length();
+    }
+    return pairs;
   }
 
   /** Finds the weakest matches, or else the best pairs that are no match. */
@@ -131,10 +149,13 @@ public record NearestPairs(double threshold, List<Near> pairs, boolean complete)
           Parallel.map(
                   some,
                   FILES_AT_ONCE,
-                  file -> holders.run(new Pick(job.yaml(), file, threshold, matches)))
+                  file ->
+                      holders.run(
+                          new Pick(
+                              job.yaml(), file, threshold, matches, Math.max(limit, MOST_PAIRS))))
               .stream()
               .flatMap(picked -> picked.pairs().stream());
-      nearest = Stream.concat(nearest.stream(), found).sorted(nearestFirst).limit(limit).toList();
+      nearest = fitting(Stream.concat(nearest.stream(), found).sorted(nearestFirst).limit(limit));
     }
     return new NearestPairs(threshold, nearest, files.size() <= MOST_FILES);
   }

@@ -6,6 +6,8 @@ import java.util.Set;
 import org.evenmatch.membership.Leadership;
 import org.evenmatch.metadata.RunInfo;
 import org.evenmatch.metadata.run.DropRun;
+import org.evenmatch.service.catalogue.Archiver;
+import org.evenmatch.service.catalogue.Reverts;
 
 /**
  * The leader's duty to drop ended previews and exports that nobody has collected, as they pin their
@@ -13,7 +15,13 @@ import org.evenmatch.metadata.run.DropRun;
  */
 final class PreviewExpiry {
   private static final Set<String> KINDS =
-      Set.of(Jobs.PREVIEW, Jobs.TRAINING, RecordExports.KIND, RecordExports.MERGED);
+      Set.of(
+          Jobs.PREVIEW,
+          Jobs.TRAINING,
+          RecordExports.KIND,
+          RecordExports.MERGED,
+          Archiver.KIND,
+          Reverts.KIND);
   private static final Duration ROUND = Duration.ofSeconds(20);
 
   private final Leadership leadership;

@@ -16,6 +16,7 @@ import org.evenmatch.io.RecordExport;
 import org.evenmatch.metadata.Metadata;
 import org.evenmatch.metadata.RunInfo;
 import org.evenmatch.metadata.RunTable;
+import org.evenmatch.metadata.run.HoldReferences;
 import org.evenmatch.metadata.run.StartLeased;
 import org.evenmatch.metadata.run.StartRun;
 import org.evenmatch.security.Role;
@@ -35,9 +36,19 @@ public final class RecordExports {
   /** The kind of the exports of merged records. */
   public static final String MERGED = "merged";
 
+  /** The kind of the runs that make an archived edition again, for a search. */
+  public static final String REWIND = "rewind";
+
+  /** The kind of the runs that count each source's duplicates and missing fields. */
+  public static final String SURVEY = "survey";
+
+  /** The kind of the holds on publications. */
+  public static final String READ = "read";
+
   private static final Duration WAIT = Duration.ofSeconds(20);
 
-  record Request(@Nullable String source, String format) {}
+  /** Before format 8, {@code held} was null. */
+  record Request(@Nullable String source, @Nullable Boolean held, String format) {}
 
   /**
    * Who begins an export.
@@ -53,7 +64,10 @@ public final class RecordExports {
   public enum Group {
     RECORDS(KIND, 64),
     ALL_MERGED(MERGED, 8),
-    SOME_MERGED(MERGED, 64);
+    SOME_MERGED(MERGED, 64),
+    REWOUND(REWIND, 16),
+    SURVEYS(SURVEY, 16),
+    PUBLISHED(READ, 1_024);
 
     private final String kind;
     private final int most;
@@ -86,31 +100,25 @@ public final class RecordExports {
 
   public static Flow flow(RunInfo run, Snapshot snapshot) {
     Request request = Wire.decode(run.input(), Request.class);
-    return RecordExport.flow(snapshot, request.source(), OutputFormat.named(request.format()));
+    return RecordExport.flow(
+        snapshot,
+        request.source(),
+        Boolean.TRUE.equals(request.held()),
+        OutputFormat.named(request.format()));
   }
 
   /** Waits for a new export, which the reader then holds. */
   public RunInfo begin(
-      String dataset, @Nullable String source, OutputFormat format, Reader reader) {
+      String dataset, @Nullable String source, boolean held, OutputFormat format, Reader reader) {
     NameRules.checkBatch(dataset, source);
-    byte[] input = Wire.encode(new Request(source, format.label()));
+    byte[] input = Wire.encode(new Request(source, held, format.label()));
     return begin(Group.RECORDS, dataset, input, List.of(), reader);
   }
 
   /** The same for any group. If the wait is interrupted, the run goes at once. */
   public RunInfo begin(
       Group group, String dataset, byte[] input, List<String> references, Reader reader) {
-    String name = ReadLeases.checked(reader.name());
-    List<StartLeased.Limit> limits = group.limits(reader);
-    StartRun start =
-        new StartRun(
-            limits.getLast().keyPrefix() + UUID.randomUUID(),
-            group.kind,
-            dataset,
-            false,
-            input,
-            InstantSource.system().millis());
-    RunInfo run = metadata.submit(new StartLeased(start, references, name, limits));
+    RunInfo run = metadata.submit(start(group, dataset, input, references, reader));
     String id = run.id();
     try (ReadLeases.Renewal _ = leases.renew(id, reader.name())) {
       while (!run.state().ended()) {
@@ -124,6 +132,28 @@ public final class RecordExports {
           ? Failure.notNow(id + " lapsed before it was read")
           : failure;
     }
+  }
+
+  /**
+   * Keeps the files of some references, and a value, for as long as the reader holds the answer.
+   */
+  public RunInfo hold(String dataset, byte[] input, List<String> references, Reader reader) {
+    return metadata.submit(
+        new HoldReferences(start(Group.PUBLISHED, dataset, input, references, reader)));
+  }
+
+  private static StartLeased start(
+      Group group, String dataset, byte[] input, List<String> references, Reader reader) {
+    List<StartLeased.Limit> limits = group.limits(reader);
+    StartRun start =
+        new StartRun(
+            limits.getLast().keyPrefix() + UUID.randomUUID(),
+            group.kind,
+            dataset,
+            false,
+            input,
+            InstantSource.system().millis());
+    return new StartLeased(start, references, ReadLeases.checked(reader.name()), limits);
   }
 
   public RecordExport open(RunInfo run) {

@@ -8,6 +8,7 @@ import java.util.Random;
 import java.util.concurrent.Semaphore;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.Packed;
+import org.evenmatch.base.ValueCache;
 import org.evenmatch.base.Waits;
 import org.evenmatch.base.Wire;
 import org.evenmatch.files.FileSource;
@@ -21,8 +22,8 @@ import org.evenmatch.rpc.Rpc;
 /** Decodes files on the nodes that hold them, or here if none of those answers. */
 public final class ResultCalls implements FileWork.Runner {
   record Reply(byte[] answer) implements Packed {
-    static Reply to(FileWork<?> work, FileSource files) {
-      return new Reply(Wire.encode(work.run(files)));
+    static Reply to(FileWork<?> work, FileSource files, ValueCache cache) {
+      return new Reply(Wire.encode(work.run(files, cache)));
     }
 
     <A extends Packed> A open(FileWork<A> work) {
@@ -41,18 +42,25 @@ public final class ResultCalls implements FileWork.Runner {
 
   private static final Duration TIMEOUT = Duration.ofSeconds(15);
   private static final int MAX_AT_ONCE = 512;
+  private static final int SPARE_VOTERS_FROM = 50;
 
   private final Cluster cluster;
   private final Rpc rpc;
   private final FileSource files;
+  private final ValueCache cache;
   private final HedgedCaller holders = new HedgedCaller();
   private final Semaphore decoding;
 
-  public ResultCalls(Cluster cluster, Rpc rpc, FileSource files) {
+  /** Look-ups have turns of their own, so that they wait for no export. */
+  private final Semaphore lookingUp;
+
+  public ResultCalls(Cluster cluster, Rpc rpc, FileSource files, ValueCache cache) {
     this.cluster = cluster;
     this.rpc = rpc;
     this.files = files;
+    this.cache = cache;
     this.decoding = new Semaphore(cluster.self().member().threads() + 1, true);
+    this.lookingUp = new Semaphore(cluster.self().member().threads() + 1, true);
     rpc.serve(WORK, this::workHere);
   }
 
@@ -70,8 +78,21 @@ public final class ResultCalls implements FileWork.Runner {
   }
 
   @Override
+  public ValueCache cache() {
+    return cache;
+  }
+
+  @Override
   public <A extends Packed> A run(FileWork<A> work) {
     return run(work, SHORT_TIMEOUT);
+  }
+
+  /** Those whose file is here run on this thread, and the others in as few calls as may be. */
+  @Override
+  public <A extends Packed> List<A> runAll(List<? extends FileWork<A>> works) {
+    String self = cluster.self().member().id();
+    return WorkBundle.runAll(
+        works, self, this::holdersToAsk, work -> work.run(files, cache), this::run);
   }
 
   /** Runs the scans of one job's result. */
@@ -100,12 +121,22 @@ public final class ResultCalls implements FileWork.Runner {
     return run(work, LONG_TIMEOUT);
   }
 
-  /** Runs all work as {@link #runLong} does. */
+  /** Runs all work but short look-ups as {@link #runLong} does. */
   FileWork.Runner forWholeFiles() {
     return new FileWork.Runner() {
       @Override
       public <A extends Packed> A run(FileWork<A> work) {
         return runLong(work);
+      }
+
+      @Override
+      public <A extends Packed> List<A> runAll(List<? extends FileWork<A>> works) {
+        return ResultCalls.this.runAll(works);
+      }
+
+      @Override
+      public ValueCache cache() {
+        return cache;
       }
 
       @Override
@@ -119,9 +150,8 @@ public final class ResultCalls implements FileWork.Runner {
     String self = cluster.self().member().id();
     return holders
         .ask(
-            work.file().holders().stream()
-                .filter(holder -> cluster.peer(holder).filter(Cluster.Peer::up).isPresent())
-                .toList(),
+            holdersUp(work),
+            work.isSticky(),
             timeout,
             holder ->
                 holder.equals(self)
@@ -129,6 +159,37 @@ public final class ResultCalls implements FileWork.Runner {
                     : rpc.call(address(holder), WORK, work, TIMEOUT),
             () -> workHere(work))
         .open(work);
+  }
+
+  private List<String> holdersUp(FileWork<?> work) {
+    return idsOf(bestHolders(work));
+  }
+
+  private List<String> holdersToAsk(FileWork<?> work) {
+    return idsOf(
+        sparingVoters(bestHolders(work), cluster.self().member().id(), cluster.peers().size()));
+  }
+
+  /**
+   * A stage's look-ups wait for the slowest of many holders, and the leader is a large cluster's
+   * busiest node. So a voter is asked there only if no other holder is left, or another is late.
+   */
+  static List<Cluster.Peer> sparingVoters(List<Cluster.Peer> holders, String self, int members) {
+    if (members < SPARE_VOTERS_FROM) {
+      return holders;
+    }
+    List<Cluster.Peer> others =
+        holders.stream().filter(it -> !it.voter() || it.member().id().equals(self)).toList();
+    return others.isEmpty() ? holders : others;
+  }
+
+  private List<Cluster.Peer> bestHolders(FileWork<?> work) {
+    return Cluster.Peer.best(
+        work.file().holders().stream().flatMap(holder -> cluster.peer(holder).stream()).toList());
+  }
+
+  private static List<String> idsOf(List<Cluster.Peer> peers) {
+    return peers.stream().map(peer -> peer.member().id()).toList();
   }
 
   private String address(String holder) {
@@ -140,14 +201,15 @@ public final class ResultCalls implements FileWork.Runner {
   }
 
   private Reply workHere(FileWork<?> work) {
-    Waits.acquire(decoding, 1);
+    Semaphore turns = work.isLookUp() ? lookingUp : decoding;
+    Waits.acquire(turns, 1);
     try {
-      return Reply.to(work, files);
+      return Reply.to(work, files, cache);
     } catch (OutOfMemoryError _) {
       // Work on a file changes nothing, so the node can carry on.
       throw Failure.notNow("a node has no memory to spare for reading " + work.file().name());
     } finally {
-      decoding.release();
+      turns.release();
     }
   }
 }

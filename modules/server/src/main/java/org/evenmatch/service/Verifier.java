@@ -16,6 +16,7 @@ import org.evenmatch.base.Failure;
 import org.evenmatch.base.Packed;
 import org.evenmatch.base.Parallel;
 import org.evenmatch.files.FileRef;
+import org.evenmatch.files.FileRefs;
 import org.evenmatch.files.FileSource;
 import org.evenmatch.files.FileWork;
 import org.evenmatch.job.LinkedSources;
@@ -134,13 +135,10 @@ public final class Verifier {
     if (analysis == null) {
       return List.of();
     }
-    return Stream.of(
-            Stream.of(analysis.file(), analysis.changes(), analysis.commonValues())
-                .filter(Objects::nonNull),
-            StoredAnalysis.read(files, analysis.file()).stream().flatMap(it -> it.files().stream()),
-            ChangedVersions.read(files, result).pieces().stream().map(it -> it.segment().file()))
-        .flatMap(Function.identity())
-        .toList();
+    return FileRefs.in(
+        analysis,
+        StoredAnalysis.filesOf(files, analysis.file()),
+        ChangedVersions.read(files, result));
   }
 
   static Verdict verify(

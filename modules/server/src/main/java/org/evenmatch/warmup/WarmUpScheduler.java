@@ -43,6 +43,9 @@ public record WarmUpScheduler(
   /** After so many, the compilers have little left to do. */
   static final int ROUNDS = 20;
 
+  /** More threads optimize sooner, and beside the job. See journal/cost-of-the-first-night.md. */
+  private static final int ROUNDS_OF_SEVERAL_THREADS = 6;
+
   private static final int LOAD_ROUNDS = 3;
 
   /** Real jobs of this size have done the warm-ups' work, and with the real data's branches. */
@@ -62,7 +65,8 @@ public record WarmUpScheduler(
     Scorers.warmUp();
     // Records are loaded before a job can use them.
     load(Format.CSV, Format.JSONL);
-    for (int round = 1; round <= ROUNDS && awaitJobWarmUp(); round++) {
+    int rounds = threads == 1 ? ROUNDS : ROUNDS_OF_SEVERAL_THREADS;
+    for (int round = 1; round <= rounds && awaitJobWarmUp(); round++) {
       warmUp(LARGE_BLOCK, round);
       if (awaitJobWarmUp()) {
         Scorers.warmUpLargeTiles(round);
@@ -73,7 +77,7 @@ public record WarmUpScheduler(
       }
     }
     try (exchange) {
-      for (int round = 1; round <= ROUNDS && awaitJobWarmUp(); round++) {
+      for (int round = 1; round <= rounds && awaitJobWarmUp(); round++) {
         int seed = round;
         attempt(() -> exchange.run(seed));
       }

@@ -49,7 +49,7 @@ paths:
   /ready:
     get:
       operationId: ready
-      summary: Whether this node's disk works and a leader in reach counts it as up; 503 if not
+      summary: Whether this node has started, has its vote and a working disk, and reaches a leader; 503 if not, or if it is stopping
       responses:
         "200":
           description: OK
@@ -307,13 +307,29 @@ paths:
         - $ref: "#/components/parameters/delimiter"
         - $ref: "#/components/parameters/skip_rows"
         - $ref: "#/components/parameters/oai_prefix"
+        - $ref: "#/components/parameters/partitions"
         - $ref: "#/components/parameters/footer_bytes"
         - $ref: "#/components/parameters/replace"
         - $ref: "#/components/parameters/max_shrink"
-        - $ref: "#/components/parameters/usual_flaws"
+        - $ref: "#/components/parameters/whole"
+        - $ref: "#/components/parameters/allow_lost_fields"
         - $ref: "#/components/parameters/prefixed_ids"
+        - $ref: "#/components/parameters/later_wins"
+        - $ref: "#/components/parameters/suppressed"
         - $ref: "#/components/parameters/position"
         - $ref: "#/components/parameters/rejects"
+        - $ref: "#/components/parameters/progress_after"
+        - $ref: "#/components/parameters/mark"
+        - name: unfinished
+          in: query
+          description: With replace, states that the dump may lack records of its source. It then holds all that it lacks, even with whole.
+          schema: {type: boolean}
+        - name: renamed
+          in: query
+          description: >-
+            The first file is a table of old_id and new_id, without the source's name, which applies before the load.
+            Its name gives its format.
+          schema: {type: boolean}
       requestBody: {$ref: "#/components/requestBodies/Files"}
       responses:
         "200":
@@ -337,10 +353,14 @@ paths:
         - $ref: "#/components/parameters/delimiter"
         - $ref: "#/components/parameters/skip_rows"
         - $ref: "#/components/parameters/oai_prefix"
+        - $ref: "#/components/parameters/partitions"
         - $ref: "#/components/parameters/replace"
         - $ref: "#/components/parameters/max_shrink"
-        - $ref: "#/components/parameters/usual_flaws"
+        - $ref: "#/components/parameters/whole"
+        - $ref: "#/components/parameters/allow_lost_fields"
         - $ref: "#/components/parameters/prefixed_ids"
+        - $ref: "#/components/parameters/later_wins"
+        - $ref: "#/components/parameters/suppressed"
         - $ref: "#/components/parameters/position"
       requestBody:
         required: true
@@ -374,6 +394,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/dataset"
         - {name: source, in: query, description: Only this source's records, schema: {type: string}}
+        - {name: held, in: query, description: Only the held records, schema: {type: boolean}}
         - $ref: "#/components/parameters/record_format"
         - $ref: "#/components/parameters/resume"
       responses:
@@ -386,6 +407,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/dataset"
         - {name: source, in: query, description: Only this source's records, schema: {type: string}}
+        - {name: held, in: query, description: Only the held records, schema: {type: boolean}}
         - $ref: "#/components/parameters/record_format"
         - $ref: "#/components/parameters/reader"
       responses:
@@ -443,13 +465,35 @@ paths:
         - $ref: "#/components/parameters/delimiter"
         - $ref: "#/components/parameters/skip_rows"
         - $ref: "#/components/parameters/oai_prefix"
+        - $ref: "#/components/parameters/partitions"
         - $ref: "#/components/parameters/footer_bytes"
         - $ref: "#/components/parameters/position"
+        - {name: pad, in: query, description: Puts zeros before each id that is a number of fewer digits., schema: {type: integer, minimum: 0, maximum: 64}}
+        - $ref: "#/components/parameters/progress_after"
+        - $ref: "#/components/parameters/mark"
       requestBody: {$ref: "#/components/requestBodies/Files"}
       responses:
         "200":
           description: OK
           content: {application/json: {schema: {$ref: "#/components/schemas/Receipt"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/datasets/{dataset}/progress:
+    get:
+      operationId: getProgress
+      summary: How far a source's feed has come, as the marks that its batches have set
+      parameters:
+        - $ref: "#/components/parameters/dataset"
+        - {name: source, in: query, required: true, schema: {type: string}}
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  version: {type: integer, format: int64, description: "Changes with the marks. It is 0 for an unknown source."}
+                  marks: {type: object, additionalProperties: {type: string}}
         default: {$ref: "#/components/responses/Error"}
   /v1/datasets/{dataset}/undo:
     post:
@@ -493,12 +537,12 @@ paths:
               type: object
               required: [action, ids]
               properties:
-                action: {enum: [together, apart, split, forget]}
+                action: {enum: [together, move, apart, split, forget], description: "together joins the whole entities of two records, and move only the records."}
                 ids: {type: array, items: {type: string}, description: "Two records, or for split some members of one published entity."}
                 by: {type: [string, "null"], maxLength: 200}
                 reason: {type: [string, "null"], maxLength: 2000}
                 publication: {type: integer, format: int64, description: "The publication in which you saw the records. Unless the action is forget, it must be the latest."}
-                replaces: {type: array, items: {type: string, format: date-time}, description: "If given, the times of the only decisions that this request may replace or forget."}
+                replaces: {type: array, items: {type: string, format: date-time}, description: "If given, the times of the only decisions that this request may replace or forget. A split must also list the newest decision among the members of its entity."}
       responses:
         "200":
           description: OK
@@ -509,6 +553,34 @@ paths:
                 properties:
                   dataset: {type: string}
                   removed: {type: integer, description: The decisions that were replaced or forgotten.}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/datasets/{dataset}/overrides/table:
+    post:
+      operationId: addOverrides
+      summary: Add the decisions of a table like that of listOverrides, in order and all or nothing
+      x-changes: true
+      parameters:
+        - $ref: "#/components/parameters/dataset"
+        - $ref: "#/components/parameters/key"
+        - $ref: "#/components/parameters/file_name"
+        - $ref: "#/components/parameters/footer_bytes"
+        - $ref: "#/components/parameters/position"
+      requestBody:
+        required: true
+        description: CSV or TSV, unless the file's name says JSON or Parquet. The columns decision, id_l and id_r suffice.
+        content: {application/octet-stream: {schema: {type: string, format: binary}}}
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  dataset: {type: string}
+                  rows: {type: integer}
+                  added: {type: integer, description: The decisions that did not stand yet.}
+                  removed: {type: integer, description: The decisions that they replaced.}
         default: {$ref: "#/components/responses/Error"}
   /v1/datasets/{dataset}/uploads/{upload}:
     post:
@@ -571,7 +643,7 @@ paths:
   /v1/trainings:
     post:
       operationId: train
-      summary: Fit a job's weights, prior, threshold and entity rules, and answer with the new job file
+      summary: Fit a job's weights, prior, threshold and apart_below, and answer with the new job file
       x-changes: true
       parameters:
         - name: source
@@ -589,6 +661,40 @@ paths:
               description: The job file, and then the labels.
               properties:
                 job: {contentMediaType: application/yaml}
+                labels: {contentMediaType: application/octet-stream}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Training"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/datasets/{dataset}/suggestions:
+    post:
+      operationId: suggest
+      summary: Choose comparisons and blocking rules for a table, and answer with the trained job file
+      x-changes: true
+      parameters:
+        - $ref: "#/components/parameters/dataset"
+        - name: link
+          in: query
+          description: States whether no source has duplicates of its own. Without it, sources that leave this in doubt are refused.
+          schema: {type: boolean}
+        - name: file
+          in: query
+          description: The name of a file of labels that is the whole body. Its ending tells the format.
+          schema: {type: string}
+        - name: source
+          in: query
+          description: The source of the labels' ids; given twice, that of each column.
+          schema: {type: array, items: {type: string}}
+        - $ref: "#/components/parameters/key"
+      requestBody:
+        content:
+          application/octet-stream: {}
+          multipart/form-data:
+            schema:
+              type: object
+              description: The labels, if there are any.
+              properties:
                 labels: {contentMediaType: application/octet-stream}
       responses:
         "200":
@@ -876,12 +982,119 @@ paths:
         - $ref: "#/components/parameters/job"
         - {name: max_churn, in: query, schema: {type: number, minimum: 0, maximum: 100, default: 5}}
         - {name: seen, in: query, description: "The latest publication when you began, or 0. The request is refused if a publication has been reverted since, or that one removed.", schema: {type: integer, format: int64}}
+        - $ref: "#/components/parameters/ids"
         - $ref: "#/components/parameters/key"
         - $ref: "#/components/parameters/position"
       responses:
         "200":
           description: OK
           content: {application/json: {schema: {$ref: "#/components/schemas/Publication"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/datasets/{dataset}/old-ids:
+    post:
+      operationId: storeOldIds
+      summary: Store another system's entity ids for the first publication
+      description: The table replaces any earlier one that no order names, and goes once the data set is published or dropped.
+      x-changes: true
+      parameters:
+        - $ref: "#/components/parameters/dataset"
+        - $ref: "#/components/parameters/file_name"
+        - $ref: "#/components/parameters/footer_bytes"
+      requestBody:
+        required: true
+        description: The columns id and entity_id, in CSV or TSV, unless the file's name says JSON or Parquet.
+        content: {application/octet-stream: {schema: {type: string, format: binary}}}
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  ids: {type: string, description: The name of the stored table.}
+                  rows: {type: integer, format: int64}
+        default: {$ref: "#/components/responses/Error"}
+    get:
+      operationId: getOldIds
+      summary: What the first publication made of the old ids
+      parameters:
+        - $ref: "#/components/parameters/dataset"
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/OldIds"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/jobs/{job}/old-ids:
+    post:
+      operationId: pairOldIds
+      summary: Tell what publishing the job would make of the old ids, and publish nothing
+      x-changes: true
+      parameters:
+        - $ref: "#/components/parameters/job"
+        - {name: ids, in: query, required: true, description: From storeOldIds., schema: {type: string}}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/OldIds"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/follow:
+    post:
+      operationId: follow
+      summary: Have the cluster run and publish a job whenever its data set changes
+      description: It answers at once. The rules take over with their first publication.
+      x-changes: true
+      parameters:
+        - {name: max_churn, in: query, schema: {type: number, minimum: 0, maximum: 100, default: 5}}
+        - {name: keep, in: query, description: The days for which changes are kept., schema: {type: number, default: 90}}
+        - $ref: "#/components/parameters/ids"
+        - $ref: "#/components/parameters/key"
+        - $ref: "#/components/parameters/position"
+      requestBody: {$ref: "#/components/requestBodies/JobFile"}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Order"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/datasets/{dataset}/follow/{order}:
+    get:
+      operationId: awaitOrder
+      summary: The first publication of an order
+      description: If there will be none, the error says why.
+      parameters:
+        - $ref: "#/components/parameters/dataset"
+        - {name: order, in: path, required: true, schema: {type: integer, format: int64}}
+        - {name: wait, in: query, description: "The longest wait for that, in seconds.", schema: {type: number, maximum: 300}}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/FirstPublication"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/datasets/{dataset}/follow:
+    get:
+      operationId: describeOrder
+      summary: A data set's standing order, and whether all that was saved is published
+      parameters:
+        - $ref: "#/components/parameters/dataset"
+        - {name: change, in: query, description: "From an earlier answer, to go on waiting for what was saved by then.", schema: {type: integer, format: int64}}
+        - {name: wait, in: query, description: "The longest wait for that, in seconds.", schema: {type: number, maximum: 300}}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/WatchedOrder"}}}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: stopFollowing
+      summary: End a data set's standing order
+      x-changes: true
+      parameters:
+        - $ref: "#/components/parameters/dataset"
+        - $ref: "#/components/parameters/key"
+        - $ref: "#/components/parameters/position"
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Stopped"}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/datasets/{dataset}/revert:
     post:
@@ -894,6 +1107,7 @@ paths:
         - {name: seen, in: query, description: "Without publication: the latest when you began. The request is refused if another has followed.", schema: {type: integer, format: int64}}
         - $ref: "#/components/parameters/key"
         - $ref: "#/components/parameters/position"
+        - {name: to, in: query, description: "Instead of publication: the one whose state is published again, which may be any of the last day.", schema: {type: integer, format: int64}}
       responses:
         "200":
           description: OK
@@ -920,6 +1134,7 @@ paths:
       summary: The publications that are kept, oldest first
       parameters:
         - $ref: "#/components/parameters/dataset"
+        - {name: limit, in: query, description: Only the latest so many., schema: {type: integer, minimum: 1}}
       responses:
         "200":
           description: OK
@@ -961,6 +1176,8 @@ paths:
         - $ref: "#/components/parameters/format"
         - $ref: "#/components/parameters/part"
         - $ref: "#/components/parameters/resume"
+        - $ref: "#/components/parameters/held_export"
+        - $ref: "#/components/parameters/holder_name"
       responses:
         "200": {$ref: "#/components/responses/Table"}
         default: {$ref: "#/components/responses/Error"}
@@ -972,7 +1189,7 @@ paths:
         - $ref: "#/components/parameters/dataset"
         - name: where
           in: query
-          description: FIELD=TEXT. The field must have all words of the text, after fold. All terms must hold.
+          description: FIELD=TEXT. The field must have all words of the text, or its standard number, in any spelling. All terms must hold.
           schema: {type: array, items: {type: string}}
         - {name: isbn, in: query, description: An ISBN of 10 or 13 digits that the field isbn must have. Give this or where or both., schema: {type: string}}
         - name: limit
@@ -989,11 +1206,47 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Table"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/datasets/{dataset}/harvest:
+    get:
+      operationId: harvest
+      summary: The latest publication's live and retired entities with their times, in an order that all publications share
+      description: Times are milliseconds since 1970. An answer may have no item, although it has a next position.
+      parameters:
+        - $ref: "#/components/parameters/dataset"
+        - {name: from, in: query, description: The earliest time of a last change., schema: {type: integer}}
+        - {name: before, in: query, description: The first time that is too late., schema: {type: integer}}
+        - {name: source, in: query, description: Only the entities that it holds. One that it has left counts as deleted., schema: {type: string}}
+        - {name: entity, in: query, description: Only this lasting id., schema: {type: string}}
+        - {name: start, in: query, description: The position from which to go on., schema: {type: integer}}
+        - {name: sources, in: query, description: Also name all sources., schema: {type: boolean}}
+        - $ref: "#/components/parameters/most_entities"
+        - $ref: "#/components/parameters/with_records"
+      responses:
+        "200": {$ref: "#/components/responses/EntityLines"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/datasets/{dataset}/search:
+    post:
+      operationId: search
+      summary: The latest publication's entities that meet a Boolean query
+      description: An entity meets a term if a member does. The answer has no total if a term finds over 100,000 records, or if all would read over 8 million.
+      parameters:
+        - $ref: "#/components/parameters/dataset"
+        - name: q
+          in: query
+          description: Up to 64 terms as FIELD=TEXT or entity_id=ID, in postfix order with the operators and, or and not.
+          schema: {type: array, items: {type: string}}
+        - {name: start, in: query, description: How many entities to skip., schema: {type: integer, minimum: 0}}
+        - $ref: "#/components/parameters/most_entities"
+        - $ref: "#/components/parameters/with_records"
+      requestBody: {$ref: "#/components/requestBodies/Form"}
+      responses:
+        "200": {$ref: "#/components/responses/EntityLines"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/datasets/{dataset}/match:
     post:
       operationId: match
       summary: The published records that the files' records would match, as id, match_id, entity_id and score
-      description: Nothing is saved. The files may hold 10,000 records. If their dates fit no format, the header Evenmatch-Warning says so, in percent-encoded UTF-8.
+      description: Nothing is saved. The files may hold 10,000 records, which need no ids. If something may have hidden matches, such as a lacking column, the header Evenmatch-Warning says so, in percent-encoded UTF-8.
       parameters:
         - $ref: "#/components/parameters/dataset"
         - $ref: "#/components/parameters/file_name"
@@ -1011,6 +1264,7 @@ paths:
         - $ref: "#/components/parameters/delimiter"
         - $ref: "#/components/parameters/skip_rows"
         - $ref: "#/components/parameters/oai_prefix"
+        - $ref: "#/components/parameters/partitions"
         - $ref: "#/components/parameters/footer_bytes"
         - $ref: "#/components/parameters/publication"
         - $ref: "#/components/parameters/format"
@@ -1026,6 +1280,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/dataset"
         - $ref: "#/components/parameters/publication"
+        - $ref: "#/components/parameters/holder_name"
       responses:
         "200":
           description: OK
@@ -1043,6 +1298,8 @@ paths:
         - $ref: "#/components/parameters/format"
         - $ref: "#/components/parameters/part"
         - $ref: "#/components/parameters/resume"
+        - $ref: "#/components/parameters/held_export"
+        - $ref: "#/components/parameters/holder_name"
       responses:
         "200": {$ref: "#/components/responses/Table"}
         default: {$ref: "#/components/responses/Error"}
@@ -1054,6 +1311,7 @@ paths:
         - $ref: "#/components/parameters/dataset"
         - $ref: "#/components/parameters/since"
         - $ref: "#/components/parameters/publication"
+        - $ref: "#/components/parameters/holder_name"
       responses:
         "200":
           description: OK
@@ -1070,6 +1328,7 @@ paths:
         - $ref: "#/components/parameters/prefer"
         - $ref: "#/components/parameters/merged_publication"
         - $ref: "#/components/parameters/merged_since"
+        - $ref: "#/components/parameters/merged_entity"
         - $ref: "#/components/parameters/adapt"
         - $ref: "#/components/parameters/holder"
         - $ref: "#/components/parameters/record_format"
@@ -1086,6 +1345,7 @@ paths:
         - $ref: "#/components/parameters/prefer"
         - $ref: "#/components/parameters/merged_publication"
         - $ref: "#/components/parameters/merged_since"
+        - $ref: "#/components/parameters/merged_entity"
         - $ref: "#/components/parameters/adapt"
         - $ref: "#/components/parameters/holder"
         - $ref: "#/components/parameters/record_format"
@@ -1130,6 +1390,62 @@ paths:
           description: OK
           content: {application/json: {schema: {$ref: "#/components/schemas/PairReasons"}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/datasets/{dataset}/sources:
+    get:
+      operationId: getSources
+      summary: Each source's health
+      parameters:
+        - $ref: "#/components/parameters/dataset"
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Sources"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/datasets/{dataset}/sources/survey:
+    post:
+      operationId: surveySources
+      summary: Count each source's own duplicates and missing fields in the latest publication
+      x-changes: true
+      parameters:
+        - $ref: "#/components/parameters/dataset"
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Sources"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/datasets/{dataset}/review:
+    get:
+      operationId: getReviewQueue
+      summary: The undecided cases nearest to the published job's threshold
+      description: A case is two entities, or one with its weakest match. It looks at up to 10,000 pairs.
+      parameters:
+        - $ref: "#/components/parameters/dataset"
+        - {name: below, in: query, description: Near misses in place of the weakest matches., schema: {type: boolean, default: false}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 20}}
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  publication: {type: integer, format: int64}
+                  threshold: {type: number}
+                  pairs: {type: integer, description: The pairs that it looked at.}
+                  complete: {type: boolean, description: False if they are the nearest in a sample.}
+                  more: {type: boolean, description: Whether there may be further cases.}
+                  cases:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        id_l: {type: string}
+                        id_r: {type: string}
+                        score: {type: number}
+                        entity_l: {type: string}
+                        entity_r: {type: string}
+        default: {$ref: "#/components/responses/Error"}
   /v1/datasets/{dataset}/published/largest:
     get:
       operationId: largestPublished
@@ -1167,6 +1483,7 @@ paths:
         - $ref: "#/components/parameters/dataset"
         - {name: id_l, in: query, description: With id_r it selects the decisions that join or part two records., schema: {type: string}}
         - {name: id_r, in: query, schema: {type: string}}
+        - {name: entity_of, in: query, description: "Selects the decisions among the members of this record's published entity, which may have up to 100,000.", schema: {type: string}}
         - $ref: "#/components/parameters/offset"
         - $ref: "#/components/parameters/page_limit"
       responses:
@@ -1208,7 +1525,12 @@ components:
     certificate: {type: mutualTLS}
 
   parameters:
-    publication: {name: publication, in: query, description: The latest publication (the default) or the one before. Required with part., schema: {type: integer, format: int64}}
+    ids: {name: ids, in: query, description: "For a first publication, a table from storeOldIds.", schema: {type: string}}
+    most_entities: {name: limit, in: query, description: The most entities to give., schema: {type: integer, minimum: 0, maximum: 32768, default: 100}}
+    with_records: {name: records, in: query, description: Also give their merged records., schema: {type: boolean}}
+    publication: {name: publication, in: query, description: Any publication of the last day. The default is the latest. Required with part., schema: {type: integer, format: int64}}
+    holder_name: {name: reader, in: query, description: "With it, the list of parts holds the publication as an export, through later ones and a trim. Renew and release that as any export.", schema: {type: string}}
+    held_export: {name: export, in: query, description: The one that the list of parts has named., schema: {type: string}}
     since: {name: since, in: query, required: true, description: The publication to compare with. With 0 every record is new., schema: {type: integer, format: int64}}
     offset: {name: offset, in: query, description: The rows to pass over., schema: {type: integer, minimum: 0, maximum: 1000000, default: 0}}
     page_limit: {name: limit, in: query, description: The most rows to give., schema: {type: integer, minimum: 1, maximum: 100, default: 20}}
@@ -1292,6 +1614,37 @@ components:
         Required with id=oai-end. A record's id is what follows this text in its OAI-PMH
         identifier, percent-decoded.
       schema: {type: string}
+    partitions:
+      name: partitions
+      in: query
+      description: >-
+        Whether a folder such as v=2.0 names the text 2.0 or the number 2. Above JSON and Parquet,
+        a value on which the two differ is refused without it.
+      schema: {type: string, enum: [text, typed]}
+    suppressed:
+      name: suppressed
+      in: query
+      description: A subfield and its value, such as 942$n=1, that make a MARC record a deletion.
+      schema: {type: string}
+    progress_after:
+      name: after
+      in: query
+      description: The batch is refused unless this is the version of its source's progress.
+      schema: {type: integer, format: int64, minimum: 0}
+    mark:
+      name: mark
+      in: query
+      description: >-
+        NAME=VALUE, which the source's progress keeps if the batch is saved, and until it is undone.
+        An empty value removes the mark. It needs after.
+      schema: {type: array, maxItems: 100, items: {type: string}}
+    later_wins:
+      name: later_wins
+      in: query
+      description: >-
+        Says that a file of the load is meant to displace most records of an earlier one, which is
+        otherwise refused.
+      schema: {type: boolean}
     footer_bytes:
       name: footer_bytes
       in: query
@@ -1307,12 +1660,17 @@ components:
     max_shrink:
       name: max_shrink
       in: query
-      description: With replace, refuses a batch that removes or rejects more than this percentage of the source's live records, and more than 10.
+      description: With replace, refuses a batch that lacks or rejects more than this percentage of the source's live records, and more than 10.
       schema: {type: number, minimum: 0, maximum: 100, default: 10}
-    usual_flaws:
-      name: usual_flaws
+    whole:
+      name: whole
       in: query
-      description: With replace, states that the source's exports always have the batch's rejects and flaws. It counts only if no earlier dump tells which are usual.
+      description: With replace, states that the dump is finished, as a max_shrink of 100 does. Unless it is damaged, it removes all that it lacks, held or not.
+      schema: {type: boolean}
+    allow_lost_fields:
+      name: allow_lost_fields
+      in: query
+      description: With replace, takes a dump that has lost a field which most of the source's records have.
       schema: {type: boolean}
     position:
       name: position
@@ -1371,8 +1729,9 @@ components:
       schema: {type: integer, minimum: 0}
     export: {name: export, in: path, required: true, schema: {type: string}}
     prefer: {name: prefer, in: query, description: "The sources whose members become the base, best first", schema: {type: array, items: {type: string}}}
-    merged_publication: {name: publication, in: query, description: The latest publication (the default) or the one before, schema: {type: integer, format: int64}}
+    merged_publication: {name: publication, in: query, description: Any publication of the last day. The default is the latest, schema: {type: integer, format: int64}}
     adapt: {name: adapt, in: query, description: Adapt what MARC cannot hold instead of refusing it, schema: {type: boolean, default: false}}
+    merged_entity: {name: entity, in: query, description: "Only this entity, or its successor if the id is retired. Not with since.", schema: {type: string}}
     merged_since: {name: since, in: query, description: "Only the entities that differ from this publication, and a deletion for each retired id", schema: {type: integer, minimum: 0}}
     holder: {name: source, in: query, description: Only the entities that this source holds, schema: {type: string}}
     record_format:
@@ -1402,6 +1761,12 @@ components:
       content: {application/x-www-form-urlencoded: {}}
 
   responses:
+    EntityLines:
+      description: >-
+        The first line is JSON: publication; items, each with entity_id, position, time, deleted and sources; and earliest, before which no time lies.
+        A harvest adds next, unless it has ended, and as_of, before which no change lies that it lacks. A search adds total.
+        Each further line is an item's place from 0, a space, and its MARCXML record without private fields.
+      content: {text/plain: {}}
     Table:
       description: The same bytes from every node.
       content: {text/csv: {}, text/tab-separated-values: {}, application/jsonl: {}, application/json: {}, application/vnd.apache.parquet: {}}
@@ -1454,6 +1819,7 @@ components:
       type: object
       properties:
         served_by: {type: string}
+        version: {type: integer, description: The version at which all nodes write. `cluster upgrade` raises it.}
         tolerate: {type: integer}
         under_replicated: {type: [integer, "null"], description: "The files that lack a live copy, or a copy in a zone that could have one. Null while there is no leader to count them."}
         survives:
@@ -1465,6 +1831,7 @@ components:
         healed: {type: boolean, description: "Whether all files and votes are where they should be, and no lost zone is missed."}
         problem: {type: string, description: "Why the cluster has not healed, or empty."}
         expired: {type: array, items: {type: string}, description: The names of the dead members that no longer count.}
+        following: {type: array, items: {$ref: "#/components/schemas/Following"}}
         nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
     Node:
       type: object
@@ -1473,10 +1840,12 @@ components:
         address: {type: string}
         zone: {type: string}
         role: {enum: [storage, compute]}
+        release: {type: string}
         up: {type: boolean}
         voter: {type: boolean}
         leader: {type: boolean}
         draining: {type: boolean}
+        slow: {enum: [answers, syncs, reads, null], description: "What is slow about the node, compared with its peers. Work goes to other nodes meanwhile."}
         threads: {type: integer}
         memory_bytes: {type: integer}
         free_bytes: {type: integer}
@@ -1499,6 +1868,9 @@ components:
       properties:
         name: {type: string}
         live: {$ref: "#/components/schemas/Counted"}
+        held: {$ref: "#/components/schemas/Counted"}
+        held_since: {type: string, format: date-time}
+        held_because: {type: string}
         counts: {$ref: "#/components/schemas/Counts"}
     Batch:
       type: object
@@ -1531,12 +1903,15 @@ components:
         deletions: {type: integer}
         unknown: {$ref: "#/components/schemas/Counted"}
         unknown_ids: {type: array, items: {type: string}}
+        renamed: {type: integer}
         rejected: {type: integer}
         lossy_originals: {type: object, properties: {records: {type: integer}, first: {type: string}}}
         added: {$ref: "#/components/schemas/Counted"}
         replaced: {$ref: "#/components/schemas/Counted"}
         removed: {$ref: "#/components/schemas/Counted"}
         live: {$ref: "#/components/schemas/Counted"}
+        held: {$ref: "#/components/schemas/Counted"}
+        held_because: {type: string}
         rejects: {type: array, items: {$ref: "#/components/schemas/Reject"}}
     Undone:
       type: object
@@ -1545,6 +1920,7 @@ components:
         source: {type: string}
         undone: {$ref: "#/components/schemas/Batch"}
         live: {$ref: "#/components/schemas/Counted"}
+        held: {$ref: "#/components/schemas/Counted"}
     Reject:
       type: object
       properties:
@@ -1606,6 +1982,7 @@ components:
         records: {type: integer}
         pairs: {type: integer}
         comparisons: {type: integer, description: The pairs that this job's workers have scored.}
+        workers_used: {type: integer, description: "All workers for a full job, and otherwise those that scored pairs. The balance holds among them."}
         result_bytes: {type: integer}
         stored_bytes: {type: integer}
         seconds: {$ref: "#/components/schemas/Seconds"}
@@ -1691,6 +2068,7 @@ components:
         false_positives: {type: integer}
         false_negatives: {type: integer}
         unlabelled_matches: {type: integer}
+        absent_pairs: {type: integer, description: True pairs with a record that the job lacks. No other figure counts them.}
         lost_in_blocking: {type: integer, description: Only with `sweep`.}
         lost_in_scoring: {type: integer, description: Only with `sweep`.}
         entities:
@@ -1723,6 +2101,8 @@ components:
         records: {type: integer}
         pairs: {type: integer, description: The sampled pairs that training learned from.}
         matches: {type: integer, description: The labelled or estimated matches among those pairs.}
+        within_sources: {type: integer, description: Those of the matches whose records have the same source.}
+        partners: {type: number, description: How many of those matches the record of a match has on average.}
         prior: {type: number}
         threshold: {type: number}
         apart_below: {type: number}
@@ -1809,6 +2189,71 @@ components:
         removed: {type: integer, format: int64}
         edited: {type: integer, format: int64, description: Records whose content differs.}
         moved: {type: integer, format: int64, description: Records whose entity id differs.}
+    Order:
+      type: object
+      properties:
+        dataset: {type: string}
+        order: {type: integer, format: int64}
+    Sources:
+      type: object
+      properties:
+        sources:
+          type: array
+          items:
+            type: object
+            properties:
+              name: {type: string}
+              live: {type: [integer, "null"], format: int64}
+              last_load: {type: [string, "null"], format: date-time, description: Its last load or deletion that was saved and not undone.}
+              rejected: {type: integer, format: int64, description: The rejects of its last load.}
+              held: {type: integer, format: int64}
+              survey:
+                type: [object, "null"]
+                properties:
+                  records: {type: integer, format: int64}
+                  duplicates: {type: integer, format: int64, description: Its records beyond its first in each entity.}
+                  missing: {type: object, additionalProperties: {type: integer, format: int64}, description: "Its records without each field that the job reads, and that half of all records have."}
+        surveyed:
+          type: [object, "null"]
+          properties:
+            publication: {type: integer, format: int64}
+            time: {type: string, format: date-time}
+    OldIds:
+      type: object
+      properties:
+        kept: {type: integer, format: int64, description: "The old ids whose records are in one entity, which has that id."}
+        forwarded: {type: integer, format: int64, description: "Those whose records are in one entity, which has another id."}
+        split: {type: integer, format: int64, description: Those whose records are in several entities.}
+        unknown: {type: integer, format: int64, description: Those of which the job has no record.}
+        rows: {type: integer, format: int64}
+        unknown_rows: {type: integer, format: int64, description: The rows whose record the job lacks.}
+    FirstPublication:
+      type: object
+      properties:
+        publication: {type: [integer, "null"], format: int64, description: Null while it is under way.}
+    Following:
+      type: object
+      properties:
+        dataset: {type: string}
+        publication: {type: integer, format: int64, description: "The order's latest, or 0."}
+        halted: {type: boolean}
+        reason: {type: [string, "null"], description: Why it is halted.}
+        wrong_answers: {type: [string, "null"], description: "When and how a full job last differed from the rounds that had been published, if one did."}
+        seconds_behind: {type: number, description: The age of the oldest saved change that is not published.}
+        job: {type: [string, "null"]}
+        new_rules_wait: {type: boolean}
+        max_churn: {type: number}
+        keep: {type: number}
+    WatchedOrder:
+      type: object
+      properties:
+        order: {$ref: "#/components/schemas/Following"}
+        change: {type: integer, format: int64}
+        published: {type: boolean}
+    Stopped:
+      type: object
+      properties:
+        stopped: {type: string}
     Trimmed:
       type: object
       properties:
@@ -1816,6 +2261,7 @@ components:
     PublishedLayout:
       type: object
       properties:
+        export: {type: [string, "null"], description: Null without a reader.}
         publication: {type: integer, format: int64}
         threads: {type: integer}
         parts: {type: array, items: {$ref: "#/components/schemas/Part"}}
@@ -1917,7 +2363,7 @@ components:
     ListedOverride:
       type: object
       properties:
-        decision: {enum: [together, apart, split]}
+        decision: {enum: [together, move, apart, split]}
         ids_l: {type: array, maxItems: 5, items: {type: string}}
         ids_r: {type: array, maxItems: 5, items: {type: string}}
         count_l: {type: integer}
@@ -2011,7 +2457,7 @@ components:
     Override:
       type: object
       properties:
-        decision: {enum: [together, apart, split]}
+        decision: {enum: [together, move, apart, split]}
         time: {type: string, format: date-time}
         by: {type: string}
         reason: {type: string}

@@ -6,6 +6,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
@@ -17,9 +18,11 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import org.evenmatch.base.Failure;
 import org.evenmatch.client.ApiCall;
+import org.evenmatch.client.Client;
 import org.evenmatch.client.Export;
 import org.evenmatch.format.output.RowWriter;
 import org.evenmatch.format.output.TableFormat;
+import org.evenmatch.membership.Threads;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -77,6 +80,39 @@ class BrokenExportTest extends RouteFixture {
     export.writeTo(resumed);
     export.writeTo(calm);
     assertThat(breaks).hasValue(3);
+    assertThat(Arrays.mismatch(resumed.toByteArray(), calm.toByteArray())).isEqualTo(-1);
+  }
+
+  @Test
+  void resumesWhenItsNodeFailedWhileTheOutputWasBlocked() {
+    AtomicInteger attempts = new AtomicInteger();
+    Route route =
+        table(
+            (_, rows) -> {
+              manyRows(rows, "a");
+              if (attempts.incrementAndGet() == 1) {
+                throw Failure.notNow("a node died");
+              }
+            });
+    Duration patience = Duration.ofSeconds(8);
+    Client client = client(serve(route));
+    ApiCall call = ApiCall.get("x").with("format", "csv");
+    ByteArrayOutputStream resumed = new ByteArrayOutputStream();
+    client
+        .withPatience(patience)
+        .download(
+            call,
+            List.of(),
+            (bytes, length) -> {
+              if (first.getAndSet(false)) {
+                ready.set(false);
+                Threads.sleep(patience.plusSeconds(1));
+                ready.set(true);
+              }
+              resumed.write(bytes, 0, length);
+            });
+    ByteArrayOutputStream calm = new ByteArrayOutputStream();
+    client.download(call, List.of(), Client.Sink.of(calm));
     assertThat(Arrays.mismatch(resumed.toByteArray(), calm.toByteArray())).isEqualTo(-1);
   }
 
@@ -147,6 +183,7 @@ class BrokenExportTest extends RouteFixture {
   private static Route table(BiConsumer<Integer, RowWriter> fill) {
     return Route.get(
             "/v1/x",
+            Rights.READERS,
             request -> {
               TableFormat format = TableFormat.named(request.required("format"));
               Download.Writer writer =

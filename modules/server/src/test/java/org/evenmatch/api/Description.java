@@ -23,9 +23,13 @@ final class Description {
           "publications[].sources",
           "rejects",
           "unknown_ids",
+          "held",
+          "held_since",
+          "held_because",
           "added",
           "replaced",
           "removed",
+          "renamed",
           "live",
           "time",
           "as_loaded",
@@ -112,7 +116,7 @@ final class Description {
     return OPTIONAL.stream().anyMatch(end -> place.endsWith("." + end));
   }
 
-  private JsonNode resolve(JsonNode node) {
+  JsonNode resolve(JsonNode node) {
     return node.has("$ref") ? root.requiredAt(node.get("$ref").asString().substring(1)) : node;
   }
 }

@@ -13,23 +13,8 @@ class DescriptionTest {
   @Test
   void listsExactlyTheServersRoutesWithTheirParametersAndRights() throws Exception {
     try (FakeCluster cluster = new FakeCluster(0)) {
-      Api.Services none =
-          new Api.Services(
-              cluster.add("a"),
-              null,
-              null,
-              null,
-              null,
-              null,
-              null,
-              null,
-              null,
-              null,
-              null,
-              null,
-              null);
       List<Signature> served =
-          Api.routes(none, null).stream()
+          RouteFixture.realRoutes(cluster.add("a")).stream()
               .map(
                   route ->
                       new Signature(

@@ -28,9 +28,13 @@ class JobDropTest extends RouteFixture {
   private Client connect() {
     return client(
         serve(
-            Route.get("/v1/jobs/{job}", request -> answer(jobs.contains(request.variable("job")))),
+            Route.get(
+                "/v1/jobs/{job}",
+                Rights.READERS,
+                request -> answer(jobs.contains(request.variable("job")))),
             Route.delete(
                 "/v1/jobs/{job}",
+                Rights.OPERATORS,
                 request -> {
                   boolean found = jobs.remove(request.variable("job"));
                   if (first.getAndSet(false)) {

@@ -28,7 +28,7 @@ class JsonTest {
             0,
             List.of(),
             List.of(),
-            new AnalysisReport.Keyless(0, List.of()),
+            new AnalysisReport.Keyless(0, List.of(), null),
             null,
             List.of(),
             null,

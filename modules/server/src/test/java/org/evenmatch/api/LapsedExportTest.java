@@ -41,11 +41,16 @@ class LapsedExportTest extends RouteFixture {
         serve(
             Route.get(
                     "/v1/parts",
+                    Rights.READERS,
                     _ ->
                         Map.of("export", "e" + begun.incrementAndGet(), "parts", List.of(Map.of())))
                 .taking("reader", "format"),
-            Route.get("/v1/exports/{export}", LapsedExportTest::stored).taking("reader", "format"),
-            Route.post("/v1/exports/{export}/readers/{reader}", LapsedExportTest::stored));
+            Route.get("/v1/exports/{export}", Rights.READERS, LapsedExportTest::stored)
+                .taking("reader", "format"),
+            Route.post(
+                "/v1/exports/{export}/readers/{reader}",
+                Rights.OPERATORS,
+                LapsedExportTest::stored));
     Client client =
         own(
             new Client(

@@ -16,7 +16,8 @@ import org.junit.jupiter.api.Test;
 class MethodsTest extends RouteFixture {
   @Test
   void aLongSearchStaysAGet() {
-    Route find = Route.get("/v1/find", request -> request.required("where").length());
+    Route find =
+        Route.get("/v1/find", Rights.READERS, request -> request.required("where").length());
     ByteArrayOutputStream answer = new ByteArrayOutputStream();
 
     client(serve(find.taking("where")))
@@ -34,10 +35,10 @@ class MethodsTest extends RouteFixture {
     Download table = new Download("text/csv", out -> out.write(calls.incrementAndGet()));
     address =
         serve(
-            Route.get("/v1/x", _ -> Map.of("a", 1)),
-            Route.delete("/v1/x", _ -> calls.incrementAndGet()),
-            Route.post("/v1/change", _ -> calls.incrementAndGet()),
-            Route.get("/v1/table", _ -> table));
+            Route.get("/v1/x", Rights.READERS, _ -> Map.of("a", 1)),
+            Route.delete("/v1/x", Rights.OPERATORS, _ -> calls.incrementAndGet()),
+            Route.post("/v1/change", Rights.OPERATORS, _ -> calls.incrementAndGet()),
+            Route.get("/v1/table", Rights.READERS, _ -> table));
   }
 
   @Test

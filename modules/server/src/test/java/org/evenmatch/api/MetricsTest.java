@@ -13,13 +13,16 @@ import org.evenmatch.execution.coordinator.RunClient;
 import org.evenmatch.execution.worker.Worker;
 import org.evenmatch.membership.Cluster;
 import org.evenmatch.membership.FakeCluster;
+import org.evenmatch.membership.Slowness;
 import org.evenmatch.membership.Threads;
 import org.evenmatch.metadata.Command;
 import org.evenmatch.metadata.Member;
 import org.evenmatch.metadata.Metadata;
 import org.evenmatch.metadata.Query;
+import org.evenmatch.metadata.StandingOrder;
 import org.evenmatch.rpc.LoopbackRpc;
 import org.evenmatch.rpc.Rpc;
+import org.evenmatch.service.load.Datasets;
 import org.evenmatch.store.FileStore;
 import org.junit.jupiter.api.Test;
 
@@ -45,6 +48,38 @@ class MetricsTest extends RouteFixture {
     assertThat(raw(address, SCRAPE))
         .contains("\nevenmatch_nodes{state=\"up\"} 2.0\n")
         .contains("\nevenmatch_storage_nodes{state=\"up\"} 1.0\n");
+  }
+
+  @Test
+  void aSlowNodeIsNamedAndTimesAreHistograms() throws IOException {
+    FakeCluster nodes = own(new FakeCluster(0));
+    String address = serveMetrics(nodes.add("leader"));
+    nodes.add("b");
+    assertThat(raw(address, SCRAPE)).doesNotContain("\nevenmatch_slow_node{");
+    nodes.setSlow("b", Slowness.SYNCS);
+
+    assertThat(raw(address, SCRAPE))
+        .contains("\nevenmatch_slow_node{node=\"b\",what=\"syncs\"} 1.0\n")
+        .contains("\nevenmatch_disk_sync_seconds_bucket{le=\"0.001\"} ")
+        .contains("\nevenmatch_disk_read_seconds_bucket{le=\"+Inf\"} ");
+  }
+
+  @Test
+  void anOrderTellsWhenItsAnswersWereFoundWrong() throws IOException {
+    FakeCluster nodes = own(new FakeCluster(0));
+    String address = serveMetrics(nodes.add("leader"));
+    StandingOrder order =
+        nodes.read(
+            state -> {
+              state.orders().place("d", new StandingOrder.Rules(1, "", 5, 90, false, null));
+              return state.orders().require("d", 1);
+            });
+    String metric = "\nevenmatch_follow_wrong_answers_timestamp_seconds{dataset=\"d\"} ";
+    assertThat(raw(address, SCRAPE)).contains(metric + "0.0\n");
+
+    order.mismatch = new StandingOrder.Mismatch(1, "other scores", 5_000);
+
+    assertThat(raw(address, SCRAPE)).contains(metric + "5.0\n");
   }
 
   @Test
@@ -102,11 +137,15 @@ class MetricsTest extends RouteFixture {
                 Worker.budget(node.self().member()),
                 Map.of()));
     RunClient runs = new RunClient(node);
+    Datasets datasets =
+        new Datasets(
+            node, rpc, store, folder.resolve("uploads"), Worker.budget(node.self().member()));
     Metrics metrics =
         new Metrics(
             new Api.Services(
-                node, store, stages, runs, null, null, null, null, null, null, null, null, null),
+                node, store, stages, runs, datasets, null, null, null, null, null, null, null, null,
+                null),
             rpc);
-    return serve(Route.get("/metrics", _ -> metrics.scrape()));
+    return serve(Route.get("/metrics", Rights.READERS, _ -> metrics.scrape()));
   }
 }

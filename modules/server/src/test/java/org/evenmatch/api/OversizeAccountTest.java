@@ -28,6 +28,7 @@ class OversizeAccountTest extends RouteFixture {
   private final Route needy =
       Route.post(
           "/v1/{mib}",
+          Rights.OPERATORS,
           request -> {
             try (WorkingMemory work = new WorkingMemory("the work")) {
               work.need(Long.parseLong(request.variable("mib")) << 20);
@@ -59,6 +60,7 @@ class OversizeAccountTest extends RouteFixture {
     Route upload =
         Route.post(
             "/v1/x/y",
+            Rights.OPERATORS,
             request -> {
               int first = request.body().read();
               holding.release();
@@ -83,6 +85,7 @@ class OversizeAccountTest extends RouteFixture {
     Route table =
         Route.get(
             "/v1/{mib}",
+            Rights.READERS,
             request -> {
               Download.Writer writer =
                   out -> {
@@ -124,7 +127,10 @@ class OversizeAccountTest extends RouteFixture {
 
   @Test
   void aReadHasAShareWithoutAskingForOne() {
-    Client client = client(serve(Route.get("/v1/x", _ -> memory.budget().held(MemoryUse.LOOK_UP))));
+    Client client =
+        client(
+            serve(
+                Route.get("/v1/x", Rights.READERS, _ -> memory.budget().held(MemoryUse.LOOK_UP))));
 
     assertThat(client.json(ApiCall.get("x")).asLong()).isPositive();
   }
@@ -134,6 +140,7 @@ class OversizeAccountTest extends RouteFixture {
     Route export =
         Route.get(
             "/v1/x",
+            Rights.READERS,
             request -> {
               request.takeShare(MemoryUse.EXPORT);
               holding.release();

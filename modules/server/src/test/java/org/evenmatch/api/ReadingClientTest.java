@@ -20,11 +20,12 @@ class ReadingClientTest extends RouteFixture {
         serve(
             Route.get(
                 "/v1/jobs/j/report",
+                Rights.READERS,
                 _ ->
                     first.getAndSet(false)
                         ? Map.of("state", "running", "threshold", 0)
                         : Map.of("state", "committed", "threshold", 7)),
-            Route.get("/v1/jobs/j/pairs/parts", _ -> Map.of()).taking("reader"));
+            Route.get("/v1/jobs/j/pairs/parts", Rights.READERS, _ -> Map.of()).taking("reader"));
     try (JobRead read = new JobRead(client(node), "j")) {
       assertThat(read.threshold()).isEqualTo(7);
     }
@@ -37,6 +38,7 @@ class ReadingClientTest extends RouteFixture {
     Route table =
         Route.get(
                 "/v1/x",
+                Rights.READERS,
                 _ -> {
                   if (!first.getAndSet(false)) {
                     throw Failure.notFound("gone");

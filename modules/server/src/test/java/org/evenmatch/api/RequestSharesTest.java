@@ -35,7 +35,7 @@ class RequestSharesTest extends RouteFixture {
   @ParameterizedTest
   @ValueSource(strings = {"/v1/datasets", "/v1/datasets/d", "/v1/jobs/job-1/report"})
   void aListingWaitsForAShare(String path) throws Exception {
-    Route holder = Route.get("/v1/x", request -> hold(request).join());
+    Route holder = Route.get("/v1/x", Rights.READERS, request -> hold(request).join());
     String address =
         serve(
             Stream.of(
@@ -65,11 +65,13 @@ class RequestSharesTest extends RouteFixture {
     Route endless =
         Route.get(
             "/v1/x",
+            Rights.READERS,
             request -> {
               CompletableFuture<Object> over = hold(request);
               return Stream.generate(() -> text).takeWhile(_ -> !over.isDone()).iterator();
             });
-    String address = serve(endless, Route.get("/v1/y", request -> hold(request).isDone()));
+    String address =
+        serve(endless, Route.get("/v1/y", Rights.READERS, request -> hold(request).isDone()));
     Socket steady = get(address, "/v1/x");
     for (int i = 0; i < 100; i++) {
       readOn(steady);

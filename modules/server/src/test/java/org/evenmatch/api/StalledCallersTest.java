@@ -8,7 +8,6 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.Semaphore;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.MemoryUse;
@@ -25,6 +24,7 @@ class StalledCallersTest extends RouteFixture {
   private final Route load =
       Route.post(
           "/v1/x",
+          Rights.OPERATORS,
           request -> {
             try (var _ = request.budget().reserve(MemoryUse.LOAD)) {
               admitted.release();
@@ -73,10 +73,11 @@ class StalledCallersTest extends RouteFixture {
     Route refusing =
         Route.post(
             "/v1/x",
+            Rights.OPERATORS,
             _ -> {
               throw Failure.badInput("no");
             });
-    String address = serve(refusing, Route.get("/v1/y", _ -> true));
+    String address = serve(refusing, Route.get("/v1/y", Rights.READERS, _ -> true));
     for (int i = 0; i < memory.threads(); i++) {
       assertThat(own(send(address, HALF)).getInputStream().read()).isEqualTo('H');
     }
@@ -90,7 +91,7 @@ class StalledCallersTest extends RouteFixture {
     Route.Endpoint copy =
         request -> request.copyFiles(copies, 4, () -> Failure.badInput("long")).entries().size();
     Socket caller =
-        own(send(serve(new Route("POST", "/v1/x", false, false, Set.of("file"), copy)), HALF));
+        own(send(serve(Route.post("/v1/x", Rights.READERS, copy).taking("file")), HALF));
     while (copies.availablePermits() > 0) {
       Thread.sleep(1);
     }

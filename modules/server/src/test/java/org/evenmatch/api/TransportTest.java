@@ -50,7 +50,7 @@ class TransportTest extends RouteFixture {
   void passesOverSilentDeadAndStartingNodes() throws IOException {
     ServerSocket silent = own(new ServerSocket(0, 50, InetAddress.getLoopbackAddress()));
     TlsRpc starting = server();
-    String live = serve(Route.get("/v1/x", _ -> Map.of("a", 1)));
+    String live = serve(Route.get("/v1/x", Rights.READERS, _ -> Map.of("a", 1)));
     for (int i = 0; i < 3; i++) {
       Client client =
           client("127.0.0.1:" + silent.getLocalPort(), deadAddress(), starting.address(), live);
@@ -66,11 +66,12 @@ class TransportTest extends RouteFixture {
 
   @Test
   void goesOnAtANodeThatItsOwnNamedAndRemembersIt() throws IOException {
-    otherNodes = List.of(serve(Route.get("/v1/x", _ -> Map.of("a", 1))));
+    otherNodes = List.of(serve(Route.get("/v1/x", Rights.READERS, _ -> Map.of("a", 1))));
     String cutOff =
         serve(
             Route.get(
                 "/v1/x",
+                Rights.READERS,
                 _ -> {
                   throw Failure.notNow("no leader");
                 }));
@@ -92,8 +93,10 @@ class TransportTest extends RouteFixture {
 
   @Test
   void aNamedNodeWithASlowHandshakeGoesBeforeALearnedOne() throws IOException {
-    String other = serve(Route.get("/v1/x", _ -> Map.of("a", 1)));
-    int port = Integer.parseInt(serve(Route.get("/v1/x", _ -> Map.of("a", 2))).split(":", -1)[1]);
+    String other = serve(Route.get("/v1/x", Rights.READERS, _ -> Map.of("a", 1)));
+    int port =
+        Integer.parseInt(
+            serve(Route.get("/v1/x", Rights.READERS, _ -> Map.of("a", 2))).split(":", -1)[1]);
     ServerSocket slow = own(new ServerSocket(0, 50, InetAddress.getLoopbackAddress()));
     CompletableFuture<Void> _ =
         CompletableFuture.runAsync(
@@ -132,6 +135,7 @@ class TransportTest extends RouteFixture {
     Route route =
         Route.get(
             "/v1/x",
+            Rights.READERS,
             _ -> {
               if (first.getAndSet(false)) {
                 ready.set(false);
@@ -154,6 +158,7 @@ class TransportTest extends RouteFixture {
     Route route =
         Route.post(
             "/v1/x",
+            Rights.OPERATORS,
             request -> {
               keys.add(request.idempotencyKey());
               Iterator<Datasets.File> files = request.files();
@@ -187,6 +192,7 @@ class TransportTest extends RouteFixture {
     Route route =
         Route.post(
             "/v1/x",
+            Rights.OPERATORS,
             _ -> {
               throw Failure.badInput("line 2 is bad");
             });
@@ -209,6 +215,7 @@ class TransportTest extends RouteFixture {
     Route route =
         Route.post(
             "/v1/x",
+            Rights.OPERATORS,
             request -> {
               try {
                 request.files().next().bytes().readAllBytes();
@@ -244,6 +251,7 @@ class TransportTest extends RouteFixture {
     Route route =
         Route.get(
                 "/v1/x",
+                Rights.READERS,
                 request -> {
                   seen.addAll(request.all("record"));
                   return Map.of();
@@ -257,7 +265,9 @@ class TransportTest extends RouteFixture {
   @Test
   void refusesWhatIsNotAllowed() {
     String address =
-        serve(Route.post("/v1/x", request -> Map.of("length", request.text().length())));
+        serve(
+            Route.post(
+                "/v1/x", Rights.OPERATORS, request -> Map.of("length", request.text().length())));
     Client client = client(address);
     ApiCall post = ApiCall.post("x");
     assertFails(
@@ -275,7 +285,8 @@ class TransportTest extends RouteFixture {
 
   @Test
   void aSemicolonIsPartOfAName() {
-    String address = serve(Route.get("/v1/{name}", request -> request.variable("name")));
+    String address =
+        serve(Route.get("/v1/{name}", Rights.READERS, request -> request.variable("name")));
 
     assertThat(client(address).json(ApiCall.forward("/v1/books;old", null)).asString())
         .isEqualTo("books;old");
@@ -315,7 +326,11 @@ class TransportTest extends RouteFixture {
   @Test
   void aLargeAnswerIsSentWhileItIsWritten() throws IOException {
     String address =
-        serve(Route.get("/v1/list", _ -> Map.of("list", Collections.nCopies(100_000, "a reject"))));
+        serve(
+            Route.get(
+                "/v1/list",
+                Rights.READERS,
+                _ -> Map.of("list", Collections.nCopies(100_000, "a reject"))));
 
     String answer = raw(address, "GET /v1/list HTTP/1.1\r\nHost: localhost\r\nConnection: close");
 

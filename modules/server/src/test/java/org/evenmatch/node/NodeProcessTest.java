@@ -23,7 +23,7 @@ final class NodeProcessTest {
 
   private Member.Role start(Member.@Nullable Role role) {
     NodeConfig config =
-        new NodeConfig("n", dir, dir, "n:1", "n:1", List.of("n:1"), "", role, false, 1, false);
+        new NodeConfig("n", dir, dir, "n:1", "n:1", 0, List.of("n:1"), "", role, false, 1, false);
     try (DataFolder folder = DataFolder.open(dir)) {
       return NodeProcess.member(config, folder).role();
     }

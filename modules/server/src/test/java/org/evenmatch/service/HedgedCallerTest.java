@@ -44,10 +44,20 @@ class HedgedCallerTest {
   }
 
   @Test
+  void questionsInOrderGoToTheFirstHolderUntilItSeemsSilent() throws InterruptedException {
+    for (int i = 0; i <= HedgedCaller.STICKY_CALLS; i++) {
+      var _ = threads.submit(() -> holders.ask(THREE, true, LONG, this::hang, () -> "none"));
+      assertThat(called.take()).isEqualTo(i < HedgedCaller.STICKY_CALLS ? "a" : "b");
+    }
+  }
+
+  @Test
   void silentHoldersAreOvertakenAndThenAvoided() {
-    assertThat(holders.<String>ask(THREE, SHORT, h -> h.equals("c") ? h : hang(h), () -> "none"))
+    assertThat(
+            holders.<String>ask(
+                THREE, false, SHORT, h -> h.equals("c") ? h : hang(h), () -> "none"))
         .isEqualTo("c");
-    assertThat(holders.<String>ask(THREE, LONG, h -> h, () -> "none")).isEqualTo("c");
+    assertThat(holders.<String>ask(THREE, false, LONG, h -> h, () -> "none")).isEqualTo("c");
   }
 
   @Test
@@ -76,6 +86,7 @@ class HedgedCallerTest {
     String answer =
         holders.ask(
             THREE,
+            false,
             LONG,
             holder -> {
               tried.add(holder);
@@ -85,7 +96,7 @@ class HedgedCallerTest {
 
     assertThat(answer).isEqualTo("here");
     assertThat(tried).isEqualTo(THREE);
-    assertThat(holders.<String>ask(List.of(), LONG, h -> h, () -> "here")).isEqualTo("here");
+    assertThat(holders.<String>ask(List.of(), false, LONG, h -> h, () -> "here")).isEqualTo("here");
   }
 
   @Test
@@ -94,6 +105,7 @@ class HedgedCallerTest {
             () ->
                 holders.ask(
                     THREE,
+                    false,
                     LONG,
                     holder -> {
                       throw Failure.damaged("lost at " + holder);
@@ -103,7 +115,7 @@ class HedgedCallerTest {
   }
 
   private Future<String> askAndHang(Duration timeout) {
-    return threads.submit(() -> holders.ask(THREE, timeout, this::hang, () -> "none"));
+    return threads.submit(() -> holders.ask(THREE, false, timeout, this::hang, () -> "none"));
   }
 
   private String hang(String holder) {

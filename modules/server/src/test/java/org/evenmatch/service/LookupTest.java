@@ -18,6 +18,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import org.evenmatch.base.Packed;
+import org.evenmatch.base.ValueCache;
 import org.evenmatch.base.Wire;
 import org.evenmatch.dataset.Batch;
 import org.evenmatch.dataset.Snapshot;
@@ -288,7 +289,7 @@ class LookupTest {
     String job = "{dataset: d, blocking: [[v]]}";
 
     MatchResult result =
-        new MatchResult(OlderManifests.saveEmpty(4, files), 0, 0, null, null, null);
+        new MatchResult(OlderManifests.saveEmpty(4, files), 0, 0, null, null, null, null);
     CommittedJob old = new CommittedJob("job", StoredResult.open(files, job, result), records);
     RecordWindow keyed = new RecordWindow(old, runner, List.of("a", "b"));
 
@@ -401,7 +402,8 @@ class LookupTest {
       @Override
       public <A extends Packed> A run(FileWork<A> work) {
         ResultCalls.Reply reply =
-            ResultCalls.Reply.to(Wire.decode(Wire.encode(work), FileWork.class), files);
+            ResultCalls.Reply.to(
+                Wire.decode(Wire.encode(work), FileWork.class), files, ValueCache.NONE);
         fetched.addAndGet(reply.answer().length);
         return reply.open(work);
       }
@@ -445,7 +447,7 @@ class LookupTest {
                 2,
                 scan -> {
                   ScanWork work = new ScanWork(job, scan);
-                  return ResultCalls.Reply.to(work, files).open(work);
+                  return ResultCalls.Reply.to(work, files, ValueCache.NONE).open(work);
                 },
                 outcomes,
                 found),
@@ -479,7 +481,7 @@ class LookupTest {
       }
       List<Batch> sent =
           batches.stream()
-              .filter(batch -> !(query instanceof BatchesAround some) || batch.affects(some.ids()))
+              .filter(batch -> !(query instanceof BatchesAround some) || some.decides(batch))
               .toList();
       batchesSent.add(sent.size());
       return query.answerType().cast(new Snapshot(sent));

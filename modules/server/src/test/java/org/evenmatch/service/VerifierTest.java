@@ -3,13 +3,13 @@ package org.evenmatch.service;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.evenmatch.files.FileRef;
+import org.evenmatch.job.KeyHash;
 import org.evenmatch.result.FileAudit;
 import org.evenmatch.result.Manifest;
 import org.evenmatch.result.Mask;
@@ -25,7 +25,7 @@ class VerifierTest {
         new Manifest(
             null,
             List.of(new Manifest.Part(new FileRef("f", 1, List.of()), 3)),
-            Collections.singletonList(null),
+            List.of(Manifest.Index.ofAllKeys(KeyHash.STRONG, 1, 0)),
             Mask.NONE,
             null,
             new ScoreSummary(0, new double[] {2.5}, null, ScoreSummary.Kept.NONE));
@@ -49,7 +49,7 @@ class VerifierTest {
         new Manifest(
             null,
             List.of(new Manifest.Part(new FileRef("f", 1, List.of()), 3)),
-            Collections.singletonList(null),
+            List.of(Manifest.Index.ofAllKeys(KeyHash.STRONG, 1, 0)),
             Mask.NONE,
             null,
             new ScoreSummary(0, new double[] {2.5}, null, kept));
@@ -75,7 +75,7 @@ class VerifierTest {
         new Manifest(
             null,
             List.of(new Manifest.Part(new FileRef("f", 1, List.of()), 3)),
-            Collections.singletonList(null),
+            List.of(Manifest.Index.ofAllKeys(KeyHash.STRONG, 1, 0)),
             new Mask(1, 1, List.of(bucket), new int[][] {{0, 1}}),
             null,
             new ScoreSummary(

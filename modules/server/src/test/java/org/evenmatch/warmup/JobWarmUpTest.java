@@ -62,7 +62,7 @@ class JobWarmUpTest {
         .contains("gather", "tiles", "late-entries", "light-early");
     assertThat(played.later().timeline())
         .map(RunEvent::text)
-        .contains("ahead-filter", "change-retire", "change-tiles", "check-mask");
+        .contains("change-look-up", "change-retire", "change-tiles", "write-mask");
     assertThat(partitions.heapUsed()).isZero();
     assertThat(scratch).isEmptyDirectory();
   }

@@ -2,6 +2,11 @@ package org.evenmatch.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.evenmatch.api.ExampleCalls.BOOKS;
+import static org.evenmatch.api.ExampleCalls.JOB;
+import static org.evenmatch.api.ExampleCalls.MARKUP;
+import static org.evenmatch.api.ExampleCalls.example;
+import static org.evenmatch.api.ExampleCalls.thirty;
 
 import java.io.BufferedReader;
 import java.io.ByteArrayOutputStream;
@@ -15,9 +20,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Random;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -38,37 +41,6 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** The commands, the API and the page, on a real cluster. */
 class ApiIT {
-  private static final String MARKUP = "<img src=x onerror=alert(1)>";
-  private static final String BOOKS =
-      """
-      id,title,year
-      a,Poems,1920
-      "b,""2",Poems,1920
-      %1$s,Poems,1995
-      c,<b>Bold</b>,2000
-      d,<b>Bold</b>,2000
-      lone,Alone,
-      """
-          .formatted(MARKUP);
-  private static final String JOB =
-      """
-      dataset: books
-      blocking: [[title]]
-      threshold: 1
-      compare:
-        - {field: year, levels: [{exact: true, weight: 2.5}], else: -4}
-      """;
-  private static final String LABELS = "id_l,id_r\nc,d\n";
-  private static final Map<String, List<String>> PARTS =
-      Map.of(
-          "bundles",
-          List.of(BOOKS),
-          "trainings",
-          List.of(JOB, LABELS),
-          "evaluations",
-          List.of(LABELS));
-  private static final String CATALOGUE_PATHS =
-      ".*/(merged|revert|trim|publi|find|match|changes|entity).*";
   private static final List<String> PAIRS =
       List.of("a,\"b,\"\"2\",2.5", "c,d,2.5", MARKUP + ",a,-4", MARKUP + ",\"b,\"\"2\",-4");
 
@@ -221,8 +193,18 @@ class ApiIT {
         UploadBody books = new UploadBody(List.of(folder.resolve("books.csv")))) {
       JsonNode past = client.json(ApiCall.get("position")).get("position");
       client.json(books.in(ApiCall.post("datasets", "spare", "batches")));
+      Files.writeString(
+          folder.resolve("labelled.csv"),
+          thirty(
+              "id,title,year\n", "x%1$d,T%1$d,19%1$d\ny%1$d,T%1$d,19%1$d\nz%1$d,T%1$d,18%1$d\n"));
+      cluster.run("load", "spare", "labelled.csv").ok();
       new ChangeSender(client)
-          .apply(books.in(ApiCall.post("datasets", "spare", "batches").with("source", "lib")));
+          .apply(
+              books.in(
+                  ApiCall.post("datasets", "spare", "batches")
+                      .with("source", "lib")
+                      .with("after", 0)
+                      .with("mark", "a=b")));
       ApiCall submit =
           ApiCall.post("jobs").sending("application/yaml", JOB.getBytes(StandardCharsets.UTF_8));
       JsonNode spare = client.json(submit);
@@ -372,58 +354,6 @@ class ApiIT {
         client.json(books.in(ApiCall.post("datasets", "spare", "batches").with("position", past)));
     return ApiCall.post("datasets", "spare", "uploads", overtaken.get("upload").asString())
         .with("position", overtaken.get("position"));
-  }
-
-  private static ApiCall example(
-      Description description,
-      Description.Operation operation,
-      String spareJob,
-      UploadBody books,
-      Client client) {
-    String path =
-        operation
-            .path()
-            .replace("{job}", spareJob)
-            .replace("{dataset}", operation.path().matches(CATALOGUE_PATHS) ? "books" : "spare")
-            .replace("{reader}", "me")
-            .replace("{publication}", "1")
-            .replace("{file}", "main.js");
-    if (path.contains("{export}")) {
-      ApiCall begin = ApiCall.get("datasets", "books", "records", "parts").with("reader", "me");
-      path = path.replace("{export}", client.json(begin).get("export").asString());
-    }
-    ApiCall call = new ApiCall(operation.method(), path, List.of(), null, "");
-    String position = client.json(ApiCall.get("position")).get("position").asString();
-    Map<String, String> values = new HashMap<>(Map.of("record", "a", "id_l", "c", "id_r", "d"));
-    values.put("sweep", "true");
-    values.putAll(Map.of("rejects", "true", "position", position, "since", "1", "before", "1"));
-    for (String name : description.parameters(operation, "query")) {
-      call = call.with(name, values.get(name));
-    }
-    if (path.endsWith("/find")) {
-      return call.with("where", "id=a");
-    }
-    if (path.endsWith("/undo")) {
-      return call.with("source", "lib");
-    }
-    if (path.endsWith("/credentials") && !operation.method().equals("GET")) {
-      return call.with("source", "lib").with("sha256", "0".repeat(64));
-    }
-    if (path.endsWith("/overrides") && operation.method().equals("POST")) {
-      String apart = "{\"action\": \"apart\", \"ids\": [\"s:a\", \"s:c\"]}";
-      return call.sending("application/json", apart.getBytes(StandardCharsets.UTF_8));
-    }
-    List<String> files = PARTS.get(path.substring(path.lastIndexOf('/') + 1));
-    if (files != null) {
-      String part = "--b\r\nContent-Disposition: form-data; name=s; filename=a.csv\r\n\r\n";
-      String all = part + String.join("\r\n" + part, files) + "\r\n--b--\r\n";
-      return call.sending("multipart/form-data; boundary=b", all.getBytes(StandardCharsets.UTF_8));
-    }
-    String body = operation.body().at("/requestBody/$ref").asString("");
-    if (body.endsWith("JobFile")) {
-      return call.sending("application/yaml", JOB.getBytes(StandardCharsets.UTF_8));
-    }
-    return body.endsWith("Files") ? books.in(call) : call;
   }
 
   @Test

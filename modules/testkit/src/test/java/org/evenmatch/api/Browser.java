@@ -133,6 +133,17 @@ final class Browser implements AutoCloseable {
         """);
   }
 
+  Object script(String source) {
+    return driver.executeScript(source);
+  }
+
+  /** Gives the window this width, or for zero its own. */
+  void narrow(int width) {
+    driver.executeCdpCommand(
+        "Emulation.setDeviceMetricsOverride",
+        Map.of("width", width, "height", width * 2, "deviceScaleFactor", 1, "mobile", false));
+  }
+
   boolean scrolled() {
     return Boolean.TRUE.equals(driver.executeScript("return scrollY > 0"));
   }

@@ -2,50 +2,35 @@ package org.evenmatch.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
-import java.nio.file.Path;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.evenmatch.client.ApiCall;
 import org.evenmatch.client.Client;
 import org.evenmatch.client.PageProxy;
-import org.evenmatch.local.TestCluster;
-import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.openqa.selenium.Keys;
 import tools.jackson.databind.JsonNode;
 
 /** A cataloguer's work in a real browser, by keyboard, on two nights of invented records. */
-class CataloguerPageIT {
+class CataloguerPageIT extends PageFixture {
   private static final String MARKUP = "<img src=x onerror=alert(1)>";
   private static final String ODD_ID = "a&b=#?/%<i>";
   private static final String HARBOUR = "The lighthouse keepers of Marrow Harbour";
   private static final int COPIES = 25;
 
-  @TempDir static Path folder;
-  private static Browser browser;
-  private static TestCluster cluster;
-  private static Client client;
-  private static PageProxy proxy;
   private static String job;
-  private static final Deque<AutoCloseable> OPENED = new ArrayDeque<>();
 
   @BeforeAll
   static void publishTwoNights() throws IOException {
-    browser = opened(new Browser());
-    cluster = opened(TestCluster.start(folder, 3));
-    client = opened(cluster.connect("cluster.yaml"));
-    proxy = opened(new PageProxy(client, 0));
     Files.writeString(
         folder.resolve("job.yaml"), cluster.run("preset", "marc21", "--dataset", "catalog").ok());
     night(
@@ -61,18 +46,6 @@ class CataloguerPageIT {
         "south",
         book("1", HARBOUR, "Second edition", "216", "=020  \\\\$a9780306406157\n")
             + book("2", HARBOUR, "3rd ed.", "214", ""));
-  }
-
-  @AfterAll
-  static void stop() throws Exception {
-    while (!OPENED.isEmpty()) {
-      OPENED.pop().close();
-    }
-  }
-
-  private static <T extends AutoCloseable> T opened(T resource) {
-    OPENED.push(resource);
-    return resource;
   }
 
   private static String book(String id, String title, String edition, String pages, String more) {
@@ -97,18 +70,13 @@ class CataloguerPageIT {
     cluster.run("publish", job).ok();
   }
 
-  private static void open(String view) {
-    browser.open("about:blank");
-    browser.open(proxy.uri() + "#/catalogue/" + view);
-  }
-
   @ParameterizedTest
   @ValueSource(strings = {"0-306-40615-2", "0306406152 (pbk.)", "ISBN-13: 978\u20110 306 40615 7"})
   void findsBothFormsOfAnIsbnHoweverItIsTyped(String typed) {
     open("catalog");
     browser.find("input:focus").sendKeys(typed, Keys.ENTER);
-    browser.await("north:1", "south:1");
-    assertThat(browser.count(".rows li")).isEqualTo(2);
+    browser.await("north:1", "south:1", "2 records, held by north, south");
+    assertThat(browser.count(".rows li")).isOne();
   }
 
   @Test
@@ -136,8 +104,8 @@ class CataloguerPageIT {
 
     browser.press("Review");
     browser.press("Near misses");
-    browser.await("Keep together", "south:2");
-    browser.finishAtBothWidths("review");
+    browser.await("to decide");
+    assertThat(browser.text()).doesNotContain("south:2");
     browser.press("Decisions");
     browser.await(MARKUP, "Ann");
     assertThat(browser.count("main img")).isZero();
@@ -147,6 +115,8 @@ class CataloguerPageIT {
     browser.press("Forget the decision");
     browser.await("Forgotten.", "Nobody has decided");
     assertThat(overrides()).doesNotContain("south:2");
+    open("catalog/review?list=misses");
+    browser.await("In separate entities", "south:2");
   }
 
   @Test
@@ -169,51 +139,14 @@ class CataloguerPageIT {
     open("catalog/compare?a=north:c10&b=north:c11");
     browser.await("Merged into one entity", "takes back the whole split");
     decide("Keep together");
-    browser.await("Not saved:", "--split north:c11 north:c34");
+    browser.await("Not saved:", "split north:c11 north:c34", "Open the decisions");
+    assertThat(browser.text()).doesNotContain("--");
+    browser.navigate().refresh();
     browser.press("Forget the decision");
     browser.await("Forgotten.");
+    assertThat(browser.find("[name=reason]").getDomProperty("value"))
+        .isEqualTo("Seen on the shelf");
     assertThat(browser.takeErrors()).singleElement().asString().contains("400");
-  }
-
-  @Test
-  void aDoubleClickMakesOneDecision() throws IOException {
-    String dataset = publishTitles("clicks", "a,Emma\nb,Emma\n");
-    open(dataset + "/compare?a=a&b=b");
-    browser.find("[name=by]").sendKeys("Bo", Keys.TAB, "Seen on the shelf");
-
-    browser.clickTwice("[value=apart]", "Saved.", "Seen on the shelf");
-
-    assertThat(browser.find(".outcome").getText()).startsWith("Saved.");
-    assertThat(cluster.run("overrides", dataset).ok()).contains("apart");
-  }
-
-  @Test
-  void aDecisionReplacesNoneThatThePageHasNotShown() throws IOException {
-    String dataset = publishTitles("rivals", "a,Emma\nb,Emma\n");
-    open(dataset + "/compare?a=a&b=b");
-    browser.await("Nobody has decided");
-    cluster.run("override", dataset, "--apart", "a", "b", "--reason", "Two bindings").ok();
-
-    decide("Keep together");
-
-    browser.await("Not saved:", "Two bindings");
-    assertThat(browser.takeErrors()).singleElement().asString().contains("400");
-    browser.press("Keep together");
-    browser.await("Saved.");
-  }
-
-  @Test
-  void aDecisionWhoseAnswerWasLostGetsThatAnswerWhenRepeated() throws IOException {
-    String dataset = publishTitles("repeated", "a,Emma\nb,Emma\n");
-    open(dataset + "/compare?a=a&b=b");
-    browser.loseNextAnswerToAPost();
-    decide("Keep apart");
-    browser.await("safe to try again");
-    publishTitles(dataset, "c,Dune\n");
-
-    browser.press("Keep apart");
-
-    browser.await("Saved.");
   }
 
   @Test
@@ -224,44 +157,6 @@ class CataloguerPageIT {
     browser.press("Keep apart");
 
     browser.await("Give your name and a reason");
-  }
-
-  @Test
-  void aSplitIsRefusedOnceTheEntityMayHaveOtherMembers() throws IOException {
-    String dataset = publishTitles("stale", "a,Emma\nb,Emma\nc,Dune\n");
-    JsonNode entity = cluster.run("entity", dataset, "--record", "b", "--json").json();
-    open(dataset + "/entity?id=" + entity.path("entity_id").asString());
-    browser.find("[aria-label='Tick b']").sendKeys(Keys.SPACE);
-    publishTitles(dataset, "b,Dune\n");
-
-    decide("Split off the ticked records");
-
-    browser.await("Not saved:", "look at it again");
-    assertThat(browser.takeErrors()).singleElement().asString().contains("400");
-  }
-
-  @Test
-  void aComparisonDecidesNothingOnceItsRecordsMayDiffer() throws IOException {
-    String dataset = publishTitles("edited", "a,Emma\nb,Emma\n");
-    open(dataset + "/compare?a=a&b=b");
-    browser.await("Nobody has decided");
-    publishTitles(dataset, "b,Dune\n");
-    decide("Keep together");
-    browser.await("Not saved:", "look at it again");
-    assertThat(browser.takeErrors()).singleElement().asString().contains("400");
-  }
-
-  @Test
-  void aSplitReplacesTheDecisionThatThePageShows() throws IOException {
-    String dataset = publishTitles("joined", "a,Emma\nb,Emma\n");
-    cluster.run("override", dataset, "--together", "a", "b", "--reason", "Same printing").ok();
-    JsonNode entity = cluster.run("entity", dataset, "--record", "b", "--json").json();
-    open(dataset + "/entity?id=" + entity.path("entity_id").asString());
-    browser.await("Same printing");
-    browser.find("[aria-label='Tick b']").sendKeys(Keys.SPACE);
-    decide("Split off the ticked records");
-    browser.await("Saved.");
-    assertThat(cluster.run("overrides", dataset).ok()).contains("split").doesNotContain("together");
   }
 
   @Test
@@ -304,26 +199,6 @@ class CataloguerPageIT {
     browser.await("Emma");
   }
 
-  private static String publishTitles(String dataset, String rows) throws IOException {
-    return publish(dataset, "id,title\n" + rows);
-  }
-
-  private static String publish(String dataset, String csv) throws IOException {
-    Files.writeString(folder.resolve("titles.csv"), csv);
-    Files.writeString(
-        folder.resolve("titles.yaml"),
-        "{dataset: %s, blocking: [[title]], threshold: 1, compare: [{field: title, levels: [{exact: true, weight: 3.25}]}]}"
-            .formatted(dataset));
-    cluster.run("load", dataset, "titles.csv").ok();
-    cluster.run("publish", cluster.run("run", "titles.yaml").ok().strip()).ok();
-    return dataset;
-  }
-
-  private static void decide(String button) {
-    browser.find("[name=by]").sendKeys("Bo", Keys.TAB, "Seen on the shelf");
-    browser.press(button);
-  }
-
   private static String overrides() {
     return client.call(
         ApiCall.get("datasets", "catalog", "overrides"),
@@ -331,12 +206,100 @@ class CataloguerPageIT {
   }
 
   @Test
-  void pagesASearchAndKeepsOddTextsAsText() throws IOException {
-    open("catalog/search?q=tide");
-    browser.press("Next →");
-    browser.await("Page 2");
-    assertThat(browser.count(".rows li")).isEqualTo(COPIES - 20);
+  void ranksTheExactTitleFirstAndKeepsThePlaceInTheList() throws IOException {
+    String others =
+        IntStream.range(10, 54)
+            .mapToObj("a%1$d,Birds of Guam %1$d\n"::formatted)
+            .collect(Collectors.joining());
+    open(
+        publishTitles("ranked", others + "x,Guam today\ny,Guam\nz,Guam\n")
+            + "/search?q=The%20guam");
+    browser.await("1–20 of 46", "2 records");
+    assertThat(browser.find(".rows").getText())
+        .startsWith("Guam\n")
+        .containsSubsequence("today", "Birds");
 
+    browser.narrow(390);
+    String top =
+        "return Math.round(document.querySelector('.rows li:nth-child(15)').getBoundingClientRect().top)";
+    browser.script("scrollTo(0, 900)");
+    Object before = browser.script(top);
+    browser.script("document.querySelector('.rows li:nth-child(15) a').click()");
+    browser.await("As catalogued");
+    for (Runnable step : List.<Runnable>of(browser.navigate()::back, browser.navigate()::refresh)) {
+      step.run();
+      browser.await("1–20 of 46");
+      assertThat(browser.script(top)).isEqualTo(before);
+    }
+    browser.narrow(0);
+    browser.press("Next →");
+    browser.await("21–40 of 46");
+  }
+
+  @Test
+  void showsEachSourcesHealthHereAndInTheCommandLineAndTheMetrics() throws IOException {
+    Files.writeString(folder.resolve("a.csv"), "id,title\n1,Emma\n2,Emma\n3,\n,Kim\n");
+    cluster.run("load", "health", "a.csv", "--source=west", "--rejects=bad.csv").ok();
+    publishTitles("health", "x,Emma\n");
+
+    assertThat(cluster.run("sources", "health", "--survey").ok())
+        .containsPattern("west +3 +20\\S+Z +1 +0 +1 +title \\(1\\)");
+    open("health/sources");
+    browser.await("west", "title (1)", "of publication 1");
+    browser.finishAtBothWidths("sources");
+    String labels = "{dataset=\"health\",source=\"west\"} ";
+    List<String> series =
+        List.of(
+            "evenmatch_source_last_load_timestamp_seconds" + labels,
+            "evenmatch_source_rejected_records" + labels + "1.0",
+            "evenmatch_source_duplicate_records" + labels + "1.0",
+            "_missing_field_records{dataset=\"health\",field=\"title\",source=\"west\"} 1.0",
+            "evenmatch_dataset_last_load_timestamp_seconds{dataset=\"health\"}",
+            "evenmatch_publication_timestamp_seconds{dataset=\"health\"}");
+    cluster.await(
+        "the sources in the leader's metrics", _ -> series.stream().allMatch(metrics()::contains));
+  }
+
+  private static String metrics() {
+    ByteArrayOutputStream text = new ByteArrayOutputStream();
+    for (JsonNode node : client.json(ApiCall.get("cluster")).get("nodes")) {
+      client.download(
+          ApiCall.forward("/metrics", null),
+          List.of(node.get("address").asString()),
+          (bytes, length) -> text.write(bytes, 0, length));
+    }
+    return text.toString(StandardCharsets.UTF_8);
+  }
+
+  @Test
+  void aBookmarkOutlastsItsSecret() {
+    open("catalog");
+    browser.await("Search");
+    browser.open(
+        proxy.uri().resolve("/" + "0".repeat(32) + "/") + "#/catalogue/catalog/publications");
+    browser.await("Publication 2");
+    open("nowhere");
+    browser.await("There is no data set named nowhere");
+    assertThat(browser.takeErrors()).allMatch(error -> error.matches("(?s).*40[34].*"));
+  }
+
+  @Test
+  void aJobIsReadableOnAPhone() throws IOException {
+    browser.open("about:blank");
+    browser.narrow(390);
+    browser.open(proxy.uri() + "#/job/" + job);
+    browser.await("Pairs by score");
+    assertThat(
+            (Long)
+                browser.script(
+                    "return Math.round(document.querySelector('svg text').getBoundingClientRect().height)"))
+        .isGreaterThanOrEqualTo(11);
+    browser.finishPage("job-390");
+    browser.narrow(0);
+  }
+
+  @Test
+  void keepsOddTextsAsText() throws IOException {
     open("catalog/search?q=markup");
     browser.find(".citation a").sendKeys(Keys.ENTER);
     browser.await("As catalogued");

@@ -7,10 +7,12 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import org.assertj.core.api.Assertions;
+import org.evenmatch.base.Failure;
 import org.evenmatch.client.Client;
 import org.evenmatch.client.PageProxy;
 import org.evenmatch.durability.Survival;
@@ -22,12 +24,17 @@ import org.evenmatch.security.Issuer;
 import org.evenmatch.security.Role;
 import org.evenmatch.task.RunEvent;
 import org.evenmatch.task.WorkerFigures;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The page on made-up answers of a thousand nodes in the middle of a job. */
 class LargePageIT {
   private static final int NODES = 1000;
+
+  private volatile JobStatus status = running(0.6, 80, 40.0);
+  private volatile boolean mostVotersDown;
+  private volatile boolean allDown;
 
   @Test
   void showsTroubleFirstAmongAThousandNodes(@TempDir Path keys) throws IOException {
@@ -63,6 +70,7 @@ class LargePageIT {
               "Zones it can lose 0",
               "Expired nodes 1",
               "Not healed: files are short",
+              "Down: node333 (node333:7400), node833 (node833:7400). Loads, jobs and reads go on.",
               "node333 down compute");
       assertThat(browser.count("tr")).isLessThan(30);
       browser.finishPage("cluster-1000");
@@ -71,16 +79,47 @@ class LargePageIT {
       browser.find("progress");
       assertThat(browser.count("[aria-label='Comparisons by worker'] rect")).isEqualTo(NODES);
       assertThat(browser.count("[aria-label='Busy time by worker'] rect.over")).isEqualTo(10);
-      assertThat(browser.text()).contains("in 40 s", "node333 stopped answering");
+      assertThat(browser.text()).contains("node333 stopped answering");
+      browser.await("in 40 s", "Finished: analysis. Phase 2, match, is 60% done.");
       browser.finishPage("job-1000");
       assertThat(browser.staysInViewAtTheEnd("#trouble")).as("the sign of stale figures").isTrue();
+      status = running(0.8, 85, null);
+      browser.await("in 5 s");
+
+      browser.open(proxy.uri() + "#/job/job-8");
+      browser.await("balance does not matter");
+      assertThat(browser.count("rect.over, .warn")).isZero();
+
+      mostVotersDown = true;
+      browser.open(proxy.uri() + "#/cluster");
+      browser.await("Loads, jobs and reads have stopped", "Start 1 of these again: node0 (");
+      allDown = true;
+      browser.await("No node answers", "unknown");
+      assertThat(browser.count("td .up")).isZero();
     }
   }
 
-  private static List<Route> routes() {
+  private static JobStatus running(double progress, double seconds, @Nullable Double left) {
+    return new JobStatus(
+        "job-7",
+        "night",
+        RunInfo.State.RUNNING,
+        null,
+        null,
+        "match",
+        progress,
+        390_000_000_000L,
+        650_000_000_000L,
+        seconds,
+        left);
+  }
+
+  private List<ClusterRoutes.NodeView> nodes() {
+    if (allDown) {
+      throw Failure.notNow("no node answers");
+    }
     Random random = new Random(1);
     List<ClusterRoutes.NodeView> nodes = new ArrayList<>();
-    List<WorkerFigures> workers = new ArrayList<>();
     for (int i = 0; i < NODES; i++) {
       nodes.add(
           new ClusterRoutes.NodeView(
@@ -88,13 +127,23 @@ class LargePageIT {
               "node" + i + ":7400",
               "rack" + i / 40,
               i % 2 == 0 ? "storage" : "compute",
-              /* up= */ i % 500 != 333,
+              "0.8.0",
+              /* up= */ i % 500 != 333 && !(mostVotersDown && i % 400 == 0),
               /* voter= */ i % 200 == 0,
               /* leader= */ i == 200,
               /* draining= */ i == 77,
+              /* slow= */ null,
               1,
               3L << 30,
               random.nextLong(20L << 30, 40L << 30)));
+    }
+    return nodes;
+  }
+
+  private List<Route> routes() {
+    Random random = new Random(1);
+    List<WorkerFigures> workers = new ArrayList<>();
+    for (int i = 0; i < NODES; i++) {
       workers.add(
           new WorkerFigures(
               "node" + i,
@@ -103,19 +152,6 @@ class LargePageIT {
               0,
               78));
     }
-    JobStatus status =
-        new JobStatus(
-            "job-7",
-            "night",
-            RunInfo.State.RUNNING,
-            null,
-            null,
-            "match",
-            0.6,
-            390_000_000_000L,
-            650_000_000_000L,
-            80,
-            40.0);
     List<RunEvent> timeline =
         List.of(
             new RunEvent(0, RunEvent.Type.PHASE, "analysis"),
@@ -138,24 +174,36 @@ class LargePageIT {
             workers,
             "timeline",
             timeline);
+    Map<String, Object> brief = new HashMap<>(report);
+    brief.put(
+        "workers",
+        List.of(
+            new WorkerFigures("node1", 9, 0.005, 0, 1), new WorkerFigures("node2", 0, 0, 0, 0)));
     List<Route> routes = new ArrayList<>(Assets.routes());
     routes.add(
         Route.get(
             "/v1/cluster",
+            Rights.READERS,
             _ ->
                 new ClusterRoutes.ClusterView(
                     "node0",
+                    8,
                     2,
                     1204L,
                     new Survival.Losses(1, 0),
                     false,
                     "files are short",
                     List.of("node1000"),
-                    nodes)));
-    routes.add(Route.get("/v1/datasets", _ -> Map.of("datasets", List.of())));
-    routes.add(Route.get("/v1/jobs", _ -> Map.of("jobs", List.of(job))));
-    routes.add(Route.get("/v1/jobs/{job}", _ -> status));
-    routes.add(Route.get("/v1/jobs/{job}/report", _ -> report));
+                    List.of(),
+                    nodes())));
+    routes.add(Route.get("/v1/datasets", Rights.READERS, _ -> Map.of("datasets", List.of())));
+    routes.add(Route.get("/v1/jobs", Rights.READERS, _ -> Map.of("jobs", List.of(job))));
+    routes.add(Route.get("/v1/jobs/{job}", Rights.READERS, _ -> status));
+    routes.add(
+        Route.get(
+            "/v1/jobs/{job}/report",
+            Rights.READERS,
+            request -> request.variable("job").equals("job-7") ? report : brief));
     return routes;
   }
 }

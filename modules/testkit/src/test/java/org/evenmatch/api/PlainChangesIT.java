@@ -30,7 +30,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 @Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class PlainChangesIT {
   private static final String REPLACE =
-      "POST /v1/datasets/%s/batches?format=csv&source=s&replace=true";
+      "POST /v1/datasets/%s/batches?format=csv&source=s&replace=true&whole=true";
   private static final String CLOSE = "Connection: close\r\n";
   private static final String OLD = "id\nold\n";
   private static final String NEW = "id\n1\n2\n";
@@ -158,7 +158,7 @@ class PlainChangesIT {
       try {
         late.getOutputStream().write(request(replace, CLOSE, OLD));
         Files.writeString(folder.resolve("new.csv"), NEW);
-        cluster.run("load", "paused", "new.csv", "--source=s", "--replace").ok();
+        cluster.run("load", "paused", "new.csv", "--source=s", "--replace", "--whole").ok();
       } finally {
         cluster.resume("node" + paused);
       }

@@ -7,6 +7,7 @@ import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -32,7 +33,7 @@ class RouteMemoryIT {
   private static final int AT_ONCE = 6;
   private static final int ALIKE = 490;
   private static final String JOB =
-      "{dataset: books, blocking: [[title]], threshold: 1,"
+      "{dataset: books, blocking: [[title]], threshold: 1, entities: {one_per_source: false},"
           + " compare: [{field: title, levels: [{exact: true, weight: 2}]}]}";
 
   /** These need an empty cluster, or a load that was overtaken. */
@@ -54,8 +55,11 @@ class RouteMemoryIT {
       Files.writeString(folder.resolve("job.yaml"), JOB);
       String job = cluster.run("run", "job.yaml").ok().strip();
       cluster.run("publish", job).ok();
+      writePeople();
+      cluster.run("load", "people", "people.csv").ok();
 
       try (Client client = cluster.connect("cluster.yaml")) {
+        suggestOften(client);
         description.operations().stream()
             .filter(operation -> !operation.path().matches(UNREACHED))
             .sorted(Comparator.comparingInt(RouteMemoryIT::stage))
@@ -66,6 +70,17 @@ class RouteMemoryIT {
               Files.readString(cluster.dir().resolve(cluster.nodes("up").getFirst(), "node.log")))
           .doesNotContain("OutOfMemoryError", "heap is full");
     }
+  }
+
+  /** The books are too alike for a suggestion to get as far as its training. */
+  private static void suggestOften(Client client) {
+    List<JsonNode> suggestions =
+        Parallel.map(
+            IntStream.range(0, AT_ONCE).boxed().toList(),
+            AT_ONCE,
+            _ -> client.json(ApiCall.post("datasets", "people", "suggestions")));
+    assertThat(suggestions)
+        .allSatisfy(each -> assertThat(each.get("matches").asLong()).isPositive());
   }
 
   /** Reads come before the changes, and removals last. */
@@ -91,8 +106,10 @@ class RouteMemoryIT {
               assertThat(failure.kind().exitCode())
                   .as("%s: %s", operation.name(), failure)
                   .isEqualTo(2);
-              // A training ends so only after it has fitted its sample.
-              boolean worked = failure.getMessage().contains("too few duplicates");
+              // A training or a suggestion ends so only after it has worked through its sample.
+              boolean worked =
+                  failure.getMessage().contains("too few duplicates")
+                      || failure.getMessage().startsWith("no column can tell records apart");
               if (!worked && (stage(operation) == 0 || call.body() != null)) {
                 assertThat(failure).as(operation.name()).hasMessageContaining("limit of");
                 assertThat(format).as("%s: %s", operation.name(), failure).isEqualTo("parquet");
@@ -113,13 +130,26 @@ class RouteMemoryIT {
   }
 
   private ApiCall call(Client client, Description.Operation operation, String job, String format) {
+    if (operation.path().contains("/follow")) {
+      String path = operation.path().replace("{dataset}", "followed");
+      return ExampleCalls.following(operation.method(), path, client);
+    }
+    if (operation.path().endsWith("/old-ids")) {
+      return ExampleCalls.importing(operation, client);
+    }
     Map<String, String> values = new HashMap<>();
     values.putAll(Map.of("job", job, "dataset", "books", "reader", "me", "publication", "1"));
     values.putAll(Map.of("record", "s:" + id(0), "id_l", "s:" + id(0), "id_r", "s:" + id(1)));
     values.putAll(Map.of("where", "title=poems", "format", format, "since", "0", "before", "1"));
     values.put("file", "a.csv");
+    if (operation.path().endsWith("/harvest")) {
+      values.putAll(Map.of("limit", "32768", "before", Long.toString(Long.MAX_VALUE)));
+    }
     values.put("position", client.json(ApiCall.get("position")).get("position").asString());
     String path = operation.path().replace("{file}", "main.js");
+    if (path.endsWith("/progress")) {
+      values.put("source", "s");
+    }
     if (path.contains("{export}")) {
       ApiCall begin = ApiCall.get("datasets", "books", "records", "parts").with("format", format);
       values.put("export", client.json(begin.with("reader", "me")).get("export").asString());
@@ -149,9 +179,11 @@ class RouteMemoryIT {
     String body =
         switch (last) {
           case "jobs", "previews", "trainings" -> JOB;
+          case "search" -> "q=title%3Dpoems";
           case "pairs" -> "record=s:" + id(2);
-          case "evaluations" -> "id_l,id_r\ns:%s,s:%s\n".formatted(id(0), id(1));
+          case "evaluations", "suggestions" -> "id_l,id_r\ns:%s,s:%s\n".formatted(id(0), id(1));
           case "overrides" -> "{\"action\": \"apart\", \"ids\": [\"s:w1\", \"s:w2\"]}";
+          case "table" -> "decision,id_l,id_r\napart,s:w3,s:w4\n";
           case "bundles" ->
               "--b\r\nContent-Disposition: form-data; name=t; filename=a.csv\r\n\r\n%s\r\n--b--\r\n"
                   .formatted(records);
@@ -177,6 +209,21 @@ class RouteMemoryIT {
       Files.writeString(
           books.resolve(file + ".csv"), "id%s\nm%d%s\n".formatted(names, file, ",v".repeat(990)));
     }
+  }
+
+  /** The example's people, with long ids. A few of them have a wide note. */
+  private void writePeople() throws IOException {
+    List<String> rows = new ArrayList<>();
+    for (String file : List.of("customers", "signups")) {
+      List<String> lines = Files.readAllLines(Path.of("examples/people", file + "-20270104.csv"));
+      if (rows.isEmpty()) {
+        rows.add(lines.getFirst() + ",note");
+      }
+      for (String line : lines.subList(1, lines.size())) {
+        rows.add(id(0) + line + "," + (rows.size() % 50 == 0 ? "x".repeat(1 << 20) : ""));
+      }
+    }
+    Files.write(folder.resolve("people.csv"), rows);
   }
 
   private static String id(int number) {

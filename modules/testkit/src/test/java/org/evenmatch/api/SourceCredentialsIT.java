@@ -33,7 +33,7 @@ class SourceCredentialsIT {
   /** The operations that are open to a source that names itself. */
   private static final String OPEN =
       "GET /(health|ready|openapi.yaml|v1/position)"
-          + "|GET /v1/datasets/[^/]+/(publications.*|(published|changes|merged)(/parts)?|entity|find)"
+          + "|GET /v1/datasets/[^/]+/(publications.*|(published|changes|merged)(/parts)?|entity|find|follow)"
           + "|POST /v1/datasets/[^/]+/(batches|deletions|undo|match|uploads/.*)";
 
   @TempDir static Path folder;

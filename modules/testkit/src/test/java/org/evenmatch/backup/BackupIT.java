@@ -406,7 +406,8 @@ class BackupIT {
   }
 
   private static void assertMultipartUploadsAreWholeOrAbsent(BucketStore store) throws IOException {
-    byte[] large = new byte[9 << 20];
+    // Just over one part.
+    byte[] large = new byte[85 << 20];
     new Random(1).nextBytes(large);
     ObjectStore.Entry written = store.write("large/a", out -> out.write(large));
     assertThatThrownBy(

@@ -60,6 +60,13 @@ class CommandsIT {
     assertThat(cluster.run("train", job).exit()).isEqualTo(2);
     cluster.run("load", "people", people, "--source", "people").ok();
 
+    for (TestCluster.Result untrained :
+        List.of(
+            cluster.run("run", job),
+            cluster.run("dedupe", people, "--job", job, "--out", people + ".out"))) {
+      assertThat(untrained.exit()).isEqualTo(2);
+      assertThat(untrained.err()).contains("all weights of the job are 0");
+    }
     TestCluster.Result trained = cluster.run("train", job);
     assertThat(trained.err()).contains("300 are estimated to be matches", "OF RANDOM PAIRS");
     assertThat(trained.ok())
@@ -67,6 +74,11 @@ class CommandsIT {
         .isEqualTo(cluster.run("train", job, people).ok());
     assertThat(cluster.run("train", job, labels).ok())
         .isEqualTo(cluster.run("train", job, people, labels).ok());
+    assertThat(cluster.run("suggest", "--dataset=people").ok())
+        .contains("blocking:")
+        .isEqualTo(cluster.run("suggest", people, "--dataset=people").ok());
+    assertThat(cluster.run("suggest", "--dataset=people", labels).ok())
+        .isEqualTo(cluster.run("suggest", people, "--dataset=people", labels).ok());
     assertThat(cluster.run("jobs", "--all").ok()).doesNotContain("training");
     assertThat(cluster.run("preview", job).ok()).containsPattern("To store.*likely .*B to .*B");
     String run = cluster.run("run", file("trained.yaml", trained.ok())).ok().strip();

@@ -166,7 +166,7 @@ class MatcherPitfallsIT {
   }
 
   @Test
-  void anEmptyDumpEndsNoHoldingButAHeaderDoes() throws IOException {
+  void anEmptyDumpEndsNoHoldingButAWholeHeaderDoes() throws IOException {
     cluster.run("load", "dump", file("all.csv", "id,title\n1,a\n"), "--source=s").ok();
     cluster.run("load", "dump", file("other.csv", "id,title\n1,b\n"), "--source=t").ok();
     String job = file("dump.yaml", "{dataset: dump, blocking: [[title]]}");
@@ -176,6 +176,10 @@ class MatcherPitfallsIT {
     assertThat(refused.err()).contains("failed.mrc is empty");
     assertThat(entityCount(run(job))).isEqualTo(2);
     cluster.run("load", "dump", file("none.csv", "id\n"), "--source=s", "--replace").ok();
+    assertThat(entityCount(run(job))).isEqualTo(2);
+    cluster
+        .run("load", "dump", file("none.csv", "id\n"), "--source=s", "--replace", "--whole")
+        .ok();
     assertThat(rows("entities", run(job))).containsExactly("t:1,t:1");
   }
 

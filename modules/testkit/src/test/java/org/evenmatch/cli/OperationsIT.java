@@ -58,6 +58,7 @@ class OperationsIT {
         .containsExactlyInAnyOrderElementsOf(first);
     // A publication 1 of that data set may have been lost with the restore.
     assertThat(Files.readString(temp.resolve("first-number.txt"))).matches("[0-9]{12,}\n");
-    assertThat(Files.readString(temp.resolve("leaked.txt"))).contains("Received fatal alert");
+    assertThat(Files.readString(temp.resolve("leaked.txt")))
+        .contains("the node refuses this client's certificate");
   }
 }

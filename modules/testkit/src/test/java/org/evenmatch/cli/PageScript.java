@@ -13,7 +13,7 @@ import org.evenmatch.local.TestCluster;
 import org.evenmatch.rpc.FreePorts;
 
 /** Runs the shell commands of a page of the manual. */
-final class PageScript {
+public final class PageScript {
   private PageScript() {}
 
   /** The page's blocks of commands, in order. */
@@ -48,7 +48,7 @@ final class PageScript {
   }
 
   /** An {@code evenmatch} that runs these classes, and starts small nodes on free ports. */
-  private static Path launcher(Path temp, List<String> java) throws IOException {
+  public static Path launcher(Path temp, List<String> java) throws IOException {
     Path launcher = Files.createDirectory(temp.resolve("bin")).resolve("evenmatch");
     Files.writeString(
         launcher,

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -78,7 +79,9 @@ public record StageFaults(
             });
     try (TestNodes nodes = start()) {
       String id = nodes.submit(held);
-      Waits.result(reached);
+      assertThat(reached)
+          .as(() -> "the stage " + name + " is reached: " + nodes.runs.status(id))
+          .succeedsWithin(Duration.ofSeconds(60));
       fault.strike.accept(nodes);
       struck.complete(true);
       finish(nodes, id, fault + (atEnd ? " at the end of " : " at the start of ") + name);

@@ -5,6 +5,7 @@ import java.io.Writer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -48,7 +49,8 @@ final class BackupClient {
   }
 
   /** Call it once the other clients have read all results. */
-  void checkRestore(Http http) throws IOException, InterruptedException {
+  void checkRestore(Http http, Optional<FeedClients> feeds)
+      throws IOException, InterruptedException, ExecutionException, GeneralSecurityException {
     long deadline = History.now() + Workload.TIMEOUT.toMillis();
     while (oldestKept().isEmpty()) {
       if (History.now() > deadline) {
@@ -83,6 +85,9 @@ final class BackupClient {
           backup,
           new Reads(restored, http, new History(history.setup, Writer.nullWriter()), scratch));
       checkPublications(backup, restored);
+      if (feeds.isPresent()) {
+        feeds.get().readRestored(restored, backup);
+      }
     } finally {
       Commands.tool(commands.launcher, "cluster", "stop", "--dir", folder);
     }

@@ -43,7 +43,7 @@ final class Checker {
     }
     ops.stream()
         .filter(op -> op.job.isEmpty() && op.kind != Op.Kind.UNDO && !op.missesEntity())
-        .filter(op -> !op.isRefusedRevert())
+        .filter(op -> !op.isRefusedRevert() && op.kind != Op.Kind.ORDER_STEP)
         .forEach(this::checkRefusal);
     ops.stream()
         .filter(op -> op.kind == Op.Kind.UNDO)
@@ -52,6 +52,10 @@ final class Checker {
         .forEach(dataset -> found.addAll(new LibraryChecker(history, dataset).checkUndos()));
     checkKeys();
     found.addAll(PublicationChecker.check(history));
+    found.addAll(FollowChecker.check(history));
+    found.addAll(LargeOrderChecker.check(history, LargeChanges.RECORDS));
+    found.addAll(FeedChecker.check(history));
+    found.addAll(ShortOrders.check(history));
     // Running again in full gives the right answer, and must not hide a fault in the program.
     ops.stream()
         .filter(

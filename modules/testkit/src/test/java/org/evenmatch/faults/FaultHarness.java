@@ -66,10 +66,10 @@ public final class FaultHarness implements Callable<Integer> {
       names = "--faults",
       split = ",",
       description =
-          "Only these of: ${COMPLETION-CANDIDATES}. Default: all but the last two, which need loop"
-              + " devices.")
+          "Only these of: ${COMPLETION-CANDIDATES}. Default: all but the first three and the"
+              + " last two. Those of disks need loop devices.")
   private List<FaultKind> kinds =
-      Stream.of(FaultKind.values()).filter(kind -> !kind.needsLoopDevices()).toList();
+      Stream.of(FaultKind.values()).filter(FaultKind::isDefault).toList();
 
   @Option(
       names = "--recoveries",
@@ -91,6 +91,30 @@ public final class FaultHarness implements Callable<Integer> {
 
   @Option(names = "--backups", description = "Also make backups, and restore one at the end.")
   private boolean backups;
+
+  @Option(names = "--follow", description = "Also keep changing a data set that is followed.")
+  private boolean follow;
+
+  @Option(
+      names = "--follow-large",
+      description = "Also follow a data set that is large enough for folds and new bases.")
+  private boolean followLarge;
+
+  @Option(
+      names = "--feeds",
+      description = "Also sync and follow feeds of MARC, and harvest the catalogue from `serve`.")
+  private boolean feeds;
+
+  @Option(
+      names = "--short-orders",
+      description = "Also keep placing orders that take over ids and halt, or are dropped at once.")
+  private boolean shortOrders;
+
+  @Option(
+      names = "--upgrade",
+      description =
+          "Roll to a newer release between the first six episodes. Needs `mvn package` first.")
+  private boolean upgrade;
 
   @Option(
       names = "--cluster",
@@ -127,8 +151,15 @@ public final class FaultHarness implements Callable<Integer> {
     if (recoveries && nodes != 5) {
       throw new IllegalArgumentException("--recoveries needs five nodes");
     }
+    if ((follow || followLarge || feeds || shortOrders) && recoveries) {
+      throw new IllegalArgumentException("--follow excludes --recoveries, which end an order");
+    }
     if (backups && (recoveries || cluster != null)) {
       throw new IllegalArgumentException("--backups excludes --recoveries and --cluster");
+    }
+    if (upgrade && (backups || recoveries || compute > 0 || cluster != null)) {
+      throw new IllegalArgumentException(
+          "--upgrade excludes --backups, --recoveries, --compute and --cluster");
     }
     required.forEach(Nemesis::requireKnown);
     folder = Files.createDirectories(folder).toAbsolutePath();
@@ -190,6 +221,17 @@ public final class FaultHarness implements Callable<Integer> {
     workload.start(runners);
     var refused = new RefusedJobs(http, history, prefix);
     var publishing = new PublicationClients(http, writes, history, prefix);
+    FollowClients following = follow ? new FollowClients(http, writes, history, prefix) : null;
+    LargeOrderClients large =
+        followLarge ? new LargeOrderClients(http, writes, history, prefix) : null;
+    Optional<FeedClients> feeding =
+        feeds
+            ? Optional.of(new FeedClients(http, writes, history, commands, scratch, prefix))
+            : Optional.empty();
+    ShortOrderClients ordering =
+        shortOrders
+            ? new ShortOrderClients(http, writes, history, commands, scratch, prefix)
+            : null;
     BackupClient backingUp = backups ? new BackupClient(commands, history, scratch) : null;
     History.say("the clients are running");
     if (testbed.isEmpty()) {
@@ -199,6 +241,11 @@ public final class FaultHarness implements Callable<Integer> {
           kinds.stream()
               .filter(kind -> testbed.get().confined || !kind.needsConfinement())
               .toList();
+      Optional<Upgrade> rolling =
+          upgrade
+              ? Optional.of(
+                  new Upgrade(testbed.get(), commands, http, history, scratch.resolve("newer")))
+              : Optional.empty();
       var spot = new SpotMachines(testbed.get().computeNodes, history);
       new Nemesis(
               testbed.get(),
@@ -208,18 +255,35 @@ public final class FaultHarness implements Callable<Integer> {
               history,
               possible,
               Duration.ofSeconds(halfCutSeconds))
-          .run(History.now() + 1000L * seconds, episodes, recoveries, required);
+          .run(
+              History.now() + 1000L * seconds,
+              Math.max(episodes, upgrade ? 6 : 0),
+              recoveries,
+              required,
+              rolling);
       spot.finish();
     }
     History.say("the faults must stop now; reading everything again");
     if (backingUp != null) {
       backingUp.stop();
     }
+    if (following != null) {
+      following.finish();
+    }
+    if (large != null) {
+      large.finish();
+    }
+    if (feeding.isPresent()) {
+      feeding.get().finish();
+    }
+    if (ordering != null) {
+      ordering.stop();
+    }
     refused.finish();
     publishing.finish();
     workload.finish();
     if (backingUp != null) {
-      backingUp.checkRestore(http);
+      backingUp.checkRestore(http, feeding);
     }
     History.say("checking the history");
   }

@@ -6,6 +6,12 @@ import java.util.stream.Stream;
 
 /** What can happen to one machine. */
 enum FaultKind {
+  /** Gets SIGTERM, and must exit with 0 in time. */
+  TERMINATE,
+  /** Is stopped and continued a few times a second. */
+  STUTTER,
+  /** Its disk is frozen and thawed a few times a second. */
+  SLOW_DISK,
   KILL,
   PAUSE,
   /** Comes back with an empty disk. */
@@ -47,9 +53,12 @@ enum FaultKind {
     return compareTo(SLOW) >= 0;
   }
 
-  /** Such faults happen only when they are asked for. */
+  boolean isDefault() {
+    return compareTo(KILL) >= 0 && !needsLoopDevices();
+  }
+
   boolean needsLoopDevices() {
-    return compareTo(DEAD_DISK) >= 0;
+    return this == SLOW_DISK || compareTo(DEAD_DISK) >= 0;
   }
 
   boolean needsConfinement() {

@@ -102,6 +102,16 @@ final class Http {
         in -> op.answer = History.JSON.readTree(in.readAllBytes()).toString());
   }
 
+  /** A POST that changes nothing, and answers with text. */
+  Op ask(Op op, String address, String path, byte[] content) {
+    return call(
+        new Request("POST", path, Map.of("Content-Type", "application/octet-stream"), content),
+        op,
+        address,
+        Duration.ofSeconds(10),
+        in -> op.answer = new String(in.readAllBytes(), StandardCharsets.UTF_8));
+  }
+
   Op delete(Op op, String path) {
     return call(
         new Request("DELETE", path, Map.of(), null),

@@ -35,7 +35,8 @@ final class Injection {
             .collect(Collectors.joining(",", "{", "}"));
     switch (kind) {
       case KILL, WIPE, ROLL_BACK -> landed = victim.kill();
-      case PAUSE -> landed = victim.pause();
+      case TERMINATE -> landed = victim.terminate();
+      case PAUSE, STUTTER -> landed = victim.pause();
       case CORRUPT -> {
         List<Path> files = victim.files(Testbed.CONTENT::contains);
         files.forEach(file -> victim.suspects.add(file.getFileName().toString()));
@@ -65,7 +66,7 @@ final class Injection {
         victim.filter("ip saddr " + large, "ip daddr " + large);
       }
       case DEAD_DISK -> landed = victim.disk.abort();
-      case STALLED_DISK -> victim.disk.freeze();
+      case STALLED_DISK, SLOW_DISK -> victim.disk.freeze();
     }
   }
 
@@ -79,6 +80,14 @@ final class Injection {
   void sustain() throws IOException, InterruptedException {
     if (kind == FaultKind.FILL) {
       victim.disk.fill();
+    } else if (kind == FaultKind.STUTTER) {
+      victim.resume();
+      Thread.sleep(100);
+      victim.pause();
+    } else if (kind == FaultKind.SLOW_DISK) {
+      victim.disk.thaw();
+      Thread.sleep(50);
+      victim.disk.freeze();
     }
   }
 
@@ -90,7 +99,11 @@ final class Injection {
         lostPower = victim.disk.losePower();
         victim.start();
       }
-      case PAUSE -> victim.resume();
+      case TERMINATE -> {
+        victim.awaitExit();
+        victim.start();
+      }
+      case PAUSE, STUTTER -> victim.resume();
       case WIPE -> replaceDisk();
       case CORRUPT -> {} // Scrubbing must find it.
       case CORRUPT_METADATA -> {
@@ -114,7 +127,7 @@ final class Injection {
           landed = victim.unfilter();
       case SLOW -> landed = delay.end();
       case FILL -> victim.disk.unfill();
-      case STALLED_DISK -> landed = victim.disk.thaw();
+      case STALLED_DISK, SLOW_DISK -> landed = victim.disk.thaw();
     }
     return landed;
   }

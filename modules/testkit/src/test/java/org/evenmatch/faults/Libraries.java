@@ -1,14 +1,18 @@
 package org.evenmatch.faults;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 
 /**
  * The endless changes to a data set of a few sources, as a pure function of a seed: small loads,
- * deletions, whole holdings, and undos of each. They pile up fast enough to keep compaction busy.
+ * deletions, whole holdings, dumps that may look unfinished, and undos of each. They pile up fast
+ * enough to keep compaction busy.
  */
 final class Libraries {
   static final String SUFFIX = "-libraries";
@@ -18,13 +22,48 @@ final class Libraries {
 
   enum Kind {
     LOAD,
+    /** A dump that is stated to be whole. */
     REPLACE,
+    /** One that is not, so that it may hold what it lacks. */
+    DUMP,
     DELETE,
     UNDO
   }
 
   /** The ids of the content lack the source. */
   record Change(String source, Kind kind, Catalog.Batch content) {}
+
+  /** What decides the removals of a source's dumps, none of which is damaged or repeats another. */
+  private static final class Source {
+    private final Set<String> ends = new HashSet<>();
+    private final Set<String> held = new HashSet<>();
+    private boolean hadDump;
+
+    /** Returns those of the live ids that the change removes because it lacks them. */
+    Set<String> apply(Change change, Set<String> live) {
+      List<String> sent = change.content().rows().stream().map(Row::id).toList();
+      boolean bringsBack = held.removeAll(Set.copyOf(sent));
+      change.content().deleted().forEach(held::remove);
+      if (change.kind() == Kind.LOAD && !hadDump) {
+        ends.add(sent.getLast());
+      }
+      if (change.kind() != Kind.REPLACE && change.kind() != Kind.DUMP) {
+        return Set.of();
+      }
+      Set<String> lacking = new HashSet<>(live);
+      sent.forEach(lacking::remove);
+      if (change.kind() == Kind.DUMP && !Collections.disjoint(lacking, ends)) {
+        held.addAll(lacking);
+      } else if (change.kind() == Kind.REPLACE || !bringsBack) {
+        held.clear();
+      }
+      lacking.removeAll(held);
+      hadDump = true;
+      ends.clear();
+      ends.add(sent.getLast());
+      return lacking;
+    }
+  }
 
   private final long seed;
   private final Catalog catalog;
@@ -69,11 +108,17 @@ final class Libraries {
       }
     }
     Map<String, Row> live = new HashMap<>();
+    Map<String, Source> sources = new HashMap<>();
     for (Change change : kept) {
       String prefix = change.source() + ":";
-      if (change.kind() == Kind.REPLACE) {
-        live.keySet().removeIf(id -> id.startsWith(prefix));
-      }
+      Set<String> own = new HashSet<>();
+      live.keySet().stream()
+          .filter(id -> id.startsWith(prefix))
+          .forEach(id -> own.add(id.substring(prefix.length())));
+      sources
+          .computeIfAbsent(prefix, _ -> new Source())
+          .apply(change, own)
+          .forEach(id -> live.remove(prefix + id));
       for (Row row : change.content().rows()) {
         live.put(prefix + row.id(), new Row(prefix + row.id(), row.fields()));
       }
@@ -105,7 +150,7 @@ final class Libraries {
     for (int i = 0; i < count; i++) {
       rows.add(catalog.row(random.nextInt(IDS), random));
     }
-    return new Change(
-        source, choice <= 2 ? Kind.REPLACE : Kind.LOAD, new Catalog.Batch(rows, List.of()));
+    Kind kind = choice == 1 ? Kind.DUMP : choice <= 2 ? Kind.REPLACE : Kind.LOAD;
+    return new Change(source, kind, new Catalog.Batch(rows, List.of()));
   }
 }

@@ -115,6 +115,7 @@ final class LibraryClients {
     return switch (change.kind()) {
       case LOAD -> "/batches?format=jsonl&" + source;
       case REPLACE -> "/batches?format=jsonl&replace=true&max_shrink=100&" + source;
+      case DUMP -> "/batches?format=jsonl&replace=true&max_shrink=99.9&" + source;
       case DELETE -> "/deletions?" + source;
       case UNDO -> "/undo?" + source;
     };

@@ -6,18 +6,22 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** One node's process and disk, and the things that can happen to them. */
 final class Machine {
+  private static final long EXIT_MILLIS = 25_000;
+
   final String name;
   final String host;
   final String address;
@@ -27,15 +31,21 @@ final class Machine {
   /** The names of files that may have been damaged, and have not been seen whole since. */
   final Set<String> suspects = new HashSet<>();
 
+  final List<String> badExits = new ArrayList<>();
+
   /** Whether it voted when the cluster was last seen healed. */
   boolean votes;
 
   String zone = "";
 
+  /** The options that start the newer release, if it is to run that. */
+  String newerRelease = "";
+
   private final Path backup;
   private final Path log;
   private final List<String> command = new ArrayList<>();
   private Process process;
+  private long terminatedAt;
 
   Machine(String name, String host, int port, Path folder, Disk.Kind kind) {
     this.name = name;
@@ -76,8 +86,10 @@ final class Machine {
 
   synchronized void start() throws IOException {
     if (!isAlive()) {
+      var builder = new ProcessBuilder(command);
+      builder.environment().merge("EVENMATCH_JAVA_OPTS", newerRelease, (a, b) -> a + " " + b);
       process =
-          new ProcessBuilder(command)
+          builder
               .redirectErrorStream(true)
               .redirectOutput(ProcessBuilder.Redirect.appendTo(log.toFile()))
               .start();
@@ -107,6 +119,22 @@ final class Machine {
       Thread.sleep(10);
     }
     return true;
+  }
+
+  /** Sends SIGTERM, and returns whether it was running. */
+  synchronized boolean terminate() {
+    terminatedAt = History.now();
+    return isAlive() && process.toHandle().destroy();
+  }
+
+  /** Waits for the end after {@link #terminate}, and notes one that is late or not clean. */
+  synchronized void awaitExit() throws IOException, InterruptedException {
+    long left = terminatedAt + EXIT_MILLIS - History.now();
+    if (!process.waitFor(left, TimeUnit.MILLISECONDS) || process.exitValue() != 0) {
+      badExits.add(
+          name + " after SIGTERM at " + Instant.ofEpochMilli(terminatedAt) + ": " + process);
+      kill();
+    }
   }
 
   /** Returns whether the system then shows it stopped. */
@@ -179,7 +207,11 @@ final class Machine {
 
   /** The hash of its copy of a stored file. */
   Optional<Long> copy(String file) throws IOException {
-    return read("store/files/" + file).map(Hashing.komihash5_0()::hashBytesToLong);
+    Optional<byte[]> copy = read("store/files/" + file);
+    // The newer release writes another version into the header of the same content.
+    copy.filter(bytes -> !newerRelease.isEmpty() && bytes.length > 7 && bytes[7] == 2)
+        .ifPresent(bytes -> bytes[7] = 1);
+    return copy.map(Hashing.komihash5_0()::hashBytesToLong);
   }
 
   private Optional<byte[]> read(String file) throws IOException {

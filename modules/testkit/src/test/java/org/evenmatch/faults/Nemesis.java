@@ -93,7 +93,12 @@ final class Nemesis {
    * Plays the seed's episodes, and then the required faults that those did not bring. Stops early
    * if the cluster does not heal.
    */
-  void run(long until, int leastEpisodes, boolean recoveries, List<String> required)
+  void run(
+      long until,
+      int leastEpisodes,
+      boolean recoveries,
+      List<String> required,
+      Optional<Upgrade> upgrade)
       throws IOException, InterruptedException {
     Optional<Machine> leader = testbed.awaitHealed(http);
     int whole = 0;
@@ -108,6 +113,10 @@ final class Nemesis {
         play(whole++, leader.get());
       }
       leader = heal();
+      if (n % 2 == 0 && leader.isPresent() && upgrade.filter(next -> !next.isDone()).isPresent()) {
+        upgrade.get().play();
+        leader = heal();
+      }
     }
     for (String label : required) {
       for (int tries = 0; leader.isPresent() && !landed(label) && tries < TRIES; tries++) {

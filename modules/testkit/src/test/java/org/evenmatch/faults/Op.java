@@ -45,6 +45,24 @@ final class Op {
     PUBLISHED,
     CHANGES,
     ENTITY,
+    /** Change number {@code batch} of the series that {@code about} names, with all attempts. */
+    FOLLOWED_CHANGE,
+    /** The follow with the number in {@code batch}, until its first publication. */
+    FOLLOW,
+    REVERT_TO,
+    /** A wait until all that was saved before is published. */
+    AWAIT_ROUND,
+    /** The changes of one publication of the followed data set, and the list of all. */
+    ROUND,
+    ROUNDS,
+    /** Any other read of it, with the request in {@code about}. */
+    FOLLOWED_READ,
+    /** A call of {@code sync} at the step of the {@link Feeds} in {@code most}. */
+    SYNC,
+    /** A read for the {@link FeedChecker}, with its subject in {@code about}. */
+    FEED_READ,
+    /** The step of the {@link ShortOrders} that {@code about} names. */
+    ORDER_STEP,
     /** Its outcome is in {@code answer}. */
     BACKUP
   }
@@ -73,6 +91,11 @@ final class Op {
 
   public String answer = "";
 
+  /** The first and the last state that a read may show. */
+  public long least;
+
+  public long most;
+
   public long start;
 
   /** When a read that the harness then held up got its first bytes. */
@@ -97,7 +120,7 @@ final class Op {
   /** Whether an export that failed left its file. */
   public boolean leftFile;
 
-  /** Whether an undo was sent again under a new key, so that it may already have been done. */
+  /** Whether it was sent again under a new key, so that it may already have been done. */
   public boolean retaken;
 
   public String state = "";
@@ -118,6 +141,13 @@ final class Op {
     op.kind = kind;
     op.job = job;
     return op;
+  }
+
+  Op as(String subject, long first, long last) {
+    about = subject;
+    least = first;
+    most = last;
+    return this;
   }
 
   boolean ok() {
@@ -150,7 +180,13 @@ final class Op {
   }
 
   boolean missesEntity() {
-    return kind == Kind.ENTITY && exit == 2;
+    return kind == Kind.ENTITY && namesNoEntity();
+  }
+
+  /** Any other refusal of a look-up is wrong. */
+  boolean namesNoEntity() {
+    return exit == 2
+        && message.matches(".*the latest publication of \\S+ has no (record|entity) .*");
   }
 
   boolean readsAllPairs() {

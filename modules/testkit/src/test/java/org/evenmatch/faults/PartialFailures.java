@@ -37,7 +37,7 @@ final class PartialFailures {
       } else if (kind.partial()) {
         cases.add(new Case(kind, kind != FaultKind.RAFT_CUT));
       }
-      if (kind == FaultKind.LARGE_PACKETS || kind.needsLoopDevices()) {
+      if (kind == FaultKind.LARGE_PACKETS || (kind.partial() && kind.needsLoopDevices())) {
         cases.add(new Case(kind, false));
       }
     }

@@ -2,7 +2,6 @@ package org.evenmatch.faults;
 
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -21,8 +20,6 @@ import tools.jackson.databind.JsonNode;
  * agrees with the clock and with earlier reads.
  */
 final class PublicationChecker {
-  private record Overlap(String oldId, List<String> entity) {}
-
   private final List<Op> ops;
   private final PublishedNights nights;
   private final List<Op> publications;
@@ -31,9 +28,7 @@ final class PublicationChecker {
   /** The entity id of each record, for each publication. */
   private final List<Map<String, String>> tables = new ArrayList<>();
 
-  /** Every id so far, with its place in the order of issue. */
-  private final Map<String, Integer> issued = new HashMap<>();
-
+  private final LastingIds ids = new LastingIds();
   private final List<Violation> found = new ArrayList<>();
 
   private PublicationChecker(History history) {
@@ -124,44 +119,11 @@ final class PublicationChecker {
   }
 
   private void checkPairing(Op op, Map<String, String> before, Map<String, String> after) {
-    List<List<String>> entities =
-        nights.night(op.batch).entities().stream()
-            .sorted(Comparator.comparing(List::getFirst))
-            .toList();
-    Map<List<String>, String> kept = pair(before, entities);
-    Map<String, String> expected = new TreeMap<>();
-    for (List<String> entity : entities) {
-      String id = kept.getOrDefault(entity, after.getOrDefault(entity.getFirst(), "a new id"));
-      if (!kept.containsKey(entity) && issued.putIfAbsent(id, issued.size()) != null) {
-        report(Rule.WRONG_PUBLICATION, op + " issued " + id + " again");
-      }
-      entity.forEach(member -> expected.put(member, id));
-    }
-    if (!expected.equals(after)) {
-      report(Rule.WRONG_PUBLICATION, op + " differs in " + differences(expected, after));
-    }
-  }
-
-  /** The entities that keep an id. */
-  private Map<List<String>, String> pair(Map<String, String> before, List<List<String>> entities) {
-    Map<Overlap, Integer> shared = new HashMap<>();
-    for (List<String> entity : entities) {
-      entity.stream()
-          .filter(before::containsKey)
-          .forEach(
-              member -> shared.merge(new Overlap(before.get(member), entity), 1, Integer::sum));
-    }
-    Comparator<Overlap> order =
-        Comparator.comparingInt((Overlap each) -> -shared.get(each))
-            .thenComparingInt(each -> issued.getOrDefault(each.oldId(), -1))
-            .thenComparing(each -> each.entity().getFirst());
-    Map<List<String>, String> kept = new HashMap<>();
-    for (Overlap overlap : shared.keySet().stream().sorted(order).toList()) {
-      if (!kept.containsValue(overlap.oldId())) {
-        kept.putIfAbsent(overlap.entity(), overlap.oldId());
-      }
-    }
-    return kept;
+    ids.check(
+        before,
+        nights.night(op.batch).entities(),
+        after,
+        how -> report(Rule.WRONG_PUBLICATION, op + " " + how));
   }
 
   /** Gives each read the earliest change that it may show and does show. */
@@ -195,7 +157,8 @@ final class PublicationChecker {
               table.keySet().stream()
                   .map(id -> List.of(id, table.get(id)))
                   .collect(Collectors.toSet()));
-      case CHANGES -> hasRows(read, 3, differences(tables.get(numbers.indexOf(read.about)), table));
+      case CHANGES ->
+          hasRows(read, 3, LastingIds.differences(tables.get(numbers.indexOf(read.about)), table));
       default -> showsEntity(read, table);
     };
   }
@@ -219,13 +182,6 @@ final class PublicationChecker {
                 .valueStream()
                 .map(JsonNode::asString)
                 .toList());
-  }
-
-  private static Set<List<String>> differences(Map<String, String> old, Map<String, String> now) {
-    return Stream.concat(old.keySet().stream(), now.keySet().stream())
-        .map(id -> List.of(id, old.getOrDefault(id, ""), now.getOrDefault(id, "")))
-        .filter(row -> !row.get(1).equals(row.get(2)))
-        .collect(Collectors.toSet());
   }
 
   private static boolean hasRows(Op read, int columns, Set<List<String>> expected) {

@@ -83,8 +83,20 @@ class PublicationCheckerTest {
 
   @Test
   void findsALookUpFromBeforeAConfirmedPublication() {
-    add(Op.Kind.ENTITY, table.get("s:r50"), "").exit = 2;
+    refuseLookUp("the latest publication of books has no entity e1-1");
     assertThat(broken("", 1, 2)).containsOnly(Rule.WRONG_CATALOGUE_READ);
+  }
+
+  @Test
+  void findsALookUpThatIsRefusedForAnotherReason() {
+    refuseLookUp("books has no publication");
+    assertThat(broken("", 1, 2)).containsOnly(Rule.WRONG_EXIT);
+  }
+
+  private void refuseLookUp(String message) {
+    Op op = add(Op.Kind.ENTITY, table.get("s:r50"), "");
+    op.exit = 2;
+    op.message = message;
   }
 
   @Test

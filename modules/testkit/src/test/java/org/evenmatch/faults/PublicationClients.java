@@ -1,58 +1,27 @@
 package org.evenmatch.faults;
 
-import java.nio.charset.StandardCharsets;
-import java.time.Duration;
 import java.util.List;
-import java.util.Queue;
 import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.UUID;
-import java.util.concurrent.CancellationException;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.FutureTask;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
-import org.evenmatch.faults.Violation.Rule;
 
 /**
  * The clients of the {@link PublishedNights}. One loads, decides, runs and publishes night after
  * night, while another reverts. Both send each change until they know its outcome. A reader for
  * each node asks that node alone for what is published.
  */
-final class PublicationClients {
-  private static final Duration SILENCE = Duration.ofSeconds(10);
-
-  private interface Step {
-    void take(SplittableRandom random) throws InterruptedException;
-  }
-
-  private final Http http;
-  private final Writes writes;
-  private final History history;
-  private final String dataset;
-  private final String root;
+final class PublicationClients extends PatientClients {
   private final PublishedNights nights;
-  private final SplittableRandom seeds;
-  private final Queue<FutureTask<Void>> clients = new ConcurrentLinkedQueue<>();
-  private final CountDownLatch stopping = new CountDownLatch(1);
   private final List<String> numbers = new CopyOnWriteArrayList<>();
   private final CopyOnWriteArrayList<String> entityIds = new CopyOnWriteArrayList<>();
-  private volatile long stoppedAt = Long.MAX_VALUE;
-  private volatile boolean stuck;
   private int night;
 
-  /** Starts the clients. Their data set's name does not start as those of the other clients do. */
+  /** Starts the clients. */
   PublicationClients(Http http, Writes writes, History history, String prefix) {
-    this.http = http;
-    this.writes = writes;
-    this.history = history;
-    dataset = "published-" + prefix;
-    root = "/v1/datasets/" + dataset + "/";
+    super(http, writes, history, "published-" + prefix);
     nights = new PublishedNights(history.setup.seed());
-    seeds = new SplittableRandom(history.setup.seed());
     repeat(3000, this::publishNight);
     repeat(12_000, this::revert);
     for (String address : http.addresses) {
@@ -62,12 +31,7 @@ final class PublicationClients {
 
   /** Stops the clients, and reads what every publication held. */
   void finish() throws InterruptedException, ExecutionException {
-    stoppedAt = History.now();
-    stopping.countDown();
-    while (!clients.isEmpty()) {
-      clients.remove().get();
-    }
-    if (!stuck) {
+    if (stop()) {
       start(this::revertTwice).get();
     }
     if (!numbers.isEmpty()) {
@@ -87,7 +51,7 @@ final class PublicationClients {
   private void publishNight(SplittableRandom random) throws InterruptedException {
     String job = runNight(random);
     if (random.nextInt(4) == 0) {
-      clients.add(start(this::revert));
+      beside(this::revert);
     }
     publish(job, random);
   }
@@ -99,11 +63,11 @@ final class PublicationClients {
     change(Op.Kind.PREPARE, night, load, next.records(), random);
     String decision = History.JSON.writeValueAsString(next.decision());
     change(Op.Kind.OVERRIDE, night, root + "overrides", decision, random);
-    Op run = change(Op.Kind.PREPARE, night, "/v1/jobs", PublishedNights.jobFile(dataset), random);
+    Op run = change(Op.Kind.PREPARE, night, "/v1/jobs", next.jobFile(dataset), random);
     String job = "/v1/jobs/" + run.answered("job");
     insist(
         () -> {
-          Op state = get(Op.Kind.PREPARE, Catalog.pick(http.addresses, random), job);
+          Op state = get(Op.Kind.PREPARE, anyNode(random), job);
           if (state.ok() && Set.of("queued", "running").contains(state.answered("state"))) {
             state.exit = 3;
           }
@@ -148,10 +112,7 @@ final class PublicationClients {
   }
 
   private String latest(SplittableRandom random) throws InterruptedException {
-    Op list =
-        insist(
-            () ->
-                get(Op.Kind.PREPARE, Catalog.pick(http.addresses, random), root + "publications"));
+    Op list = insist(() -> get(Op.Kind.PREPARE, anyNode(random), root + "publications"));
     return History.JSON.readTree(list.answer).findValuesAsString("publication").getLast();
   }
 
@@ -178,7 +139,7 @@ final class PublicationClients {
   }
 
   private void readAll(SplittableRandom random) throws InterruptedException {
-    Supplier<String> node = () -> Catalog.pick(http.addresses, random);
+    Supplier<String> node = () -> anyNode(random);
     insist(() -> get(Op.Kind.PUBLISHED, node.get(), root + "published"));
     insist(() -> get(Op.Kind.OVERRIDES, node.get(), root + "overrides"));
     for (String number : numbers) {
@@ -191,83 +152,5 @@ final class PublicationClients {
     Op op = get(Op.Kind.CHANGES, address, root + "changes?since=" + since);
     op.about = since;
     return op;
-  }
-
-  private Op get(Op.Kind kind, String address, String path) {
-    Op op = Op.of(kind, "");
-    return http.get(
-        op,
-        address,
-        path,
-        SILENCE,
-        in -> op.answer = new String(in.readAllBytes(), StandardCharsets.UTF_8));
-  }
-
-  private Op change(Op.Kind kind, int number, String path, String content, SplittableRandom random)
-      throws InterruptedException {
-    return insist(sending(kind, number, path, content, random));
-  }
-
-  private Supplier<Op> sending(
-      Op.Kind kind, int number, String path, String content, SplittableRandom random) {
-    Op op = Op.of(kind, "");
-    op.batch = number;
-    op.key = UUID.randomUUID().toString();
-    byte[] bytes = content.getBytes(StandardCharsets.UTF_8);
-    return () -> {
-      if (path.startsWith(root)) {
-        writes.post(op, path, bytes, random);
-      } else {
-        writes.postNow(op, path, bytes, random);
-      }
-      return op;
-    };
-  }
-
-  /** Records the last attempt, and ends the client unless that attempt succeeded. */
-  private Op insist(Supplier<Op> attempt) throws InterruptedException {
-    return record(outcome(attempt));
-  }
-
-  private Op outcome(Supplier<Op> attempt) throws InterruptedException {
-    Op op = attempt.get();
-    for (; op.exit == 3 && op.end - stoppedAt < Workload.TIMEOUT.toMillis(); op = attempt.get()) {
-      Thread.sleep(300);
-    }
-    return op;
-  }
-
-  private Op record(Op op) {
-    if (!history.add(op).ok()) {
-      throw new CancellationException(op.toString());
-    }
-    return op;
-  }
-
-  private void repeat(int longestPause, Step step) {
-    clients.add(
-        start(
-            random -> {
-              do {
-                step.take(random);
-              } while (!stopping.await(random.nextInt(longestPause), TimeUnit.MILLISECONDS));
-            }));
-  }
-
-  private synchronized FutureTask<Void> start(Step step) {
-    SplittableRandom random = seeds.split();
-    FutureTask<Void> client =
-        new FutureTask<>(
-            () -> {
-              try {
-                step.take(random);
-              } catch (CancellationException e) {
-                stuck = true;
-                history.add(new Violation(Rule.STUCK, "publishing ended at " + e.getMessage()));
-              }
-              return null;
-            });
-    Thread.ofPlatform().daemon().start(client);
-    return client;
   }
 }

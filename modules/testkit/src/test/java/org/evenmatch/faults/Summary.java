@@ -26,6 +26,14 @@ record Summary(
     long revertsWithoutNumber,
     long refusedReverts,
     long catalogueReads,
+    long rounds,
+    long follows,
+    long followedReads,
+    long longestRoundWaitMillis,
+    long syncs,
+    long killedSyncs,
+    Map<String, Long> feedReads,
+    Map<String, Long> orderSteps,
     long mergedBatches,
     long checkedReads,
     long checkedRows,
@@ -86,6 +94,18 @@ record Summary(
         count(ops, op -> op.kind == Op.Kind.REVERT && op.ok() && op.about.isEmpty()),
         count(ops, Op::isRefusedRevert),
         count(ops, op -> op.readsPublication() && op.ok()),
+        count(ops, op -> op.kind == Op.Kind.ROUND && op.ok()),
+        count(ops, op -> op.kind == Op.Kind.FOLLOW && op.ok()),
+        count(ops, op -> op.kind == Op.Kind.FOLLOWED_READ && op.ok()),
+        ops.stream()
+            .filter(op -> op.kind == Op.Kind.AWAIT_ROUND)
+            .mapToLong(op -> op.end - op.start)
+            .max()
+            .orElse(0),
+        count(ops, op -> op.kind == Op.Kind.SYNC && op.ok()),
+        count(ops, op -> op.kind == Op.Kind.SYNC && op.exit == Op.ABANDONED),
+        subjects(ops, Op.Kind.FEED_READ),
+        subjects(ops, Op.Kind.ORDER_STEP),
         ops.stream()
             .filter(op -> op.kind == Op.Kind.MERGED)
             .flatMap(op -> op.records.stream())
@@ -111,6 +131,11 @@ record Summary(
             .flatMap(alike -> alike.stream().limit(5))
             .map(Violation::toString)
             .toList());
+  }
+
+  private static Map<String, Long> subjects(List<Op> ops, Op.Kind kind) {
+    return tally(
+        ops.stream().filter(op -> op.kind == kind).toList(), op -> op.about.split(" ", -1)[0]);
   }
 
   private static <T> long count(List<T> items, Predicate<T> wanted) {

@@ -15,6 +15,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -30,6 +31,9 @@ final class Testbed {
    * The folders of a node that hold users' data and work in progress, as opposed to its metadata.
    */
   static final Set<String> CONTENT = Set.of("store", "scratch", "uploads");
+
+  private static final Pattern HIDDEN_ERROR =
+      Pattern.compile("\\(INTERNAL_ERROR\\)| was wrong, and | is due: fold-\\d+ failed");
 
   /** The bridge that joins confined machines. */
   static final String HUB = "hub";
@@ -227,13 +231,17 @@ final class Testbed {
     }
   }
 
-  /** A run that starts again in full gives the right answer, so only the logs show its bug. */
+  /**
+   * A run that starts again in full gives the right answer, and so does a full job that replaces a
+   * wrong chain. Only the logs show their bugs.
+   */
   void checkLogs() throws IOException {
     for (Machine machine : all()) {
+      machine.badExits.forEach(exit -> history.add(new Violation(Rule.WRONG_EXIT, exit)));
       machine
           .log()
           .lines()
-          .filter(line -> line.contains("(INTERNAL_ERROR)"))
+          .filter(HIDDEN_ERROR.asPredicate())
           .forEach(line -> history.add(new Violation(Rule.HIDDEN_ERROR, line)));
     }
   }

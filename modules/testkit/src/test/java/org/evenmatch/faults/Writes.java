@@ -259,7 +259,7 @@ final class Writes {
   /** Only a node that has answered is asked for a position, so that stalled ones get changes. */
   private Op attempt(Op op, String address, Keyed keyed) {
     String path = keyed.path();
-    if (!path.startsWith("/v1/datasets/") && !path.endsWith("/publish")) {
+    if (path.startsWith("/v1/jobs") && !path.endsWith("/publish")) {
       return http.post(op, address, path, keyed.content());
     }
     Http.Position sent = position;

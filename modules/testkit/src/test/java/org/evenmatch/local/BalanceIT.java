@@ -21,7 +21,7 @@ final class BalanceIT {
     try (TestCluster cluster = TestCluster.start(scratch, NODES - 1)) {
       cluster.cluster("start", "--nodes=" + NODES, "--threads=16", "--memory=1g").ok();
       cluster.run("generate", "--scale=" + SCALE, "--out=night", "--dataset=night").ok();
-      cluster.run("load", "night", "night/records").ok();
+      cluster.run("load", "night", "night/records", "--later-wins").ok();
 
       List<JsonNode> reports =
           Stream.generate(() -> cluster.run("run", "night/job.yaml", "--full").ok().strip())

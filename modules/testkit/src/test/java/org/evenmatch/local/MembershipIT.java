@@ -165,7 +165,11 @@ final class MembershipIT {
               all.key())
           .write(only);
       Files.writeString(scratch.resolve("a.csv"), "id,v\n1,x\n");
-      cluster.run("load", "books", "a.csv", "--cluster", only.toString()).ok();
+      // A dump has two files, which are spread over both nodes. A small load has only one.
+      cluster
+          .run("load", "books", "a.csv", "--source=a", "--replace", "--cluster", only.toString())
+          .ok();
+      assertThat(cluster.node(holder).dir().resolve("store/files")).isNotEmptyDirectory();
       cluster.kill(holder);
 
       TestCluster.Result refused = cluster.cluster("remove", holder);

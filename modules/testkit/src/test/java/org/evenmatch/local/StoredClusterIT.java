@@ -6,13 +6,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.stream.Stream;
 import org.evenmatch.membership.Hello;
-import org.evenmatch.metadata.RunInfo;
-import org.evenmatch.metadata.run.ListRuns;
 import org.evenmatch.node.NodeJvm;
 import org.evenmatch.rpc.FreePorts;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -22,19 +18,19 @@ import org.junit.jupiter.params.provider.ValueSource;
  * format has changed: keep reading the old one.
  */
 final class StoredClusterIT {
-  private static final String JOB =
+  static final String JOB =
       "{dataset: d, blocking: [[title]], compare: [{field: year, levels: [{exact: true, weight: 2}], else: -1}]}";
 
   // The jobs in version 5, whose ids skip ahead at a restart.
-  private static final String KEYED_JOB = "job-179941264001";
-  private static final String MARC_JOB = "job-179941264002";
+  static final String KEYED_JOB = "job-179941264001";
+  static final String MARC_JOB = "job-179941264002";
 
-  private static String stored(int format) {
+  static String stored(int format) {
     return "modules/testkit/src/test/resources/stored-cluster-" + format + ".tar.gz";
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3, 4, 5, 6})
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7})
   void keepsItsRecordsAndResultsAtANewAddress(int format, @TempDir Path scratch)
       throws IOException {
     try (TestCluster cluster = new TestCluster(scratch)) {
@@ -58,159 +54,12 @@ final class StoredClusterIT {
     }
   }
 
-  /**
-   * Version 4 also has the data set "books". Its snapshot holds source a, replaced once, and source
-   * b. Its log then replaces b, undoes that, runs job-2 with the normalizers letters, fold,
-   * numerals and edition, computes the entities, and replaces a:3 by a:4.
-   */
-  @Test
-  void keepsReplacementsUndosAndEntities(@TempDir Path scratch) throws IOException {
-    try (TestCluster cluster = new TestCluster(scratch)) {
-      start(cluster, 4);
-      Files.writeString(
-          scratch.resolve("job.yaml"),
-          """
-          dataset: books
-          fields: {name: {from: title, normalize: [letters, fold]}}
-          blocking: [[name]]
-          compare: [{field: name, levels: [{exact: true, weight: 1}]}]
-          """);
-
-      cluster.run("verify", "job-2").ok();
-      assertThat(rows(cluster, "pairs", "job-2"))
-          .containsExactlyInAnyOrder("a:1,a:3,-1", "a:1,b:1,2", "a:3,b:1,-1");
-      assertThat(rows(cluster, "entities", "job-2"))
-          .containsExactlyInAnyOrder("a:1,a:1", "a:3,a:3", "b:1,a:1", "b:2,b:2");
-      assertThat(cluster.run("review", "job-2", "--json").json().at("/largest/entities").toString())
-          .isEqualTo("[{\"entity_id\":\"a:1\",\"size\":2}]");
-      assertThat(cluster.run("explain", "job-2", "a:1", "b:1").ok())
-          .contains("bjorns mills", "Both are in the entity a:1");
-      assertThat(rows(cluster, "pairs", cluster.run("run", "job.yaml").ok().strip()))
-          .containsExactlyInAnyOrder("a:1,b:1,1", "a:4,b:2,1");
-
-      cluster.run("undo", "books", "--source", "a").ok();
-      cluster.cluster("restart").ok();
-      assertThat(rows(cluster, "pairs", cluster.run("run", "job.yaml").ok().strip()))
-          .containsExactlyInAnyOrder("a:1,a:3,1", "a:1,b:1,1", "a:3,b:1,1");
-    }
-  }
-
-  /**
-   * Version 5 has, in both its snapshot and its log, a dump whose rejects kept a stored version and
-   * a harvest of only deletions. Its log also has a dump without a last line end, a job with a key,
-   * and entities that a rule has split.
-   */
-  @Test
-  void keepsRejectedVersionsHarvestsAndKeys(@TempDir Path scratch) throws IOException {
-    try (TestCluster cluster = new TestCluster(scratch)) {
-      start(cluster, 5);
-      Files.writeString(scratch.resolve("job.yaml"), JOB + "\n");
-      assertThat(cluster.run("run", "job.yaml", "--idempotency-key", "first").ok().strip())
-          .isEqualTo(KEYED_JOB);
-
-      cluster.run("verify", MARC_JOB).ok();
-      assertThat(rows(cluster, "pairs", MARC_JOB))
-          .containsExactlyInAnyOrder("a:1,a:2,1", "a:1,b:1,1", "a:2,b:1,1");
-      assertThat(rows(cluster, "entities", MARC_JOB))
-          .containsExactlyInAnyOrder("a:1,a:1", "a:2,a:2", "b:1,a:1");
-
-      Files.writeString(
-          scratch.resolve("job.yaml"),
-          "{dataset: dumps, blocking: [[title]], compare: [{field: title, levels: [{exact: true, weight: 1}]}]}");
-      assertThat(rows(cluster, "entities", cluster.run("run", "job.yaml").ok().strip()))
-          .containsExactlyInAnyOrder(
-              "s:1,s:1", "s:2,s:1", "s:3,s:1", "t:1,s:1", "t:2,s:1", "t:3,s:1", "u:1,s:1");
-    }
-  }
-
-  /** Release 0.5.0 ran a job with {@code within} on the years "1815", " 1815" and "1816". */
-  @Test
-  void readsAResultAsStoredAfterItsMeasureHasChanged(@TempDir Path scratch) throws IOException {
-    try (TestCluster cluster = new TestCluster(scratch)) {
-      start(cluster, "modules/testkit/src/test/resources/stored-revisions-5.tar.gz");
-      String job = "job-179941298401";
-
-      cluster.run("verify", job).ok();
-      assertThat(rows(cluster, "pairs", job, "--record", "b"))
-          .containsExactlyInAnyOrder("a,b,-1", "b,c,-1");
-      assertThat(rows(cluster, "entities", job)).containsExactlyInAnyOrder("a,a", "b,b", "c,a");
-      assertThat(cluster.run("explain", job, "a", "b", "--json").json().get("score").asDouble())
-          .isEqualTo(-1);
-
-      Files.writeString(scratch.resolve("job.yaml"), JOB.replace("exact: true", "within: 1"));
-      assertThat(rows(cluster, "pairs", cluster.run("run", "job.yaml").ok().strip()))
-          .containsExactlyInAnyOrder("a,b,2", "a,c,2", "b,c,2");
-    }
-  }
-
-  @Test
-  void computesEntitiesOnceMoreIfTheirAlgorithmHasChanged(@TempDir Path scratch)
-      throws IOException {
-    try (TestCluster cluster = new TestCluster(scratch)) {
-      start(cluster, 5);
-      List<String> stored = entityRuns(cluster);
-
-      cluster.run("entities", MARC_JOB).ok();
-      List<String> computed = entityRuns(cluster);
-      cluster.cluster("restart").ok();
-      cluster.run("entities", MARC_JOB).ok();
-
-      assertThat(stored).hasSize(1);
-      assertThat(computed).hasSize(1).isNotEqualTo(stored).isEqualTo(entityRuns(cluster));
-    }
-  }
-
-  /**
-   * Version 6 also has the data set "people", blocked by metaphone. Its snapshot holds an override
-   * and a publication. Its log adds one more of each, and a revert. A backup has all of that.
-   */
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void keepsPublicationsAndOverrides(boolean fromBackup, @TempDir Path scratch) throws IOException {
-    try (TestCluster cluster =
-        fromBackup ? TestCluster.start(scratch, 1) : new TestCluster(scratch)) {
-      if (fromBackup) {
-        TestCluster.system("tar", "-xzf", stored(6), "-C", scratch.toString(), "backup");
-        cluster.run("restore", "backup").ok();
-      } else {
-        start(cluster, 6);
-      }
-      assertThat(cluster.run("revert", "people", "--idempotency-key", "back").ok().strip())
-          .isEqualTo("3");
-      assertThat(rows(cluster, "published", "people"))
-          .containsExactlyInAnyOrder(
-              "s:1,e4-5", "s:2,e4-3", "s:3,e4-4", "s:4,e4-1", "s:5,e4-2", "s:6,e4-2");
-      assertThat(rows(cluster, "find", "people", "name=jones")).hasSize(2);
-
-      Files.writeString(
-          scratch.resolve("job.yaml"),
-          """
-          dataset: people
-          fields: {sound: {from: name, normalize: [fold, metaphone]}}
-          blocking: [[sound]]
-          compare: [{field: sound, levels: [{exact: true, weight: 1}]}]
-          """);
-      String job = cluster.run("run", "job.yaml").ok().strip();
-      assertThat(rows(cluster, "entities", job))
-          .containsExactlyInAnyOrder(
-              "s:1,s:1", "s:2,s:1", "s:3,s:3", "s:4,s:4", "s:5,s:5", "s:6,s:6");
-      cluster.run("publish", job, "--max-churn", "100").ok();
-      assertThat(rows(cluster, "published", "people")).contains("s:3,e4-4", "s:4,e4-1");
-    }
-  }
-
-  private static List<String> entityRuns(TestCluster cluster) {
-    return Stream.of(cluster.metadataAt("node1").query(new ListRuns()))
-        .filter(run -> MARC_JOB.equals(run.parent()))
-        .map(RunInfo::id)
-        .toList();
-  }
-
-  private static void start(TestCluster cluster, int format) throws IOException {
+  static void start(TestCluster cluster, int format) throws IOException {
     start(cluster, stored(format));
   }
 
   static void start(TestCluster cluster, String archive) throws IOException {
+    cluster.shareCores();
     cluster.run("credentials", "create", "cluster/credentials").ok();
     TestCluster.system("tar", "-xzf", archive, "-C", cluster.dir().toString());
     new LocalSettings(1, FreePorts.find(2), 0, new NodeJvm(1, 512 * NodeJvm.MIB), true, List.of())
@@ -219,7 +68,7 @@ final class StoredClusterIT {
     cluster.cluster("start").ok();
   }
 
-  private static List<String> rows(TestCluster cluster, String... command) {
+  static List<String> rows(TestCluster cluster, String... command) {
     return cluster.run(command).ok().lines().skip(1).map(row -> row.replace(".0", "")).toList();
   }
 

@@ -49,6 +49,8 @@ public final class TestCluster implements AutoCloseable {
   private final Path scratch;
   private final Path dir;
   private final Map<String, String> environment = new HashMap<>();
+  private boolean crowded;
+  private List<String> javaOptions = List.of();
 
   /** Prepares to keep a cluster, and the commands' output, under {@code scratch}. */
   public TestCluster(Path scratch) {
@@ -69,6 +71,7 @@ public final class TestCluster implements AutoCloseable {
   static TestCluster start(Path scratch, int nodes, int tolerate, Map<String, String> environment) {
     TestCluster cluster = new TestCluster(scratch);
     cluster.environment.putAll(environment);
+    cluster.shareCores();
     try {
       cluster
           .cluster(
@@ -83,6 +86,25 @@ public final class TestCluster implements AutoCloseable {
     } catch (AssertionError | RuntimeException e) {
       cluster.close();
       throw e;
+    }
+  }
+
+  /**
+   * Leaves the processors to other tests. Commands that start nodes are told of two cores, so that
+   * the nodes skip the long warm-up of an idle machine, and all start from the {@link
+   * ClassArchive}. Tests of a node's memory do without this.
+   */
+  void shareCores() {
+    shareCores(ClassArchive.options().orElse(List.of()));
+  }
+
+  void shareCores(List<String> options) {
+    crowded = true;
+    javaOptions = options;
+    if (!options.isEmpty()) {
+      environment.put("CLASSPATH", ClassArchive.CLASS_PATH);
+      environment.merge(
+          "EVENMATCH_JAVA_OPTS", String.join(" ", options), (own, more) -> own + " " + more);
     }
   }
 
@@ -122,9 +144,13 @@ public final class TestCluster implements AutoCloseable {
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.add("--enable-native-access=ALL-UNNAMED");
     command.add("--sun-misc-unsafe-memory-access=allow");
-    if (arguments.length == 0 || arguments[0].matches("dedupe|train")) {
+    if (arguments.length == 0 || arguments[0].matches("dedupe|suggest|train")) {
       command.add("--add-exports=java.base/jdk.internal.module=ALL-UNNAMED");
     }
+    if (crowded && arguments.length > 0 && arguments[0].equals("cluster")) {
+      command.add("-XX:ActiveProcessorCount=2");
+    }
+    command.addAll(javaOptions);
     command.add("-XX:+UseSerialGC");
     command.add("-XX:TieredStopAtLevel=1");
     command.add("org.evenmatch.cli.Main");

@@ -8,8 +8,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.apache.commons.io.function.Uncheck;
+import org.evenmatch.analysis.JobTables;
 import org.evenmatch.base.Wire;
 import org.evenmatch.catalogue.Catalogue;
 import org.evenmatch.catalogue.PublishedEntities;
@@ -17,8 +19,10 @@ import org.evenmatch.client.ApiCall;
 import org.evenmatch.client.ChangeSender;
 import org.evenmatch.client.Client;
 import org.evenmatch.files.FileRef;
+import org.evenmatch.files.FileRefs;
 import org.evenmatch.files.FileSource;
 import org.evenmatch.local.TestCluster;
+import org.evenmatch.match.StoredAnalysis;
 import org.evenmatch.metadata.reference.ListReferences;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -35,6 +39,13 @@ import tools.jackson.databind.JsonNode;
  */
 class CatalogueChangesIT {
   private static final String BOOKS = "1,emma\n2,emma\n3,dune\n";
+
+  private static final FileSource DISK =
+      (file, offset, length) -> {
+        byte[] stored = Uncheck.get(() -> Files.readAllBytes(store().resolve(file.name())));
+        int start = stored.length - file.size() + offset;
+        return Arrays.copyOfRange(stored, start, start + length);
+      };
 
   @TempDir static Path scratch;
   private static TestCluster cluster;
@@ -239,25 +250,37 @@ class CatalogueChangesIT {
   void aLostSearchIndexIsMadeAgain() throws IOException {
     load("a", BOOKS);
     ok("publish", run(1));
+    FileRef postings = PublishedEntities.open(DISK, latestEdition()).index().getLast();
+    damage(List.of(store().resolve(postings.name())));
+
+    ok("publish", run(1));
+
+    assertThat(ok("find", dataset, "title=dune")).contains("a:3");
+  }
+
+  @Test
+  void aJobWhoseTablesAreLostIsStillPublishedAndMatchedAgainst() throws IOException {
+    load("a", BOOKS);
+    ok("publish", run(1));
+    load("b", "1,dune\n");
+    String second = run(1);
+    FileRef analysis = Objects.requireNonNull(latestEdition().job().keys()).analysis();
+    JobTables tables = StoredAnalysis.read(DISK, analysis).orElseThrow().tables();
+    damage(FileRefs.in(tables).stream().map(file -> store().resolve(file.name())).toList());
+
+    assertThat(ok("match", dataset, "rows.csv")).contains("a:3").doesNotContain("b:1");
+    ok("publish", second);
+    assertThat(ok("match", dataset, "rows.csv")).contains("a:3", "b:1");
+  }
+
+  private Catalogue.Kept latestEdition() {
     record Head(String cluster, Catalogue catalogue) {}
     ListReferences.Answer head =
         cluster
             .metadataAt("node1")
             .query(new ListReferences("catalogue/" + dataset + "/head", false));
     Catalogue catalogue = Wire.decode(head.references().getFirst().value(), Head.class).catalogue();
-    FileSource disk =
-        (file, offset, length) -> {
-          byte[] stored = Uncheck.get(() -> Files.readAllBytes(store().resolve(file.name())));
-          int start = stored.length - file.size() + offset;
-          return Arrays.copyOfRange(stored, start, start + length);
-        };
-    FileRef postings =
-        PublishedEntities.open(disk, catalogue.editions().getFirst()).index().getLast();
-    damage(List.of(store().resolve(postings.name())));
-
-    ok("publish", run(1));
-
-    assertThat(ok("find", dataset, "title=dune")).contains("a:3");
+    return catalogue.editions().getFirst();
   }
 
   @ParameterizedTest

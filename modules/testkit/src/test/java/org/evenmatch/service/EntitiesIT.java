@@ -86,6 +86,9 @@ class EntitiesIT {
         .run("override", "o", "--apart", "a", "c", "--by", "Ann", "--reason", "=other, edition")
         .ok();
     cluster.run("override", "o", "--together", "c", "d").ok();
+    String table = file("overrides.csv", cluster.run("overrides", "o").ok());
+    assertThat(cluster.run("override", "o", "--file", table, "--json").json().toString())
+        .contains("\"rows\":2,\"added\":0");
     assertThat(cluster.run("override", "o", "--together", "a", "d").exit()).isEqualTo(2);
     String job = cluster.run("run", yaml).ok().strip();
     cluster.run("override", "o", "--forget", "d", "c").ok();
@@ -116,6 +119,15 @@ class EntitiesIT {
     cluster.run("override", "o", "--split", "e").ok();
     assertThat(entities(cluster.run("entities", cluster.run("run", yaml).ok().strip()).ok()))
         .containsAllEntriesOf(Map.of("d", "d", "e", "e"));
+
+    cluster.run("override", "o", "--together", "b", "c").ok();
+    cluster.run("override", "o", "--move", "a", "e").ok();
+    String moved = cluster.run("run", yaml).ok().strip();
+    assertThat(entities(cluster.run("entities", moved).ok()))
+        .as("--apart forbids the join, so it moves")
+        .isEqualTo(Map.of("a", "a", "b", "b", "c", "b", "d", "d", "e", "a"));
+    assertThat(cluster.run("explain", moved, "a", "e").ok())
+        .contains("Joined by the override --move on a and e");
   }
 
   private void keepsEditionsAndSourcesApart(TestCluster cluster) throws IOException {

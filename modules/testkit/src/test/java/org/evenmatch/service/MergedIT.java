@@ -54,6 +54,14 @@ final class MergedIT {
 \\{"entity_id":("[^"]+"),"members":\\["north:1","north:2","south:1"].*
 .*"deleted":"true","successor":\\1}
 """);
+      String changed =
+          cluster.run("merged", "d", "--since", "1", "--source", "north", "--format", "jsonl").ok();
+      String retired = changed.lines().toList().getLast().split("\"", -1)[3];
+      assertThat(cluster.run("merged", "d", "--entity", retired, "--format", "jsonl").ok().lines())
+          .containsExactly(changed.lines().findFirst().orElseThrow());
+      assertThat(cluster.run("merged", "d", "--entity", "e999-1").exit()).isEqualTo(2);
+      assertThat(cluster.run("merged", "d", "--entity", retired, "--since", "1").exit())
+          .isEqualTo(2);
       String marc = cluster.run("merged", "d", "--format", "marc").ok();
       assertThat(marc.split("\u001D", -1)).hasSize(3);
       assertThat(marc).contains("Stacks\u001F5north", "Stacks\u001F5south", "(south)2");

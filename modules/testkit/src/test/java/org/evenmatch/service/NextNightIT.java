@@ -52,9 +52,19 @@ class NextNightIT {
       cluster.run("verify", id(second)).ok();
 
       damageResultFiles(id(full));
+      assertThat(cluster.run("verify", id(full)).exit()).isNotZero();
       JsonNode healed = run();
-      assertThat(healed.get("full_because").asString()).contains("lost or damaged");
+      assertThat(healed.get("full_because").asString())
+          .containsPattern("lost or damaged|no intact");
       assertThat(pairs(healed)).isEqualTo(pairs);
+
+      // Nobody has noticed this damage before the job looks its partners up.
+      damageResultFiles(id(healed));
+      load(IntStream.of(1), 3);
+      load(IntStream.of(1), 1);
+      JsonNode again = run();
+      assertThat(again.get("full_because").asString()).contains("lost or damaged");
+      assertThat(pairs(again)).isEqualTo(pairs);
     }
   }
 

@@ -94,6 +94,135 @@ class PublicationsIT {
     }
   }
 
+  @Test
+  void renamedRecordsKeepTheirIdsThroughARevertAnUndoAndARestore() throws IOException {
+    Path table = Files.writeString(scratch.resolve("table.csv"), "old_id,new_id\n1,3\n3,1\n2,9\n");
+    Path dump =
+        Files.writeString(scratch.resolve("dump.csv"), "id,title\n3,emma\n9,emma\n1,dune\n");
+    String backup = scratch.resolve("backup").toString();
+    List<String> before;
+    try (TestCluster started =
+        TestCluster.start(Files.createDirectory(scratch.resolve("first")), 1)) {
+      cluster = started;
+      load("b", "1,emma\n2,emma\n3,dune\n4,emma\n");
+      ok("override", "d", "--apart", "b:1", "b:2");
+      ok("publish", run());
+      before = ids("b:1", "b:2", "b:3");
+      refused(
+          "clash",
+          "load",
+          "d",
+          dump.toString(),
+          "--source",
+          "b",
+          "--renamed",
+          Files.writeString(scratch.resolve("clash.csv"), "old_id,new_id\n1,2\n").toString());
+      ok(
+          "load",
+          "d",
+          dump.toString(),
+          "--source",
+          "b",
+          "--replace",
+          "--whole",
+          "--renamed",
+          table.toString());
+      refused("publish a new job", "override", "d", "--split", "b:1");
+      ok("backup", backup);
+    }
+    try (TestCluster started =
+        TestCluster.start(Files.createDirectory(scratch.resolve("second")), 1)) {
+      cluster = started;
+      ok("restore", backup);
+      ok("publish", run());
+      assertThat(ids("b:3", "b:9", "b:1")).isEqualTo(before);
+      assertThat(ok("overrides", "d")).contains("apart,b:3,b:9");
+      assertThat(ok("changes", "d", "--since", "1").lines())
+          .contains("b:2," + before.get(1) + ",", "b:9,," + before.get(1));
+      assertThat(ok("merged", "d", "--since", "1").lines())
+          .hasSize(4)
+          .noneMatch(row -> row.contains("true"));
+      ok("revert", "d");
+      assertThat(ids("b:1", "b:2", "b:3")).isEqualTo(before);
+      ok("publish", run());
+      assertThat(ids("b:3", "b:9", "b:1")).isEqualTo(before);
+      ok("undo", "d", "--source", "b");
+      ok("publish", run());
+      assertThat(ids("b:1", "b:2", "b:3")).isEqualTo(before);
+      assertThat(ok("overrides", "d")).contains("apart,b:1,b:2");
+    }
+  }
+
+  @Test
+  void anotherSystemsIdsAreTakenOverAndOutliveRoundsARevertAndARestore() throws IOException {
+    String odd = "<\u4e66 a,b&c=%2F/?#>";
+    String rows =
+        "id,entity_id\nb:1,\"%s\"\nb:2,007\nb:3,e900-7\nb:4,e900-7\nb:8,gone\n".formatted(odd);
+    String table = Files.writeString(scratch.resolve("old.csv"), rows).toString();
+    String backup = scratch.resolve("backup").toString();
+    try (TestCluster started =
+        TestCluster.start(Files.createDirectory(scratch.resolve("first")), 1)) {
+      cluster = started;
+      load("b", "1,emma\n2,emma\n3,dune\n4,ulysses\n");
+      String job = run();
+      refusedTable(job, rows + "b:2,007\n", "'b:2' twice");
+      refusedTable(job, "id,entity_id\n1,x\n", "names no record of the job");
+      refusedTable(job, "id,entity_id\nb:1," + "x".repeat(201), "line 2: the entity_id is over");
+      assertThat(cluster.run("publish", job, "--ids", table, "--dry-run").json().toString())
+          .isEqualTo(
+              "{\"kept\":1,\"forwarded\":1,\"split\":1,\"unknown\":1,\"rows\":5,\"unknown_rows\":1}");
+      refused("no publication", "published", "d");
+
+      refused(
+          "names no record of the job",
+          "follow",
+          scratch + "/job.yaml",
+          "--ids",
+          Files.writeString(scratch.resolve("bad.csv"), "id,entity_id\n1,x\n").toString());
+      refused("no publication", "published", "d");
+
+      TestCluster.Result first = cluster.run("follow", scratch + "/job.yaml", "--ids", table);
+      assertThat(first.ok().strip()).isEqualTo("1");
+      assertThat(first.err()).contains("1 kept, 1 forwarded, 1 split, 1 unknown");
+      assertThat(cluster.run("jobs", "--json").json().path("jobs"))
+          .as("ours and the order's")
+          .hasSize(2);
+      assertThat(ids("b:1", "b:2", "b:3")).containsExactly(odd, odd, "e900-7");
+      assertThat(ok("changes", "d", "--since", "0").lines()).hasSize(5).contains("b:3,,e900-7");
+      refused("no successor", "entity", "d", "gone");
+      load("b", "8,dune\n");
+      ok("override", "d", "--apart", "b:1", "b:3", "--published");
+      assertThat(entity("gone").path("entity_id").asString()).isEqualTo("e900-7");
+      ok("revert", "d", "--to", "1");
+      refused("only a first one", "publish", job, "--ids", table);
+      ok("backup", backup);
+    }
+    try (TestCluster started =
+        TestCluster.start(Files.createDirectory(scratch.resolve("second")), 1)) {
+      cluster = started;
+      ok("restore", backup);
+      ok("publish", run());
+      assertThat(entity("007").path("entity_id").asString()).isEqualTo(odd);
+      assertThat(entity(odd).path("members").toString()).isEqualTo("[\"b:1\",\"b:2\"]");
+      assertThat(ok("merged", "d", "--entity", "007", "--format", "jsonl")).contains(odd);
+
+      ok("drop", "publications", "d");
+      ok("publish", run(), "--ids", table);
+      assertThat(ids("b:2", "b:8")).containsExactly(odd, "e900-7");
+    }
+  }
+
+  private void refusedTable(String job, String rows, String why) throws IOException {
+    Path table = Files.writeString(scratch.resolve("bad.csv"), rows);
+    refused(why, "publish", job, "--ids", table.toString());
+  }
+
+  private List<String> ids(String... records) {
+    return Stream.of(records)
+        .map(id -> entity("--record", id).path("entity_id").asString())
+        .toList();
+  }
+
   private void load(String source, String rows) throws IOException {
     ok(
         "load",

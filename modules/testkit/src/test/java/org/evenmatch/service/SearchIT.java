@@ -58,7 +58,7 @@ class SearchIT {
     ok("publish", second);
     Stream.of(first, second).forEach(job -> ok("drop", "job", job));
 
-    String fresh = records(random, IntStream.of(0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 3), "n");
+    String fresh = records(random, IntStream.range(0, 10), "n");
     ok("load", "d", fresh);
     List<String> pairs = new ArrayList<>(List.of("pairs", run("d")));
     IntStream.range(0, 10).forEach(id -> pairs.addAll(List.of("--record", "n" + id)));
@@ -87,7 +87,8 @@ class SearchIT {
         "match",
         "d",
         records(random, IntStream.range(0, 10_001), "n"));
-    refused("none of the fields", "match", "d", write("other.csv", "id,titel\n1,x\n"));
+    refused("none of the fields", "match", "d", write("other.csv", "id,heading\n1,x\n"));
+    refused("rename 'titel'", "match", "d", write("other.csv", "id,titel\n1,x\n"));
   }
 
   @Test

@@ -70,7 +70,14 @@ final class SimLeader implements Scheduler.Listener {
               .map(
                   p ->
                       new Scheduler.Node(
-                          p.member().id(), p.member().name(), p.boot(), 1, p.up(), true))
+                          p.member().id(),
+                          p.member().name(),
+                          p.boot(),
+                          1,
+                          p.up(),
+                          true,
+                          1,
+                          world.profile.hasEveryFault() && p.member().id().hashCode() % 2 == 0))
               .toList(),
           world.now);
     }

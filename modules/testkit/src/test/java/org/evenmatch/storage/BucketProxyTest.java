@@ -90,7 +90,7 @@ final class BucketProxyTest {
 
   private String read() throws IOException {
     BucketStore store =
-        new BucketStore(new BucketUrl("bucket", ""), variables, Duration.ofSeconds(5));
+        new BucketStore(new BucketUrl("bucket", ""), variables, Duration.ofSeconds(5), 8 << 20);
     return Files.readString(BucketFiles.open(store, new BucketUrl("bucket", "a")));
   }
 }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import com.sun.net.httpserver.HttpsServer;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -28,6 +29,14 @@ import java.util.zip.GZIPOutputStream;
 
 /** The bucket {@code bucket} on loopback, which can misbehave as real stores do. */
 public final class FakeBucket implements AutoCloseable {
+  private static final String ROLE_KEYS =
+      """
+      <AssumeRoleWithWebIdentityResponse><AssumeRoleWithWebIdentityResult><Credentials>
+      <AccessKeyId>role-key</AccessKeyId><SecretAccessKey>s</SecretAccessKey>
+      <SessionToken>t</SessionToken><Expiration>2100-01-01T00:00:00Z</Expiration></Credentials>
+      <AssumedRoleUser><Arn>arn:aws:sts::1:assumed-role/r/s</Arn></AssumedRoleUser>
+      </AssumeRoleWithWebIdentityResult></AssumeRoleWithWebIdentityResponse>
+      """;
   private static final int PAGE = 1_000;
   private static final String TOKEN = "a+b/c==";
 
@@ -45,6 +54,14 @@ public final class FakeBucket implements AutoCloseable {
   /** The answer that ends a multipart upload, of which nothing is ever stored. */
   volatile String completion = "";
 
+  /** The parts that were taken, in their order. */
+  final List<byte[]> parts = new CopyOnWriteArrayList<>();
+
+  /** The form of the last request for a role's keys, and the header of the last write. */
+  volatile String tokenRequest = "";
+
+  volatile String authorization = "";
+
   volatile boolean losesWrites;
   volatile boolean readsNoUploads;
   volatile boolean ignoresRange;
@@ -58,7 +75,12 @@ public final class FakeBucket implements AutoCloseable {
   private final CompletableFuture<Boolean> closed = new CompletableFuture<>();
 
   public FakeBucket() throws IOException {
-    server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    this(HttpServer.create());
+  }
+
+  FakeBucket(HttpServer unbound) throws IOException {
+    server = unbound;
+    server.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
     server.createContext(
         "/",
@@ -70,7 +92,9 @@ public final class FakeBucket implements AutoCloseable {
   }
 
   public String url() {
-    return "http://127.0.0.1:" + server.getAddress().getPort();
+    return (server instanceof HttpsServer ? "https" : "http")
+        + "://127.0.0.1:"
+        + server.getAddress().getPort();
   }
 
   public Map<String, String> environment() {
@@ -95,6 +119,8 @@ public final class FakeBucket implements AutoCloseable {
         url,
         "AWS_ENDPOINT_URL_S3",
         url,
+        "AWS_ENDPOINT_URL_STS",
+        url,
         "AWS_ACCESS_KEY_ID",
         "test",
         "AWS_SECRET_ACCESS_KEY",
@@ -106,7 +132,8 @@ public final class FakeBucket implements AutoCloseable {
   }
 
   public BucketStore store(String folder) {
-    return new BucketStore(new BucketUrl("bucket", folder), environment(), Duration.ofSeconds(5));
+    return new BucketStore(
+        new BucketUrl("bucket", folder), environment(), Duration.ofSeconds(5), 8 << 20);
   }
 
   public void put(String key, String content) {
@@ -126,6 +153,9 @@ public final class FakeBucket implements AutoCloseable {
     boolean ofParts = exchange.getRequestURI().getRawQuery() != null;
     if (refusal != 0) {
       exchange.sendResponseHeaders(refusal, -1);
+    } else if (key.equals("/")) {
+      tokenRequest = URLDecoder.decode(new String(body, UTF_8), UTF_8);
+      send(exchange, 200, ROLE_KEYS.getBytes(UTF_8));
     } else if (key.isEmpty()) {
       send(exchange, 200, list(exchange.getRequestURI().getRawQuery()).getBytes(UTF_8));
     } else if (method.equals("POST")) {
@@ -133,6 +163,10 @@ public final class FakeBucket implements AutoCloseable {
           "<InitiateMultipartUploadResult><UploadId>u</UploadId></InitiateMultipartUploadResult>";
       send(exchange, 200, (body.length == 0 ? begun : completion).getBytes(UTF_8));
     } else if (method.equals("PUT")) {
+      authorization = exchange.getRequestHeaders().getFirst("Authorization");
+      if (ofParts) {
+        parts.add(body);
+      }
       if (!losesWrites && !ofParts) {
         objects.put(key, body);
       }

@@ -1,21 +1,28 @@
 package org.evenmatch.catalogue.export;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import org.evenmatch.catalogue.Catalogue;
 import org.evenmatch.catalogue.CatalogueTables;
+import org.evenmatch.catalogue.ChangeTimes;
 import org.evenmatch.catalogue.EntityEntries;
 import org.evenmatch.catalogue.LastingId;
 import org.evenmatch.catalogue.PublishedChanges;
 import org.evenmatch.catalogue.PublishedEntities;
-import org.evenmatch.catalogue.table.ByteSlice;
-import org.evenmatch.catalogue.table.HashSpan;
-import org.evenmatch.catalogue.table.KeyedRow;
-import org.evenmatch.catalogue.table.LayeredTable;
-import org.evenmatch.catalogue.table.RowCursor;
-import org.evenmatch.catalogue.table.RowSender;
-import org.evenmatch.catalogue.table.RowSorter;
-import org.evenmatch.catalogue.table.ShardRange;
+import org.evenmatch.files.FileSource;
+import org.evenmatch.table.ByteSlice;
+import org.evenmatch.table.HashSpan;
+import org.evenmatch.table.KeyedRow;
+import org.evenmatch.table.LayeredTable;
+import org.evenmatch.table.RowCursor;
+import org.evenmatch.table.RowSender;
+import org.evenmatch.table.RowSorter;
+import org.evenmatch.table.ShardRange;
 import org.evenmatch.task.TaskContext;
 import org.evenmatch.task.Work;
 import org.jspecify.annotations.Nullable;
@@ -25,22 +32,41 @@ import org.jspecify.annotations.Nullable;
  * retired, and of the entities that the source has left.
  *
  * @param table the shard's part of the table of entities
- * @param onlyChanged whether only the entities that {@link SendChanged} has sent are wanted
+ * @param only the entity, if {@link Wanted#ONE} is wanted
  */
 record ChooseEntities(
     LayeredTable table,
+    ChangeTimes times,
     ShardRange entities,
     int shard,
-    boolean onlyChanged,
+    Wanted wanted,
+    @Nullable LastingId only,
     @Nullable String source,
     ShardRange ids)
     implements Work<EntityChoice.Counts> {
   /** Says that a record of the wanted source was in the entity before. */
   private static final ByteSlice WAS_HELD = ByteSlice.of("h");
 
-  /** Sends the entities that the changed records of a span were in, or are in. */
+  /** The last two need what {@link SendChanged} has sent. */
+  enum Wanted {
+    ALL,
+    ONE,
+    ALL_AND_DELETIONS,
+    CHANGED
+  }
+
+  /**
+   * Sends the entities that the changed records of a span were in, or are in.
+   *
+   * @param timed whether a record tells when it changed, and so differs after a change that was
+   *     taken back
+   */
   record SendChanged(
-      PublishedChanges changes, HashSpan span, @Nullable String source, ShardRange entities)
+      PublishedChanges changes,
+      HashSpan span,
+      @Nullable String source,
+      boolean timed,
+      ShardRange entities)
       implements Work<Boolean> {
     @Override
     public Boolean run(TaskContext context) {
@@ -58,23 +84,43 @@ record ChooseEntities(
               out.send(entities, new KeyedRow(change.after().key(), ByteSlice.EMPTY));
             }
           });
+      if (timed && changes.maySpanSeveral()) {
+        changes.forEachEntity(
+            context.files(),
+            span,
+            id -> out.send(entities, new KeyedRow(id.key(), ByteSlice.EMPTY)));
+      }
       return true;
     }
   }
 
   @Override
   public EntityChoice.Counts run(TaskContext context) {
-    Chooser chooser = new Chooser(this, context);
-    if (onlyChanged) {
-      try (RowSorter changed = new RowSorter(context)) {
-        chooser.chooseAmong(changed.addInput(0, entities.first() + shard).sorted());
+    LongArrayList hashes = new LongArrayList();
+    Chooser chooser;
+    try (RowSorter changed = new RowSorter(context)) {
+      Consumer<KeyedRow> want =
+          row -> {
+            changed.add(row);
+            hashes.add(row.hash());
+          };
+      if (only != null) {
+        Stream.of(new KeyedRow(only.key(), ByteSlice.EMPTY))
+            .filter(row -> entities.span(shard).holds(row.hash()))
+            .forEach(want);
+      } else if (wanted != Wanted.ALL) {
+        RowSender.receive(context, 0, entities.first() + shard, want);
       }
-    } else {
-      for (KeyedRow entity; (entity = chooser.rows.peek()) != null; ) {
-        chooser.choose(entity);
-      }
+      hashes.sort(null);
+      chooser =
+          new Chooser(
+              this,
+              context,
+              wanted == Wanted.ONE || wanted == Wanted.CHANGED ? hashes.toLongArray() : null);
+      chooser.chooseAmong(changed.sorted());
     }
-    return new EntityChoice.Counts(chooser.members, chooser.alone, chooser.deleted);
+    return new EntityChoice.Counts(
+        chooser.members, chooser.alone, chooser.deleted, chooser.refusal);
   }
 
   private static final class Chooser {
@@ -85,6 +131,7 @@ record ChooseEntities(
     private final Predicate<ByteSlice> wanted;
     private final RowSender out;
     private final RowCursor rows;
+    private final ToLongFunction<KeyedRow> times;
 
     /** Reads an entity ahead of {@link #rows} for the source, so that no member is held. */
     private final RowCursor scout;
@@ -92,35 +139,45 @@ record ChooseEntities(
     private long members;
     private long alone;
     private long deleted;
+    private @Nullable String refusal;
 
-    Chooser(ChooseEntities task, TaskContext context) {
+    /** It reads only the entities with some sorted hashes, or for null all. */
+    Chooser(ChooseEntities task, TaskContext context, long @Nullable [] hashes) {
       this.task = task;
       this.context = context;
       wanted = CatalogueTables.ofSource(task.source);
       out = new RowSender(context, task.ids.end() + 1);
-      rows = task.table.read(context.files(), task.entities.span(task.shard));
-      scout = task.table.read(context.files(), task.entities.span(task.shard));
+      FileSource files = context.files();
+      HashSpan span = task.entities.span(task.shard);
+      Function<LayeredTable, RowCursor> reader =
+          table -> hashes == null ? table.read(files, span) : table.probe(files, hashes);
+      rows = reader.apply(task.table);
+      times = task.times.inOrder(files, span, reader);
+      scout = task.source == null ? rows : reader.apply(task.table);
     }
 
     void chooseAmong(RowCursor changed) {
       EntityMerger deletions =
           MergePlan.of(context).merger(context, MergedPages.passOn(out, task.ids.end()));
-      for (KeyedRow entity; (entity = changed.peek()) != null; ) {
+      boolean all = task.wanted == Wanted.ALL || task.wanted == Wanted.ALL_AND_DELETIONS;
+      for (KeyedRow entity;
+          (entity = all ? RowCursor.first(changed, rows) : changed.peek()) != null; ) {
+        long time = times.applyAsLong(entity);
         boolean wasHeld = takeAny(changed, entity, WAS_HELD::equals);
         rows.skipTo(entity);
         boolean succeeded = rows.isAt(entity) && !isLive(entity);
         // Whatever the reader had, and is not sent again, is deleted.
-        if (!choose(entity) && wasHeld) {
+        if (!choose(entity, time) && wasHeld) {
           LastingId id = LastingId.ofKey(entity.key());
           deleted++;
-          deletions.writeDeletion(id.toString(), succeeded ? successor(id) : null);
+          deletions.writeDeletion(id.toString(), time, succeeded ? successor(id) : null);
         }
       }
       var _ = deletions.finish();
     }
 
     /** Takes the rows of the next entity, and says whether it has sent the members. */
-    boolean choose(KeyedRow entity) {
+    boolean choose(KeyedRow entity, long time) {
       if (!isLive(entity) || !isHeld(entity)) {
         rows.forEachAt(entity, _ -> {});
         return false;
@@ -128,7 +185,7 @@ record ChooseEntities(
       ByteSlice first = Objects.requireNonNull(rows.take()).value();
       ChosenMember member =
           new ChosenMember(
-              ByteSlice.of(LastingId.ofKey(entity.key()).toString()), !rows.isAt(entity));
+              ByteSlice.of(LastingId.ofKey(entity.key()).toString()), !rows.isAt(entity), time);
       alone += member.alone() ? 1 : 0;
       send(member, first);
       rows.forEachAt(entity, row -> send(member, row.value()));
@@ -156,16 +213,19 @@ record ChooseEntities(
     private @Nullable String successor(LastingId id) {
       Catalogue.Kept edition =
           context.decision(PublishedChoice.CATALOGUE, Catalogue.class).editions().getFirst();
-      return context
-          .cached(
-              "published",
-              PublishedEntities.class,
-              () -> PublishedEntities.open(context.files(), edition),
-              _ -> (long) HEAP_BYTES_PER_BYTE * edition.file().size())
-          .through(context.files())
-          .entity(id)
-          .map(found -> found.id().toString())
-          .orElse(null);
+      PublishedEntities published =
+          context
+              .cached(
+                  "published",
+                  PublishedEntities.class,
+                  () -> PublishedEntities.open(context.files(), edition),
+                  _ -> (long) HEAP_BYTES_PER_BYTE * edition.file().size())
+              .through(context.files());
+      if (!published.hasLastMembers()) {
+        refusal = PublishedEntities.cannotTellSuccessor(id).getMessage();
+        return null;
+      }
+      return published.entity(id).map(found -> found.id().toString()).orElse(null);
     }
 
     /** Takes all rows of a key, and says whether any of their values passes a test. */

@@ -7,17 +7,16 @@ import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import org.evenmatch.base.ByteReader;
 import org.evenmatch.base.ByteWriter;
-import org.evenmatch.base.Compression;
 import org.evenmatch.base.Failure;
-import org.evenmatch.catalogue.table.ByteSlice;
-import org.evenmatch.catalogue.table.KeyedRow;
-import org.evenmatch.catalogue.table.RowCursor;
 import org.evenmatch.record.RecordChunk;
+import org.evenmatch.table.ByteSlice;
+import org.evenmatch.table.KeyedRow;
+import org.evenmatch.table.RowCursor;
 import org.evenmatch.task.TaskContext;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Merges one task's entities into the frames of {@link MergedPages}.
+ * Merges one task's entities into pages, which are only lent.
  *
  * <p>A member travels as rows under its entity's id. A row's value starts with the member's rank
  * and id, so sorting brings the base first and the others in an order that depends only on the
@@ -35,15 +34,15 @@ abstract sealed class EntityMerger permits MarcMerger, TableMerger {
   final Set<String> lists = new TreeSet<>();
   final Set<String> lackingOriginals = new TreeSet<>();
   final TaskContext context;
-  private final Consumer<ByteSlice> frames;
+  private final Consumer<ByteWriter> pages;
   private long announced;
   private long members;
   private @Nullable String refusal;
 
-  EntityMerger(TaskContext context, MergePlan plan, Consumer<ByteSlice> frames) {
+  EntityMerger(TaskContext context, MergePlan plan, Consumer<ByteWriter> pages) {
     this.context = context;
     this.plan = plan;
-    this.frames = frames;
+    this.pages = pages;
     announced = context.memory() / 2;
   }
 
@@ -56,10 +55,10 @@ abstract sealed class EntityMerger permits MarcMerger, TableMerger {
   }
 
   /** Not negative. The highest makes the base. */
-  abstract long fullness(ByteSlice id, ByteSlice content);
+  abstract long fullness(ByteSlice id, ByteSlice content, long changed);
 
   /** Adds a member to the open record. The first is its base. */
-  abstract void add(ByteSlice id, ByteSlice content);
+  abstract void add(ByteSlice id, ByteSlice content, long changed);
 
   /** Why the open record cannot be written, or null if it can. */
   @Nullable String tooLarge(ByteSlice entity) {
@@ -70,17 +69,17 @@ abstract sealed class EntityMerger permits MarcMerger, TableMerger {
   abstract long heapBytes();
 
   /** Writes and closes the open record. Throws BAD_INPUT if the format cannot hold it. */
-  abstract void write(String entity);
+  abstract void write(String entity, long changed);
 
-  abstract void writeDeletion(String entity, @Nullable String successor);
+  abstract void writeDeletion(String entity, long changed, @Nullable String successor);
 
   abstract void endPage();
 
   /** Gives a member's rows. A sorter holds a row of each spilled run, so none may be large. */
-  final void rows(ByteSlice entity, ByteSlice id, ByteSlice content, Consumer<KeyedRow> rows) {
+  final void rows(ChosenMember member, ByteSlice id, ByteSlice content, Consumer<KeyedRow> rows) {
     announce((long) COPIES * content.length());
     long preference = preference(id, content);
-    long fullness = fullness(id, content);
+    long fullness = fullness(id, content, member.changed());
     ByteReader in = content.reader();
     int from = 0;
     do {
@@ -89,15 +88,20 @@ abstract sealed class EntityMerger permits MarcMerger, TableMerger {
       value.writeLong(Long.reverseBytes(preference));
       value.writeLong(Long.reverseBytes(~fullness));
       id.writeSortable(value);
+      value.writeVar(member.changed());
       value.writeInt(Integer.reverseBytes(~(content.length() - from)));
       value.write(in.array(), in.position() + from, length);
-      rows.accept(new KeyedRow(entity, ByteSlice.of(value)));
+      rows.accept(new KeyedRow(member.entity(), ByteSlice.of(value)));
       from += length;
     } while (from < content.length());
   }
 
-  /** Takes all rows of the next member. Each tells how many bytes are left. */
-  private void addNext(RowCursor rows) {
+  /**
+   * Takes all rows of the next member. Each tells how many bytes are left. Returns the entity's
+   * time.
+   */
+  private long addNext(RowCursor rows) {
+    long changed;
     ByteSlice id;
     byte[] content = null;
     int left;
@@ -105,6 +109,7 @@ abstract sealed class EntityMerger permits MarcMerger, TableMerger {
       ByteReader in = Objects.requireNonNull(rows.take()).value().reader();
       in.skip(RANK_BYTES);
       id = ByteSlice.readSortable(in);
+      changed = in.readVar();
       left = ~Integer.reverseBytes(in.readInt());
       if (content == null) {
         announce((long) COPIES * left);
@@ -113,31 +118,33 @@ abstract sealed class EntityMerger permits MarcMerger, TableMerger {
       System.arraycopy(
           in.array(), in.position(), content, content.length - left, Math.min(PIECE_BYTES, left));
     } while (left > PIECE_BYTES);
-    add(id, ByteSlice.of(content));
+    add(id, ByteSlice.of(content), changed);
+    return changed;
   }
 
   /** Writes an entity that has only this member. */
-  final void writeAlone(ByteSlice entity, ByteSlice id, ByteSlice content) {
+  final void writeAlone(ChosenMember member, ByteSlice id, ByteSlice content) {
     if (refusal == null) {
       members++;
       announce((long) COPIES * content.length());
-      add(id, content);
-      writeOrRefuse(entity);
+      add(id, content, member.changed());
+      writeOrRefuse(member.entity(), member.changed());
     }
   }
 
   /** Writes the entities of some sorted {@link #rows}. */
   final void writeAll(RowCursor rows) {
     for (KeyedRow first; refusal == null && (first = rows.peek()) != null; ) {
+      long changed = ChosenMember.NO_TIME;
       while (rows.isAt(first)) {
-        addNext(rows);
+        changed = addNext(rows);
         refusal = tooLarge(first.key());
         if (refusal != null) {
           return;
         }
         reserve();
       }
-      writeOrRefuse(first.key());
+      writeOrRefuse(first.key(), changed);
     }
   }
 
@@ -150,7 +157,7 @@ abstract sealed class EntityMerger permits MarcMerger, TableMerger {
   final void addPage(ByteWriter page) {
     if (page.size() > 0) {
       context.progress(0);
-      frames.accept(ByteSlice.of(Compression.compress(page)));
+      pages.accept(page);
       page.truncate(0);
     }
   }
@@ -169,9 +176,9 @@ abstract sealed class EntityMerger permits MarcMerger, TableMerger {
     }
   }
 
-  private void writeOrRefuse(ByteSlice entity) {
+  private void writeOrRefuse(ByteSlice entity, long changed) {
     try {
-      write(entity.toString());
+      write(entity.toString(), changed);
     } catch (Failure failure) {
       if (failure.kind() != Failure.Kind.BAD_INPUT) {
         throw failure;

@@ -6,14 +6,13 @@ import java.util.function.Predicate;
 import org.evenmatch.base.ByteReader;
 import org.evenmatch.base.ByteWriter;
 import org.evenmatch.base.Failure;
-import org.evenmatch.catalogue.publish.TouchedFilter;
-import org.evenmatch.catalogue.table.ByteSlice;
-import org.evenmatch.catalogue.table.KeyedRow;
-import org.evenmatch.catalogue.table.RowCursor;
-import org.evenmatch.catalogue.table.RowSender;
-import org.evenmatch.catalogue.table.RowSorter;
-import org.evenmatch.catalogue.table.ShardRange;
 import org.evenmatch.dataset.segment.SnapshotPart;
+import org.evenmatch.table.ByteSlice;
+import org.evenmatch.table.KeyedRow;
+import org.evenmatch.table.RowCursor;
+import org.evenmatch.table.RowSender;
+import org.evenmatch.table.RowSorter;
+import org.evenmatch.table.ShardRange;
 import org.evenmatch.task.TaskContext;
 import org.evenmatch.task.Work;
 
@@ -30,7 +29,7 @@ record LocateChosen(ShardRange ids, int shard, int parts) implements Work<Boolea
   record SendPlaces(SnapshotPart records, int part, ShardRange ids) implements Work<Boolean> {
     @Override
     public Boolean run(TaskContext context) {
-      Predicate<ByteSlice> chosen = context.decision(FILTER, TouchedFilter.class).open(context);
+      Predicate<ByteSlice> chosen = context.decision(FILTER, ChosenFilter.class).open(context);
       RowSender out = new RowSender(context, ids.end());
       AtomicInteger read = new AtomicInteger();
       records.read(

@@ -1,7 +1,9 @@
 package org.evenmatch.catalogue.export;
 
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
@@ -9,20 +11,21 @@ import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import org.evenmatch.base.ByteReader;
 import org.evenmatch.base.ByteWriter;
+import org.evenmatch.catalogue.merge.Holders;
 import org.evenmatch.catalogue.merge.MarcMember;
 import org.evenmatch.catalogue.merge.MergedMarc;
 import org.evenmatch.catalogue.merge.Overflow;
-import org.evenmatch.catalogue.merge.PublicFields;
-import org.evenmatch.catalogue.table.ByteSlice;
-import org.evenmatch.catalogue.table.RowSorter;
 import org.evenmatch.format.marc.MarcOriginal;
 import org.evenmatch.format.whole.FittedFields;
 import org.evenmatch.format.whole.MarcFormat;
+import org.evenmatch.format.whole.SchemaFields;
 import org.evenmatch.format.whole.WholeField;
 import org.evenmatch.format.whole.WholeRecord;
 import org.evenmatch.record.Column;
 import org.evenmatch.record.FieldNames;
 import org.evenmatch.record.RecordChunk;
+import org.evenmatch.table.ByteSlice;
+import org.evenmatch.table.RowSorter;
 import org.evenmatch.task.TaskContext;
 import org.jspecify.annotations.Nullable;
 
@@ -36,8 +39,8 @@ final class MarcMerger extends EntityMerger {
   private final ByteWriter page = new ByteWriter();
   private @Nullable MergedMarc open;
 
-  MarcMerger(TaskContext context, MergePlan plan, MarcFormat form, Consumer<ByteSlice> frames) {
-    super(context, plan, frames);
+  MarcMerger(TaskContext context, MergePlan plan, MarcFormat form, Consumer<ByteWriter> pages) {
+    super(context, plan, pages);
     this.form = form;
   }
 
@@ -75,22 +78,27 @@ final class MarcMerger extends EntityMerger {
   }
 
   /** The member as the reader may see it, or for a null reader as it is. */
-  private MarcMember member(ByteSlice id, ByteSlice content, @Nullable String reader) {
+  private MarcMember member(
+      ByteSlice id, ByteSlice content, long changed, @Nullable String reader) {
     ByteReader in = content.reader();
     byte[] stored = in.readSized();
     List<String> values = new ArrayList<>();
     while (in.hasMore()) {
       values.add(ByteSlice.read(in).toString());
     }
-    String source = plan.sourceOf(id);
+    // A source that comes or goes must not change the holder of a record that stays as it was.
+    String prefix = id.before(':').toString();
+    String source = plan.wasSource(prefix, changed) ? prefix : null;
     if (stored.length == 0) {
       WholeRecord brief = MarcMember.brief(String.join(" ; ", values));
       return new MarcMember(id.toString(), source, brief, List.of());
     }
-    WholeRecord original = MarcOriginal.read(stored);
-    boolean seesAll = reader == null || reader.equals(source);
-    return new MarcMember(
-        id.toString(), source, seesAll ? original : PublicFields.of(original), values);
+    MarcMember member =
+        Holders.withoutCopied(
+            new MarcMember(id.toString(), source, MarcOriginal.read(stored), values),
+            plan.dataset(),
+            name -> plan.wasSource(name, changed));
+    return reader == null || reader.equals(plan.sourceOf(id)) ? member : member.asPublic();
   }
 
   /** A brief record is the base only if there is no other. */
@@ -101,16 +109,20 @@ final class MarcMerger extends EntityMerger {
   }
 
   @Override
-  long fullness(ByteSlice id, ByteSlice content) {
-    return member(id, content, null).fullness();
+  long fullness(ByteSlice id, ByteSlice content, long changed) {
+    return member(id, content, changed, null).fullness();
   }
 
   @Override
-  void add(ByteSlice id, ByteSlice content) {
-    MarcMember member = member(id, content, plan.marc().library());
+  void add(ByteSlice id, ByteSlice content, long changed) {
+    MarcMember member = member(id, content, changed, plan.marc().library());
     if (open == null) {
       open =
-          new MergedMarc(member, form, () -> new Overflow(new RowSorter(context), this::adapted));
+          new MergedMarc(
+              plan.dataset(),
+              member,
+              form,
+              () -> new Overflow(new RowSorter(context), this::adapted));
     } else {
       open.add(member);
     }
@@ -122,8 +134,8 @@ final class MarcMerger extends EntityMerger {
   }
 
   @Override
-  void write(String entity) {
-    WholeRecord record = Objects.requireNonNull(open).record(plan.dataset(), entity);
+  void write(String entity, long changed) {
+    WholeRecord record = Objects.requireNonNull(open).record(entity, instant(changed));
     try (Overflow rest = open.overflow()) {
       open = null;
       write(record, rest == null ? Collections.emptyIterator() : rest.fields(), entity);
@@ -133,6 +145,9 @@ final class MarcMerger extends EntityMerger {
   private void write(WholeRecord record, Iterator<WholeField> more, String entity) {
     List<WholeField> fields = new ArrayList<>(record.fields().size());
     record.fields().forEach(field -> fields.addAll(adapted(field)));
+    if (form == MarcFormat.MARCXML) {
+      fields.sort(Comparator.comparing(field -> !field.isControl()));
+    }
     form.write(
         new WholeRecord(record.leader(), fields),
         more,
@@ -143,15 +158,22 @@ final class MarcMerger extends EntityMerger {
   }
 
   @Override
-  void writeDeletion(String entity, @Nullable String successor) {
+  void writeDeletion(String entity, long changed, @Nullable String successor) {
     write(
-        MergedMarc.deletion(plan.dataset(), entity, successor),
+        MergedMarc.deletion(plan.dataset(), entity, instant(changed), successor),
         Collections.emptyIterator(),
         entity);
   }
 
+  private static @Nullable Instant instant(long changed) {
+    return changed == ChosenMember.NO_TIME ? null : Instant.ofEpochMilli(changed);
+  }
+
   private List<WholeField> adapted(WholeField field) {
-    return plan.marc().adapt() && form == MarcFormat.MARC ? FittedFields.of(field) : List.of(field);
+    return switch (form) {
+      case MARC -> plan.marc().adapt() ? FittedFields.of(field) : List.of(field);
+      case MARCXML -> SchemaFields.of(field);
+    };
   }
 
   private void endFullPage() {

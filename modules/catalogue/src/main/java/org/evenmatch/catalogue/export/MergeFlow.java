@@ -11,17 +11,20 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.evenmatch.catalogue.Catalogue;
+import org.evenmatch.catalogue.LastingId;
 import org.evenmatch.catalogue.publish.PublishStages;
-import org.evenmatch.catalogue.publish.TouchedFilter;
-import org.evenmatch.catalogue.table.ShardRange;
 import org.evenmatch.dataset.Snapshot;
 import org.evenmatch.dataset.export.LiveRecordsFlow;
 import org.evenmatch.dataset.export.SurveyRecords;
 import org.evenmatch.dataset.read.SnapshotParts;
 import org.evenmatch.dataset.segment.SnapshotPart;
 import org.evenmatch.files.FileRef;
+import org.evenmatch.files.FileSource;
 import org.evenmatch.format.output.OutputFormat;
 import org.evenmatch.format.output.TableFormat;
+import org.evenmatch.job.JobSpec;
+import org.evenmatch.job.Placeholders;
+import org.evenmatch.table.ShardRange;
 import org.evenmatch.task.Flow;
 import org.evenmatch.task.FlowContext;
 import org.evenmatch.task.Input;
@@ -34,8 +37,9 @@ import org.jspecify.annotations.Nullable;
  * Merges entities, and commits their records as a {@link MergedExport.Stored}.
  *
  * <p>The ids of the chosen entities' members are joined with the places of the snapshot's records.
- * Each part of the snapshot then reads only its chosen records, and sends them to their entities.
- * All records are stored before the first is read, so a refusal comes before any output.
+ * Each part of the snapshot then reads only its chosen records, and sends them to their entities. A
+ * few members are looked up instead. All records are stored before the first is read, so a refusal
+ * comes before any output.
  */
 public final class MergeFlow implements Flow {
   /** A guess at the bytes of a member with its original, which sizes the tasks. */
@@ -48,6 +52,15 @@ public final class MergeFlow implements Flow {
   private static final long CHEAP_TASKS = 256;
 
   private static final long MOST_SORTED_BYTES = 24 << 20;
+
+  /** Members are looked up if they are so few, or one record in so many, up to the most. */
+  private static final int FEW_MEMBERS = 16;
+
+  private static final int RECORDS_PER_FETCHED = 100;
+  private static final int MOST_FETCHED = 50_000;
+
+  /** A member costs about as many rows of a scan, for the columns of its segment. */
+  private static final int ROWS_PER_FETCHED = 1_000;
 
   /** The first MARC reader that kept originals. */
   private static final int FIRST_WITH_ORIGINALS = 6;
@@ -90,7 +103,24 @@ public final class MergeFlow implements Flow {
       OutputFormat format) {
     return new MergeFlow(
         catalogue.dataset(),
-        new PublishedChoice(catalogue, since, source),
+        new PublishedChoice(catalogue, since, source, null),
+        snapshot,
+        prefer,
+        format,
+        MarcOptions.PLAIN);
+  }
+
+  /** Merges one live entity of the latest publication, if the source holds it or is null. */
+  public static MergeFlow ofEntity(
+      Catalogue catalogue,
+      Snapshot snapshot,
+      LastingId entity,
+      @Nullable String source,
+      List<String> prefer,
+      OutputFormat format) {
+    return new MergeFlow(
+        catalogue.dataset(),
+        new PublishedChoice(catalogue, null, source, entity),
         snapshot,
         prefer,
         format,
@@ -99,13 +129,9 @@ public final class MergeFlow implements Flow {
 
   /** Merges the entities in the result of a job's {@code EntityFlow}. */
   public static MergeFlow ofJob(
-      String dataset,
-      FileRef entities,
-      Snapshot snapshot,
-      List<String> prefer,
-      OutputFormat format) {
+      JobSpec job, FileRef entities, Snapshot snapshot, List<String> prefer, OutputFormat format) {
     return new MergeFlow(
-        dataset, new JobChoice(entities), snapshot, prefer, format, MarcOptions.PLAIN);
+        job.dataset(), new JobChoice(entities, job), snapshot, prefer, format, MarcOptions.PLAIN);
   }
 
   /** The same flow with other options for MARC. */
@@ -114,30 +140,60 @@ public final class MergeFlow implements Flow {
   }
 
   @Override
+  public boolean startsSmall() {
+    return choice.mayBeFew();
+  }
+
+  @Override
   public Commit run(FlowContext flow) {
-    MergePlan plan = flow.decide(MergePlan.DECISION, MergePlan.class, this::plan);
+    MergePlan plan = flow.decide(MergePlan.DECISION, MergePlan.class, () -> plan(flow.files()));
     boolean published = choice instanceof PublishedChoice;
     MergedOutput output = new MergedOutput(plan, TableMerger.ownColumns(published));
-    prefer.forEach(source -> requireKnown(source, output));
+    prefer.forEach(source -> requireKnown(source, flow.files(), output));
     if (output.isRefused()) {
       return output.commit(flow, 0);
     }
     flow.phase("choose");
-    PublishStages stages = new PublishStages(flow);
-    ShardRange ids = new ShardRange(0, stages.shards(snapshot.rows()));
-    Stage<EntityChoice.Counts> chosen = choice.send(flow, stages, ids);
+    long rows = choice.rows(flow.files(), plan, snapshot.rows());
+    PublishStages stages = new PublishStages(flow, rows);
+    ShardRange ids = new ShardRange(0, stages.shards(rows));
+    Stage<EntityChoice.Counts> chosen = choice.send(flow, plan, stages, ids);
+    chosen.await().forEach(task -> output.refuse(task.summary().refusal()));
+    if (output.isRefused()) {
+      return output.commit(flow, 0);
+    }
     long members = chosen.await().stream().mapToLong(task -> task.summary().members()).sum();
     long alone = chosen.await().stream().mapToLong(task -> task.summary().alone()).sum();
     boolean typed = format == TableFormat.PARQUET && published;
-    List<SnapshotParts.Placed> parts =
-        members > 0 || typed ? SnapshotParts.plan(flow, snapshot, snapshot.fields()) : List.of();
+    Set<String> known = typed ? ((PublishedChoice) choice).lists(flow.files()) : Set.of();
+    boolean few =
+        choice.mayBeFew()
+            && members
+                <= Math.clamp(snapshot.rows() / RECORDS_PER_FETCHED, FEW_MEMBERS, MOST_FETCHED);
+    List<SnapshotParts.Placed> parts = List.of();
+    if ((!few && members > 0) || known == null) {
+      stages.expect(snapshot.rows());
+      parts = SnapshotParts.plan(flow, snapshot, snapshot.fields());
+    }
     if (typed) {
-      surveyLists(flow, parts, output);
+      Set<String> lists = known != null ? known : surveyLists(flow, parts);
+      output.addLists(lists);
+      output.refuse(((PublishedChoice) choice).retyped(flow.files(), snapshot.fields(), lists));
+      if (output.isRefused()) {
+        return output.commit(flow, 0);
+      }
     }
     if (members > 0) {
-      Stage<?> located = locate(flow, stages, new PublishStages.Sent(chosen, ids), members, parts);
-      flow.phase("merge");
-      merge(flow, stages, located, parts, members - alone, output);
+      PublishStages.Sent sent = new PublishStages.Sent(chosen, ids);
+      ShardRange entities = shardsFor(stages, members - alone);
+      merge(
+          flow,
+          stages,
+          few
+              ? fetch(flow, stages, sent, members, entities)
+              : read(flow, locate(flow, stages, sent, members, parts), parts, entities),
+          entities,
+          output);
     }
     // Deletions come last, so that a system which loads the file has their successors by then.
     if (!output.isRefused()) {
@@ -146,12 +202,12 @@ public final class MergeFlow implements Flow {
     }
     String source = choice.source();
     if (source != null && output.isEmpty()) {
-      requireKnown(source, output);
+      requireKnown(source, flow.files(), output);
     }
     return output.commit(flow, members);
   }
 
-  private MergePlan plan() {
+  MergePlan plan(FileSource files) {
     Set<String> sources =
         snapshot.batches().stream()
             .flatMap(batch -> Stream.ofNullable(batch.source()))
@@ -161,12 +217,14 @@ public final class MergeFlow implements Flow {
         format.label(),
         prefer,
         sources,
+        format instanceof OutputFormat.Marc ? choice.sourcesFrom(files) : Map.of(),
         format instanceof OutputFormat.Marc
             ? MarcMerger.fields(marc)
-            : List.copyOf(snapshot.fields()),
+            : choice.columns(files, snapshot.fields()),
         choice.hasDeletions(),
         marc,
-        marc.adapt() ? mayBeBrief(sources) : Set.of());
+        marc.adapt() ? mayBeBrief(sources) : Set.of(),
+        format instanceof OutputFormat.Marc ? Map.of() : Placeholders.rules(choice.job(files)));
   }
 
   /** Brief records stand in for tables among MARC, but not for originals that a reload gives. */
@@ -182,9 +240,9 @@ public final class MergeFlow implements Flow {
   }
 
   /** All exports of a publication have the same types of columns, whichever rows they have. */
-  private static void surveyLists(
-      FlowContext flow, List<SnapshotParts.Placed> parts, MergedOutput output) {
-    flow.submit(
+  private static Set<String> surveyLists(FlowContext flow, List<SnapshotParts.Placed> parts) {
+    return flow
+        .submit(
             "survey",
             SurveyRecords.Names.class,
             tasks(
@@ -193,11 +251,13 @@ public final class MergeFlow implements Flow {
                 (records, _) -> new SurveyRecords(records, null, LiveRecordsFlow.Survey.LISTS),
                 _ -> List.of()))
         .await()
-        .forEach(task -> output.addLists(task.summary().names()));
+        .stream()
+        .flatMap(task -> task.summary().names().stream())
+        .collect(Collectors.toSet());
   }
 
-  private void requireKnown(String source, MergedOutput output) {
-    if (snapshot.ofSource(source).batches().isEmpty()) {
+  private void requireKnown(String source, FileSource files, MergedOutput output) {
+    if (snapshot.ofSource(source).batches().isEmpty() && !choice.hasHad(source, files)) {
       output.refuse("the job's records have no source " + source);
     }
   }
@@ -208,11 +268,11 @@ public final class MergeFlow implements Flow {
       PublishStages.Sent chosen,
       long members,
       List<SnapshotParts.Placed> parts) {
-    TouchedFilter filter =
+    ChosenFilter filter =
         members > snapshot.rows() / 2
-            ? TouchedFilter.EVERYTHING
-            : TouchedFilter.of(stages, chosen, members);
-    flow.decide(LocateChosen.FILTER, TouchedFilter.class, () -> filter);
+            ? ChosenFilter.EVERYTHING
+            : ChosenFilter.of(stages, chosen, members);
+    flow.decide(LocateChosen.FILTER, ChosenFilter.class, () -> filter);
     ShardRange ids = chosen.shards();
     Stage<Boolean> places =
         flow.submit(
@@ -230,33 +290,55 @@ public final class MergeFlow implements Flow {
         shard -> new LocateChosen(ids, shard, parts.size()));
   }
 
-  private void merge(
-      FlowContext flow,
-      PublishStages stages,
-      Stage<?> located,
-      List<SnapshotParts.Placed> parts,
-      long travelling,
-      MergedOutput output) {
-    long recordBytes =
-        format instanceof OutputFormat.Marc
-            ? MARC_BYTES
-            : ROW_BYTES + snapshot.rawBytes(snapshot.fields()) / snapshot.rows();
-    long bytes = travelling * recordBytes;
+  private long recordBytes() {
+    return format instanceof OutputFormat.Marc
+        ? MARC_BYTES
+        : ROW_BYTES + snapshot.rawBytes(snapshot.fields()) / snapshot.rows();
+  }
+
+  private ShardRange shardsFor(PublishStages stages, long travelling) {
+    long bytes = travelling * recordBytes();
     long inMemory = Math.ceilDiv(bytes, Math.min(MOST_SORTED_BYTES, stages.memory() / 10));
     long wished = Math.min(CHEAP_TASKS, Math.max(inMemory, stages.shards(bytes / ROW_BYTES)));
-    ShardRange entities = new ShardRange(0, (int) Math.max(wished, stages.shards(travelling)));
+    return new ShardRange(0, (int) Math.max(wished, stages.shards(travelling)));
+  }
 
+  private Stage<MergeSummary> fetch(
+      FlowContext flow,
+      PublishStages stages,
+      PublishStages.Sent chosen,
+      long members,
+      ShardRange entities) {
+    flow.phase("merge");
+    stages.expect(ROWS_PER_FETCHED * members);
+    return stages.receive(
+        "members",
+        MergeSummary.class,
+        List.of(chosen),
+        shard -> new FetchMembers(snapshot, chosen.shards().first() + shard, entities));
+  }
+
+  private Stage<MergeSummary> read(
+      FlowContext flow, Stage<?> located, List<SnapshotParts.Placed> parts, ShardRange entities) {
+    flow.phase("merge");
     List<FlowContext.Route> routes =
         flow.exchange(located, 0, 1, parts.stream().map(SnapshotParts.Placed::worker).toList());
-    Stage<MergeSummary> read =
-        flow.submit(
-            "members",
-            MergeSummary.class,
-            tasks(
-                parts,
-                recordBytes / ROW_BYTES,
-                (records, part) -> new ReadMembers(records, part, entities),
-                part -> List.of(routes.get(part).input())));
+    return flow.submit(
+        "members",
+        MergeSummary.class,
+        tasks(
+            parts,
+            recordBytes() / ROW_BYTES,
+            (records, part) -> new ReadMembers(records, part, entities),
+            part -> List.of(routes.get(part).input())));
+  }
+
+  private static void merge(
+      FlowContext flow,
+      PublishStages stages,
+      Stage<MergeSummary> read,
+      ShardRange entities,
+      MergedOutput output) {
     output.add(read);
     if (output.isRefused()) {
       return;

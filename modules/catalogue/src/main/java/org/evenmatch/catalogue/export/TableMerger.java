@@ -3,6 +3,7 @@ package org.evenmatch.catalogue.export;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
@@ -10,23 +11,25 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.evenmatch.base.ByteReader;
 import org.evenmatch.base.ByteWriter;
-import org.evenmatch.catalogue.table.ByteSlice;
-import org.evenmatch.catalogue.table.KeyedRow;
-import org.evenmatch.catalogue.table.RowCursor;
-import org.evenmatch.catalogue.table.RowSorter;
 import org.evenmatch.format.output.OutputFormat;
 import org.evenmatch.format.output.ParallelRows;
 import org.evenmatch.format.output.RowWriter;
 import org.evenmatch.format.output.TableFormat;
+import org.evenmatch.job.Placeholders;
 import org.evenmatch.record.Column;
 import org.evenmatch.record.ColumnBuilder;
 import org.evenmatch.record.RecordChunk;
+import org.evenmatch.table.ByteSlice;
+import org.evenmatch.table.KeyedRow;
+import org.evenmatch.table.RowCursor;
+import org.evenmatch.table.RowSorter;
 import org.evenmatch.task.TaskContext;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Merges the fields of records: each field comes whole from the first member that has it. A page is
- * one {@link Column} that holds the cells of some rows, one row after another.
+ * Merges the fields of records: each field comes whole from the first member that has it. A
+ * placeholder such as "n/a" stays only if no member has a real value. A page is one {@link Column}
+ * that holds the cells of some rows, one row after another.
  *
  * <p>A row with too many members for memory is preceded by pages of a single cell: first its
  * entity's id, and then its members.
@@ -44,15 +47,21 @@ final class TableMerger extends EntityMerger {
 
   private final long heap = Runtime.getRuntime().maxMemory();
   private final byte[] @Nullable [] cells;
+
+  /** The cells that are known to hold no placeholder. */
+  private final BitSet settled = new BitSet();
+
   private final List<ByteSlice> ids = new ArrayList<>();
   private final ColumnBuilder page = new ColumnBuilder();
   private final boolean wholeRows;
+  private final Placeholders placeholders;
   private long idBytes;
   private @Nullable RowSorter spilled;
 
-  TableMerger(TaskContext context, MergePlan plan, Consumer<ByteSlice> frames) {
-    super(context, plan, frames);
+  TableMerger(TaskContext context, MergePlan plan, Consumer<ByteWriter> pages) {
+    super(context, plan, pages);
     wholeRows = OutputFormat.named(plan.format()) == TableFormat.PARQUET;
+    placeholders = new Placeholders(plan.placeholders());
     cells = new byte[plan.fields().size()][];
   }
 
@@ -71,7 +80,7 @@ final class TableMerger extends EntityMerger {
         Column cells = Column.readFrom(new ByteReader(page));
         if (cells.rows() == 1) {
           rows.addPiece(
-              begun ? to -> to.partOfList(cells, 0) : to -> ByteSlice.of(cells, 0).write(to),
+              begun ? to -> to.partOfList(cells, 0) : to -> ByteSlice.of(cells, 0).passTo(to::text),
               false);
         } else if (begun) {
           rows.addPiece(to -> writeRows(cells, columns, true, to), true);
@@ -86,7 +95,7 @@ final class TableMerger extends EntityMerger {
   private static void writeRows(Column cells, int columns, boolean begun, RowWriter rows) {
     for (int first = 0; first < cells.rows(); first += columns) {
       if (first > 0 || !begun) {
-        ByteSlice.of(cells, cells.rowStarts()[first]).write(rows);
+        ByteSlice.of(cells, cells.rowStarts()[first]).passTo(rows::text);
       }
       rows.list(cells, first + 1);
       for (int cell = first + 2; cell < first + columns; cell++) {
@@ -124,17 +133,28 @@ final class TableMerger extends EntityMerger {
   }
 
   @Override
-  long fullness(ByteSlice id, ByteSlice content) {
+  long fullness(ByteSlice id, ByteSlice content, long changed) {
     int fields = 0;
-    for (ByteReader in = content.reader(); in.hasMore(); fields++) {
-      var _ = in.readVar();
-      in.skip(in.readVarInt());
+    for (ByteReader in = content.reader(); in.hasMore(); ) {
+      fields += isPlaceholder(in.readVarInt(), ByteSlice.read(in)) ? 0 : 1;
     }
     return fields;
   }
 
+  private boolean isPlaceholder(int field, ByteSlice cell) {
+    String name = plan.fields().get(field);
+    if (!placeholders.concerns(name)) {
+      return false;
+    }
+    List<String> values = new ArrayList<>();
+    for (ByteReader in = cell.reader(); in.hasMore(); ) {
+      values.add(ByteSlice.read(in).toString());
+    }
+    return placeholders.areAll(name, values);
+  }
+
   @Override
-  void add(ByteSlice id, ByteSlice content) {
+  void add(ByteSlice id, ByteSlice content, long changed) {
     ids.add(id);
     idBytes += id.length();
     if (spilled != null || (!wholeRows && heapBytes() > SPILL_BYTES)) {
@@ -142,10 +162,14 @@ final class TableMerger extends EntityMerger {
     }
     for (ByteReader in = content.reader(); in.hasMore(); ) {
       int field = in.readVarInt();
-      if (cells[field] == null) {
-        cells[field] = in.readSized();
-      } else {
-        in.skip(in.readVarInt());
+      ByteSlice cell = ByteSlice.read(in);
+      byte[] first = cells[field];
+      if (first == null) {
+        cells[field] = cell.toArray();
+      } else if (!settled.get(field) && !isPlaceholder(field, ByteSlice.of(first))) {
+        settled.set(field);
+      } else if (!settled.get(field) && !isPlaceholder(field, cell)) {
+        cells[field] = cell.toArray();
       }
     }
   }
@@ -180,7 +204,7 @@ final class TableMerger extends EntityMerger {
   }
 
   @Override
-  void write(String entity) {
+  void write(String entity, long changed) {
     if (spilled != null) {
       try (RowSorter sorter = spilled) {
         spilled = null;
@@ -204,7 +228,7 @@ final class TableMerger extends EntityMerger {
   }
 
   @Override
-  void writeDeletion(String entity, @Nullable String successor) {
+  void writeDeletion(String entity, long changed, @Nullable String successor) {
     writeRow(entity, "true", successor);
   }
 
@@ -222,6 +246,7 @@ final class TableMerger extends EntityMerger {
     for (int field = 0; field < cells.length; field++) {
       writeField(field);
     }
+    settled.clear();
     if (page.byteSize() + page.rows() >= MergedPages.PAGE_BYTES) {
       endPage();
     }

@@ -1,9 +1,14 @@
 package org.evenmatch.catalogue.index;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
+import java.util.function.IntFunction;
 import org.evenmatch.base.ByteReader;
 import org.evenmatch.base.ByteWriter;
 import org.evenmatch.base.Packed;
@@ -13,85 +18,88 @@ import org.evenmatch.files.FileSource;
 import org.evenmatch.files.FileWork;
 
 /**
- * A stored hash table from terms to the places that may have them, in up to {@link #MOST_UNITS}
- * units. Only some bits of a term's hash are kept, so a place may be given needlessly. None is
- * missed.
+ * A stored hash table from terms to the units that may have them, of up to {@link #MOST_UNITS}.
+ * Only some bits of a term's hash are kept, so a unit may be given needlessly. None is missed.
  *
  * <pre>
  * file    := start* posting*            an int for each bucket, and one for the end
- * posting := fingerprint unit row?      two bytes, one and two
+ * posting := fingerprint unit           two bytes and one
  * </pre>
  */
-record PostingsFile(FileRef file, int buckets, boolean withRows) {
+@JsonIgnoreProperties("withRows") // Formats 6 and 7 also had files of keys.
+record PostingsFile(FileRef file, int buckets) {
   static final int MOST_UNITS = 1 << Byte.SIZE;
 
-  /** With so many in a bucket, one term in a thousand gives a needless place. */
+  /** With so many in a bucket, one term in a thousand gives a needless unit. */
   private static final int BUCKET_POSTINGS = 64;
 
   /** A read of fewer bytes costs as much. */
   private static final int READ_BYTES = 32 << 10;
 
-  private static final int ROW_BITS = 16;
-  private static final int PLACE_BITS = ROW_BITS + Byte.SIZE;
-  private static final int POSTING_BITS = PLACE_BITS + Character.SIZE;
-  private static final long PLACE_MASK = (1 << PLACE_BITS) - 1;
+  private static final int POSTING_BYTES = 3;
+
+  // A term's upper bits choose the bucket, and the next 16 are its fingerprint.
+  private static final int BUCKET_SHIFT = 40;
+  private static final int FINGERPRINT_SHIFT = 24;
 
   /** Distinct and rising. */
-  record Places(int[] places) implements Packed {}
+  record Units(int[] units) implements Packed {
+    static Units of(IntSet found) {
+      return new Units(found.intStream().sorted().toArray());
+    }
+  }
 
-  /** Finds the places that may have all of some terms, or any of them. */
-  record Probe(PostingsFile postings, long[] terms, boolean all) implements FileWork<Places> {
+  /** Finds the units that may have, for each clause, all terms of one of its spellings. */
+  record AllClauses(PostingsFile postings, List<long[][]> clauses) implements FileWork<Units> {
     @Override
     public FileRef file() {
       return postings.file;
     }
 
     @Override
-    public Places run(FileSource files) {
-      FileSource source =
-          terms.length > file().size() / READ_BYTES ? StoredFiles.prefetch(files, file()) : files;
-      IntSet found = postings.find(source, terms[0]);
-      for (int at = 1; at < terms.length && !(all && found.isEmpty()); at++) {
-        IntSet next = postings.find(source, terms[at]);
-        if (all) {
-          found.retainAll(next);
-        } else {
-          found.addAll(next);
-        }
-      }
-      return new Places(found.intStream().sorted().toArray());
+    public Class<Units> answerType() {
+      return Units.class;
     }
 
     @Override
-    public Class<Places> answerType() {
-      return Places.class;
+    public Units run(FileSource files) {
+      long count = clauses.stream().flatMap(Arrays::stream).flatMapToLong(Arrays::stream).count();
+      FileSource source = postings.sourceFor(count, files);
+      return Units.of(intersection(clauses.size(), at -> meeting(clauses.get(at), source)));
+    }
+
+    private IntSet meeting(long[][] clause, FileSource files) {
+      IntSet found = new IntOpenHashSet();
+      for (long[] terms : clause) {
+        found.addAll(intersection(terms.length, at -> postings.find(files, terms[at])));
+      }
+      return found;
+    }
+
+    private static IntSet intersection(int count, IntFunction<IntSet> sets) {
+      IntSet common = sets.apply(0);
+      for (int at = 1; at < count && !common.isEmpty(); at++) {
+        common.retainAll(sets.apply(at));
+      }
+      return common;
     }
   }
 
-  /** A term's upper bits, which choose the bucket and the fingerprint, and then its place. */
-  static long posting(long term, int unit, int row) {
-    return (term & ~PLACE_MASK) | (long) unit << ROW_BITS | Objects.checkIndex(row, 1 << ROW_BITS);
-  }
-
-  static int unit(int place) {
-    return place >>> ROW_BITS;
-  }
-
-  static int row(int place) {
-    return (char) place;
+  /** A term's upper bits, and then its unit. */
+  static long posting(long term, int unit) {
+    return (term & -MOST_UNITS) | Objects.checkIndex(unit, MOST_UNITS);
   }
 
   static int bucketsFor(int postings) {
     return postings / BUCKET_POSTINGS + 1;
   }
 
-  static byte[] encode(LongArrayList postings, boolean withRows) {
+  static byte[] encode(LongArrayList postings) {
     int buckets = bucketsFor(postings.size());
-    int width = width(withRows);
     int[] starts = new int[buckets + 1];
     starts[0] = starts.length * Integer.BYTES;
     for (int at = 0; at < postings.size(); at++) {
-      starts[bucket(postings.getLong(at), buckets) + 1] += width;
+      starts[bucket(postings.getLong(at), buckets) + 1] += POSTING_BYTES;
     }
     for (int bucket = 0; bucket < buckets; bucket++) {
       starts[bucket + 1] += starts[bucket];
@@ -103,12 +111,15 @@ record PostingsFile(FileRef file, int buckets, boolean withRows) {
     for (int at = 0; at < postings.size(); at++) {
       long posting = postings.getLong(at);
       int bucket = bucket(posting, buckets);
-      for (int each = 0; each < width; each++) {
-        out[starts[bucket] + each] = (byte) (posting >>> shift(each));
-      }
-      starts[bucket] += width;
+      out[starts[bucket]++] = (byte) (fingerprint(posting) >>> Byte.SIZE);
+      out[starts[bucket]++] = (byte) fingerprint(posting);
+      out[starts[bucket]++] = (byte) posting;
     }
     return out;
+  }
+
+  private FileSource sourceFor(long terms, FileSource files) {
+    return terms > file.size() / READ_BYTES ? StoredFiles.prefetch(files, file) : files;
   }
 
   private IntSet find(FileSource files, long term) {
@@ -116,29 +127,22 @@ record PostingsFile(FileRef file, int buckets, boolean withRows) {
         new ByteReader(files.read(file, bucket(term, buckets) * Integer.BYTES, 2 * Integer.BYTES));
     int start = bounds.readInt();
     byte[] bucket = files.read(file, start, bounds.readInt() - start);
-    IntSet places = new IntOpenHashSet();
-    int width = width(withRows);
-    for (int at = 0; at < bucket.length; at += width) {
-      long posting = 0;
-      for (int each = 0; each < width; each++) {
-        posting |= Byte.toUnsignedLong(bucket[at + each]) << shift(each);
-      }
-      if ((char) ((posting ^ term) >>> PLACE_BITS) == 0) {
-        places.add((int) (posting & PLACE_MASK));
+    IntSet units = new IntOpenHashSet();
+    for (ByteBuffer postings = ByteBuffer.wrap(bucket); postings.hasRemaining(); ) {
+      char fingerprint = postings.getChar();
+      int unit = Byte.toUnsignedInt(postings.get());
+      if (fingerprint == fingerprint(term)) {
+        units.add(unit);
       }
     }
-    return places;
+    return units;
   }
 
   private static int bucket(long term, int buckets) {
-    return (int) (((term >>> POSTING_BITS) * buckets) >>> (Long.SIZE - POSTING_BITS));
+    return (int) (((term >>> BUCKET_SHIFT) * buckets) >>> (Long.SIZE - BUCKET_SHIFT));
   }
 
-  private static int width(boolean withRows) {
-    return (withRows ? POSTING_BITS : POSTING_BITS - ROW_BITS) / Byte.SIZE;
-  }
-
-  private static int shift(int storedByte) {
-    return POSTING_BITS - (storedByte + 1) * Byte.SIZE;
+  private static char fingerprint(long term) {
+    return (char) (term >>> FINGERPRINT_SHIFT);
   }
 }

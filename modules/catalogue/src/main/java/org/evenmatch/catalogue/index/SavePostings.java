@@ -4,12 +4,13 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import org.evenmatch.dataset.segment.Segment;
 import org.evenmatch.files.FileSink;
 import org.evenmatch.task.TaskContext;
 import org.evenmatch.task.Work;
 
-/** Indexes units of one kind, in as few files as its memory allows. */
-record SavePostings(List<IndexUnit> units, boolean withRows) implements Work<SavePostings.Saved> {
+/** Indexes segments' words, in as few files as its memory allows. */
+record SavePostings(List<Segment> segments) implements Work<SavePostings.Saved> {
   private static final long MOST_POSTINGS = 8 << 20;
 
   /** In a list that grows, and in the file, with room left for a segment. */
@@ -26,18 +27,16 @@ record SavePostings(List<IndexUnit> units, boolean withRows) implements Work<Sav
     FileSink sink = context.sink();
     List<Outline> saved = new ArrayList<>();
     LongArrayList postings = new LongArrayList();
-    for (Iterator<IndexUnit> left = units.iterator(); left.hasNext(); ) {
+    for (Iterator<Segment> left = segments.iterator(); left.hasNext(); ) {
       int count = 0;
       postings.clear();
       while (left.hasNext() && count < PostingsFile.MOST_UNITS && postings.size() <= most) {
         int unit = count++;
-        left.next()
-            .forEachTerm(
-                context.files(),
-                (term, row) -> postings.add(PostingsFile.posting(term, unit, row)));
+        WordTerms.forEach(
+            context.files(), left.next(), term -> postings.add(PostingsFile.posting(term, unit)));
         context.progress(0);
       }
-      byte[] file = PostingsFile.encode(postings, withRows);
+      byte[] file = PostingsFile.encode(postings);
       sink.save(file, file.length);
       saved.add(new Outline(count, PostingsFile.bucketsFor(postings.size())));
     }

@@ -1,41 +1,65 @@
 package org.evenmatch.catalogue.index;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntList;
+import com.fasterxml.jackson.annotation.JsonInclude;
+import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.evenmatch.base.ByteWriter;
 import org.evenmatch.base.Parallel;
 import org.evenmatch.base.Wire;
+import org.evenmatch.dataset.segment.RowReader;
 import org.evenmatch.dataset.segment.Segment;
 import org.evenmatch.dataset.segment.StoredFiles;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSink;
 import org.evenmatch.files.FileSource;
 import org.evenmatch.files.FileWork;
+import org.evenmatch.job.SearchWords;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Tells which segments of a publication may have some words, and which rows may have some keys. It
- * only ever rules out: a search must read the units that it does not cover.
+ * Tells which segments of a publication may have some words. It only ever rules out: a search must
+ * read the segments that it does not cover.
  *
  * <p>The first file is a version byte (1) and compressed CBOR, and names the up to 256 <i>units</i>
- * of each other file. A unit is the words or the key hashes of one segment. Each other file is a
- * {@link PostingsFile}. The name of a unit of words includes the revisions of {@code fold} and
- * {@code isbn}. A release that changes either reads those segments in full until the next
- * publication.
+ * of each other file. A unit is the words of one segment. Each other file is a {@link
+ * PostingsFile}, or a shelf of one byte, which only keeps such files. A unit's name includes the
+ * revision of the words' spelling. A release that changes it reads those segments in full until the
+ * index is next updated, which keeps no such unit.
  */
 public final class SearchIndex {
   private static final int VERSION = 1;
+  private static final int UNIT_BYTES = 200;
+  private static final String WORDS = "words " + SearchWords.revision() + " ";
 
-  /** A file, with the {@link IndexUnit#name names} of its units. */
-  record Piece(PostingsFile postings, List<String> units) {}
+  /** So many files share a shelf, which stays while it keeps half as many that are needed. */
+  private static final int SHELF_FILES = 64;
+
+  /**
+   * A file, with the {@link #unitOf names} of its units.
+   *
+   * @param shelf a file that keeps it and others, so that an edition need not name them all
+   */
+  record Piece(
+      PostingsFile postings,
+      List<String> units,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable FileRef shelf) {
+    Piece on(@Nullable FileRef other) {
+      return new Piece(postings, units, other);
+    }
+
+    FileRef keeper() {
+      return shelf == null ? postings.file() : shelf;
+    }
+  }
 
   private record Directory(List<Piece> pieces) {}
 
@@ -47,63 +71,79 @@ public final class SearchIndex {
     covered = pieces.stream().flatMap(piece -> piece.units().stream()).collect(Collectors.toSet());
   }
 
-  /** Opens what {@link IndexStages#finish} returned. */
+  /** Opens the files of a {@link BuiltIndex}, without the units of other releases. */
   public static SearchIndex read(FileSource files, List<FileRef> stored) {
     byte[] bytes = files.read(stored.getFirst());
     StoredFiles.checkVersion(stored.getFirst(), bytes[0], VERSION);
     return new SearchIndex(
-        Wire.decode(Arrays.copyOfRange(bytes, 1, bytes.length), Directory.class).pieces());
+        Wire.decode(Arrays.copyOfRange(bytes, 1, bytes.length), Directory.class).pieces().stream()
+            .filter(piece -> piece.units().getFirst().startsWith(WORDS))
+            .toList());
   }
 
-  /** Saves its directory, and returns that file and then all others. */
-  List<FileRef> save(FileSink sink) {
+  /** Saves the directory of these pieces and some that the run has written. */
+  BuiltIndex saveWith(List<Piece> added, FileSink sink) {
+    Map<FileRef, Long> uses =
+        pieces.stream().collect(Collectors.groupingBy(Piece::keeper, Collectors.counting()));
+    List<Piece> all = new ArrayList<>();
+    pieces.forEach(
+        piece ->
+            all.add(
+                2 * uses.getOrDefault(piece.keeper(), 0L) < SHELF_FILES ? piece.on(null) : piece));
+    List<FileRef> shared = all.stream().map(Piece::keeper).distinct().toList();
+    Map<FileRef, List<FileRef>> lists = new LinkedHashMap<>();
+    for (List<Piece> some : added.stream().gather(Gatherers.windowFixed(SHELF_FILES)).toList()) {
+      FileRef shelf = 2 * some.size() < SHELF_FILES ? null : sink.save(new byte[] {VERSION}, 1);
+      some.forEach(piece -> all.add(piece.on(shelf)));
+      if (shelf != null) {
+        lists.put(shelf, some.stream().map(piece -> piece.postings().file()).toList());
+      }
+    }
     ByteWriter out = new ByteWriter();
     out.writeByte(VERSION);
-    out.write(Wire.compress(new Directory(pieces)));
-    return Stream.concat(
-            Stream.of(sink.save(out)), pieces.stream().map(piece -> piece.postings().file()))
-        .toList();
+    out.write(Wire.compress(new Directory(all)));
+    return new BuiltIndex(
+        Stream.concat(Stream.of(sink.save(out)), all.stream().map(Piece::keeper).distinct())
+            .toList(),
+        shared,
+        lists);
+  }
+
+  public long heapBytes() {
+    return (long) UNIT_BYTES * covered.size();
+  }
+
+  /** Those that searches read, beside its directory. */
+  public List<FileRef> files() {
+    return pieces.stream().map(piece -> piece.postings().file()).toList();
   }
 
   List<Piece> pieces() {
     return pieces;
   }
 
-  public boolean covers(IndexUnit unit) {
-    return covered.contains(unit.name());
+  /** Stored files never change, so units with one name have the same terms in every publication. */
+  static String unitOf(Segment segment) {
+    return WORDS + RowReader.nameOf(segment);
   }
 
-  /** Tells the segments that may have all of some {@link IndexUnit#termsOfWords terms}. */
-  public Predicate<Segment> segmentsWithAll(long[] terms, FileWork.Runner holders) {
-    Set<String> found = probe(false, terms, holders).keySet();
-    return segment -> {
-      IndexUnit unit = new IndexUnit(segment, null);
-      return found.contains(unit.name()) || !covers(unit);
-    };
+  boolean covers(Segment segment) {
+    return covered.contains(unitOf(segment));
   }
 
-  /** Gives a covered unit's rows that may have any of some {@link IndexUnit#termsOfKeys terms}. */
-  public Function<IndexUnit, int[]> rowsWithAny(long[] terms, FileWork.Runner holders) {
-    Map<String, IntList> found = probe(true, terms, holders);
-    return unit -> found.getOrDefault(unit.name(), IntList.of()).toIntArray();
-  }
-
-  private Map<String, IntList> probe(boolean keys, long[] terms, FileWork.Runner holders) {
-    List<Piece> asked =
-        pieces.stream().filter(piece -> piece.postings().withRows() == keys).toList();
-    List<PostingsFile.Places> answers =
+  /** Tells the segments that may meet all of some {@link WordTerms#clausesOf clauses}. */
+  public Predicate<Segment> segmentsWithAll(List<long[][]> clauses, FileWork.Runner holders) {
+    List<PostingsFile.Units> answers =
         Parallel.map(
-            asked,
+            pieces,
             holders.atOnce(),
-            piece -> holders.run(new PostingsFile.Probe(piece.postings(), terms, !keys)));
-    Map<String, IntList> rows = new HashMap<>();
-    for (int at = 0; at < asked.size(); at++) {
-      for (int place : answers.get(at).places()) {
-        rows.computeIfAbsent(
-                asked.get(at).units().get(PostingsFile.unit(place)), _ -> new IntArrayList())
-            .add(PostingsFile.row(place));
+            piece -> holders.run(new PostingsFile.AllClauses(piece.postings(), clauses)));
+    Set<String> found = new HashSet<>();
+    for (int at = 0; at < pieces.size(); at++) {
+      for (int unit : answers.get(at).units()) {
+        found.add(pieces.get(at).units().get(unit));
       }
     }
-    return rows;
+    return segment -> found.contains(unitOf(segment)) || !covers(segment);
   }
 }

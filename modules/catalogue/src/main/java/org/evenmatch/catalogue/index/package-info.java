@@ -1,4 +1,4 @@
-/** The index of a publication's words and blocking keys. */
+/** The index of a publication's words. */
 @NullMarked
 package org.evenmatch.catalogue.index;
 

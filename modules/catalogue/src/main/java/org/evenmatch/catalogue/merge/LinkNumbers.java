@@ -29,16 +29,25 @@ final class LinkNumbers {
 
   /** Renumbers all the fields that are kept of one member. */
   void renumber(List<WholeField> fields) {
+    boolean linked = false;
     for (WholeField field : fields) {
+      linked |= isLinked(field);
       var _ = withNumbers(field, Series::note);
+    }
+    if (!linked) {
+      return;
     }
     occurrences.assign();
     groups.assign();
     fields.replaceAll(field -> withNumbers(field, Series::assigned));
   }
 
+  private static boolean isLinked(WholeField field) {
+    return field.has('6') || field.has('8');
+  }
+
   private WholeField withNumbers(WholeField field, BiFunction<Series, String, String> numbers) {
-    if (!field.has('6') && !field.has('8')) {
+    if (!isLinked(field)) {
       return field;
     }
     List<Subfield> subfields = new ArrayList<>(field.subfields());

@@ -18,11 +18,16 @@ final class MainEntries {
 
   /** Drops a second 008. Further main entries and titles become added ones, with their 880s. */
   static List<WholeField> once(List<WholeField> fields) {
-    if (!hasRepeats(fields)) {
-      return fields;
-    }
+    return hasRepeats(fields) ? once(fields, new HashSet<>()) : fields;
+  }
+
+  /** The same for fields that follow those of a base. */
+  static List<WholeField> added(List<WholeField> fields) {
+    return once(fields, new HashSet<>(Set.of('0', '1', '2')));
+  }
+
+  private static List<WholeField> once(List<WholeField> fields, Set<Character> seen) {
     List<WholeField> kept = new ArrayList<>(fields.size());
-    Set<Character> seen = new HashSet<>();
     Map<Integer, String> movedLinks = new HashMap<>();
     for (WholeField field : fields) {
       String added = ADDED_ENTRIES.get(field.tag());

@@ -17,7 +17,7 @@ public record MarcMember(
 
   /**
    * Ranks members as the base of a merged record, the highest first: by having a title and an 008,
-   * then by the fields that describe the work, then by their bytes. Holdings do not count.
+   * then by the fields that describe the work, then by their bytes. Fields on a copy do not count.
    */
   public long fullness() {
     long essentials = 0;
@@ -25,7 +25,8 @@ public record MarcMember(
     long bytes = 0;
     for (WholeField field : original.fields()) {
       essentials |= field.number() == 245 ? 2 : field.number() == 8 ? 1 : 0;
-      if (FieldRole.of(field) != FieldRole.HOLDING) {
+      FieldRole role = FieldRole.of(field);
+      if (role != FieldRole.HOLDING && role != FieldRole.ON_A_COPY) {
         fields++;
         bytes += field.length();
       }
@@ -38,6 +39,15 @@ public record MarcMember(
     Subfield text = new Subfield('a', title.isBlank() ? "[No title]" : WholeField.quote(title));
     return new WholeRecord(
         "00000nam a22000003u 4500", List.of(WholeField.of("245", "00", List.of(text))));
+  }
+
+  /** The member with only what other libraries may read. */
+  public MarcMember asPublic() {
+    return with(PublicFields.of(original).fields());
+  }
+
+  MarcMember with(List<WholeField> fields) {
+    return new MarcMember(id, source, new WholeRecord(original.leader(), fields), oclc);
   }
 
   /** The id that the library gave the record. */

@@ -10,11 +10,11 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import org.evenmatch.base.ByteReader;
 import org.evenmatch.base.ByteWriter;
-import org.evenmatch.catalogue.table.ByteSlice;
-import org.evenmatch.catalogue.table.KeyedRow;
-import org.evenmatch.catalogue.table.RowCursor;
-import org.evenmatch.catalogue.table.RowSorter;
 import org.evenmatch.format.whole.WholeField;
+import org.evenmatch.table.ByteSlice;
+import org.evenmatch.table.KeyedRow;
+import org.evenmatch.table.RowCursor;
+import org.evenmatch.table.RowSorter;
 import org.jspecify.annotations.Nullable;
 
 /** The fields of a merged record that is too large for memory, after those that fit. */

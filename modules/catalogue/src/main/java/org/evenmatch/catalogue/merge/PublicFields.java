@@ -10,19 +10,19 @@ import org.evenmatch.format.whole.WholeField.Subfield;
 import org.evenmatch.format.whole.WholeRecord;
 
 /** What one library may read of another's record. */
-public final class PublicFields {
+final class PublicFields {
   /** Their first indicator is 1 if they are not private. */
   private static final Set<String> WITH_PRIVACY = Set.of("361", "541", "542", "561", "583");
 
-  /** The only field of MARC 21 whose tag has the form X9X of a local one. */
-  private static final String SERIES = "490";
+  /** A load keeps stray text here, from private fields too. */
+  private static final String NON_MARC = "887";
 
   private static final Pattern TAG = Pattern.compile("[0-9]{3}");
 
   private PublicFields() {}
 
   /** The record without its private notes, nonpublic notes, costs and local fields. */
-  public static WholeRecord of(WholeRecord record) {
+  static WholeRecord of(WholeRecord record) {
     List<WholeField> fields = new ArrayList<>(record.fields().size());
     for (WholeField field : record.fields()) {
       String tag = tagOf(field);
@@ -56,15 +56,15 @@ public final class PublicFields {
   private static boolean isPrivate(String tag, WholeField field) {
     return WITH_PRIVACY.contains(tag)
         ? !field.indicators().startsWith("1")
-        : (FieldRole.isLocal(tag) || tag.startsWith("9", 1))
-            && !tag.startsWith("09")
-            && !tag.equals(SERIES);
+        : tag.equals(NON_MARC) || (FieldRole.isLocal(tag) && !tag.startsWith("09"));
   }
 
   /** $x is the nonpublic note, and $9 is local. An item's $c and $e are its cost and source. */
   private static String nonpublicCodes(String tag) {
     return switch (tag) {
       case "361", "526", "583" -> "x";
+      // In a serial's pattern, $x is the calendar change.
+      case "853", "854", "855" -> "9";
       case "876", "877", "878" -> "x9ce";
       default -> FieldRole.of(tag) == FieldRole.HOLDING ? "x9" : "";
     };

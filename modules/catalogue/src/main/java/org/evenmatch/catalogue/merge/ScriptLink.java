@@ -47,6 +47,18 @@ record ScriptLink(String tag, int occurrence, String script) {
     return field.number() == 880 ? of(field) : null;
   }
 
+  /** The number of a field's tag, or for an 880 that of the field which it repeats. */
+  static int numberOf(WholeField field) {
+    ScriptLink link = repeated(field);
+    return link == null ? field.number() : Integer.parseInt(link.tag);
+  }
+
+  /** What an 880 and the field that it repeats share, or "" for a field without a partner. */
+  static String pairOf(WholeField field) {
+    ScriptLink link = of(field);
+    return link == null || link.occurrence == 0 ? "" : numberOf(field) + "-" + link.occurrence;
+  }
+
   Subfield subfield() {
     return new Subfield('6', tag + (occurrence < 10 ? "-0" : "-") + occurrence + script);
   }

@@ -69,15 +69,41 @@ final class SystemNumbers {
     return length;
   }
 
-  /** Takes the member's id, and its 001 if the id came from elsewhere. */
-  void addOwn(MarcMember member) {
-    String owner = member.source() == null ? "" : "(" + member.source() + ")";
+  /** Takes the member's id and its 001, behind its source and behind the agency in its 003. */
+  void addOwn(MarcMember member, String catalogue) {
+    String owner = owner(member);
     note('a', spelling(WholeField.quote(owner + member.localId())));
     member.oclc().forEach(number -> note('a', spelling(OCLC + number)));
     String control = member.original().control("001").strip();
-    if (!control.isEmpty() && !member.oclc().contains(control)) {
+    // A link that cites a 001 without an OCLC prefix is written behind the source.
+    boolean noted = member.oclc().contains(control) && spelling(control).startsWith(OCLC);
+    if (!control.isEmpty() && !noted) {
       note('a', spelling(WholeField.quote(owner + control)));
     }
+    String agency = member.original().control("003").strip();
+    String prefix = "(" + agency + ")";
+    // The field oclc tells a true OCLC number, and a copied lasting id may be another entity's now.
+    if (!control.isEmpty()
+        && !agency.isEmpty()
+        && !prefix.equalsIgnoreCase(OCLC)
+        && !agency.equals(catalogue)) {
+      note('a', spelling(WholeField.quote(control.startsWith("(") ? control : prefix + control)));
+    }
+  }
+
+  private static String owner(MarcMember member) {
+    return member.source() == null ? "" : WholeField.quote("(" + member.source() + ")");
+  }
+
+  /** A member's $w as the record that it names has it. A bare number is one of the same source. */
+  static String cited(String link, MarcMember member) {
+    String number = link.strip();
+    if (number.startsWith(LC)) {
+      // The 010 keeps its spelling too.
+      return link;
+    }
+    String spelled = spelling(number);
+    return spelled.startsWith("(") ? spelled : owner(member) + number;
   }
 
   /** Takes an 010, an 019 or an 035. */

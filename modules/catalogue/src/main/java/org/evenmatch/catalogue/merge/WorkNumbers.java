@@ -7,10 +7,11 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.evenmatch.format.whole.WholeField;
 import org.evenmatch.format.whole.WholeField.Subfield;
-import org.evenmatch.job.Identifiers;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +24,9 @@ final class WorkNumbers {
 
   private static final String ANY_SCHEME = "\u001F";
   private static final Pattern SPACING = Pattern.compile("[\\s\\p{Z}]|[.:;]\\s*+$");
-  private static final Pattern PLAIN_NUMBER = Pattern.compile("([0-9XM-]++)(?:\\(.*)?");
+  private static final Pattern PLAIN_NUMBER =
+      Pattern.compile("[0-9XM-]++(?:\\((?!.*[0-9-]{7}).*)?");
+  private static final Pattern ISBN = Pattern.compile("[0-9]{8,}X?");
 
   private final List<WholeField> fields = new ArrayList<>();
 
@@ -54,8 +57,11 @@ final class WorkNumbers {
       return note(field.toString(), fields.size()) && fields.add(field.detached());
     }
     List<Subfield> valid = numbers.stream().filter(number -> number.code() == 'a').toList();
-    Integer known = valid.size() == 1 ? placeOf(field, valid.getFirst()) : null;
     String scheme = scheme(field);
+    Integer known =
+        valid.size() == 1 && !places.isEmpty()
+            ? placeOf(key(field, valid.getFirst()), scheme)
+            : null;
     if (known != null && !scheme.isEmpty() && schemeOf(fields.get(known)).isEmpty()) {
       nameScheme(known, field);
     }
@@ -68,10 +74,11 @@ final class WorkNumbers {
     boolean hasNew = false;
     for (Subfield subfield : field.subfields()) {
       boolean isNumber = isNumber(field, subfield);
-      boolean isNew = isNumber && placeOf(key(field, subfield), scheme) == null;
+      String key = isNumber ? key(field, subfield) : "";
+      boolean isNew = isNumber && placeOf(key, scheme) == null;
       if (isNew) {
-        var _ = note(key(field, subfield) + ANY_SCHEME, place);
-        hasNew = note(key(field, subfield) + scheme, place);
+        var _ = note(key + ANY_SCHEME, place);
+        hasNew = note(key + scheme, place);
       }
       // Several ISSNs share one linking ISSN, and each keeps it.
       boolean linking = isNumber && subfield.code() == 'l';
@@ -132,10 +139,6 @@ final class WorkNumbers {
     return isNew;
   }
 
-  private @Nullable Integer placeOf(WholeField field, Subfield number) {
-    return placeOf(key(field, number), scheme(field));
-  }
-
   /** Equal numbers differ only if each names another scheme. */
   private @Nullable Integer placeOf(String key, String scheme) {
     Integer same = places.get(key + (scheme.isEmpty() ? ANY_SCHEME : scheme));
@@ -143,7 +146,9 @@ final class WorkNumbers {
   }
 
   private static List<Subfield> numbers(WholeField field) {
-    return field.subfields().stream().filter(subfield -> isNumber(field, subfield)).toList();
+    List<Subfield> numbers = new ArrayList<>(field.subfields());
+    numbers.removeIf(subfield -> !isNumber(field, subfield));
+    return numbers;
   }
 
   private static boolean isNumber(WholeField field, Subfield subfield) {
@@ -151,16 +156,25 @@ final class WorkNumbers {
         && !subfield.text().isBlank();
   }
 
-  /** Equal for the spellings of one number in one role, such as valid or cancelled. */
+  /**
+   * Equal for the spellings of one number in one role, such as valid or cancelled. Systems compare
+   * ISBNs as text, so the ten and the thirteen digits differ.
+   */
   private static String key(WholeField field, Subfield number) {
-    String text = field.number() == 20 ? String.join("", Identifiers.isbns(number.text())) : "";
-    if (text.isEmpty()) {
-      text = squeeze(number.text());
-      // In other numbers, a hyphen parts a series from an item.
-      boolean standard = field.number() == 20 || field.number() == 22 || field.number() == 24;
-      if (standard && PLAIN_NUMBER.matcher(text).matches()) {
-        text = text.split("\\(", 2)[0].replace("-", "");
-      }
+    String text = squeeze(number.text());
+    String isbns =
+        field.number() != 20
+            ? ""
+            : ISBN.matcher(text.replace("-", ""))
+                .results()
+                .map(MatchResult::group)
+                .collect(Collectors.joining(" "));
+    // In other numbers, a hyphen parts a series from an item.
+    boolean standard = field.number() == 20 || field.number() == 22 || field.number() == 24;
+    if (!isbns.isEmpty()) {
+      text = isbns;
+    } else if (standard && PLAIN_NUMBER.matcher(text).matches()) {
+      text = text.split("\\(", 2)[0].replace("-", "");
     }
     return field.tag() + number.code() + text + '\u001F';
   }
@@ -172,14 +186,27 @@ final class WorkNumbers {
   /** Who gave the number out. The $2 of an ISSN only names a centre. */
   private static Optional<Subfield> schemeOf(WholeField field) {
     char code = field.number() == 17 || field.number() == 28 ? 'b' : '2';
-    return field.number() == 20 || field.number() == 22
+    return field.number() == 20 || field.number() == 22 || !field.has(code)
         ? Optional.empty()
         : field.subfields().stream()
             .filter(subfield -> subfield.code() == code && !subfield.text().isBlank())
             .findFirst();
   }
 
+  /** Printable ASCII, which nearly all numbers are, is spared the pattern. */
   private static String squeeze(String text) {
-    return SPACING.matcher(text).replaceAll("").toUpperCase(Locale.ROOT);
+    StringBuilder kept = new StringBuilder(text.length());
+    for (int at = 0; at < text.length(); at++) {
+      char next = text.charAt(at);
+      if (next < ' ' || next > '~') {
+        return SPACING.matcher(text).replaceAll("").toUpperCase(Locale.ROOT);
+      } else if (next != ' ') {
+        kept.append(next);
+      }
+    }
+    if (!kept.isEmpty() && ".:;".indexOf(kept.charAt(kept.length() - 1)) >= 0) {
+      kept.setLength(kept.length() - 1);
+    }
+    return kept.toString().toUpperCase(Locale.ROOT);
   }
 }

@@ -7,12 +7,12 @@ import org.evenmatch.catalogue.EntityEntries;
 import org.evenmatch.catalogue.LastingId;
 import org.evenmatch.catalogue.RecordChange;
 import org.evenmatch.catalogue.RecordEntry;
-import org.evenmatch.catalogue.table.ByteSlice;
-import org.evenmatch.catalogue.table.KeyedRow;
-import org.evenmatch.catalogue.table.RowCursor;
-import org.evenmatch.catalogue.table.RowSender;
-import org.evenmatch.catalogue.table.RowSorter;
-import org.evenmatch.catalogue.table.ShardRange;
+import org.evenmatch.table.ByteSlice;
+import org.evenmatch.table.KeyedRow;
+import org.evenmatch.table.RowCursor;
+import org.evenmatch.table.RowSender;
+import org.evenmatch.table.RowSorter;
+import org.evenmatch.table.ShardRange;
 import org.evenmatch.task.TaskContext;
 import org.evenmatch.task.Work;
 import org.jspecify.annotations.Nullable;
@@ -21,14 +21,30 @@ import org.jspecify.annotations.Nullable;
  * Gives one shard's new entities their ids, and sends the rows of all tables that differ by that.
  * Its first input holds the members, and the others hold the overlaps of {@link GreedyPairing}.
  *
- * @param pairings the number of those other inputs; zero for a first publication
+ * @param pairings the number of those other inputs; zero without old entities
+ * @param imports whether the old entities are {@link OldIds}. Every record is then new, and the
+ *     shards of the changes get each {@link ImportStages#share}.
+ * @param lastSerial new ids get higher ones
+ * @param renames whether this publication or an earlier one has {@link RenamedIds}
  */
-record AssignIds(long issue, int shard, ShardRange members, int pairings, Targets targets)
+record AssignIds(
+    long issue,
+    int shard,
+    ShardRange members,
+    int pairings,
+    boolean imports,
+    long lastSerial,
+    boolean renames,
+    Targets targets)
     implements Work<Long> {
 
   /** Where the rows of each table go. */
   record Targets(
       ShardRange records, ShardRange entities, ShardRange changes, ShardRange withdrawals) {}
+
+  private boolean followsAnother() {
+    return pairings > 0 && !imports;
+  }
 
   @Override
   public Long run(TaskContext context) {
@@ -96,6 +112,9 @@ record AssignIds(long issue, int shard, ShardRange members, int pairings, Target
 
     private long originShare;
 
+    /** That of the current entity. */
+    private @Nullable LastingId current;
+
     Assigner(
         AssignIds task, RowCursor members, RowCursor claims, RowSender out, SourceTally tally) {
       this.task = task;
@@ -117,7 +136,9 @@ record AssignIds(long issue, int shard, ShardRange members, int pairings, Target
       if (claim != null && claim.paired()) {
         return new RecordEntry(claim.old(), entity.key(), claim.founder());
       }
-      LastingId id = new LastingId(task.issue, issued++ * task.members.count() + task.shard + 1);
+      LastingId id =
+          new LastingId(
+              task.issue, task.lastSerial + issued++ * task.members.count() + task.shard + 1);
       return new RecordEntry(id, entity.key(), entity.key());
     }
 
@@ -133,6 +154,7 @@ record AssignIds(long issue, int shard, ShardRange members, int pairings, Target
       }
       KeyedRow listed = id == null ? null : new KeyedRow(id.key(), ByteSlice.EMPTY);
       origin = null;
+      current = id;
       for (KeyedRow row; (row = members.takeAt(entity)) != null; ) {
         TouchedMember member = TouchedMember.of(row);
         shared.add(member);
@@ -144,12 +166,15 @@ record AssignIds(long issue, int shard, ShardRange members, int pairings, Target
         }
       }
       shared.finish();
-      if (id != null && id.issue() == task.issue && origin != null) {
+      if (id != null && id.issue() == task.issue && origin != null && task.followsAnother()) {
         out.send(targets.withdrawals(), EntityEntries.retired(id, origin.entity()));
       }
     }
 
     private void noteShare(RecordEntry old, long count) {
+      if (task.imports) {
+        out.send(targets.changes(), ImportStages.share(old.entity(), current));
+      }
       if (origin == null
           || count > originShare
           || (count == originShare && old.first().compareTo(origin.first()) < 0)) {
@@ -162,20 +187,29 @@ record AssignIds(long issue, int shard, ShardRange members, int pairings, Target
     private void sendFormer(TouchedMember member, @Nullable LastingId id) {
       RecordEntry published = member.published();
       if (published != null && !published.entity().equals(id)) {
-        out.send(targets.entities(), EntityEntries.former(published.entity(), member.id()));
+        out.send(
+            targets.entities(),
+            EntityEntries.former(published.entity(), member.id(), task.renames ? task.issue : 0));
       }
-      if (published != null && id == null) {
+      if (published != null && id == null && task.followsAnother()) {
         out.send(
             targets.entities(),
             new EntityEntries.Departure(member.id(), published.entity(), task.issue).row());
       }
-      if (id != null && id.issue() == task.issue && task.pairings > 0) {
-        out.send(targets.withdrawals(), EntityEntries.withdrawn(id, member.id()));
+      if (id != null && id.issue() == task.issue && task.followsAnother()) {
+        out.send(
+            targets.withdrawals(),
+            EntityEntries.withdrawn(
+                id, Objects.requireNonNullElse(member.formerId(), member.id())));
       }
     }
 
+    private @Nullable RecordEntry published(TouchedMember member) {
+      return task.imports ? null : member.published();
+    }
+
     private void sendRecord(TouchedMember member, @Nullable RecordEntry entry) {
-      if (!Objects.equals(entry, member.published())) {
+      if (member.formerId() != null || !Objects.equals(entry, published(member))) {
         out.send(
             targets.records(),
             entry == null ? new KeyedRow(member.id(), ByteSlice.EMPTY) : entry.row(member.id()));
@@ -183,13 +217,13 @@ record AssignIds(long issue, int shard, ShardRange members, int pairings, Target
     }
 
     private void sendChange(TouchedMember member, @Nullable LastingId id) {
-      RecordEntry published = member.published();
+      RecordEntry published = published(member);
       LastingId old = published == null ? null : published.entity();
       if (!Objects.equals(old, id)) {
         tally.count(
             member.id(),
             old == null ? SourceTally.ADDED : id == null ? SourceTally.REMOVED : SourceTally.MOVED);
-        if (task.pairings > 0) {
+        if (task.followsAnother()) {
           out.send(targets.changes(), new RecordChange(member.id(), old, id, null).row());
         }
       }

@@ -3,8 +3,8 @@ package org.evenmatch.catalogue.publish;
 import org.evenmatch.base.ByteReader;
 import org.evenmatch.base.ByteWriter;
 import org.evenmatch.catalogue.LastingId;
-import org.evenmatch.catalogue.table.ByteSlice;
-import org.evenmatch.catalogue.table.KeyedRow;
+import org.evenmatch.table.ByteSlice;
+import org.evenmatch.table.KeyedRow;
 
 /**
  * The records that an old and a new entity share. Under one key, overlaps sort in the order in
@@ -39,7 +39,10 @@ record EntityOverlap(
     long issue = Long.reverseBytes(in.readLong());
     ByteSlice founder = ByteSlice.readSortable(in);
     ByteSlice first = ByteSlice.readSortable(in);
-    LastingId old = new LastingId(issue, in.readVar());
+    LastingId old =
+        issue == 0
+            ? LastingId.imported(ByteSlice.read(in).toString())
+            : new LastingId(issue, in.readVar());
     return new EntityOverlap(
         shared, old, founder, first, in.readVarInt(), in.readVarInt(), in.readVarInt());
   }
@@ -50,7 +53,11 @@ record EntityOverlap(
     value.writeLong(Long.reverseBytes(old.issue()));
     founder.writeSortable(value);
     first.writeSortable(value);
-    value.writeVar(old.serial());
+    if (old.issue() == 0) {
+      ByteSlice.of(old.toString()).write(value);
+    } else {
+      value.writeVar(old.serial());
+    }
     value.writeVar(marks);
     value.writeVar(oldNumber);
     value.writeVar(newNumber);

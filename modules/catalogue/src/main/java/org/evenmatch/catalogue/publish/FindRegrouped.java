@@ -1,56 +1,111 @@
 package org.evenmatch.catalogue.publish;
 
+import java.util.List;
+import java.util.stream.Stream;
 import org.evenmatch.catalogue.RecordEntry;
-import org.evenmatch.catalogue.table.ByteSlice;
-import org.evenmatch.catalogue.table.KeyedRow;
-import org.evenmatch.catalogue.table.LayeredTable;
-import org.evenmatch.catalogue.table.RowCursor;
-import org.evenmatch.catalogue.table.RowSender;
-import org.evenmatch.catalogue.table.RowSorter;
-import org.evenmatch.catalogue.table.ShardRange;
+import org.evenmatch.entity.stored.EntityRows;
+import org.evenmatch.entity.stored.KeyProbes;
+import org.evenmatch.entity.stored.TaskTable;
+import org.evenmatch.files.FileSource;
+import org.evenmatch.table.ByteSlice;
+import org.evenmatch.table.HashSpan;
+import org.evenmatch.table.KeyedRow;
+import org.evenmatch.table.LayeredTable;
+import org.evenmatch.table.MergedRows;
+import org.evenmatch.table.RowCursor;
+import org.evenmatch.table.RowSender;
+import org.evenmatch.table.RowSorter;
+import org.evenmatch.table.ShardRange;
+import org.evenmatch.table.SortedTable;
 import org.evenmatch.task.TaskContext;
 import org.evenmatch.task.Work;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the <em>regrouped</em> records of one part: those that are new or removed, or whose entity
- * has another first record. Returns their number.
+ * Finds the <em>regrouped</em> records of one span: those that are new, removed or renamed, or
+ * whose entity has another first record. Returns their number.
  *
  * <p>An entity differs from every published one only if a regrouped record had or has its first
  * record. Those first records' ids are the <em>touched</em> ones.
+ *
+ * @param records the job's table of them
+ * @param renamed see {@link RenamedRecords#entries}
+ * @param candidates tables that have all regrouped ids but the renamed, or null to compare all
  */
-record FindRegrouped(EntityPart part, LayeredTable published) implements Work<Long> {
+record FindRegrouped(
+    HashSpan span,
+    TaskTable records,
+    TaskTable published,
+    SortedTable renamed,
+    @Nullable List<SortedTable> candidates,
+    ShardRange touched)
+    implements Work<Long> {
   /** The regrouped records in order, each with its new first record, or as a tombstone. */
   static final ShardRange REGROUPED = new ShardRange(0, 1);
 
-  static final ShardRange TOUCHED = REGROUPED.then(1);
+  private static final int READ_BYTES = 64 << 10;
+
+  /**
+   * Sends the ids of the job's entities that one shard of the touched ids name, and of their
+   * members.
+   */
+  record ListMembers(int partition, TaskTable entities, ShardRange parts) implements Work<Long> {
+    @Override
+    public Long run(TaskContext context) {
+      RowSender out = new RowSender(context, parts.end());
+      try (RowSorter asked = new RowSorter(context);
+          RowSorter firsts = new RowSorter(context)) {
+        firsts.addInput(0, partition).sorted().distinct().forEach(first -> out.send(parts, first));
+        new KeyProbes(
+                context.files(), entities.open(context), asked.addInput(0, partition).sorted())
+            .forEach(
+                row -> {
+                  if (EntityRows.Link.of(row) == EntityRows.Link.MEMBER) {
+                    out.send(parts, new KeyedRow(EntityRows.named(row), ByteSlice.EMPTY));
+                  }
+                });
+      }
+      return out.sent();
+    }
+  }
 
   @Override
   public Long run(TaskContext context) {
-    RowSender out = new RowSender(context, TOUCHED.end());
+    RowSender out = new RowSender(context, touched.end());
+    FileSource files = context.files();
     long regrouped = 0;
-    try (RowSorter sorter = new RowSorter(context)) {
-      part.read(context, sorter::add);
-      RowCursor later = sorter.sorted();
-      RowCursor earlier = published.read(context.files(), part.span());
-      for (KeyedRow id; (id = RowCursor.first(earlier, later)) != null; ) {
-        KeyedRow before = earlier.takeAt(id);
-        KeyedRow after = later.takeAt(id);
-        ByteSlice oldFirst = before == null ? ByteSlice.EMPTY : RecordEntry.of(before).first();
-        ByteSlice newFirst = after == null ? ByteSlice.EMPTY : after.value();
-        if (!oldFirst.equals(newFirst)) {
-          regrouped++;
-          out.send(REGROUPED, id.with(newFirst));
-          touch(oldFirst, out);
-          touch(newFirst, out);
-        }
+    RowCursor later = read(files, records.open(context));
+    RowCursor earlier = read(files, RenamedRecords.over(published.open(context), renamed));
+    RowCursor arrivals = RenamedRecords.read(renamed, files, span).withoutTombstones();
+    for (KeyedRow id; (id = RowCursor.first(earlier, later)) != null; ) {
+      KeyedRow before = earlier.takeAt(id);
+      KeyedRow after = later.takeAt(id);
+      ByteSlice oldFirst = before == null ? ByteSlice.EMPTY : RecordEntry.of(before).first();
+      ByteSlice newFirst = after == null ? ByteSlice.EMPTY : EntityRows.named(after);
+      if (arrivals.takeAt(id) != null || !oldFirst.equals(newFirst)) {
+        regrouped++;
+        out.send(REGROUPED, id.with(newFirst));
+        touch(oldFirst, out);
+        touch(newFirst, out);
       }
     }
     return regrouped;
   }
 
-  private static void touch(ByteSlice first, RowSender out) {
+  private RowCursor read(FileSource files, LayeredTable table) {
+    if (candidates == null) {
+      return table.read(files, span);
+    }
+    List<RowCursor> ids =
+        Stream.concat(candidates.stream(), Stream.of(renamed))
+            .map(each -> each.read(files, span, READ_BYTES))
+            .toList();
+    return new KeyProbes(files, table, new MergedRows(ids, KeyedRow::compareKeys));
+  }
+
+  private void touch(ByteSlice first, RowSender out) {
     if (!first.isEmpty()) {
-      out.send(TOUCHED, new KeyedRow(first, ByteSlice.EMPTY));
+      out.send(touched, new KeyedRow(first, ByteSlice.EMPTY));
     }
   }
 }

@@ -6,10 +6,11 @@ import java.util.function.BiFunction;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.evenmatch.catalogue.PublishedChanges;
-import org.evenmatch.catalogue.table.HashSpan;
-import org.evenmatch.catalogue.table.LayeredTable;
-import org.evenmatch.catalogue.table.ShardRange;
 import org.evenmatch.dataset.read.Placement;
+import org.evenmatch.table.FoldedLayers;
+import org.evenmatch.table.HashSpan;
+import org.evenmatch.table.LayeredTable;
+import org.evenmatch.table.ShardRange;
 import org.evenmatch.task.FlowContext;
 import org.evenmatch.task.Input;
 import org.evenmatch.task.Stage;
@@ -21,6 +22,18 @@ import org.evenmatch.task.Work;
  * only speed.
  */
 public final class PublishStages {
+  /** A look-up costs as much as so many rows of a scan. */
+  public static final int ROWS_PER_LOOK_UP = 40;
+
+  /** The same for a key that lies far from all others, and so takes calls of its own. */
+  private static final int ROWS_PER_CALL = 400;
+
+  /**
+   * Each of them fetches from all of the stage before, so more soon cost more calls than they
+   * share.
+   */
+  private static final int MOST_CALLERS = 32;
+
   private static final long LEAST_ROWS = 50_000;
   private static final long MOST_ROWS = 500_000;
   private static final long MEMORY_PER_ROW = 128;
@@ -39,9 +52,18 @@ public final class PublishStages {
 
   private final FlowContext flow;
   private final Resources resources;
+  private final FoldedLayers folds;
+  private long expected;
 
-  public PublishStages(FlowContext flow) {
+  /** Takes about how many rows the stages will pass on, as far as that is known. */
+  public PublishStages(FlowContext flow, long rows) {
+    this(flow, rows, FoldedLayers.NEVER);
+  }
+
+  PublishStages(FlowContext flow, long rows, FoldedLayers folds) {
     this.flow = flow;
+    this.folds = folds;
+    expect(rows);
     resources =
         flow.decide(
             "resources",
@@ -52,6 +74,42 @@ public final class PublishStages {
                   Placement.threads(workers),
                   workers.stream().mapToLong(FlowContext.Worker::memory).min().orElseThrow());
             });
+  }
+
+  /** Says that the next stages pass on at least so many rows. */
+  public void expect(long rows) {
+    expected = Math.max(expected, rows);
+    flow.expect(NANOS_PER_ROW * expected);
+  }
+
+  /** Says that several stages will each look so many keys up in tables of so many rows. */
+  static void expectLookUps(FlowContext flow, long keys, long stored) {
+    flow.expect(NANOS_PER_ROW * lookUpRows(keys, stored));
+  }
+
+  /** The number of tasks for one such stage. */
+  int lookUpShards(long keys, long stored) {
+    return Math.max(
+        shards(ROWS_PER_LOOK_UP * keys / 2),
+        Math.min(MOST_CALLERS, shards(lookUpRows(keys, stored))));
+  }
+
+  /**
+   * What such a stage costs in rows. The calls count only for so much as its tasks were cut for, or
+   * one large entity would have the run start again on more workers, to no gain.
+   */
+  static long lookUpRows(long keys, long stored, int tasks) {
+    return Math.max(
+        Math.min(stored, ROWS_PER_LOOK_UP * keys),
+        Math.min(lookUpRows(keys, stored), 4 * LEAST_ROWS * tasks));
+  }
+
+  private static long lookUpRows(long keys, long stored) {
+    return Math.min(ROWS_PER_CALL * keys, stored + ROWS_PER_LOOK_UP * keys / 2);
+  }
+
+  FoldedLayers folds() {
+    return folds;
   }
 
   static long sum(Stage<Long> stage) {
@@ -79,8 +137,14 @@ public final class PublishStages {
   /** Submits a task for each shard, whose inputs are that shard of each of the sent. */
   public <S> Stage<S> receive(
       String name, Class<S> summary, List<Sent> sent, IntFunction<Work<S>> work) {
+    return receive(name, summary, sent, expected, work);
+  }
+
+  /** The same for a stage that costs as much as so many rows. */
+  <S> Stage<S> receive(
+      String name, Class<S> summary, List<Sent> sent, long cost, IntFunction<Work<S>> work) {
     int shards = sent.getFirst().shards().count();
-    long rows = shards > resources.threads() ? MOST_ROWS : LEAST_ROWS;
+    long rows = cost / shards + 1;
     List<FlowContext.Route> routes = flow.exchange(sent.getFirst().stage(), shards, 1);
     return flow.submit(
         name,
@@ -96,26 +160,20 @@ public final class PublishStages {
             .toList());
   }
 
-  /** Submits a task for each part of so many records, where a table's rows of the part are. */
-  Stage<Long> scan(
-      String name,
-      List<EntityPart> parts,
-      long records,
-      LayeredTable table,
-      BiFunction<EntityPart, LayeredTable, Work<Long>> work,
-      IntFunction<List<Input>> inputs) {
+  /** Submits so many tasks without inputs. */
+  <S> Stage<S> spread(String name, Class<S> summary, int shards, IntFunction<Work<S>> work) {
     return scanSpans(
         name,
-        Long.class,
-        parts.size(),
-        records,
-        table,
-        (part, rows) -> work.apply(parts.get(part), rows),
-        inputs);
+        summary,
+        shards,
+        expected,
+        LayeredTable.EMPTY,
+        (shard, _) -> work.apply(shard),
+        _ -> List.of());
   }
 
   /** Submits one task, whose input is all shards of the sent. */
-  <S> Stage<S> receiveAll(String name, Class<S> summary, Sent sent, Work<S> work) {
+  public <S> Stage<S> receiveAll(String name, Class<S> summary, Sent sent, Work<S> work) {
     FlowContext.Route route =
         flow.exchange(
                 sent.stage(),
@@ -124,7 +182,7 @@ public final class PublishStages {
                 List.of(flow.workers().getFirst().id()))
             .getFirst();
     return flow.submit(
-        name, summary, List.of(task(work, List.of(route.input()), route.worker(), LEAST_ROWS)));
+        name, summary, List.of(task(work, List.of(route.input()), route.worker(), expected)));
   }
 
   /** Submits a task for each span of hashes, with the changes in that span. */
@@ -149,7 +207,7 @@ public final class PublishStages {
         receivers);
   }
 
-  /** Like {@link #scan}, for so many equal spans of hashes. */
+  /** Submits a task for each of so many equal spans of hashes, where a table's rows of it are. */
   public <S> Stage<S> scanSpans(
       String name,
       Class<S> summary,
@@ -163,7 +221,11 @@ public final class PublishStages {
     for (int part = 0; part < parts; part++) {
       LayeredTable rows = table.within(HashSpan.part(part, parts));
       List<String> holders =
-          rows.files().stream().limit(1).flatMap(file -> file.holders().stream()).toList();
+          rows.layers().stream()
+              .flatMap(layer -> layer.pieces().stream())
+              .findFirst()
+              .map(piece -> piece.file().holders())
+              .orElse(List.of());
       tasks.add(
           task(
               work.apply(part, rows),

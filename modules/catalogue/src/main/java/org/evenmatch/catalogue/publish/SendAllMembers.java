@@ -1,18 +1,26 @@
 package org.evenmatch.catalogue.publish;
 
-import org.evenmatch.catalogue.table.RowSender;
-import org.evenmatch.catalogue.table.ShardRange;
+import org.evenmatch.entity.stored.EntityRows;
+import org.evenmatch.table.HashSpan;
+import org.evenmatch.table.LayeredTable;
+import org.evenmatch.table.RowSender;
+import org.evenmatch.table.ShardRange;
 import org.evenmatch.task.TaskContext;
 import org.evenmatch.task.Work;
 
-/** For a first publication, sends every record of a part to its entity. Returns their number. */
-record SendAllMembers(EntityPart part, ShardRange members) implements Work<Long> {
+/** For a first publication, sends every record of a span to its entity. Returns their number. */
+record SendAllMembers(HashSpan span, LayeredTable records, ShardRange members)
+    implements Work<Long> {
   @Override
   public Long run(TaskContext context) {
     RowSender out = new RowSender(context, members.end());
-    part.read(
-        context,
-        row -> out.send(members, new TouchedMember(row.key(), false, null).row(row.value())));
+    records
+        .read(context.files(), span)
+        .forEach(
+            row ->
+                out.send(
+                    members,
+                    new TouchedMember(row.key(), false, null, null).row(EntityRows.named(row))));
     return out.sent();
   }
 }

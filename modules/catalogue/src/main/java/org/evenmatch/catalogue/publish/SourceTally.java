@@ -1,5 +1,6 @@
 package org.evenmatch.catalogue.publish;
 
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.TreeMap;
@@ -7,10 +8,10 @@ import java.util.stream.LongStream;
 import org.evenmatch.base.ByteReader;
 import org.evenmatch.base.ByteWriter;
 import org.evenmatch.catalogue.ChangeCounts;
-import org.evenmatch.catalogue.table.ByteSlice;
-import org.evenmatch.catalogue.table.KeyedRow;
-import org.evenmatch.catalogue.table.RowSender;
-import org.evenmatch.catalogue.table.ShardRange;
+import org.evenmatch.table.ByteSlice;
+import org.evenmatch.table.KeyedRow;
+import org.evenmatch.table.RowSender;
+import org.evenmatch.table.ShardRange;
 import org.evenmatch.task.TaskContext;
 import org.evenmatch.task.Work;
 
@@ -33,7 +34,7 @@ final class SourceTally {
   record Sum(int inputs) implements Work<Totals> {
     @Override
     public Totals run(TaskContext context) {
-      Map<String, ChangeCounts> sources = new TreeMap<>();
+      Map<ByteSlice, ChangeCounts> sources = new HashMap<>();
       for (int input = 0; input < inputs; input++) {
         RowSender.receive(
             context,
@@ -42,12 +43,14 @@ final class SourceTally {
             row -> {
               ByteReader in = row.value().reader();
               sources.merge(
-                  row.key().toString(),
+                  row.key(),
                   new ChangeCounts(in.readVar(), in.readVar(), in.readVar(), in.readVar()),
                   ChangeCounts::plus);
             });
       }
-      return new Totals(sources);
+      Map<String, ChangeCounts> named = new TreeMap<>();
+      sources.forEach((source, counts) -> named.put(source.toString(), counts));
+      return new Totals(named);
     }
   }
 

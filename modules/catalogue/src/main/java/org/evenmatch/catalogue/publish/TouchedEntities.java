@@ -1,21 +1,17 @@
 package org.evenmatch.catalogue.publish;
 
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
-import java.util.Set;
 import java.util.stream.Stream;
 import org.evenmatch.catalogue.PublishedEntities;
-import org.evenmatch.catalogue.table.LayeredTable;
-import org.evenmatch.catalogue.table.ShardRange;
-import org.evenmatch.dataset.Snapshot;
-import org.evenmatch.dataset.diff.SnapshotDiff;
-import org.evenmatch.dataset.read.SnapshotParts;
-import org.evenmatch.record.FieldNames;
+import org.evenmatch.catalogue.RenamedIds;
+import org.evenmatch.entity.stored.EntitySet;
+import org.evenmatch.entity.stored.TaskTable;
+import org.evenmatch.table.HashSpan;
+import org.evenmatch.table.LayeredTable;
+import org.evenmatch.table.ShardRange;
+import org.evenmatch.table.SortedTable;
 import org.evenmatch.task.FlowContext;
-import org.evenmatch.task.PrefixedFlowContext;
 import org.evenmatch.task.Stage;
-import org.evenmatch.task.Task;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +19,9 @@ import org.jspecify.annotations.Nullable;
  * from.
  *
  * @param contents the shards of the changes of content; null for a first publication
+ * @param records the published ones, under their new ids
  * @param regrouped the number of regrouped records; see {@link FindRegrouped}
+ * @param digests the stage of {@link DigestVersions}, if any content may differ
  */
 record TouchedEntities(
     Stage<Long> stage,
@@ -31,114 +29,148 @@ record TouchedEntities(
     @Nullable ShardRange contents,
     long regrouped,
     LayeredTable records,
-    LayeredTable entities) {
-  /** A guess at the members that each regrouped record brings along, which sizes the tasks. */
-  private static final int MEMBERS_EACH = 20;
+    LayeredTable entities,
+    @Nullable Stage<ShapeSurvey.Counts> digests,
+    RenamedIds renamedIds) {
+  /** The look-ups of a stage for each changed record, as its entity has a few members. */
+  private static final int KEYS_PER_RECORD = 3;
 
-  /** The versions of the so many records whose content may differ. */
-  private record Versions(
-      List<SnapshotParts.Placed> went, List<SnapshotParts.Placed> came, long records) {
-    static Versions of(FlowContext flow, PublishFlow.Previous previous, Snapshot snapshot) {
-      if (previous.hasRecords()) {
-        SnapshotDiff diff = SnapshotDiff.of(flow, "content", previous.snapshot(), snapshot, null);
-        return diff.isEmpty()
-            ? new Versions(List.of(), List.of(), 0)
-            : new Versions(diff.went(), diff.came(), diff.changedRecords());
-      }
-      List<SnapshotParts.Placed> came =
-          SnapshotParts.plan(
-              new PrefixedFlowContext(flow, "content"),
-              SnapshotDiff.mayDiffer(previous.snapshot(), snapshot),
-              snapshot.fields());
-      return new Versions(
-          List.of(), came, came.stream().mapToLong(each -> each.part().rows()).sum());
-    }
-  }
-
-  static TouchedEntities all(PublishStages stages, List<EntityPart> parts, long records) {
+  static TouchedEntities all(PublishStages stages, EntitySet set) {
+    long records = set.records();
     ShardRange members = new ShardRange(0, stages.shards(records));
     Stage<Long> sent =
-        stages.scan(
+        stages.scanSpans(
             "members",
-            parts,
+            Long.class,
+            set.parts(),
             records,
-            LayeredTable.EMPTY,
-            (part, _) -> new SendAllMembers(part, members),
+            set.tables().records(),
+            (part, rows) -> new SendAllMembers(HashSpan.part(part, set.parts()), rows, members),
             _ -> List.of());
-    return new TouchedEntities(
-        sent, members, null, records, LayeredTable.EMPTY, LayeredTable.EMPTY);
+    return all(sent, members, records);
   }
 
+  /** For a first publication, whose records a stage has sent. */
+  static TouchedEntities all(Stage<Long> sent, ShardRange members, long records) {
+    return new TouchedEntities(
+        sent,
+        members,
+        null,
+        records,
+        LayeredTable.EMPTY,
+        LayeredTable.EMPTY,
+        null,
+        RenamedIds.NONE);
+  }
+
+  /** Takes what {@link FindRegrouped} does as {@code candidates}. */
   static TouchedEntities since(
       FlowContext flow,
       PublishStages stages,
-      List<EntityPart> parts,
-      long records,
+      EntitySet set,
+      @Nullable List<SortedTable> candidates,
       long issue,
       PublishFlow.Previous previous,
-      Snapshot snapshot) {
-    PublishedEntities published = PublishedEntities.open(flow.files(), previous.edition());
+      PublishedEntities published,
+      ContentChanges versions) {
     LayeredTable table = published.records();
-    Stage<Long> compared =
-        stages.scan("compare", parts, records, table, FindRegrouped::new, _ -> List.of());
-    Versions versions = Versions.of(flow, previous, snapshot);
-    Optional<PublishStages.Sent> digests;
-    if (versions.records() == 0) {
-      digests = Optional.empty();
-    } else {
-      flow.decide(
-          DigestVersions.COLUMNS, String[].class, () -> columns(previous.snapshot(), snapshot));
-      digests = Optional.of(digest(flow, versions, new ShardRange(0, parts.size())));
-    }
-    String lost = previous.hasRecords() ? null : "lost before " + issue;
-    long regrouped = PublishStages.sum(compared);
-    TouchedFilter filter =
-        TouchedFilter.of(
-            stages, new PublishStages.Sent(compared, FindRegrouped.TOUCHED), 2 * regrouped);
-    flow.decide(SendTouchedMembers.FILTER, TouchedFilter.class, () -> filter);
-    ShardRange members =
-        SourceTally.PARTITION.then(
-            stages.shards(Math.min(records + regrouped, MEMBERS_EACH * regrouped)));
-    ShardRange contents = members.then(stages.shards(versions.records() + regrouped));
-    Stage<Long> sent =
-        stages.scan(
-            "members",
-            parts,
-            records,
+    RenamedRecords renamed = RenamedRecords.of(stages, issue, previous.renamings(), published);
+
+    long compared =
+        candidates == null
+            ? set.records()
+            : renamed.entries().rows() + candidates.stream().mapToLong(SortedTable::rows).sum();
+    stages.expect(compared + versions.records());
+    ShardRange parts =
+        new ShardRange(
+            0,
+            candidates == null
+                ? set.parts()
+                : stages.lookUpShards(keys(compared, versions), set.records()));
+    ShardRange firsts = FindRegrouped.REGROUPED.then(parts.count());
+    Stage<Long> found =
+        stages.scanSpans(
+            "compare",
+            Long.class,
+            parts.count(),
+            candidates == null
+                ? compared
+                : PublishStages.lookUpRows(2 * compared, 2 * set.records(), parts.count()),
             table,
-            (part, rows) ->
-                new SendTouchedMembers(part, rows, digests.isPresent(), lost, members, contents),
+            (part, _) -> {
+              HashSpan span = parts.span(part);
+              return new FindRegrouped(
+                  span,
+                  TaskTable.of(set.tables().records(), set.shelves(), span),
+                  TaskTable.of(table, published.shelves(), span),
+                  renamed.entries().within(span),
+                  candidates == null
+                      ? null
+                      : candidates.stream().map(each -> each.within(span)).toList(),
+                  firsts);
+            },
+            _ -> List.of());
+    Stage<ShapeSurvey.Counts> digests = versions.digest(flow, parts);
+    long regrouped = PublishStages.sum(found);
+    Stage<Long> listed =
+        stages.receive(
+            "touched",
+            Long.class,
+            List.of(new PublishStages.Sent(found, firsts)),
+            PublishStages.lookUpRows(regrouped, set.records(), parts.count()),
+            shard ->
+                new FindRegrouped.ListMembers(
+                    firsts.first() + shard,
+                    TaskTable.of(set.tables().entities(), set.shelves(), firsts.span(shard)),
+                    parts));
+    long touched = regrouped + PublishStages.sum(listed);
+    stages.expect(touched);
+    ShardRange members = SourceTally.PARTITION.then(stages.shards(touched));
+    ShardRange contents = members.then(stages.shards(versions.records() + regrouped));
+    String lost = previous.hasRecords() ? null : "lost before " + issue;
+    Stage<Long> sent =
+        stages.scanSpans(
+            "members",
+            Long.class,
+            parts.count(),
+            PublishStages.lookUpRows(
+                touched + versions.records(), set.records() + regrouped, parts.count()),
+            table,
+            (part, _) ->
+                new SendTouchedMembers(
+                    part,
+                    parts.span(part),
+                    TaskTable.of(table, published.shelves(), parts.span(part)),
+                    renamed.entries().within(parts.span(part)),
+                    renamed.heirs().within(parts.span(part)),
+                    digests != null,
+                    lost,
+                    members,
+                    contents),
             part ->
                 Stream.concat(
                         Stream.of(
-                            compared.partitions(
+                            found.partitions(
                                 part,
                                 FindRegrouped.REGROUPED.first(),
-                                FindRegrouped.REGROUPED.end())),
-                        digests.stream().map(each -> each.input(part)))
+                                FindRegrouped.REGROUPED.end()),
+                            new PublishStages.Sent(listed, parts).input(part)),
+                        Stream.ofNullable(digests)
+                            .map(each -> new PublishStages.Sent(each, parts).input(part)))
                     .toList());
-    return new TouchedEntities(sent, members, contents, regrouped, table, published.entities());
+    return new TouchedEntities(
+        sent,
+        members,
+        contents,
+        regrouped,
+        RenamedRecords.over(table, renamed.entries()),
+        published.entities(),
+        digests,
+        renamed.ids());
   }
 
-  private static String[] columns(Snapshot before, Snapshot after) {
-    return Stream.of(before.fields(), after.fields(), Set.of(FieldNames.ORIGINAL))
-        .flatMap(Set::stream)
-        .distinct()
-        .toArray(String[]::new);
-  }
-
-  private static PublishStages.Sent digest(FlowContext flow, Versions diff, ShardRange parts) {
-    List<Task<Boolean>> tasks = new ArrayList<>();
-    for (boolean came : List.of(false, true)) {
-      for (SnapshotParts.Placed versions : came ? diff.came() : diff.went()) {
-        tasks.add(
-            PublishStages.task(
-                new DigestVersions(versions.part(), came, parts),
-                List.of(),
-                versions.worker(),
-                versions.part().rows()));
-      }
-    }
-    return new PublishStages.Sent(flow.submit("digests", Boolean.class, tasks), parts);
+  /** About how many keys each stage looks up. */
+  static long keys(long candidates, ContentChanges versions) {
+    return KEYS_PER_RECORD * (candidates + versions.records());
   }
 }

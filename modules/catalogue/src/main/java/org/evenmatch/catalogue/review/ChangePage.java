@@ -4,17 +4,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
-import org.evenmatch.catalogue.CatalogueFile;
 import org.evenmatch.catalogue.CatalogueTables;
 import org.evenmatch.catalogue.LastingId;
+import org.evenmatch.catalogue.PublicationHistory;
 import org.evenmatch.catalogue.PublicationInfo;
 import org.evenmatch.catalogue.PublishedChanges;
 import org.evenmatch.catalogue.RecordChange;
-import org.evenmatch.catalogue.table.ByteSlice;
-import org.evenmatch.catalogue.table.HashSpan;
-import org.evenmatch.catalogue.table.LayeredTable;
-import org.evenmatch.catalogue.table.SortedTable;
 import org.evenmatch.files.FileSource;
+import org.evenmatch.table.ByteSlice;
+import org.evenmatch.table.HashSpan;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,17 +46,17 @@ public record ChangePage(List<Changed> changes, @Nullable Long next) {
   /** Reads the page at {@code start}, which is 0 or an earlier page's {@code next}. */
   public static ChangePage read(
       FileSource files,
+      PublicationHistory history,
       PublicationInfo publication,
       @Nullable String source,
       long start,
       int limit) {
     Predicate<ByteSlice> wanted = CatalogueTables.ofSource(source);
-    SortedTable rows =
-        CatalogueFile.read(files, publication.changes(), CatalogueFile.Changes.class).rows();
-    PublishedChanges all =
-        new PublishedChanges(
-            List.of(new PublishedChanges.Step(rows, publication.reversed())), LayeredTable.EMPTY);
-    int parts = Math.toIntExact(Math.ceilDiv(rows.rows(), PART_ROWS));
+    long number = publication.number();
+    PublishedChanges all = new PublishedChanges(history.steps(number, number), null);
+    // The parts must not depend on how the changes are stored, which may change between pages.
+    long rows = all.storedRows() == 0 ? 0 : publication.counts().sum();
+    int parts = Math.toIntExact(Math.ceilDiv(rows, PART_ROWS));
     int first = (int) Math.min(parts, start / PART_STRIDE);
     int end = Math.min(parts, first + MOST_PARTS);
     List<Changed> page = new ArrayList<>();

@@ -76,14 +76,20 @@ public final class PairReasons {
       throw Failure.badInput("give two different records");
     }
     Map<String, RecordChunk> found =
-        RecordLookup.find(published.holders(), published.snapshot(), List.of(one, other));
+        RecordLookup.find(
+            published.holders(),
+            published.batches().around(List.of(one, other)),
+            List.of(one, other));
     Function<String, RecordChunk> record =
         id ->
             Optional.ofNullable(found.get(id))
                 .orElseThrow(() -> Failure.notFound("the latest publication has no record " + id));
     JobSpec job = published.rules().job();
     return of(
-        job, LinkedSources.of(job, published.snapshot()), record.apply(one), record.apply(other));
+        job,
+        LinkedSources.of(job, published.batches().outline(job.acrossSources())),
+        record.apply(one),
+        record.apply(other));
   }
 
   static Judged of(JobSpec job, LinkedSources sources, RecordChunk one, RecordChunk other) {

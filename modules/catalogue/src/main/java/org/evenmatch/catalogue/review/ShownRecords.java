@@ -58,14 +58,14 @@ public final class ShownRecords {
     if (ids.isEmpty() || ids.size() > MOST_RECORDS) {
       throw Failure.badInput("give 1 to " + MOST_RECORDS + " record ids");
     }
-    Set<String> fields = new HashSet<>(published.snapshot().fields());
+    Set<String> fields = new HashSet<>(published.batches().fields());
     if (originals) {
       fields.add(FieldNames.ORIGINAL);
     }
     Map<String, Shown> found = new HashMap<>();
     RecordLookup.visit(
         published.holders(),
-        published.snapshot(),
+        published.batches().around(ids),
         ids,
         fields,
         record -> {

@@ -2,51 +2,87 @@ package org.evenmatch.catalogue.search;
 
 import java.io.OutputStream;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
-import java.util.HashMap;
+import java.util.BitSet;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
-import java.util.function.Function;
-import org.evenmatch.analysis.Key;
-import org.evenmatch.base.Failure;
+import java.util.stream.IntStream;
 import org.evenmatch.base.WorkingMemory;
-import org.evenmatch.catalogue.index.IndexUnit;
-import org.evenmatch.dataset.segment.Segment;
-import org.evenmatch.format.output.RowWriter;
 import org.evenmatch.format.output.TableFormat;
 import org.evenmatch.job.JobSpec;
-import org.evenmatch.job.LinkedSources;
 import org.evenmatch.record.RecordChunk;
 import org.jspecify.annotations.Nullable;
 
 /** The pairs that the published job would find between new records and the published ones. */
 public final class MatchSearch {
-  private static final int MOST_MATCHES = 250_000;
 
   /** The new records are held as read, as chosen, and as normalized in slices and whole. */
   private static final int COPIES_OF_RECORDS = 4;
 
   private static final int BYTES_PER_KEY = 160;
-  private static final int BYTES_PER_MATCH = 48;
 
-  private record Found(int record, String id, double score, Segment segment, int row) {}
+  /** All warnings share one header of the answer. */
+  private static final int MOST_ON_HEADINGS = 2;
 
-  private MatchSearch() {}
+  private final PartnerSource partners;
+  private final double minScore;
+  private final WorkingMemory memory;
+  private final List<String> names;
+  private final NewRecordScorer scorer;
+  private final List<Headings> headings = new ArrayList<>();
+  private final SharedNumbers numbers = new SharedNumbers();
+  private final Set<String> warnings = new LinkedHashSet<>();
+
+  /** Checks and prepares the new records. */
+  private MatchSearch(
+      MatchTarget target, NewRecords records, double minScore, WorkingMemory memory) {
+    partners = target.partners;
+    this.minScore = minScore;
+    this.memory = memory;
+    names = records.names();
+    JobSpec job = target.tools.job();
+    Set<String> fields = target.rules.fields();
+    List<RecordChunk> chunks = new ArrayList<>();
+    for (NewRecords.InputFile file : records.files()) {
+      Headings ofFile = new Headings(file, target.tools.loadedFields(), fields);
+      ofFile.requireNoSlip();
+      headings.add(ofFile);
+      for (RecordChunk chunk : file.chunks()) {
+        chunks.add(ofFile.areBrief() ? BriefRecords.complete(chunk) : chunk);
+        numbers.add(chunk, ofFile.areBrief());
+      }
+    }
+    scorer = new NewRecordScorer(target.tools, chunks, names, target.rules.sources());
+    memory.add((long) BYTES_PER_KEY * scorer.blocks().size());
+
+    BitSet able = scorer.canReach(minScore);
+    requireOtherCause((first, end) -> able.get(first, end).isEmpty());
+    if (scorer.undated() > 0) {
+      warnings.add(job.undatedWarning(scorer.undated(), names.size()));
+    }
+    headings.stream()
+        .flatMap(Headings::warnings)
+        .distinct()
+        .limit(MOST_ON_HEADINGS)
+        .forEach(warnings::add);
+    warnOf(
+        IntStream.range(0, names.size()).filter(record -> !able.get(record)),
+        "have too few values for any match");
+  }
 
   /**
    * Writes the matches in the order of the new records, and the best of each first. Any refusal or
    * warning comes before the first byte. The stream stays open.
    *
    * @param minScore null for the job's threshold
+   * @param warning hears at most one text
    */
   public static void write(
-      PublishedRecords published,
+      MatchTarget target,
       NewRecords records,
       @Nullable Double minScore,
       TableFormat format,
@@ -54,109 +90,56 @@ public final class MatchSearch {
       Consumer<String> warning) {
     try (WorkingMemory memory = new WorkingMemory("matching so many records at once")) {
       memory.add(COPIES_OF_RECORDS * records.bytes());
-      write(published, records, minScore, memory, format, out, warning);
-    }
-  }
-
-  private static void write(
-      PublishedRecords published,
-      NewRecords records,
-      @Nullable Double minScore,
-      WorkingMemory memory,
-      TableFormat format,
-      OutputStream out,
-      Consumer<String> warning) {
-    JobSpec job = published.rules().job();
-    List<RecordChunk> chunks = records.live();
-    requireFields(job, chunks);
-    List<String> ids = records.ids();
-    LinkedSources sources = LinkedSources.of(job, published.snapshot());
-    NewRecordScorer scorer = new NewRecordScorer(job, chunks, ids, sources);
-    memory.add((long) BYTES_PER_KEY * scorer.keys().size());
-    List<Found> matches =
-        matches(published, scorer, Objects.requireNonNullElse(minScore, job.threshold()), memory);
-    if (scorer.undated() > 0) {
-      warning.accept(job.undatedWarning(scorer.undated(), ids.size()));
-    }
-    RowWriter rows = format.open(List.of("id", "match_id", "entity_id"), "score", out);
-    for (Found match : matches) {
-      rows.text(ids.get(match.record()));
-      rows.text(match.id());
-      rows.text(published.entityOf(match.id()));
-      rows.number(match.score());
-      rows.endRow();
-    }
-    rows.finish();
-  }
-
-  /** A file with other headings would seem to match nothing. */
-  private static void requireFields(JobSpec job, List<RecordChunk> chunks) {
-    Set<String> read = job.loadedFields();
-    if (!chunks.isEmpty()
-        && !read.contains(JobSpec.ID)
-        && chunks.stream().allMatch(chunk -> Collections.disjoint(chunk.fields().keySet(), read))) {
-      throw Failure.badInput(
-          "the records have none of the fields that the published job reads: "
-              + String.join(", ", new TreeSet<>(read)));
-    }
-  }
-
-  private static List<Found> matches(
-      PublishedRecords published, NewRecordScorer scorer, double minScore, WorkingMemory memory) {
-    List<Found> matches = new ArrayList<>();
-    published.visit(
-        candidates(published, scorer.keys()),
-        (segment, found) -> {
-          Map<Integer, String> ids = new HashMap<>();
-          scorer.score(
-              found.chunk(),
-              (record, row, score) -> {
-                if (score >= minScore) {
-                  if (matches.size() == MOST_MATCHES) {
-                    throw NewRecords.tooMuch(MOST_MATCHES, "pairs that reach the lowest score");
-                  }
-                  int idBytes =
-                      ids.containsKey(row) ? 0 : BYTES_PER_MATCH + found.ids().length(row);
-                  memory.add(BYTES_PER_MATCH + idBytes);
-                  String id = ids.computeIfAbsent(row, found.ids()::text);
-                  matches.add(new Found(record, id, score, segment, found.rows()[row]));
-                }
-              });
-          return true;
-        });
-    BiPredicate<Segment, Integer> live =
-        published.liveAmong(matches.stream().map(Found::id).distinct().toList());
-    matches.removeIf(match -> !live.test(match.segment(), match.row()));
-    matches.sort(
-        Comparator.comparingInt(Found::record)
-            .thenComparingDouble(match -> -match.score())
-            .thenComparing(Found::id));
-    return matches;
-  }
-
-  /** Searches that give every published record with one of the keys, and a few other rows. */
-  private static List<SegmentSearch> candidates(PublishedRecords published, Set<Key> keys) {
-    if (keys.isEmpty()) {
-      return List.of();
-    }
-    PublishedRules rules = published.rules();
-    List<String> fields = List.copyOf(rules.job().loadedFields());
-    long[] lows = keys.stream().mapToLong(Key::low).sorted().toArray();
-    Function<IndexUnit, int[]> rowsOf =
-        rules
-            .index()
-            .rowsWithAny(
-                IndexUnit.termsOfKeys(rules.hashesOf(keys), rules.complete()), published.holders());
-    List<SegmentSearch> searches = new ArrayList<>();
-    for (Segment segment : published.segments()) {
-      IndexUnit unit = rules.indexedKeysOf(segment);
-      int[] rows = unit == null ? null : rowsOf.apply(unit);
-      if (rows == null) {
-        searches.add(new SegmentSearch.WithKeys(segment, fields, rules.jobFile(), lows));
-      } else if (rows.length > 0) {
-        searches.add(new SegmentSearch.At(segment, fields, rows));
+      double least = Objects.requireNonNullElse(minScore, target.tools.job().threshold());
+      MatchSearch search = new MatchSearch(target, records, least, memory);
+      FoundMatches matches = search.matches();
+      matches.findEntities(target.entities);
+      if (!search.warnings.isEmpty()) {
+        warning.accept(String.join(" ", search.warnings));
       }
+      matches.write(
+          search.names, format.open(List.of("id", "match_id", "entity_id"), "score", out));
     }
-    return searches;
+  }
+
+  private FoundMatches matches() {
+    FoundMatches found = new FoundMatches(scorer, numbers, minScore, memory);
+    if (!scorer.blocks().isEmpty()) {
+      partners.find(scorer, numbers.watched(), minScore, memory, found);
+    }
+    BitSet matched = found.matched();
+    BitSet sharingNumbers = found.onlySharingNumbers();
+    requireOtherCause(
+        (first, end) ->
+            matched.get(first, end).isEmpty() && !sharingNumbers.get(first, end).isEmpty());
+    warnOf(
+        sharingNumbers.stream(),
+        "have no match, but share a standard number with a record that a lower --min-score shows");
+    return found;
+  }
+
+  /** Checks each file for whose range of records an empty answer would mislead. */
+  private void requireOtherCause(BiPredicate<Integer, Integer> misleads) {
+    int first = 0;
+    for (Headings ofFile : headings) {
+      if (misleads.test(first, first + ofFile.records())) {
+        ofFile.requireOtherCause();
+      }
+      first += ofFile.records();
+    }
+  }
+
+  private void warnOf(IntStream records, String what) {
+    List<String> named = records.mapToObj(names::get).toList();
+    if (!named.isEmpty()) {
+      warnings.add(
+          String.format(
+              Locale.ROOT,
+              "%,d of %,d records %s: %s.",
+              named.size(),
+              names.size(),
+              what,
+              Headings.list(named)));
+    }
   }
 }

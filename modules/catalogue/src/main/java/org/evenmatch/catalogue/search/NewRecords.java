@@ -5,25 +5,27 @@ import java.io.InputStream;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.TreeMap;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.apache.commons.io.input.ProxyInputStream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.MemoryBudget;
 import org.evenmatch.base.WorkingMemory;
-import org.evenmatch.dataset.segment.Chunks;
+import org.evenmatch.format.Format;
 import org.evenmatch.format.ReadOptions;
 import org.evenmatch.format.RecordSink;
 import org.evenmatch.format.read.RecordFiles;
 import org.evenmatch.record.Column;
 import org.evenmatch.record.RecordChunk;
 
-/** The records of some files, as a load of those files would leave them, in memory. */
+/** All records of some files, in memory. They may share an id, or have none. */
 public final class NewRecords {
   static final int MOST_RECORDS = 10_000;
   private static final int MOST_BYTES = 16 << 20;
@@ -35,15 +37,16 @@ public final class NewRecords {
   /** What a column takes beside its values, which counts if each record has a file of its own. */
   private static final long COLUMN_BYTES = 200;
 
-  private record Place(int chunk, int row) {}
+  /** A file that has records. Of its columns, the chunks may have only some. */
+  record InputFile(String name, boolean isMarc, Set<String> columns, List<RecordChunk> chunks) {}
 
   /** Held for as long as the request lasts. */
   private final WorkingMemory columns = new WorkingMemory("matching the records of so many files");
 
   private final Predicate<String> kept;
   private final ReadOptions options;
-  private final List<RecordChunk> chunks = new ArrayList<>();
-  private final Map<String, Place> latest = new LinkedHashMap<>();
+  private final List<InputFile> files = new ArrayList<>();
+  private final List<String> ids = new ArrayList<>();
   private long rows;
   private long bytes;
   private long fileBytes;
@@ -67,9 +70,9 @@ public final class NewRecords {
     this(options, _ -> true);
   }
 
-  /** Keeps only the fields that a publication's job reads. */
-  public NewRecords(ReadOptions options, PublishedRecords published) {
-    this(options, published.rules().job().loadedFields()::contains);
+  /** Keeps only the fields that a publication's job needs. */
+  public NewRecords(ReadOptions options, MatchTarget target) {
+    this(options, neededFor(target.tools.loadedFields()));
   }
 
   private NewRecords(ReadOptions options, Predicate<String> kept) {
@@ -77,30 +80,70 @@ public final class NewRecords {
     this.options = options;
   }
 
+  private static Predicate<String> neededFor(Set<String> read) {
+    return name -> read.contains(name) || BriefRecords.SOURCES.contains(name);
+  }
+
   /** Adds a file. Refuses an unreadable record, and stops reading once a limit is passed. */
   public void read(String name, InputStream in, Path tempDir, MemoryBudget budget)
       throws IOException {
-    RecordSink sink =
-        new RecordSink() {
-          @Override
-          public void accept(RecordChunk chunk) {
-            add(chunk);
-          }
-
-          @Override
-          public boolean needsSource() {
-            return false;
-          }
-
-          @Override
-          public MemoryBudget budget() {
-            return budget;
-          }
-        };
-    RecordFiles.read(name, new Limited(in), options, tempDir, sink);
+    RecordFiles.read(name, new Limited(in), options, tempDir, new Sink(budget));
   }
 
-  private void add(RecordChunk chunk) {
+  private final class Sink implements RecordSink {
+    private final MemoryBudget budget;
+    private final Set<String> names = new HashSet<>();
+    private final List<RecordChunk> chunks = new ArrayList<>();
+    private final BitSet skipped = new BitSet();
+
+    Sink(MemoryBudget budget) {
+      this.budget = budget;
+    }
+
+    @Override
+    public void continued(int row) {
+      skipped.set(row);
+    }
+
+    @Override
+    public void accept(RecordChunk chunk) {
+      count(chunk);
+      skipped.or(chunk.deletions());
+      int[] asked = IntStream.range(0, chunk.rows()).filter(row -> !skipped.get(row)).toArray();
+      skipped.clear();
+      if (asked.length > 0) {
+        columns.add(2 * COLUMN_BYTES * (1 + chunk.fields().size()));
+        names.addAll(chunk.fields().keySet());
+        chunks.add(keep(chunk, asked));
+      }
+    }
+
+    @Override
+    public void ended(String file, Format format) {
+      if (!chunks.isEmpty()) {
+        files.add(new InputFile(file, format.isMarc(), Set.copyOf(names), List.copyOf(chunks)));
+      }
+      names.clear();
+      chunks.clear();
+    }
+
+    @Override
+    public boolean needsIds() {
+      return false;
+    }
+
+    @Override
+    public boolean needsSource() {
+      return false;
+    }
+
+    @Override
+    public MemoryBudget budget() {
+      return budget;
+    }
+  }
+
+  private void count(RecordChunk chunk) {
     rows += chunk.rows();
     bytes +=
         chunk.ids().writtenBytes()
@@ -111,44 +154,55 @@ public final class NewRecords {
     if (bytes > MOST_BYTES) {
       throw tooMuch(MOST_BYTES >> 20, "MiB of fields");
     }
+  }
+
+  private RecordChunk keep(RecordChunk chunk, int[] asked) {
     boolean marc = chunk.originals().heldBytes() > 0;
     String prefix = marc && options.source() == null ? NO_SOURCE : "";
-    List<List<String>> ids = new ArrayList<>();
-    for (int row = 0; row < chunk.rows(); row++) {
+    List<List<String>> forJob = new ArrayList<>();
+    for (int row : asked) {
       String id = chunk.ids().text(row);
-      ids.add(List.of(prefix + id));
-      latest.remove(id);
-      if (!chunk.deletions().get(row)) {
-        latest.put(id, new Place(chunks.size(), row));
+      ids.add(id.equals(sourcePrefix() + RecordSink.NO_ID) ? sourcePrefix() : id);
+      forJob.add(List.of(prefix + (lacksId(ids.size() - 1) ? placed(ids.size() - 1) : id)));
+    }
+    Map<String, Column> fields = new LinkedHashMap<>();
+    chunk.fields().keySet().stream()
+        .filter(kept)
+        .forEach(name -> fields.put(name, chunk.field(name).select(asked, 0, asked.length)));
+    return new RecordChunk(Column.of(forJob), fields, new BitSet());
+  }
+
+  List<InputFile> files() {
+    return files;
+  }
+
+  /** What the answer calls each record: its id, and its place if the id is missing or repeated. */
+  List<String> names() {
+    Map<String, Long> uses =
+        ids.stream().collect(Collectors.groupingBy(id -> id, Collectors.counting()));
+    List<String> names = new ArrayList<>(ids);
+    for (int record = 0; record < ids.size(); record++) {
+      if (lacksId(record) || uses.getOrDefault(ids.get(record), 0L) > 1) {
+        String name = placed(record);
+        while (uses.containsKey(name)) {
+          name += "#";
+        }
+        names.set(record, name);
       }
     }
-    if (chunk.rows() > 0) {
-      Map<String, Column> fields = new LinkedHashMap<>();
-      chunk.fields().keySet().stream()
-          .filter(kept)
-          .forEach(name -> fields.put(name, chunk.field(name)));
-      columns.add(2 * COLUMN_BYTES * (1 + fields.size()));
-      chunks.add(new RecordChunk(Column.of(ids), fields, new BitSet()));
-    }
+    return names;
   }
 
-  /** The last version of each record, in the order of the files. */
-  List<RecordChunk> live() {
-    Map<Integer, List<Place>> byChunk =
-        latest.values().stream()
-            .collect(Collectors.groupingBy(Place::chunk, TreeMap::new, Collectors.toList()));
-    return byChunk.entrySet().stream()
-        .map(
-            each ->
-                Chunks.select(
-                    chunks.get(each.getKey()),
-                    each.getValue().stream().mapToInt(Place::row).sorted().toArray()))
-        .toList();
+  private boolean lacksId(int record) {
+    return ids.get(record).equals(sourcePrefix());
   }
 
-  /** The ids of the {@link #live} records, as the user knows them. */
-  List<String> ids() {
-    return List.copyOf(latest.keySet());
+  private String placed(int record) {
+    return ids.get(record) + "#" + (record + 1);
+  }
+
+  private String sourcePrefix() {
+    return options.source() == null ? "" : options.source() + ":";
   }
 
   /** What the records take, without their MARC originals. */

@@ -22,7 +22,10 @@ import org.evenmatch.files.FileWork;
  * looks at all stored rows, and then asks the batches' indexes which of its finds are live.
  */
 public record PublishedRecords(
-    Snapshot snapshot, PublishedEntities entities, PublishedRules rules, FileWork.Runner holders) {
+    PublishedBatches batches,
+    PublishedEntities entities,
+    PublishedRules rules,
+    FileWork.Runner holders) {
   /** What the answers that are fetched at once should take, going by those before them. */
   private static final long BYTES_AT_ONCE = 8 << 20;
 
@@ -31,10 +34,14 @@ public record PublishedRecords(
 
   private static final int FIRST_AT_ONCE = 4;
 
+  public Snapshot snapshot() {
+    return batches.all();
+  }
+
   /** Each segment once, in the order of the batches. */
   List<Segment> segments() {
     Map<String, Segment> byName = new LinkedHashMap<>();
-    for (Batch batch : snapshot.batches()) {
+    for (Batch batch : snapshot().batches()) {
       batch.segments().forEach(segment -> byName.putIfAbsent(RowReader.nameOf(segment), segment));
     }
     return List.copyOf(byName.values());
@@ -62,12 +69,16 @@ public record PublishedRecords(
 
   /** Tells whether a segment's row is the live version of one of these ids. */
   BiPredicate<Segment, Integer> liveAmong(List<String> ids) {
-    Map<String, IntSet> live = RecordLookup.liveRows(holders, snapshot, ids);
+    Map<String, IntSet> live = RecordLookup.liveRows(holders, snapshot(), ids);
     return (segment, row) ->
         live.getOrDefault(RowReader.nameOf(segment), IntSet.of()).contains(row.intValue());
   }
 
   public String entityOf(String id) {
+    return entityOf(entities, id);
+  }
+
+  static String entityOf(PublishedEntities entities, String id) {
     return entities
         .entityOf(id)
         .orElseThrow(

@@ -9,19 +9,19 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiPredicate;
+import java.util.function.IntPredicate;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import org.evenmatch.base.Failure;
-import org.evenmatch.catalogue.index.IndexUnit;
+import org.evenmatch.catalogue.index.SearchedFields;
+import org.evenmatch.catalogue.index.WordTerms;
 import org.evenmatch.dataset.read.RecordLookup;
 import org.evenmatch.dataset.segment.RowReader;
 import org.evenmatch.dataset.segment.Segment;
 import org.evenmatch.format.output.FieldColumn;
 import org.evenmatch.format.output.RowWriter;
 import org.evenmatch.format.output.TableFormat;
-import org.evenmatch.job.IsbnQuery;
 import org.evenmatch.job.JobSpec;
 import org.evenmatch.job.WordQuery;
 import org.evenmatch.record.Column;
@@ -35,10 +35,18 @@ public final class WordSearch {
   private static final int MOST_TERMS = 100;
   private static final int CHECKED_AT_ONCE = 2048;
 
-  /** Words or an ISBN that a field must have. A null field stands for the record's id. */
-  record Term(@Nullable String field, String text, boolean isbn) {
-    LongStream indexed() {
-      return isbn ? IndexUnit.termsOfIsbn(text) : IndexUnit.termsOfWords(field, text);
+  /** What a field must have. A null field stands for the record's id. */
+  record Term(@Nullable String field, WordQuery query) {
+    boolean reads(String name) {
+      return field != null && SearchedFields.of(field).contains(name);
+    }
+
+    IntPredicate rowsOf(RecordChunk chunk) {
+      return query.rowsOf(
+          field,
+          field == null
+              ? List.of(chunk.ids())
+              : SearchedFields.of(field).stream().map(chunk::field).toList());
     }
   }
 
@@ -68,8 +76,7 @@ public final class WordSearch {
     }
     List<Term> parsed = new ArrayList<>(terms.stream().map(this::parse).toList());
     if (isbn != null) {
-      var _ = new IsbnQuery(isbn);
-      parsed.add(new Term(parse("isbn=" + isbn).field(), isbn, true));
+      parsed.add(new Term(fieldNamed("isbn"), WordQuery.ofIsbn(isbn)));
     }
     Map<String, IntSet> start =
         after == null
@@ -81,9 +88,12 @@ public final class WordSearch {
     Predicate<Segment> promising =
         published
             .rules()
-            .index()
+            .index(published.holders().cache())
             .segmentsWithAll(
-                parsed.stream().flatMapToLong(Term::indexed).toArray(), published.holders());
+                parsed.stream()
+                    .flatMap(term -> WordTerms.clausesOf(term.field(), term.query()).stream())
+                    .toList(),
+                published.holders());
     for (Segment segment : published.segments()) {
       IntSet last = start.get(RowReader.nameOf(segment));
       if (last != null) {
@@ -103,11 +113,15 @@ public final class WordSearch {
       throw Failure.badInput(
           "'" + term + "' is not FIELD=TEXT; put quotes around a text of several words");
     }
-    String name = FieldNames.canonical(term.substring(0, equals));
+    String field = fieldNamed(FieldNames.canonical(term.substring(0, equals)));
+    return new Term(field, WordQuery.of(field, term.substring(equals + 1)));
+  }
+
+  /** The field of a column of the answer, or null for the id. */
+  private @Nullable String fieldNamed(String name) {
     int heading =
         FieldColumn.after(ID_COLUMNS, fields, Set.of()).indexOf(new FieldColumn(name, false));
     String field = heading < 0 ? name : fields.get(heading);
-    String text = term.substring(equals + 1);
     if (!fields.contains(field) && !field.equals(JobSpec.ID)) {
       throw Failure.badInput(
           "the published records have no field '"
@@ -115,8 +129,7 @@ public final class WordSearch {
               + "'; they have "
               + String.join(", ", fields));
     }
-    var _ = new WordQuery(text);
-    return new Term(name.equals(JobSpec.ID) ? null : field, text, false);
+    return name.equals(JobSpec.ID) ? null : field;
   }
 
   /** Writes {@code id}, {@code entity_id} and the fields. The stream stays open. */

@@ -2,10 +2,11 @@ package org.evenmatch.catalogue.merge;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Instant;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.assertj.core.api.Assertions;
-import org.evenmatch.base.KnownIssue;
 import org.evenmatch.format.whole.MarcFormat;
 import org.evenmatch.format.whole.WholeRecord;
 import org.evenmatch.format.whole.WholeRecords;
@@ -15,7 +16,7 @@ class MergedMarcTest {
   @Test
   void theBaseDescribesAndEveryMemberGivesItsNumbersAndHoldings() {
     assertThat(
-            merge(
+            withHolders(
                 member(
                     "a",
                     "001 1",
@@ -43,17 +44,20 @@ class MergedMarcTest {
         .containsExactly(
             "001 e7",
             "003 books",
-            "005 2024",
             "008 base",
             "020   $a0306406152 (pbk.)",
+            "020   $a978-0-306-40615-7$qpaper",
             "022   $a1234-5679",
             "035   $a(a)1",
+            "035   $a(X)1",
             "035   $a(b)1",
             "245 10$aBase",
             "650  0$aCats",
             "500   $aNote",
+            "924   $a1$ba$2books",
             "852   $bMain$5a",
             "866   $av.1$5a",
+            "924   $a1$bb$2books",
             "852   $bMain$5b",
             "852   $bMain$5b",
             "856 40$uhttps://example.org/1$5b");
@@ -186,10 +190,12 @@ class MergedMarcTest {
 
   @Test
   void aDeletionNamesItsSuccessor() {
-    WholeRecord deletion = MergedMarc.deletion("books", "e3", "e7");
+    WholeRecord deletion =
+        MergedMarc.deletion("books", "e3", Instant.ofEpochMilli(1_706_702_400_250L), "e7");
     assertThat(deletion.leader().charAt(5)).isEqualTo('d');
     assertThat(WholeRecords.lines(deletion))
-        .containsExactly("001 e3", "003 books", "787 08$iReplaced by:$w(books)e7");
+        .containsExactly(
+            "001 e3", "003 books", "005 20240131120000.2", "787 08$iReplaced by:$w(books)e7");
   }
 
   @Test
@@ -234,12 +240,10 @@ class MergedMarcTest {
   }
 
   @Test
-  @KnownIssue(value = "a number in a field that is kept whole can repeat", failsAt = "its fields")
-  void aNumberWithTwoQualifiersComesOnce() {
+  void aNumberInAFieldThatIsKeptWholeComesAgainWithOtherQualifiers() {
     assertThat(merge(member("a", "035   $a(X)5$z(X)6$9one"), member("b", "035   $a(X)5$9two")))
         .filteredOn(line -> line.contains("(X)5"))
-        .as("its fields")
-        .hasSize(1);
+        .containsExactly("035   $a(X)5$9two", "035   $a(X)5$z(X)6$9one");
   }
 
   @Test
@@ -280,7 +284,7 @@ class MergedMarcTest {
                 member("a", "020   $a0306406152", "022   $a0378-5955", "028 01$aSXL 1$bDecca"),
                 member("b", "020   $a0306406152$z", "022 0 $a03785955$21", "028 00$asxl1"),
                 member("c", "022   $a0378-5955 (print)$l0378-5955", "028 01$aSXL 1$bLondon"),
-                member("d", "020   $z12$qpbk.", "020   $a9780306406157$z12$z13"),
+                member("d", "020   $z12$qpbk.", "020   $a0-306-40615-2$z12$z13"),
                 member(
                     "e", "016 7 $a5$2DE-101", "016 7 $a5$2DE-600", "088   $a1-23", "088   $a12-3")))
         .filteredOn(line -> !line.startsWith("00") && !line.startsWith("035"))
@@ -335,14 +339,12 @@ class MergedMarcTest {
   }
 
   @Test
-  void theLeaderAndThe005AreValid() {
-    assertThat(merge(member("a", "005 20240131120000.0"), member("b", "005 unknown")))
-        .contains("005 20240131120000.0");
-    WholeRecord odd = new WholeRecord("00123Qam a2200045 i 4500", List.of());
+  void theLeaderIsValid() {
+    WholeRecord odd = new WholeRecord("00123Qam#a2200045#i#4500", List.of());
     MergedMarc merged =
         new MergedMarc(
-            new MarcMember("1", null, odd, List.of()), MarcFormat.MARC, Assertions::fail);
-    assertThat(merged.record("books", "e7").leader()).isEqualTo("00000nam a2200000 i 4500");
+            "books", new MarcMember("1", null, odd, List.of()), MarcFormat.MARC, Assertions::fail);
+    assertThat(merged.record("e7", null).leader()).isEqualTo("00000nam a2200000 i 4500");
   }
 
   @Test
@@ -352,13 +354,82 @@ class MergedMarcTest {
         .endsWith("866  0$a" + volumes + "$5a", "866  0$av.99$5a");
   }
 
+  @Test
+  void aFieldOnACopyIsKeptOnceWithItsOwnInstitutionAndItsOtherScript() {
+    assertThat(
+            merge(
+                member("a", "500   $aSigned$5DLC", "650  0$aCats"),
+                member(
+                    "b",
+                    "361 1 $aFinch",
+                    "500   $aSigned$5DLC",
+                    "500   $aGeneral",
+                    "700 1 $6880-01$aFinch$5OClW",
+                    "880 1 $6700-01$aФинч")))
+        .endsWith(
+            "500   $aSigned$5DLC",
+            "650  0$aCats",
+            "700 1 $6880-01$aFinch$5OClW",
+            "880 1 $6700-01$aФинч",
+            "361 1 $aFinch$5b");
+  }
+
+  @Test
+  void aLinkIsSpelledLikeThe035ThatItNamesAndComesOnce() {
+    assertThat(
+            merge(
+                member("a", "773 0 $w4711", "776 08$tOnline$w(OCoLC)ocm00000012", "830  0$aSet"),
+                member("b", "773 0 $w4711", "776 1 $w(OCoLC)12", "830  0$aSet$w(DLC)  85000001")))
+        .endsWith(
+            "773 0 $w(a)4711",
+            "773 0 $w(b)4711",
+            "776 08$tOnline$w(OCoLC)12",
+            "830  0$aSet",
+            "830  0$aSet$w(DLC)  85000001");
+  }
+
+  @Test
+  void aBareLinkFindsAnOclcNumberInA001ThatIsNotTheId() {
+    MarcMember host = new MarcMember("a:x", "a", WholeRecords.of("001 4711"), List.of("4711"));
+    assertThat(merge(host)).contains("035   $a(OCoLC)4711", "035   $a(a)4711");
+  }
+
+  @Test
+  void a003MakesNoOclcNumberAndNoLastingId() {
+    assertThat(merge(member("a", "001 1", "003 OCoLC"), member("b", "001 1", "003 books")))
+        .containsExactly("001 e7", "003 books", "035   $a(a)1", "035   $a(b)1");
+  }
+
+  @Test
+  void aCopyWithout924sLosesOnlyTheHoldingsOfSourcesThatItsNumbersName() {
+    MarcMember copy =
+        member(
+            "b",
+            "035   $a(a)42",
+            "035   $a(OClW)7",
+            "561   $aGift$5OClW",
+            "852   $bMain$5a",
+            "852   $bAnnex$5b",
+            "583   $aRetained$5c");
+    assertThat(withHolders(Holders.withoutCopied(copy, "books", Set.of("a", "b", "c")::contains)))
+        .endsWith(
+            "924   $a1$bb$2books",
+            "561   $aGift$5OClW$5b",
+            "852   $bAnnex$5b",
+            "583   $aRetained$5c$5b");
+  }
+
   private static MarcMember member(String source, String... lines) {
     return new MarcMember(source + ":1", source, WholeRecords.of(lines), List.of());
   }
 
   private static List<String> merge(MarcMember... members) {
-    MergedMarc merged = new MergedMarc(members[0], MarcFormat.MARC, Assertions::fail);
+    return withHolders(members).stream().filter(line -> !line.startsWith("924")).toList();
+  }
+
+  private static List<String> withHolders(MarcMember... members) {
+    MergedMarc merged = new MergedMarc("books", members[0], MarcFormat.MARC, Assertions::fail);
     List.of(members).subList(1, members.length).forEach(merged::add);
-    return WholeRecords.lines(merged.record("books", "e7"));
+    return WholeRecords.lines(merged.record("e7", null));
   }
 }

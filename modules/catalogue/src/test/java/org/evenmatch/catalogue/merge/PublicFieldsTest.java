@@ -21,10 +21,12 @@ class PublicFieldsTest {
             "590   $aLocal",
             "650  0$aCats$xHistory",
             "852   $bMain$xSafe$zAsk$9p12.00",
+            "853 20$81$wq$x07$9local",
             "876   $p123$c12.00$eDonor",
             "880 0 $6541-00$aДаритель",
             "880   $6852-00$xСейф$bЗал",
             "880 0 $6541$aДаритель",
+            "887   $aLent to Ann$2field 952",
             "891 41$9863$xLost",
             "952   $g12.00",
             "Z30   $p12.00");
@@ -36,6 +38,7 @@ class PublicFieldsTest {
             "583 1 $aBound",
             "650  0$aCats$xHistory",
             "852   $bMain$zAsk",
+            "853 20$81$wq$x07",
             "876   $p123",
             "880   $6852-00$bЗал");
   }

@@ -14,6 +14,7 @@ import picocli.CommandLine.Command;
       ClusterCreateCommand.class,
       ClusterDrainCommand.class,
       ClusterRemoveCommand.class,
+      ClusterUpgradeCommand.class,
       ClusterRecoverCommand.class,
       ClusterRestoreCommand.class,
       ClusterResumeCommand.class

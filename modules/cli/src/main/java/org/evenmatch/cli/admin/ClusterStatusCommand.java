@@ -6,8 +6,11 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -17,7 +20,9 @@ import org.evenmatch.durability.Survival;
 import org.evenmatch.local.LocalCluster;
 import org.evenmatch.local.LocalNode;
 import org.evenmatch.membership.Cluster.Peer;
+import org.evenmatch.membership.Slowness;
 import org.evenmatch.metadata.Member;
+import org.evenmatch.metadata.order.ListOrders;
 import org.evenmatch.node.AdminClient;
 import org.evenmatch.node.ClusterReport;
 import org.jspecify.annotations.Nullable;
@@ -42,23 +47,46 @@ final class ClusterStatusCommand implements Callable<Integer> {
       String address,
       @Nullable String zone,
       @Nullable String role,
+      @Nullable String release,
       @Nullable Long pid,
       @Nullable String dir,
       boolean up,
       boolean voter,
       boolean leader,
       boolean draining,
+      @Nullable String slow,
       @JsonProperty("disk_fault") @JsonInclude(JsonInclude.Include.NON_NULL)
           @Nullable String diskFault) {}
 
   /** Only a leader can tell what the cluster survives. Without one, the count of files is -1. */
   record Status(
+      @Nullable Integer version,
       List<Row> nodes,
       @JsonProperty("under_replicated") long underReplicated,
       Survival.@Nullable Losses survives,
       boolean healed,
       List<String> expired,
+      List<Following> following,
       String problem) {}
+
+  /** A standing order, with the reason if it is halted. */
+  record Following(
+      String dataset,
+      long publication,
+      boolean halted,
+      @Nullable String reason,
+      @JsonProperty("wrong_answers") @Nullable String wrongAnswers,
+      @JsonProperty("seconds_behind") double secondsBehind) {
+    static Following of(ListOrders.Status order) {
+      return new Following(
+          order.dataset(),
+          order.publication(),
+          order.halted() != null,
+          order.halted(),
+          order.wrongAnswers(),
+          order.secondsBehind(System.currentTimeMillis()));
+    }
+  }
 
   private static final int EXPIRED_NAMED = 10;
 
@@ -92,11 +120,13 @@ final class ClusterStatusCommand implements Callable<Integer> {
     Optional<Survival> survival = wait == null ? admin.survival(report) : awaited;
     Status status =
         new Status(
+            report.version().stream().boxed().findAny().orElse(null),
             rows,
             survival.map(Survival::shortFiles).orElse(-1L),
             survival.map(Survival::losses).orElse(null),
             survival.filter(Survival::healed).isPresent(),
             survival.map(Survival::expired).orElse(List.of()),
+            admin.orders(report).stream().map(Following::of).toList(),
             problem(report, rows, unhealed(report, survival)));
     if (json) {
       System.out.println(JsonMapper.shared().writeValueAsString(status));
@@ -170,12 +200,14 @@ final class ClusterStatusCommand implements Callable<Integer> {
         address,
         self.map(peer -> peer.member().zone()).orElse(null),
         role.label(),
+        self.map(peer -> peer.member().release().name()).orElse(null),
         pid,
         dir,
         up && diskFault == null,
         voter,
         answer != null && report.leader().equals(Optional.of(answer)),
         member.filter(Peer::draining).isPresent(),
+        member.filter(_ -> up).map(Peer::slow).map(Slowness::label).orElse(null),
         diskFault);
   }
 
@@ -194,6 +226,7 @@ final class ClusterStatusCommand implements Callable<Integer> {
     List<List<String>> rows = new ArrayList<>();
     for (Row row : status.nodes()) {
       String state = !row.up() ? "down" : row.draining() ? "draining" : "up";
+      state += row.slow() == null ? "" : ", slow " + row.slow();
       String other = Member.Role.COMPUTE.label().equals(row.role()) ? "compute" : "worker";
       String role = row.leader() ? "leader" : row.voter() ? "voter" : other;
       rows.add(
@@ -206,6 +239,13 @@ final class ClusterStatusCommand implements Callable<Integer> {
               row.zone() == null || row.zone().isEmpty() ? "-" : row.zone()));
     }
     Display.table(List.of("NODE", "ADDRESS", "STATE", "ROLE", "PID", "ZONE"), rows);
+    Map<String, Long> releases =
+        status.nodes().stream()
+            .filter(row -> row.release() != null)
+            .collect(Collectors.groupingBy(Row::release, TreeMap::new, Collectors.counting()));
+    if (releases.size() > 1) {
+      System.out.println("Nodes by release: " + releases + ", at version " + status.version());
+    }
     if (status.underReplicated() >= 0) {
       System.out.println("Files short of copies: " + status.underReplicated());
     }
@@ -219,6 +259,18 @@ final class ClusterStatusCommand implements Callable<Integer> {
           "Dead members that have expired: "
               + status.expired().stream().limit(EXPIRED_NAMED).collect(Collectors.joining(", "))
               + (others > 0 ? " and " + others + " more, which --json names" : ""));
+    }
+    for (Following order : status.following()) {
+      System.out.printf(
+          Locale.ROOT,
+          "Following %s: publication %d, %.1f s behind%s%n",
+          order.dataset(),
+          order.publication(),
+          order.secondsBehind(),
+          order.halted() ? ", halted: " + order.reason() : "");
+      if (order.wrongAnswers() != null) {
+        System.out.println("  Wrong answers were published, " + order.wrongAnswers());
+      }
     }
     if (!status.problem().isEmpty()) {
       System.out.println("Problem: " + status.problem());

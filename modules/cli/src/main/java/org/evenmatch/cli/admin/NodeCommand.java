@@ -77,6 +77,12 @@ public final class NodeCommand implements Callable<Integer> {
   private @Nullable String advertise;
 
   @Option(
+      names = "--probe-port",
+      paramLabel = "PORT",
+      description = "Also answer /health and /ready there, in plain HTTP.")
+  private @Nullable Integer probePort;
+
+  @Option(
       names = "--name",
       paramLabel = "NAME",
       description = "Unique in the cluster. Default: from the advertised address.")
@@ -97,7 +103,8 @@ public final class NodeCommand implements Callable<Integer> {
 
   @Option(
       names = "--moved",
-      description = "The data folder was copied here, and is to stay in its cluster.")
+      description =
+          "The data folder has another address or fewer seeds, and is to stay in its cluster.")
   private boolean moved;
 
   @Option(
@@ -109,7 +116,8 @@ public final class NodeCommand implements Callable<Integer> {
   @Option(
       names = "--memory",
       paramLabel = "SIZE",
-      description = "For the whole process, such as 4g. Default: 85%% of the machine's.")
+      description =
+          "For the whole process, such as 4g. Default: 85%% of the machine's or container's.")
   private @Nullable String memory;
 
   /**
@@ -136,6 +144,7 @@ public final class NodeCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
+    NodeJvm.lookNamesUpOften();
     List<String> arguments = spec.root().commandLine().getParseResult().originalArgs();
     NodeCommand merged = config == null ? this : withFile(config, arguments);
     NodeConfig settings = merged.settings();
@@ -144,6 +153,11 @@ public final class NodeCommand implements Callable<Integer> {
           merged.memory == null
               ? NodeJvm.machineMemory() / 100 * 85
               : NodeJvm.parseSize(merged.memory);
+      if (bytes > NodeJvm.machineMemory()) {
+        throw Failure.badInput(
+            "--memory is %d MiB, but this machine or container has only %d MiB"
+                .formatted(bytes / NodeJvm.MIB, NodeJvm.machineMemory() / NodeJvm.MIB));
+      }
       new NodeJvm(settings.threads(), bytes).replaceThisProcess(arguments);
     }
     System.setProperty("evenmatch.node", settings.name());
@@ -173,12 +187,21 @@ public final class NodeCommand implements Callable<Integer> {
         credentials,
         bound.toString(),
         advertised,
+        probePort == null ? 0 : probePort(probePort, bound),
         addresses(seeds),
         zone,
         role == null ? null : role(),
         moved,
         threads,
         crowded);
+  }
+
+  private static int probePort(int port, Address bound) {
+    if (port < 1 || port > 65_535 || port == bound.port() || port == bound.port() + 1) {
+      throw Failure.badInput(
+          "--probe-port must be from 1 to 65535, and neither the node's port nor the next");
+    }
+    return port;
   }
 
   private Member.Role role() {

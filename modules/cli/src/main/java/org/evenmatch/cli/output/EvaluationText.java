@@ -23,6 +23,11 @@ public final class EvaluationText {
       Display.line(
           "Matches without a label: %s.".formatted(Display.count(evaluation.unlabelledMatches())));
     }
+    if (evaluation.absentPairs() > 0) {
+      Display.line(
+          "True pairs with a record that the job lacks, which no figure counts: %s."
+              .formatted(Display.count(evaluation.absentPairs())));
+    }
     if (evaluation.lostInBlocking() != null && evaluation.lostInScoring() != null) {
       Display.line(
           "Of the missed matches, %s were never compared and %s scored too low."

@@ -3,8 +3,9 @@ package org.evenmatch.execution.coordinator;
 import java.util.List;
 
 /**
- * Decides which unfinished runs may do how much. All may begin, so that a short one ends at once.
- * Only the oldest few of each kind may go on once they turn out long.
+ * Decides which unfinished runs may do how much. All may begin while the leader has memory for
+ * them, so that a short one ends at once. Only the oldest few of each kind may go on once they turn
+ * out long.
  *
  * @param unfinished their ids, oldest first. An id begins with its run's kind.
  */
@@ -14,6 +15,11 @@ record AdmissionControl(List<String> unfinished) {
 
   boolean mayBegin(String id) {
     return ahead(id) < BEGUN_RUNS;
+  }
+
+  /** The oldest run of a kind waits for no memory, so that every run gets its turn. */
+  boolean isFirst(String id) {
+    return ahead(id) == 0;
   }
 
   boolean mayBeLong(String id) {

@@ -15,7 +15,7 @@ import org.slf4j.MDC;
 /**
  * Logs a run's finished attempts in batches: at once if that completes a stage, else now and then.
  */
-record AttemptCommitter(Coordinator leader, RunDriver driver, RunSchedule schedule)
+record AttemptCommitter(Coordinator leader, RunDriver driver, RunSchedule schedule, StepLog steps)
     implements Runnable {
   private static final long LEAST_PERIOD_MILLIS = 200;
   private static final int MAX_ATTEMPTS = 4096;
@@ -74,14 +74,20 @@ record AttemptCommitter(Coordinator leader, RunDriver driver, RunSchedule schedu
   }
 
   private void log(List<AcceptedAttempt> batch) {
+    settle(batch, steps.defer(batch) ? batch.stream().map(Optional::of).toList() : accept(batch));
+  }
+
+  private List<Optional<AcceptedAttempt>> accept(List<AcceptedAttempt> batch) {
     RunKey key = schedule.key();
     AcceptAttempts command =
         new AcceptAttempts(key.id(), key.epoch(), batch, driver.stats.takeNews());
     int accepted = driver.patiently(() -> driver.log(command), () -> {});
-    List<Optional<AcceptedAttempt>> winners =
-        accepted == batch.size()
-            ? batch.stream().map(Optional::of).toList()
-            : leader.leadership.read(command::winners);
+    return accepted == batch.size()
+        ? batch.stream().map(Optional::of).toList()
+        : leader.leadership.read(command::winners);
+  }
+
+  private void settle(List<AcceptedAttempt> batch, List<Optional<AcceptedAttempt>> winners) {
     leader.dispatcher.change(
         _ -> {
           for (int i = 0; i < batch.size(); i++) {

@@ -1,19 +1,24 @@
 package org.evenmatch.execution.coordinator;
 
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import org.evenmatch.base.Compression;
 import org.evenmatch.base.Failure;
+import org.evenmatch.base.MemoryBudget;
+import org.evenmatch.base.MemoryUse;
 import org.evenmatch.base.Wire;
 import org.evenmatch.exchange.PartitionLocations;
+import org.evenmatch.execution.worker.InProcessTasks;
 import org.evenmatch.execution.worker.LeaderCalls;
-import org.evenmatch.files.RunFiles;
+import org.evenmatch.files.LeaderFiles;
 import org.evenmatch.membership.Cluster;
 import org.evenmatch.membership.Leadership;
 import org.evenmatch.metadata.Run;
@@ -38,22 +43,45 @@ public final class Coordinator {
 
   private static final int WARM_UP_FROM_NODES = 50;
 
+  /** What a driver holds: a job file, a schedule, and lists of files as long as the cluster's. */
+  private static final long RUN_BYTES = 1 << 20;
+
+  private static final long RUN_BYTES_PER_FILE = 128;
+
   final Cluster cluster;
   final Leadership leadership;
-  final RunFiles files;
+  final LeaderFiles files;
+  final MemoryBudget budget;
+  final InProcessTasks inProcess;
+
+  /** How long a small run may go without logging its steps. */
+  final Supplier<Duration> unlogged;
+
   final Dispatcher dispatcher = new Dispatcher();
   private final Map<String, FlowFactory> flows;
+  private final LocatedBatches batches = new LocatedBatches();
   private final long startedAt = System.nanoTime();
   private final Map<String, RunDriver> drivers = new ConcurrentHashMap<>();
-  private final Map<Object, byte[]> answers = new ConcurrentHashMap<>();
+  private final Map<String, MemoryBudget.Reservation> reservations = new HashMap<>();
+
   private List<Cluster.Peer> peers = List.of();
   private volatile WorkerSet workerSet = new WorkerSet(List.of(), List.of(), "its nodes");
   private boolean warm;
+  private boolean lacksMemory;
   private volatile List<String> unfinished = List.of();
   private final CompletableFuture<Boolean> replayed = new CompletableFuture<>();
 
   public Coordinator(
-      Cluster cluster, Leadership leadership, RunFiles files, Map<String, FlowFactory> flows) {
+      Cluster cluster,
+      Leadership leadership,
+      LeaderFiles files,
+      MemoryBudget budget,
+      InProcessTasks inProcess,
+      Supplier<Duration> unlogged,
+      Map<String, FlowFactory> flows) {
+    this.budget = budget;
+    this.inProcess = inProcess;
+    this.unlogged = unlogged;
     this.cluster = cluster;
     this.leadership = leadership;
     this.files = files;
@@ -83,6 +111,7 @@ public final class Coordinator {
     } finally {
       dispatcher.close();
       drivers.values().forEach(RunDriver::stop);
+      reservations.values().forEach(MemoryBudget.Reservation::close);
     }
   }
 
@@ -107,7 +136,7 @@ public final class Coordinator {
     if (factory == null) {
       throw Failure.badInput("this release cannot run " + run.id() + ", of the kind " + run.kind());
     }
-    return factory.create(run, new FlowFactory.Pinned(leadership, run));
+    return factory.create(run, new FlowFactory.Pinned(leadership, batches, run));
   }
 
   public CompletableFuture<Assignments> sync(WorkerReport report) {
@@ -124,21 +153,30 @@ public final class Coordinator {
     Assignments.Source source =
         driver.locate(new Input(request.stage(), request.firstTask(), request.endTask(), 0, 0));
     PartitionLocations table = Objects.requireNonNull(source.table());
-    return answers.computeIfAbsent(source.version(), _ -> compress(Wire.encode(table)));
+    return driver.answers.computeIfAbsent(source.version(), _ -> compress(Wire.encode(table)));
   }
 
   public byte[] decision(LeaderCalls.Decision request) {
+    RunDriver driver = drivers.get(request.run().id());
     byte[] value =
-        leadership.read(
-            state -> {
-              Run run = state.runs().get(request.run().id());
-              if (run.epoch() != request.run().epoch() || run.info().state().ended()) {
-                throw new Failure(Failure.Kind.JOB_ENDED, "the attempt is out of date");
-              }
-              return run.decision(request.name())
-                  .orElseThrow(() -> Failure.notFound("nothing was decided on " + request.name()));
-            });
-    return answers.computeIfAbsent(request, _ -> compress(value));
+        Optional.ofNullable(driver)
+            .flatMap(it -> it.deferredDecision(request.run(), request.name()))
+            .orElseGet(() -> loggedDecision(request));
+    return driver == null
+        ? compress(value)
+        : driver.answers.computeIfAbsent(request, _ -> compress(value));
+  }
+
+  private byte[] loggedDecision(LeaderCalls.Decision request) {
+    return leadership.read(
+        state -> {
+          Run run = state.runs().get(request.run().id());
+          if (!StepLog.keyOf(run).equals(request.run()) || run.info().state().ended()) {
+            throw new Failure(Failure.Kind.JOB_ENDED, "the attempt is out of date");
+          }
+          return run.decision(request.name())
+              .orElseThrow(() -> Failure.notFound("nothing was decided on " + request.name()));
+        });
   }
 
   /** Whether the run has ended or is unknown. The caller then reads its state from the log. */
@@ -158,7 +196,11 @@ public final class Coordinator {
       return driver.progress();
     }
     String waitingFor =
-        unfinished.contains(id) && !admission().mayBegin(id) ? admission().turn(id) : null;
+        !unfinished.contains(id)
+            ? null
+            : admission().mayBegin(id)
+                ? "memory on the leader, which earlier runs hold"
+                : admission().turn(id);
     return new RunProgress(waitingFor, List.of(), leadership.read(s -> s.runs().get(id).figures()));
   }
 
@@ -226,13 +268,17 @@ public final class Coordinator {
 
   private void followRuns() {
     List<String> latest = leadership.read(state -> state.runs().unfinished());
-    if (latest.equals(unfinished)) {
+    if (latest.equals(unfinished) && !lacksMemory) {
       return;
     }
+    lacksMemory = false;
+    // A run gets every node that had joined when it started.
+    followPeers();
     dispatcher.change(_ -> unfinished = latest);
     for (String id : List.copyOf(drivers.keySet())) {
       if (!latest.contains(id)) {
         Objects.requireNonNull(drivers.remove(id)).stop();
+        Objects.requireNonNull(reservations.remove(id)).close();
         LOG.info(
             "{} is {}",
             id,
@@ -243,16 +289,29 @@ public final class Coordinator {
                         .find(id)
                         .map(run -> run.info().state().label())
                         .orElse("dropped")));
-        answers.clear();
       }
     }
     for (String id : latest) {
-      if (!drivers.containsKey(id) && admission().mayBegin(id)) {
+      if (!drivers.containsKey(id) && admission().mayBegin(id) && reserveFor(id)) {
         RunDriver driver = new RunDriver(this, id);
         drivers.put(id, driver);
         driver.start();
       }
     }
+  }
+
+  /** A run without room is tried again at the next tick. */
+  private boolean reserveFor(String id) {
+    long bytes =
+        RUN_BYTES + RUN_BYTES_PER_FILE * leadership.read(s -> s.files().locations().count());
+    MemoryBudget.Reservation memory = budget.open(MemoryUse.RUN);
+    if (memory.resize(0, bytes) < bytes && !admission().isFirst(id)) {
+      memory.close();
+      lacksMemory = true;
+      return false;
+    }
+    reservations.put(id, memory);
+    return true;
   }
 
   private static byte[] compress(byte[] bytes) {

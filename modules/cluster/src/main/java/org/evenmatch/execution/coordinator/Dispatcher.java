@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.Random;
 import java.util.Set;
@@ -15,6 +16,7 @@ import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.evenmatch.base.Failure;
 import org.evenmatch.metadata.WorkerCounters;
 import org.evenmatch.schedule.Assignments;
@@ -26,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 final class Dispatcher implements Scheduler.Listener {
   private static final Duration IDLE_POLL = Duration.ofSeconds(10);
   private static final int TICKS_TO_TELL = 3;
+  private static final Duration ON_CALL = Duration.ofMinutes(1);
 
   /** A worker's call that is held until there is news for it, or until its time is up. */
   private record Poll(
@@ -36,9 +39,19 @@ final class Dispatcher implements Scheduler.Listener {
     @Nullable Poll poll;
     long comparisons;
     @Nullable List<Assignments.LiveRun> told;
+
+    /** Whether one of those could give it tasks, so that it may have partitions to drop. */
+    boolean tookPart;
+
     boolean changed;
+    long onCallUntil;
+
+    Line(long now) {
+      onCallUntil = now;
+    }
   }
 
+  private final LongSupplier nanoClock;
   private final ReentrantLock lock = new ReentrantLock();
   private final Condition runNews = lock.newCondition();
   private final Scheduler scheduler = new Scheduler(new Random().nextLong(), this);
@@ -48,9 +61,17 @@ final class Dispatcher implements Scheduler.Listener {
   private long unchangedTicks;
   private volatile boolean closed;
 
+  Dispatcher() {
+    this(System::nanoTime);
+  }
+
+  Dispatcher(LongSupplier nanoClock) {
+    this.nanoClock = nanoClock;
+  }
+
   /** The scheduler's time. */
   long now() {
-    return System.nanoTime();
+    return nanoClock.getAsLong();
   }
 
   /** Also answers the calls whose time is up, and tells workers of runs that began or ended. */
@@ -67,12 +88,25 @@ final class Dispatcher implements Scheduler.Listener {
             Poll poll = line.poll;
             if (poll != null
                 && (now - poll.until >= 0
-                    || (unchangedTicks >= TICKS_TO_TELL && line.told != runs))) {
+                    || (unchangedTicks >= TICKS_TO_TELL
+                        && line.told != runs
+                        && concerns(line, poll)))) {
               answer(line, poll, false);
             }
           }
           return true;
         });
+  }
+
+  /**
+   * Rounds begin and end all day on a few workers. Telling the others of each would cost the leader
+   * a call for every node and round, so they hear only that all is over.
+   */
+  private boolean concerns(Line line, Poll poll) {
+    if (line.told == null || line.tookPart) {
+      return true;
+    }
+    return runs.isEmpty() ? !line.told.isEmpty() : !scheduler.isBystander(poll.report.worker());
   }
 
   /** Runs an action under the lock, and hands out whatever work that makes possible. */
@@ -111,6 +145,18 @@ final class Dispatcher implements Scheduler.Listener {
     scheduler.setNodes(nodes, now());
   }
 
+  /**
+   * Lets these workers take no pause between their calls for a while, however much a long run has
+   * queued for them. The next small run could not reach them meanwhile. Call it under the lock.
+   */
+  void keepOnCall(Set<String> workers) {
+    long until = now() + ON_CALL.toNanos();
+    workers.stream()
+        .map(lines::get)
+        .filter(Objects::nonNull)
+        .forEach(line -> line.onCallUntil = until);
+  }
+
   /** Waits until a condition, tested under the lock, holds. False if the time is up first. */
   boolean await(BooleanSupplier condition, Duration timeout) {
     lock.lock();
@@ -134,7 +180,7 @@ final class Dispatcher implements Scheduler.Listener {
   /**
    * Answers a worker as soon as there is something to tell it.
    *
-   * @param period how often a worker reports while there are runs
+   * @param period how often a worker reports while there are runs that may use it
    * @param heard called under the lock if the message counts
    */
   CompletableFuture<Assignments> sync(WorkerReport report, Duration period, Runnable heard) {
@@ -148,7 +194,7 @@ final class Dispatcher implements Scheduler.Listener {
         return CompletableFuture.completedFuture(Assignments.none(period.toMillis() / 4));
       }
       heard.run();
-      Line line = lines.computeIfAbsent(report.worker(), _ -> new Line());
+      Line line = lines.computeIfAbsent(report.worker(), _ -> new Line(now));
       long comparisons = 0;
       for (WorkerCounters tally : report.tallies().values()) {
         comparisons += tally.comparisons();
@@ -169,7 +215,8 @@ final class Dispatcher implements Scheduler.Listener {
                 assignments.runs(),
                 0));
       }
-      Duration hold = scheduler.liveRuns().isEmpty() ? IDLE_POLL : period;
+      boolean idle = scheduler.liveRuns().isEmpty() || scheduler.isBystander(report.worker());
+      Duration hold = idle ? IDLE_POLL : period;
       Poll poll = new Poll(report, period, now + hold.toNanos(), new CompletableFuture<>());
       line.poll = poll;
       markChanged(line);
@@ -189,7 +236,8 @@ final class Dispatcher implements Scheduler.Listener {
       if (poll == null) {
         continue;
       }
-      boolean saturated = scheduler.isSaturated(poll.report.worker());
+      boolean saturated =
+          now - line.onCallUntil >= 0 && scheduler.isSaturated(poll.report.worker());
       if (saturated || scheduler.hasNews(poll.report)) {
         answer(line, poll, saturated);
       }
@@ -199,6 +247,7 @@ final class Dispatcher implements Scheduler.Listener {
   private void answer(Line line, Poll poll, boolean pause) {
     line.poll = null;
     line.told = scheduler.liveRuns();
+    line.tookPart = !scheduler.isBystander(poll.report.worker());
     poll.answer.complete(scheduler.assignments(poll.report, pause ? poll.period.toMillis() : 0));
   }
 

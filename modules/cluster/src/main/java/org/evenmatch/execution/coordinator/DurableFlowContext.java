@@ -10,27 +10,21 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
-import org.evenmatch.base.Parallel;
 import org.evenmatch.base.Wire;
 import org.evenmatch.files.DamagedFile;
-import org.evenmatch.files.FileRange;
+import org.evenmatch.files.FileNames;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSink;
 import org.evenmatch.files.FileSource;
-import org.evenmatch.membership.Hello;
 import org.evenmatch.metadata.AcceptedAttempt;
 import org.evenmatch.metadata.Run;
-import org.evenmatch.metadata.run.CommitRun;
 import org.evenmatch.metadata.run.FallBack;
-import org.evenmatch.metadata.run.LogDecision;
 import org.evenmatch.metadata.run.RewindRun;
 import org.evenmatch.schedule.LostFiles;
 import org.evenmatch.schedule.RunKey;
@@ -45,6 +39,7 @@ import org.evenmatch.task.Task;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /**
  * One execution of a flow on the leader. Steps that the log has are replayed from it, and the rest
@@ -53,27 +48,27 @@ import org.slf4j.LoggerFactory;
 final class DurableFlowContext implements FlowContext {
   private static final Logger LOG = LoggerFactory.getLogger(DurableFlowContext.class);
   private static final Duration CHECK_PERIOD = Duration.ofMillis(500);
-  private static final int READS_AT_ONCE = 32;
-
-  /**
-   * Flows of another format may cut their tasks differently or write other bytes. The last part
-   * rises when they do within one format.
-   */
-  private static final String EDITION = "edition-" + Hello.FORMAT + ".2";
 
   final RunSchedule schedule;
   private final Coordinator leader;
   private final RunDriver driver;
   private final RunKey key;
   private final Map<String, Submitted<?>> stages = new LinkedHashMap<>();
-  private final Set<FileRef> unadopted = ConcurrentHashMap.newKeySet();
+  private final StepLog steps;
   private final LostFiles lost;
-  private boolean mayFallBack;
+  private final boolean mayFallBack;
 
   /** The most memory for which the flow may have cut a task. */
   private long cutFor;
 
-  DurableFlowContext(Coordinator leader, RunDriver driver, RunSchedule schedule) {
+  DurableFlowContext(
+      Coordinator leader,
+      RunDriver driver,
+      RunSchedule schedule,
+      StepLog steps,
+      boolean mayFallBack) {
+    this.steps = steps;
+    this.mayFallBack = mayFallBack;
     this.leader = leader;
     this.driver = driver;
     this.schedule = schedule;
@@ -81,14 +76,15 @@ final class DurableFlowContext implements FlowContext {
     this.lost = new LostFiles(key);
   }
 
-  /** Takes back all steps of a run that an earlier release began. False if there were some. */
+  /** Takes back steps that an earlier release logged, or only a part of which were. False if so. */
   boolean begin() {
-    if (logged(run -> run.hasSteps() && run.decision(EDITION).isEmpty())) {
-      driver.stats.note(RunEvent.Type.RETRY, "an earlier release began it, so it starts again");
+    if (steps.logged(run -> run.hasSteps() && run.decision(StepLog.EDITION).isEmpty())) {
+      String why = key.play() == 0 ? "an earlier release began it" : "only some steps were logged";
+      driver.stats.note(RunEvent.Type.RETRY, why + ", so it starts again");
       rewindAll();
       return false;
     }
-    decide(EDITION, Boolean.class, () -> true);
+    decide(StepLog.EDITION, Boolean.class, () -> true);
     cutFor = decide("first-task-memory", Long.class, () -> leader.workerSet().taskMemory());
     return true;
   }
@@ -108,15 +104,9 @@ final class DurableFlowContext implements FlowContext {
 
   @Override
   public <T> T decide(String name, Class<T> type, Supplier<T> decision) {
-    byte[] value = logged(run -> run.decision(name)).orElse(null);
-    if (value == null) {
-      byte[] proposed = Wire.encode(decision.get());
-      List<FileRef> files = List.copyOf(unadopted);
-      value = driver.log(new LogDecision(key.id(), key.epoch(), name, proposed, files));
-      files.forEach(unadopted::remove);
-    }
+    T value = steps.decide(name, type, decision);
     lost.decided(name);
-    return Wire.decode(value, type);
+    return value;
   }
 
   @Override
@@ -139,9 +129,10 @@ final class DurableFlowContext implements FlowContext {
     // Work that cannot be encoded must fail here, and not inside the scheduler.
     tasks.stream().findFirst().ifPresent(task -> Wire.encode(task.work()));
     awaitTurn(tasks.stream().mapToDouble(Task::cost).sum());
-    List<AcceptedAttempt> accepted = logged(run -> run.accepted(name));
+    List<AcceptedAttempt> accepted = steps.accepted(name);
     driver.stats.note(RunEvent.Type.STAGE_STARTED, name);
-    LOG.info("stage {} has {} tasks", name, plans.size());
+    LOG.atLevel(steps.isDeferred() ? Level.DEBUG : Level.INFO)
+        .log("stage {} has {} tasks", name, plans.size());
     leader.dispatcher.change(_ -> schedule.submit(name, plans, accepted, filler));
     Submitted<S> stage = new Submitted<>(name, summary, plans.size());
     stages.put(name, stage);
@@ -185,19 +176,7 @@ final class DurableFlowContext implements FlowContext {
 
   @Override
   public FileSource files() {
-    return new FileSource() {
-      @Override
-      public byte[] read(FileRef file, int offset, int length) {
-        return readAll(List.of(new FileRange(file, offset, length))).getFirst();
-      }
-
-      @Override
-      public List<byte[]> readAll(List<FileRange> ranges) {
-        return needing(
-            ranges.stream().map(FileRange::file).toList(),
-            () -> Parallel.map(ranges, READS_AT_ONCE, range -> range.read(leader.files)));
-      }
-    };
+    return new FlowFiles(steps.files, this::needing);
   }
 
   @Override
@@ -206,15 +185,30 @@ final class DurableFlowContext implements FlowContext {
       FileRef file =
           driver.patiently(
               () -> storing(() -> leader.files.sink(key.id()).save(content, length)), () -> {});
-      unadopted.add(file);
+      steps.unadopted.add(file);
       return file;
     };
   }
 
-  /** Plays a flow up to its commit. */
-  void play(Flow flow) {
-    mayFallBack = flow.fallback("").isPresent();
-    commit(flow.run(this));
+  /** Keeps other workers from helping, until the run has lasted so long that it logs its steps. */
+  void confine(List<Worker> workers) {
+    Set<String> ids = workers.stream().map(Worker::id).collect(Collectors.toSet());
+    leader.dispatcher.change(
+        _ -> {
+          schedule.confine(ids);
+          leader.dispatcher.keepOnCall(ids);
+        });
+  }
+
+  /** Logs the steps that were deferred, and all later ones. */
+  void logSteps() {
+    if (!steps.isDeferred()) {
+      return;
+    }
+    confine(List.of());
+    steps.catchUp();
+    driver.stats.setSmall(false);
+    driver.stats.enrol(leader.workerSet());
   }
 
   /** Takes back all work if the flow that has failed has a fallback, and returns whether so. */
@@ -227,7 +221,7 @@ final class DurableFlowContext implements FlowContext {
   }
 
   /** Makes sure of every stage and every kept file, and then publishes the result. */
-  private void commit(Flow.Commit commit) {
+  void commit(Flow.Commit commit) {
     Map<String, Integer> sizes = new TreeMap<>();
     for (Submitted<?> stage : stages.values()) {
       stage.awaitComplete();
@@ -235,36 +229,42 @@ final class DurableFlowContext implements FlowContext {
     }
     driver.reachedLogEnd();
     phase("commit");
-    Set<String> own = unadopted.stream().map(FileRef::name).collect(Collectors.toSet());
-    List<FileRef> kept =
+    List<FileRef> own = steps.own(commit);
+    List<FileRef> needed = new ArrayList<>();
+    List<FileRef> confirmed =
         needing(
-            commit.keep(),
+            needed,
             () -> {
-              requireHolders(commit.keep(), own);
-              return storing(() -> restore(commit.keep()));
+              needed.clear();
+              needed.addAll(own);
+              needed.addAll(leader.files.afterHealing(() -> steps.endangered(commit)));
+              requireHolders(needed);
+              return storing(() -> steps.files.restore(needed)).subList(0, own.size());
             });
-    CommitRun command =
-        new CommitRun(
-            key.id(),
-            key.epoch(),
-            sizes,
-            kept.stream().filter(file -> own.contains(file.name())).toList(),
-            kept.stream().map(FileRef::name).toList(),
-            Wire.encode(commit.result()),
-            driver.stats.all(),
-            leader.leadership.now());
-    driver.log(leader.leadership.read(command::abridged));
+    steps.commit(
+        commit,
+        steps.isDeferred() ? Map.of() : sizes,
+        confirmed.stream().filter(unlogged()).toList());
+  }
+
+  /** Tells the run's own files that the log does not know. */
+  private Predicate<FileRef> unlogged() {
+    Set<String> names = steps.unadopted.stream().map(FileRef::name).collect(Collectors.toSet());
+    boolean deferred = steps.isDeferred();
+    return file ->
+        deferred ? FileNames.owner(file.name()).equals(key.id()) : names.contains(file.name());
   }
 
   /** A damaged last copy stays on its disk and passes a glance, but the log will not keep it. */
-  private void requireHolders(List<FileRef> kept, Set<String> unlogged) {
+  private void requireHolders(List<FileRef> kept) {
+    Predicate<FileRef> isLogged = unlogged().negate();
     Optional<String> gone =
         leader.leadership.read(
             state ->
                 kept.stream()
+                    .filter(isLogged)
                     .map(FileRef::name)
-                    .filter(
-                        name -> !unlogged.contains(name) && state.files().holders(name).isEmpty())
+                    .filter(name -> state.files().holders(name).isEmpty())
                     .findFirst());
     if (gone.isPresent()) {
       throw outOfReach(gone.get());
@@ -273,24 +273,6 @@ final class DurableFlowContext implements FlowContext {
 
   private static DamagedFile outOfReach(String file) {
     return new DamagedFile(file, "no intact copy of file " + file + " is within reach");
-  }
-
-  /**
-   * Makes sure of the copies of these files, and of the input, which the result's readers need too.
-   * Input without a live holder cannot be copied, and the result does not wait for it.
-   */
-  private List<FileRef> restore(List<FileRef> kept) {
-    Set<String> up = liveNodes();
-    Stream<FileRef> input =
-        leader
-            .leadership
-            .read(state -> state.datasets().pinnedFiles(key.id(), state.files()))
-            .stream()
-            .filter(file -> !Collections.disjoint(up, file.holders()));
-    return leader
-        .files
-        .restore(Stream.concat(kept.stream(), input).toList())
-        .subList(0, kept.size());
   }
 
   private Set<String> liveNodes() {
@@ -336,7 +318,9 @@ final class DurableFlowContext implements FlowContext {
       return Optional.empty();
     }
     Set<String> up = liveNodes();
-    List<FileRef> own = List.copyOf(unadopted);
+    // What was lost, and what must be done again, is worked out from the log.
+    logSteps();
+    List<FileRef> own = List.copyOf(steps.unadopted);
     return leader.leadership.read(state -> lost.find(state, own, up, System.nanoTime()));
   }
 
@@ -346,7 +330,10 @@ final class DurableFlowContext implements FlowContext {
 
   /** Ends this replay if files are lost or tasks too large. The driver then rewinds the run. */
   private void checkFiles() {
-    if (logged(Run::epoch) != key.epoch() || isCutTooLarge()) {
+    if (steps.isOverdue()) {
+      logSteps();
+    }
+    if (steps.logged(Run::epoch) != key.epoch() || isCutTooLarge()) {
       throw Failure.notNow("some of its work to start again");
     }
     if (findLoss().isPresent()) {
@@ -362,7 +349,7 @@ final class DurableFlowContext implements FlowContext {
     }
   }
 
-  private <T> T needing(List<FileRef> files, Supplier<T> action) {
+  <T> T needing(List<FileRef> files, Supplier<T> action) {
     return driver.patiently(
         () -> {
           try {
@@ -399,10 +386,6 @@ final class DurableFlowContext implements FlowContext {
     if (failure != null) {
       throw new Failure(Failure.Kind.JOB_ENDED, failure.getMessage(), failure);
     }
-  }
-
-  private <R> R logged(Function<Run, R> reader) {
-    return leader.leadership.read(state -> reader.apply(state.runs().get(key.id())));
   }
 
   private final class Submitted<S> implements Stage<S> {

@@ -3,6 +3,8 @@ package org.evenmatch.execution.coordinator;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.membership.Cluster;
 import org.evenmatch.metadata.Kinship;
@@ -13,14 +15,17 @@ import org.evenmatch.metadata.UnlessKeyUsed;
 import org.evenmatch.metadata.run.AbortRun;
 import org.evenmatch.metadata.run.DropRun;
 import org.evenmatch.metadata.run.FindRun;
+import org.evenmatch.metadata.run.GetRequestedRun;
 import org.evenmatch.metadata.run.GetRun;
 import org.evenmatch.metadata.run.GetRunFigures;
 import org.evenmatch.metadata.run.ListRuns;
 import org.evenmatch.metadata.run.ReplaceChild;
 import org.evenmatch.metadata.run.StartIfFew;
+import org.evenmatch.metadata.run.StartOnReferences;
 import org.evenmatch.metadata.run.StartOnce;
 import org.evenmatch.metadata.run.StartRun;
 import org.evenmatch.rpc.Operation;
+import org.evenmatch.task.FlowContext;
 import org.jspecify.annotations.Nullable;
 
 /** Starts, watches and ends runs, from any node. An unknown id is a NOT_FOUND failure. */
@@ -69,9 +74,16 @@ public final class RunClient {
 
   /** The same, but the log chooses the input, and the key outlasts a drop of its run. */
   public RequestedRun startOnce(
-      String requestKey, String kind, String dataset, byte[] input, Kinship kinship) {
+      String requestKey,
+      String kind,
+      String dataset,
+      byte[] input,
+      Kinship kinship,
+      long fingerprint) {
     StartRun start = new StartRun(requestKey, kind, dataset, false, input, now());
-    return cluster.metadata().submit(new UnlessKeyUsed<>(new StartOnce(start, kinship)));
+    return cluster
+        .metadata()
+        .submit(new UnlessKeyUsed<>(new StartOnce(start, kinship, fingerprint)));
   }
 
   /** Queues a run that reads a committed run's snapshot and is dropped with it. */
@@ -104,10 +116,27 @@ public final class RunClient {
    * replaced, so every caller gets the outcome of a run that it waited for.
    */
   public RunInfo runChild(String requestKey, String kind, String parent, byte[] input) {
-    RunInfo run = startChild(requestKey, kind, parent, input);
+    // A run that is there already costs no log entry.
+    return runToEnd(
+        () ->
+            Stream.of(cluster.metadata().query(new GetRequestedRun(requestKey)))
+                .findAny()
+                .orElseGet(() -> startChild(requestKey, kind, parent, input)));
+  }
+
+  /** The same for a run on the snapshot and the files of {@link StartOnReferences references}. */
+  public RunInfo runOnReferences(
+      String requestKey, String kind, String dataset, List<String> names, byte[] input) {
+    StartRun start = new StartRun(requestKey, kind, dataset, false, input, now());
+    return runToEnd(
+        () -> cluster.metadata().submit(new StartOnReferences(start, names, requestKey, 1)));
+  }
+
+  private RunInfo runToEnd(Supplier<RunInfo> start) {
+    RunInfo run = start.get();
     if (run.state().ended() && run.result() == null) {
       drop(run.id());
-      run = startChild(requestKey, kind, parent, input);
+      run = start.get();
     }
     while (!run.state().ended()) {
       try {
@@ -116,8 +145,8 @@ public final class RunClient {
         if (failure.kind() != Failure.Kind.NOT_FOUND) {
           throw failure;
         }
-        // A later caller has replaced it. If its parent is gone instead, this throws.
-        run = startChild(requestKey, kind, parent, input);
+        // A later caller has replaced it. If what it reads is gone instead, this throws.
+        run = start.get();
       }
     }
     return run;
@@ -146,7 +175,18 @@ public final class RunClient {
         progress = new RunProgress("a leader", List.of(), logged.figures());
       }
     }
-    return RunStatus.of(logged.info(), progress, logged.now());
+    return RunStatus.of(logged.info(), progress, logged.now(), idle(progress.figures()));
+  }
+
+  /** The workers that the figures leave out. Those of this moment stand for them. */
+  private List<String> idle(RunFigures figures) {
+    if (!Boolean.TRUE.equals(figures.omitsIdle())) {
+      return List.of();
+    }
+    String leader = cluster.leader().map(peer -> peer.member().id()).orElse("");
+    return WorkerSet.of(cluster.peers(), leader, cluster.tolerate()).workers().stream()
+        .map(FlowContext.Worker::name)
+        .toList();
   }
 
   /** Waits until the run has ended or the time is up, and returns it as it then is. */

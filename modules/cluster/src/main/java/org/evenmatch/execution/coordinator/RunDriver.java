@@ -1,12 +1,16 @@
 package org.evenmatch.execution.coordinator;
 
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.Waits;
+import org.evenmatch.membership.LeadersMetadata;
 import org.evenmatch.membership.Retry;
 import org.evenmatch.metadata.Command;
-import org.evenmatch.metadata.RunInfo;
+import org.evenmatch.metadata.order.OwnJobs;
 import org.evenmatch.metadata.run.AbortRun;
 import org.evenmatch.runtime.Fallback;
 import org.evenmatch.schedule.Assignments;
@@ -27,8 +31,17 @@ final class RunDriver {
   private final Coordinator leader;
   private final String id;
   private final Thread thread;
+
+  /** Compressed answers that many workers ask for. */
+  final Map<Object, byte[]> answers = new ConcurrentHashMap<>();
+
   private volatile @Nullable DurableFlowContext context;
   private volatile @Nullable String waitingFor;
+  private volatile @Nullable StepLog steps;
+  private volatile @Nullable Thread committer;
+  private volatile boolean mayFallBack;
+  private Demand demand = Demand.NONE;
+  private boolean needsLog;
   private volatile boolean caughtUp;
   private volatile boolean stopped;
 
@@ -36,7 +49,11 @@ final class RunDriver {
     this.leader = leader;
     this.id = id;
     this.stats = new RunStatsCollector(leader.leadership::now);
-    this.thread = Thread.ofPlatform().daemon().name(id).unstarted(this::drive);
+    this.thread =
+        Thread.ofPlatform()
+            .daemon()
+            .name(id)
+            .unstarted(() -> new LeadersMetadata(leader.leadership).during(this::drive));
   }
 
   void start() {
@@ -132,43 +149,90 @@ final class RunDriver {
 
   /** Plays the flow once. False if work was taken back, so that it must be played again. */
   private boolean play() {
-    RunInfo info = leader.leadership.read(state -> state.runs().get(id).info());
-    RunKey key = new RunKey(id, leader.leadership.read(state -> state.runs().get(id).epoch()));
+    Flow asked = leader.flow(leader.leadership.read(state -> state.runs().get(id).info()));
+    Flow flow =
+        leader
+            .leadership
+            .read(state -> state.runs().get(id).fellBackBecause())
+            .flatMap(asked::fallback)
+            .orElse(asked);
+    mayFallBack = flow.fallback("").isPresent();
+    boolean small = !needsLog && flow.startsSmall() && leader.workerSet().shortage() == null;
+    StepLog opened = StepLog.open(leader, this, id, small);
+    steps = opened;
+    context = null;
+    stats.setSmall(opened.isDeferred());
+    stats.enrol(leader.workerSet());
+    try (opened) {
+      if (opened.isDeferred()) {
+        new SmallFlowContext(leader, this, opened, demand).play(flow);
+        return true;
+      }
+      DurableFlowContext current = schedule(opened);
+      boolean begun = current.begin();
+      if (begun) {
+        current.commit(flow.run(current));
+      }
+      return begun;
+    } catch (SmallFlowContext.TooNarrow narrow) {
+      demand = narrow.demand;
+      return false;
+    } catch (RuntimeException e) {
+      if (stopped || !recover(opened, e)) {
+        throw e;
+      }
+      return false;
+    } finally {
+      if (committer != null) {
+        committer.interrupt();
+      }
+      if (context != null && opened.isDeferred()) {
+        leader.dispatcher.change(scheduler -> scheduler.close(id));
+      }
+    }
+  }
+
+  /** Makes the run known to the scheduler, and so to the workers. */
+  DurableFlowContext schedule(StepLog opened) {
     RunSchedule schedule =
         leader.dispatcher.call(
             scheduler -> {
               if (stopped) {
                 throw new Failure(Failure.Kind.JOB_ENDED, id + " has ended");
               }
-              return scheduler.open(key);
+              return scheduler.open(opened.key);
             });
-    DurableFlowContext current = new DurableFlowContext(leader, this, schedule);
-    context = current;
-    stats.enrol(leader.workerSet());
-    Thread committer = Thread.ofVirtual().start(new AttemptCommitter(leader, this, schedule));
-    try {
-      if (!current.begin()) {
-        return false;
-      }
-      Flow flow = leader.flow(info);
-      current.play(
-          leader
-              .leadership
-              .read(state -> state.runs().get(id).fellBackBecause())
-              .flatMap(flow::fallback)
-              .orElse(flow));
-      return true;
-    } catch (RuntimeException e) {
-      if (stopped
-          || !(current.rewindIfFilesAreLost()
-              || current.rewindIfCutTooLarge()
-              || fallBack(current, e))) {
-        throw e;
-      }
-      return false;
-    } finally {
-      committer.interrupt();
+    if (leader.leadership.read(state -> OwnJobs.isUpkeep(state, state.runs().get(id).info()))) {
+      leader.dispatcher.change(_ -> schedule.giveWay());
     }
+    DurableFlowContext current =
+        new DurableFlowContext(leader, this, schedule, opened, mayFallBack);
+    context = current;
+    committer = Thread.ofVirtual().start(new AttemptCommitter(leader, this, schedule, opened));
+    return current;
+  }
+
+  /** A decision that the log does not have, because the try of this key has deferred it. */
+  Optional<byte[]> deferredDecision(RunKey key, String name) {
+    StepLog current = steps;
+    return current != null && current.key.equals(key) ? current.decision(name) : Optional.empty();
+  }
+
+  /** Whether another try may get further than one that has failed. */
+  private boolean recover(StepLog failed, RuntimeException cause) {
+    DurableFlowContext current = context;
+    if (!failed.isDeferred()) {
+      return current != null
+          && (current.rewindIfFilesAreLost()
+              || current.rewindIfCutTooLarge()
+              || fallBack(current, cause));
+    }
+    // Little is lost, and a logged try tells a loss from a fault.
+    needsLog = true;
+    LOG.atInfo()
+        .setCause(cause instanceof Failure ? null : cause)
+        .log("it starts again, and logs its steps: {}", Failure.describe(cause));
+    return true;
   }
 
   private boolean fallBack(DurableFlowContext failed, RuntimeException cause) {

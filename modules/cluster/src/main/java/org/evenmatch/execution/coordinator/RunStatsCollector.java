@@ -17,11 +17,13 @@ import org.evenmatch.task.RunEvent;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /** A run's figures as the leader gathers them, and those that the log has yet to get. */
 final class RunStatsCollector {
   private static final Logger LOG = LoggerFactory.getLogger(RunStatsCollector.class);
   private static final int MAX_TEXT = 300;
+  private static final int FEW_WORKERS = 16;
 
   /** The log gets one tally in this time at most. Workers repeat theirs to a new leader. */
   private static final long NANOS_PER_TALLY = 5_000_000;
@@ -33,10 +35,24 @@ final class RunStatsCollector {
   private final Set<String> workers = new HashSet<>();
 
   private @Nullable WorkerSet enrolled;
+  private boolean small;
+  private boolean omitted;
   private long talliesTakenAt = System.nanoTime();
 
   RunStatsCollector(LongSupplier clock) {
     this.clock = clock;
+  }
+
+  /**
+   * Several small runs a second would flood the node's log with stages, and Raft's with tallies.
+   */
+  synchronized void setSmall(boolean on) {
+    small = on;
+  }
+
+  private boolean omitsIdle(WorkerSet workerSet) {
+    omitted = small && workerSet.nodes().size() > FEW_WORKERS;
+    return omitted;
   }
 
   synchronized void restore(RunFigures logged) {
@@ -46,7 +62,7 @@ final class RunStatsCollector {
   /** Lists the workers that the run could use, even if they stay idle. */
   @SuppressWarnings("ReferenceEquality") // The coordinator keeps one worker set until it changes.
   synchronized void enrol(WorkerSet workerSet) {
-    if (workerSet == enrolled) {
+    if (workerSet == enrolled || omitsIdle(workerSet)) {
       return;
     }
     enrolled = workerSet;
@@ -76,8 +92,11 @@ final class RunStatsCollector {
   private void add(RunEvent event) {
     if (all.add(event)) {
       newEvents.add(event);
-      LOG.info(
-          "{}: {}", event.type().name().toLowerCase(Locale.ROOT).replace('_', ' '), event.text());
+      LOG.atLevel(!small || event.type() == RunEvent.Type.RETRY ? Level.INFO : Level.DEBUG)
+          .log(
+              "{}: {}",
+              event.type().name().toLowerCase(Locale.ROOT).replace('_', ' '),
+              event.text());
     }
   }
 
@@ -101,6 +120,7 @@ final class RunStatsCollector {
 
   synchronized RunFigures all() {
     newTallies.values().forEach(all::add);
-    return all.figures();
+    RunFigures figures = all.figures();
+    return new RunFigures(figures.tallies(), figures.events(), omitted ? true : null);
   }
 }

@@ -30,7 +30,7 @@ public record RunStatus(
     List<WorkerFigures> workers,
     List<RunEvent> timeline) {
 
-  static RunStatus of(RunInfo run, RunProgress progress, long now) {
+  static RunStatus of(RunInfo run, RunProgress progress, long now, List<String> idle) {
     long end = run.state().ended() ? run.endedAt() : now;
     List<RunEvent> events = progress.figures().events();
     return new RunStatus(
@@ -40,11 +40,11 @@ public record RunStatus(
         RunEvent.seconds(run.submittedAt(), end),
         RunEvent.phaseSeconds(events, end),
         progress.stages(),
-        byName(progress.figures().tallies()),
+        byName(progress.figures().tallies(), idle),
         events);
   }
 
-  private static List<WorkerFigures> byName(List<WorkerCounters> tallies) {
+  private static List<WorkerFigures> byName(List<WorkerCounters> tallies, List<String> idle) {
     Map<String, WorkerFigures> workers = new TreeMap<>();
     for (WorkerCounters tally : tallies) {
       workers.merge(
@@ -63,6 +63,7 @@ public record RunStatus(
                   a.bytesSent() + b.bytesSent(),
                   WorkerCounters.most(a.peers(), b.peers())));
     }
+    idle.forEach(name -> workers.putIfAbsent(name, new WorkerFigures(name, 0, 0, 0, 0)));
     return List.copyOf(workers.values());
   }
 }

@@ -8,6 +8,7 @@ import org.evenmatch.execution.worker.Worker;
 import org.evenmatch.membership.Cluster;
 import org.evenmatch.membership.GatewaySelector;
 import org.evenmatch.metadata.Member;
+import org.evenmatch.metadata.Release;
 import org.evenmatch.runtime.MemoryPlan;
 import org.evenmatch.schedule.Scheduler;
 import org.evenmatch.task.FlowContext;
@@ -41,11 +42,14 @@ record WorkerSet(
     Set<Cluster.Peer> gateways = Set.copyOf(GatewaySelector.among(peers));
     Predicate<Cluster.Peer> spared =
         peer ->
-            (size >= SPARE_LEADER && peer.member().id().equals(leader))
+            peer.avoided()
+                || (size >= SPARE_LEADER && peer.member().id().equals(leader))
                 || (size >= SPARE_VOTERS && (peer.voter() || gateways.contains(peer)))
                 || (storageIsBusy && peer.member().stores());
-    boolean othersCompute =
-        peers.stream().anyMatch(p -> p.up() && !p.draining() && !spared.test(p));
+    // An output that is made again must equal the accepted one, so a run keeps to one release.
+    Predicate<Cluster.Peer> able =
+        peer -> !peer.draining() && peer.member().release().equals(Release.OWN);
+    boolean othersCompute = peers.stream().anyMatch(p -> p.up() && able.test(p) && !spared.test(p));
 
     List<MemoryPlan> heirs =
         threads(peers, Member.Role.COMPUTE) > 0 ? storagePlans(peers) : List.of();
@@ -53,7 +57,7 @@ record WorkerSet(
     long mostAlone = heirs.stream().mapToLong(MemoryPlan::tasks).min().orElse(Long.MAX_VALUE);
     for (Cluster.Peer peer : peers) {
       Member member = peer.member();
-      boolean computes = !peer.draining() && !(spared.test(peer) && othersCompute);
+      boolean computes = able.test(peer) && !(spared.test(peer) && othersCompute);
       nodes.add(
           new Scheduler.Node(
               member.id(),
@@ -62,7 +66,8 @@ record WorkerSet(
               member.threads(),
               peer.up(),
               computes,
-              member.memory()));
+              member.memory(),
+              !member.stores() || peer.avoided()));
       if (computes && peer.up()) {
         workers.add(
             new FlowContext.Worker(
@@ -77,7 +82,7 @@ record WorkerSet(
     long ready = storage.stream().filter(peer -> peer.up() && !peer.draining()).count();
     String shortage =
         ready > tolerate
-            ? null
+            ? (workers.isEmpty() ? "a worker of the leader's release" : null)
             : "%d live nodes to keep copies on; %d of %d are ready"
                 .formatted(tolerate + 1, ready, storage.size());
     return new WorkerSet(nodes, List.copyOf(workers), shortage);

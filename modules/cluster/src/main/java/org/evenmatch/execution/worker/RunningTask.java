@@ -3,16 +3,19 @@ package org.evenmatch.execution.worker;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.evenmatch.base.Compression;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.Parallel;
 import org.evenmatch.base.Wire;
 import org.evenmatch.exchange.PartitionLocations;
+import org.evenmatch.files.FileNames;
 import org.evenmatch.files.FileRange;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSink;
 import org.evenmatch.files.FileSource;
+import org.evenmatch.files.FileWork;
 import org.evenmatch.partition.PartitionSet;
 import org.evenmatch.partition.PartitionsLost;
 import org.evenmatch.partition.ScratchDiskFull;
@@ -167,27 +170,61 @@ final class RunningTask extends AbstractTaskContext {
 
   @Override
   public FileSource files() {
-    FileSource store =
-        (file, offset, length) -> {
-          try {
-            return resources.files().read(file, offset, length);
-          } catch (Failure e) {
-            unreadable = file.name();
-            throw e;
-          }
-        };
+    FileSource store = resources.files();
     return new FileSource() {
       @Override
       public byte[] read(FileRef file, int offset, int length) {
-        return waiting(readNanos, () -> store.read(file, offset, length));
+        return waiting(readNanos, () -> reading(file, () -> store.read(file, offset, length)));
+      }
+
+      @Override
+      public byte[] readShared(FileRef file, int offset, int length) {
+        return waiting(
+            readNanos, () -> reading(file, () -> store.readShared(file, offset, length)));
+      }
+
+      @Override
+      public FileWork.@Nullable Runner holders() {
+        FileWork.Runner others = resources.holders().get();
+        String self = resources.cluster().self().member().id();
+        // A small run's own files may be on this heap alone.
+        Predicate<FileRef> isHere =
+            file -> file.holders().contains(self) || FileNames.owner(file.name()).equals(run.id());
+        return others == null
+            ? null
+            : new TaskLookUps(
+                this,
+                others,
+                isHere,
+                wait ->
+                    waiting(
+                        readNanos,
+                        () -> {
+                          wait.run();
+                          return true;
+                        }));
       }
 
       @Override
       public List<byte[]> readAll(List<FileRange> ranges) {
         return waiting(
-            readNanos, () -> Parallel.map(ranges, ranges.size(), range -> range.read(store)));
+            readNanos,
+            () ->
+                Parallel.map(
+                    ranges,
+                    ranges.size(),
+                    range -> reading(range.file(), () -> range.read(store))));
       }
     };
+  }
+
+  private byte[] reading(FileRef file, Supplier<byte[]> read) {
+    try {
+      return read.get();
+    } catch (Failure e) {
+      unreadable = file.name();
+      throw e;
+    }
   }
 
   @Override

@@ -10,8 +10,11 @@ import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicReference;
 import org.evenmatch.base.MemoryBudget;
+import org.evenmatch.base.ValueCache;
 import org.evenmatch.exchange.ExchangeService;
+import org.evenmatch.files.FileWork;
 import org.evenmatch.files.RunFiles;
 import org.evenmatch.membership.Cluster;
 import org.evenmatch.metadata.Member;
@@ -72,7 +75,8 @@ public final class Worker implements WorkerAttempts.AttemptExecutor<RunningTask>
             exchange,
             new RunCache(budget),
             new ComputePermits(member.threads()),
-            new TaskMemory(budget));
+            new TaskMemory(budget),
+            new AtomicReference<>());
     this.poller =
         new LeaderPoller<>(
             new WorkerAttempts<>(member.id(), self.boot(), this),
@@ -91,6 +95,23 @@ public final class Worker implements WorkerAttempts.AttemptExecutor<RunningTask>
   /** A new budget for all work on this member. */
   public static MemoryBudget budget(Member member) {
     return memoryPlan(member).nodeBudget(member.threads());
+  }
+
+  /** A runner for the leader on this node. */
+  public InProcessTasks inProcess() {
+    return new InProcessTasks(
+        resources, () -> new WorkMeter(self.member().threads(), rpc, lifetime), threads);
+  }
+
+  /** A compute node goes on reading the files itself, as storage nodes may be few. */
+  public void lookUpThrough(FileWork.Runner holders) {
+    if (self.member().stores()) {
+      resources.holders().set(holders);
+    }
+  }
+
+  public ValueCache cache() {
+    return resources.cache();
   }
 
   public PartitionStore partitions() {

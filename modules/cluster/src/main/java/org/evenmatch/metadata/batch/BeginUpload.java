@@ -35,6 +35,7 @@ public record BeginUpload(
   public Answer apply(ClusterState state) {
     BatchReceipt earlier = BatchKeys.receipt(state, upload).orElse(null);
     if (earlier == null) {
+      BatchKeys.requireRecent(state, upload, source);
       state.datasets().begin(upload, pinned, state.files());
       if (Boolean.TRUE.equals(reuses)) {
         HeldBatches.hold(state, upload, source);

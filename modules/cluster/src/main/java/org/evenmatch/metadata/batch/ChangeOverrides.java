@@ -1,8 +1,14 @@
 package org.evenmatch.metadata.batch;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.evenmatch.base.Failure;
 import org.evenmatch.dataset.override.Decision;
+import org.evenmatch.dataset.override.ImportedDecisions;
 import org.evenmatch.metadata.ClusterState;
 import org.evenmatch.metadata.DatasetTable;
 import org.evenmatch.metadata.KeyedCommand;
@@ -13,9 +19,9 @@ import org.evenmatch.metadata.reference.DroppedButPublished;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Makes a decision, or forgets those on two records. A repeat of the key gets the first answer,
- * even a refusal. A refusal takes a position too, so that no request which was given up earlier can
- * land after it.
+ * Makes a decision or a table of them, or forgets those on two records. A repeat of the key gets
+ * the first answer, even a refusal. A refusal takes a position too, so that no request which was
+ * given up earlier can land after it.
  *
  * <p>It does not count as {@link #grows growing}, since overrides have a limit of their own. The
  * log must decide each answer, or a repeat of an applied request could be refused.
@@ -26,6 +32,9 @@ import org.jspecify.annotations.Nullable;
  * @param refusal what the node found wrong with the request's records, or null
  * @param replaces if not null, the times of the only decisions that it may end
  * @param ifDropped true if it also applies to a dropped data set whose publications remain
+ * @param guardsSplit true if a split is refused unless {@code replaces} has the newest decision
+ *     among its records; null before format 8
+ * @param rows if not null, the decisions of a table
  */
 public record ChangeOverrides(
     String dataset,
@@ -35,7 +44,9 @@ public record ChangeOverrides(
     List<String> forget,
     @Nullable String refusal,
     @Nullable List<Long> replaces,
-    @Nullable Boolean ifDropped)
+    @Nullable Boolean ifDropped,
+    @Nullable Boolean guardsSplit,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Decision> rows)
     implements KeyedCommand<ChangeOverrides.Answer> {
   /** Under DATASET/KEY. */
   private static final RequestKind<Answer> KIND = new RequestKind<>("override", Answer.class);
@@ -48,8 +59,14 @@ public record ChangeOverrides(
    *
    * @param removed the decisions that it replaced or forgot
    * @param kind null unless it was refused
+   * @param added the rows of a table that did not stand yet
    */
-  public record Answer(long fingerprint, int removed, Failure.@Nullable Kind kind, String refusal) {
+  public record Answer(
+      long fingerprint,
+      int removed,
+      Failure.@Nullable Kind kind,
+      String refusal,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer added) {
     public int orThrow() {
       if (kind != null) {
         throw new Failure(kind, refusal);
@@ -65,52 +82,84 @@ public record ChangeOverrides(
       @Nullable Decision decision,
       List<String> forget,
       @Nullable String refusal) {
-    this(dataset, key, fingerprint, decision, forget, refusal, null, null);
+    this(dataset, key, fingerprint, decision, forget, refusal, null, null, null, null);
   }
 
   @Override
   public Answer apply(ClusterState state) {
     Answer answer = earlier(state);
     if (answer == null) {
+      long lastChange = state.orders().lastChange(state.datasets(), dataset);
       try {
-        answer = new Answer(fingerprint, change(state), null, "");
+        answer = change(state);
+        if (Objects.equals(answer.added(), 0)) {
+          // A table that stands already starts no round either.
+          state.orders().refused(state.datasets(), dataset, lastChange);
+        }
       } catch (Failure failure) {
-        answer = new Answer(fingerprint, 0, failure.kind(), failure.getMessage());
+        state.orders().refused(state.datasets(), dataset, lastChange);
+        answer = new Answer(fingerprint, 0, failure.kind(), failure.getMessage(), null);
       }
       state.requests().remember(KIND, request(), answer);
     }
     return answer;
   }
 
-  private int change(ClusterState state) {
+  private Answer change(ClusterState state) {
     DatasetTable table = state.datasets();
     if (!Boolean.TRUE.equals(ifDropped)
         || new DroppedButPublished(dataset).read(state).length == 0) {
       table.requireKnown(dataset);
     }
-    table.advance(orderOf(dataset), null, table.sequence(), false);
+    table.advance(DatasetTable.overridesOf(dataset), null, table.sequence(), false);
     if (refusal != null) {
       throw Failure.badInput(refusal);
     }
+    if (rows != null) {
+      return addAll(state, rows);
+    }
     OverrideTable overrides = table.overrides();
+    if (decision != null && replaces != null && Boolean.TRUE.equals(guardsSplit)) {
+      Set<String> members = decision.ids().collect(Collectors.toSet());
+      // Whoever has seen the newest was shown the list when all others stood.
+      overrides.at(dataset, table.sequence(), members).reversed().stream()
+          .filter(other -> other.isAmong(members))
+          .findFirst()
+          .ifPresent(newest -> requireSeen(newest, "this entity has"));
+    }
+    Consumer<Decision> mayEnd = ending -> requireSeen(ending, "this would end");
     int removed =
         decision == null
             ? overrides.forget(
-                dataset, forget.getFirst(), forget.getLast(), table.sequence(), this::requireSeen)
+                dataset, forget.getFirst(), forget.getLast(), table.sequence(), mayEnd)
             : overrides.decide(
                 dataset,
                 decision.at(state.runs().time(decision.note().time())),
                 table.sequence(),
                 Member.smallestHeap(state.members().all()),
-                this::requireSeen);
+                mayEnd);
     table.releaseOverrides();
-    return removed;
+    return new Answer(fingerprint, removed, null, "", null);
   }
 
-  private void requireSeen(Decision ending) {
-    if (replaces != null && !replaces.contains(ending.note().time())) {
-      throw Failure.badInput(
-          "this would end a decision that you have not seen: " + ending.describe());
+  private Answer addAll(ClusterState state, List<Decision> all) {
+    DatasetTable table = state.datasets();
+    ImportedDecisions done =
+        table
+            .overrides()
+            .decideAll(
+                dataset,
+                all,
+                table.sequence(),
+                state.runs().time(0),
+                Member.smallestHeap(state.members().all()));
+    table.releaseOverrides();
+    return new Answer(fingerprint, done.replaced().size(), null, "", done.added().size());
+  }
+
+  private void requireSeen(Decision other, String what) {
+    if (replaces != null && !replaces.contains(other.note().time())) {
+      throw Failure.badInput(what + " a decision that you have not seen: " + other.describe());
     }
   }
 
@@ -135,11 +184,6 @@ public record ChangeOverrides(
 
   private @Nullable Answer earlier(ClusterState state) {
     return state.requests().answer(KIND, request());
-  }
-
-  /** The name under which {@code ChangeOrder} notes overrides, which change no record. */
-  static String orderOf(String dataset) {
-    return "overrides of " + dataset;
   }
 
   private String request() {

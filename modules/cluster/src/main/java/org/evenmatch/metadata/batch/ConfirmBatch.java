@@ -1,7 +1,9 @@
 package org.evenmatch.metadata.batch;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import org.evenmatch.dataset.Batch;
+import org.evenmatch.dataset.rename.Renaming;
 import org.evenmatch.dataset.write.BatchEffect;
 import org.evenmatch.dataset.write.SourcePrefixes;
 import org.evenmatch.metadata.BatchCommit;
@@ -13,6 +15,8 @@ import org.evenmatch.metadata.BatchReceipt;
 import org.evenmatch.metadata.ClusterState;
 import org.evenmatch.metadata.Command;
 import org.evenmatch.metadata.DatasetTable;
+import org.evenmatch.metadata.HeldCount;
+import org.evenmatch.metadata.RenamingChange;
 import org.evenmatch.metadata.StagedBatch;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +29,9 @@ import org.jspecify.annotations.Nullable;
  * @param exact whether counts that are out of date stop the batch, or are only left out
  * @param implied true if the client sent no position, so that a batch which undoes nothing passes
  * @param completed if not null, it is added in the staged batch's place: the same, with the
- *     versions that its rejects had at {@code countedAt}. It must be {@code exact}.
+ *     versions that its rejects and held records had at {@code countedAt}. It must be {@code
+ *     exact}.
+ * @param renaming what it renames, as counted at {@code countedAt}
  */
 public record ConfirmBatch(
     StagedBatch staged,
@@ -34,11 +40,12 @@ public record ConfirmBatch(
     long countedAt,
     boolean exact,
     @Nullable Boolean implied,
-    @Nullable Batch completed)
+    @Nullable Batch completed,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable RenamingChange renaming)
     implements Command<ConfirmBatch.Answer> {
   public ConfirmBatch(
       StagedBatch staged, @Nullable Long position, BatchInfo info, long countedAt, boolean exact) {
-    this(staged, position, info, countedAt, exact, false, null);
+    this(staged, position, info, countedAt, exact, false, null, null);
   }
 
   /** With neither, it must be counted again. */
@@ -51,9 +58,14 @@ public record ConfirmBatch(
     String source = staged.batch().source();
     BatchInfo counts =
         table.changedSince(upload.dataset(), source, countedAt) ? countIfApart(state) : info;
+    Runnable rename = () -> {};
+    Runnable mark = () -> {};
     if (BatchKeys.receipt(state, upload).isEmpty()) {
       table.requireOpen(upload);
       BatchKeys.check(state, staged);
+      if (staged.step() != null) {
+        mark = table.progress().prepare(table, upload.dataset(), source, staged.step());
+      }
       if (position != null
           && table.overtaken(upload.dataset(), source, position)
           && !mayBeHarmless(table, position, counts)) {
@@ -61,17 +73,20 @@ public record ConfirmBatch(
         table.stage(staged);
         return new Answer(null, table.sequence());
       }
-      if ((counts == null && exact) || meetsUncheckedPrefix(table)) {
+      if ((counts == null && exact)
+          || meetsUncheckedPrefix(table)
+          || (renaming != null && !renaming.isCurrent(table, upload.dataset(), source))) {
         return new Answer(null, null);
       }
       if (staged.deletion()) {
         table.requireKnown(upload.dataset());
       }
       LibraryShare.check(state, staged, false);
+      rename = renaming == null ? rename : renaming.prepare(table, upload.dataset(), 0);
     }
     BatchInfo kept =
         counts == null
-            ? new BatchInfo(info.time(), info.files(), null, null, info.flaws(), null)
+            ? new BatchInfo(info.time(), info.files(), null, null, info.flaws(), heldIfNone(table))
             : counts;
     BatchEffect effect = info.effect();
     long unknown = effect == null || !staged.deletion() ? 0 : effect.unknown();
@@ -89,8 +104,22 @@ public record ConfirmBatch(
             batch.rows() - staged.batch().rows(),
             staged.digest(),
             staged.lossyOriginals(),
-            staged.storedTitles());
-    return new Answer(new BatchCommitter(state).commit(commit, kept, staged.unknownIds()), null);
+            staged.storedTitles(),
+            renamed(batch));
+    BatchReceipt receipt = new BatchCommitter(state).commit(commit, kept, staged.unknownIds());
+    rename.run();
+    mark.run();
+    return new Answer(receipt, null);
+  }
+
+  private BatchCommit.@Nullable Renamed renamed(Batch batch) {
+    if (renaming == null) {
+      return staged.renamed() == null ? null : new BatchCommit.Renamed(0, List.of(), 0);
+    }
+    return new BatchCommit.Renamed(
+        renaming.steps().stream().mapToLong(Renaming::rows).sum(),
+        renaming.files().toList(),
+        batch.deletions() - staged.batch().deletions());
   }
 
   /** Whether a source and records without one may have met since the batch was checked for that. */
@@ -111,7 +140,7 @@ public record ConfirmBatch(
 
   private List<String> sourcesWithin(DatasetTable table, long upTo) {
     return SourcePrefixes.within(
-        staged.batch().ids(),
+        (completed == null ? staged.batch() : completed).ids(),
         table
             .current(staged.upload().dataset())
             .filter(entry -> entry.added() <= upTo)
@@ -127,6 +156,7 @@ public record ConfirmBatch(
     Batch batch = staged.batch();
     if (!Boolean.TRUE.equals(implied)
         || batch.removes()
+        || renaming != null
         || table.overtakenByRemoval(staged.upload().dataset(), batch.source(), since)) {
       return false;
     }
@@ -141,7 +171,7 @@ public record ConfirmBatch(
    */
   private @Nullable BatchInfo countIfApart(ClusterState state) {
     Batch batch = staged.batch();
-    if (batch.replaces() || batch.rows() == 0) {
+    if (batch.replaces() || batch.rows() == 0 || staged.renamed() != null) {
       return null;
     }
     CurrentBatches.Answer now =
@@ -153,7 +183,22 @@ public record ConfirmBatch(
             info.time(),
             info.files(),
             new BatchEffect(added, 0, 0, 0),
-            now.live() == null ? null : now.live() + added);
+            now.live() == null ? null : now.live() + added,
+            null,
+            heldIfNone(state.datasets()));
+  }
+
+  /** The held records after a batch whose counts are out of date: none, if there are none now. */
+  private @Nullable Long heldIfNone(DatasetTable table) {
+    String source = staged.batch().source();
+    if (source == null || info.held() == null) {
+      return null;
+    }
+    boolean none =
+        staged.batch().replaces()
+            || HeldCount.of(source, table.batches(staged.upload().dataset()).currentOf(source))
+                == null;
+    return none ? Long.valueOf(0) : null;
   }
 
   /** Whether it can be added just as it is. */
@@ -174,6 +219,6 @@ public record ConfirmBatch(
   /** A batch that only removes records is a way to make room. */
   @Override
   public boolean grows() {
-    return staged.batch().rows() > 0;
+    return staged.batch().rows() > 0 || renaming != null;
   }
 }

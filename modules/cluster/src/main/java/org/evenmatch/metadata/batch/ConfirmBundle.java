@@ -25,10 +25,11 @@ public record ConfirmBundle(DatasetTable.Upload upload, List<ConfirmBatch> batch
   @Override
   public Answer apply(ClusterState state) {
     if (!state.files().isClosed(upload.id())) {
+      long began = state.datasets().startOf(upload.id());
       List<BatchCommitter.Counted> due =
           batches.stream()
               .filter(batch -> batch.isDue(state))
-              .map(batch -> new BatchCommitter.Counted(batch.staged(), batch.info()))
+              .map(batch -> new BatchCommitter.Counted(batch.staged(), batch.info(), began))
               .toList();
       new BatchCommitter(state).commitAll(upload, due);
     }

@@ -4,10 +4,10 @@ import java.util.List;
 import org.evenmatch.dataset.Batch;
 import org.evenmatch.dataset.IdRange;
 import org.evenmatch.dataset.Snapshot;
-import org.evenmatch.metadata.BatchInfo;
 import org.evenmatch.metadata.BatchList;
 import org.evenmatch.metadata.ClusterState;
 import org.evenmatch.metadata.DatasetTable;
+import org.evenmatch.metadata.HeldCount;
 import org.evenmatch.metadata.LiveCounts;
 import org.evenmatch.metadata.Query;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +27,7 @@ public record CurrentBatches(
    *
    * @param changedAt the position of the latest change that concerns them
    * @param live the records of the source or data set, if the log knows them
+   * @param held those of the source, if it may have any
    * @param lacksChecks whether the index of any of the batches does
    */
   public record Answer(
@@ -36,16 +37,21 @@ public record CurrentBatches(
       boolean sourceExists,
       @Nullable Long live,
       @Nullable Snapshot batches,
-      @Nullable LastDump lastDump,
-      boolean lacksChecks) {}
-
-  /**
-   * The source's dump, unless it was merged.
-   *
-   * @param place its place among the batches, if no range of ids narrows those
-   * @param older whether its release noted no flaws but rejects without an id
-   */
-  public record LastDump(int place, List<Long> flaws, boolean older) {}
+      @Nullable HeldCount held,
+      boolean lacksChecks) {
+    /** The same with other batches. */
+    public Answer with(Snapshot wanted) {
+      return new Answer(
+          position,
+          changedAt,
+          datasetExists,
+          sourceExists,
+          live,
+          wanted,
+          held,
+          wanted.batches().stream().anyMatch(Batch::lacksChecks));
+    }
+  }
 
   @Override
   public Answer read(ClusterState state) {
@@ -63,19 +69,8 @@ public record CurrentBatches(
         source == null || entries.stream().anyMatch(entry -> entry.batch().source() != null),
         source == null ? new LiveCounts(entries).total() : LiveCounts.of(source, entries),
         wanted.size() > most ? null : DatasetTable.withHolders(wanted, state.files()),
-        source == null || ids != null ? null : lastDump(entries),
+        source == null ? null : HeldCount.of(source, entries),
         wanted.stream().anyMatch(Batch::lacksChecks));
-  }
-
-  private static @Nullable LastDump lastDump(List<BatchList.Entry> entries) {
-    for (int place = 0; place < entries.size(); place++) {
-      BatchList.Entry entry = entries.get(place);
-      BatchInfo info = entry.info();
-      if (info != null && entry.batch().replaces() && !entry.merged()) {
-        return new LastDump(place, info.knownFlaws(), info.flaws() == null);
-      }
-    }
-    return null;
   }
 
   @Override

@@ -3,6 +3,8 @@ package org.evenmatch.metadata.batch;
 import org.evenmatch.metadata.ClusterState;
 import org.evenmatch.metadata.KeyedCommand;
 import org.evenmatch.metadata.RequestKind;
+import org.evenmatch.metadata.order.OwnJobs;
+import org.evenmatch.metadata.reference.KeepOldIds;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,7 +37,9 @@ public record DropDatasetOnce(String dataset, String key, @Nullable String keptB
   /** Removes the batches up to a number. Jobs keep the snapshots that they pinned. */
   public static void drop(
       String dataset, long lastBatch, boolean keepsOverrides, ClusterState state) {
+    OwnJobs.endOrderAndJobs(state, dataset);
     state.datasets().drop(dataset, lastBatch);
+    KeepOldIds.forgetUnneeded(state, dataset);
     if (!keepsOverrides) {
       state.datasets().dropOverrides(dataset);
     }

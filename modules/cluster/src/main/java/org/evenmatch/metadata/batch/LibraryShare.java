@@ -1,7 +1,10 @@
 package org.evenmatch.metadata.batch;
 
 import java.nio.charset.StandardCharsets;
+import java.util.Collections;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.List;
 import java.util.Set;
 import org.evenmatch.base.Failure;
 import org.evenmatch.dataset.Batch;
@@ -20,6 +23,7 @@ final class LibraryShare {
   private static final int DATASET_BYTES = 16 << 10;
   private static final int BATCH_BYTES = 512;
   private static final int WAITING_BYTES = 2 << 10;
+  private static final int MARK_BYTES = 128;
   private static final int NAME_BYTES = 48;
   private static final int NAME_COPIES = 6;
 
@@ -61,11 +65,18 @@ final class LibraryShare {
                 : other.firstIds().stream().mapToLong(String::length).sum();
       }
     }
+    // Compaction bounds the batches, but entries before format 8 must replay as they did.
+    boolean countsBatches = batch.ends() == null;
+    Set<List<String>> fieldLists = Collections.newSetFromMap(new IdentityHashMap<>());
     for (String each : table.stored()) {
+      bytes += BATCH_BYTES * table.renamings().of(each, source).count();
+      bytes += (long) MARK_BYTES * table.progress().of(each, source).marks().size();
       for (BatchList.Entry entry : table.batches(each).allOf(source)) {
         datasets.add(each);
-        names.addAll(entry.batch().fields());
-        bytes += bytes(entry.batch()) + flawBytes(entry);
+        if (fieldLists.add(entry.batch().fields())) {
+          names.addAll(entry.batch().fields());
+        }
+        bytes += (countsBatches ? bytes(entry.batch()) : 0) + flawBytes(entry);
       }
     }
     for (String name : names) {
@@ -83,7 +94,10 @@ final class LibraryShare {
     return BATCH_BYTES + 2L * batch.fields().size();
   }
 
-  /** Replaced dumps do not count, as the operator's jobs keep any number of them. */
+  /**
+   * Only dumps of format 7 list flaws. Replaced ones do not count, as the operator's jobs keep any
+   * number of them.
+   */
   private static long flawBytes(BatchList.Entry entry) {
     BatchInfo info = entry.info();
     return !entry.current() || info == null || info.flaws() == null

@@ -1,9 +1,11 @@
 package org.evenmatch.metadata.batch;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.evenmatch.dataset.Batch;
 import org.evenmatch.dataset.Snapshot;
@@ -12,6 +14,7 @@ import org.evenmatch.metadata.BatchList;
 import org.evenmatch.metadata.BatchSummary;
 import org.evenmatch.metadata.ClusterState;
 import org.evenmatch.metadata.DatasetTable;
+import org.evenmatch.metadata.HeldCount;
 import org.evenmatch.metadata.LiveCounts;
 import org.evenmatch.metadata.Query;
 import org.jspecify.annotations.Nullable;
@@ -35,9 +38,39 @@ public record ListDatasets(@Nullable String only) implements Query<ListDatasets.
       List<Source> sources,
       List<BatchSummary> batches) {}
 
-  /** The batches of one source. */
+  /**
+   * The batches of one source.
+   *
+   * @param held its held records, if they are known
+   * @param heldSince since when it has had any, if it may have some
+   * @param heldBecause why its dump did not remove them
+   */
   @JsonInclude(JsonInclude.Include.NON_NULL)
-  public record Source(String name, @Nullable Long live, BatchCounts counts) {}
+  public record Source(
+      String name,
+      @Nullable Long live,
+      @Nullable Long held,
+      @Nullable String heldSince,
+      @Nullable String heldBecause,
+      BatchCounts counts) {
+
+    static Source of(String name, LiveCounts live, BatchCounts counts) {
+      HeldCount held = live.held(name);
+      return new Source(
+          name,
+          live.of(name),
+          HeldCount.recordsOf(held),
+          held == null ? null : Instant.ofEpochMilli(held.hold().since()).toString(),
+          held == null ? null : held.hold().reason(),
+          counts);
+    }
+
+    public Source withCounts(@Nullable Long liveNow, @Nullable Long heldNow) {
+      boolean none = Objects.equals(heldNow, 0L);
+      return new Source(
+          name, liveNow, heldNow, none ? null : heldSince, none ? null : heldBecause, counts);
+    }
+  }
 
   @Override
   public Answer read(ClusterState state) {
@@ -71,8 +104,7 @@ public record ListDatasets(@Nullable String only) implements Query<ListDatasets.
     }
     LiveCounts live = new LiveCounts(entries);
     List<Source> sources = new ArrayList<>();
-    bySource.forEach(
-        (source, own) -> sources.add(new Source(source, live.of(source), BatchCounts.of(own))));
+    bySource.forEach((source, own) -> sources.add(Source.of(source, live, BatchCounts.of(own))));
     return new Dataset(
         name,
         live.total(),

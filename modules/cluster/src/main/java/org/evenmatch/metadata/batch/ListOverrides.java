@@ -27,11 +27,6 @@ public record ListOverrides(String dataset, @Nullable String pin, @Nullable Set<
   }
 
   @Override
-  public boolean frequent() {
-    return true;
-  }
-
-  @Override
   public Class<Decision[]> answerType() {
     return Decision[].class;
   }

@@ -10,7 +10,8 @@ import org.evenmatch.metadata.Query;
 
 /**
  * The bytes of one copy of what a source keeps beside its next batch for a data set. That includes
- * what an undo could bring back in other data sets, but not what only jobs keep.
+ * what an undo could bring back in other data sets, but not the batches that only jobs keep. The
+ * tables of its renamings always count, as one snapshot keeps any number of them.
  *
  * @param dump whether that batch replaces the source
  */
@@ -22,6 +23,7 @@ public record SourceHolding(String source, String dataset, boolean dump) impleme
     Set<Part> parts = new HashSet<>();
     for (String each : table.stored()) {
       BatchList batches = table.batches(each);
+      table.renamings().of(each, source).forEach(step -> parts.addAll(step.storedParts()));
       boolean other = !each.equals(dataset);
       if (other || !dump) {
         batches.ownOf(source).forEach(entry -> parts.addAll(entry.batch().parts()));
@@ -31,11 +33,6 @@ public record SourceHolding(String source, String dataset, boolean dump) impleme
       }
     }
     return parts.stream().mapToLong(Part::size).sum();
-  }
-
-  @Override
-  public boolean frequent() {
-    return true;
   }
 
   @Override

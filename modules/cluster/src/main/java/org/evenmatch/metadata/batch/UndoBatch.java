@@ -1,11 +1,16 @@
 package org.evenmatch.metadata.batch;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import java.util.List;
 import org.evenmatch.base.Failure;
 import org.evenmatch.metadata.BatchSummary;
 import org.evenmatch.metadata.ClusterState;
 import org.evenmatch.metadata.DatasetTable;
+import org.evenmatch.metadata.HeldCount;
 import org.evenmatch.metadata.KeyedCommand;
 import org.evenmatch.metadata.LiveCounts;
+import org.evenmatch.metadata.RenamingChange;
+import org.evenmatch.metadata.RenamingLog;
 import org.evenmatch.metadata.RequestKind;
 import org.evenmatch.metadata.UndoAnswer;
 import org.jspecify.annotations.Nullable;
@@ -16,11 +21,17 @@ import org.jspecify.annotations.Nullable;
  *
  * @param keepsFields whether the last source to be emptied leaves its fields, also beside other
  *     empty ones; null before format 5
+ * @param renaming the inverse of what the batch renamed, if anything
  */
-public record UndoBatch(String dataset, String source, String key, @Nullable Boolean keepsFields)
+public record UndoBatch(
+    String dataset,
+    String source,
+    String key,
+    @Nullable Boolean keepsFields,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable RenamingChange renaming)
     implements KeyedCommand<UndoAnswer> {
   public UndoBatch(String dataset, String source, String key) {
-    this(dataset, source, key, true);
+    this(dataset, source, key, true, null);
   }
 
   @Override
@@ -52,11 +63,28 @@ public record UndoBatch(String dataset, String source, String key, @Nullable Boo
 
   private UndoAnswer undo(ClusterState state) {
     DatasetTable table = state.datasets();
+    List<RenamingLog.Step> steps =
+        table.renamings().undoable(dataset, source, table.batches(dataset));
+    if (renaming == null
+        ? !steps.isEmpty()
+        : !renaming.undoes(steps) || !renaming.isCurrent(table, dataset, source)) {
+      throw Failure.notNow(source + " or its overrides changed while the undo was prepared");
+    }
     try {
+      Runnable rename =
+          renaming == null
+              ? () -> {}
+              : renaming.prepare(table, dataset, steps.getFirst().position());
       BatchSummary undone = BatchSummary.of(table.undo(dataset, source, keepsFields != null));
+      rename.run();
       state.keepRecovery();
-      Long live = new LiveCounts(table.current(dataset).toList()).of(source);
-      return new UndoAnswer(new UndoAnswer.Receipt(dataset, source, undone, live), null, "");
+      LiveCounts live = new LiveCounts(table.current(dataset).toList());
+      HeldCount held = live.held(source);
+      return new UndoAnswer(
+          new UndoAnswer.Receipt(
+              dataset, source, undone, live.of(source), HeldCount.recordsOf(held)),
+          null,
+          "");
     } catch (Failure refusal) {
       return new UndoAnswer(null, refusal.kind(), refusal.getMessage());
     }

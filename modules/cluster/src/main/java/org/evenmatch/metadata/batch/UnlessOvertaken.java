@@ -30,7 +30,7 @@ public record UnlessOvertaken(
   private boolean overtaken(DatasetTable table) {
     return table.overtaken(dataset, source, position)
         || ((source == null || source.equals(ChangeOverrides.SOURCE))
-            && table.overtaken(ChangeOverrides.orderOf(dataset), null, position));
+            && table.overtaken(DatasetTable.overridesOf(dataset), null, position));
   }
 
   @Override

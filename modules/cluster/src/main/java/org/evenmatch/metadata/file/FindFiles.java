@@ -39,7 +39,6 @@ public record FindFiles(List<String> names) implements Query<FindFiles.Found> {
   @Override
   public Found read(ClusterState state) {
     FileTable files = state.files();
-    Set<String> held = files.retention().awaitingCheckpoint();
     LostHistories lost = state.members().lostHistories();
     List<String> garbage = names.stream().filter(files::isGarbage).toList();
     PendingRestore restore = state.backups().restoring;
@@ -52,7 +51,9 @@ public record FindFiles(List<String> names) implements Query<FindFiles.Found> {
         names.stream().flatMap(name -> files.find(name).stream()).toList(),
         garbage,
         settled && !state.recoveryMayBeUndone(),
-        names.stream().filter(name -> held.contains(name) || lost.mayOwn(name)).toList(),
+        names.stream()
+            .filter(name -> files.retention().awaitsCheckpoint(name) || lost.mayOwn(name))
+            .toList(),
         garbage.stream().filter(spent).toList());
   }
 

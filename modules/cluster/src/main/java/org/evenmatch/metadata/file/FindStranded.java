@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.evenmatch.dataset.compact.Compaction;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.metadata.BatchList;
@@ -40,8 +41,9 @@ public record FindStranded(List<String> up, String holder) implements Query<Find
         table.names().stream()
             .filter(
                 name ->
-                    table.batches(name).all().stream()
-                        .flatMap(BatchList.Entry::fileNames)
+                    Stream.concat(
+                            table.batches(name).all().stream().flatMap(BatchList.Entry::fileNames),
+                            table.renamings().fileNames(name))
                         .anyMatch(stranded::contains))
             .toList();
     Predicate<String> keeps = id -> stranded.stream().anyMatch(name -> files.keeps(id, name));

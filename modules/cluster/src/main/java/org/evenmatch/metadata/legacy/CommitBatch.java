@@ -22,7 +22,7 @@ public record CommitBatch(
   @Override
   public BatchReceipt apply(ClusterState state) {
     BatchCommit commit =
-        new BatchCommit(upload, batch, rejected, unknown, fingerprint, 0, null, null, null);
+        new BatchCommit(upload, batch, rejected, unknown, fingerprint, 0, null, null, null, null);
     return new BatchCommitter(state).commit(commit, null, List.of());
   }
 

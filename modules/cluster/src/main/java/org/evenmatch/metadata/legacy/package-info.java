@@ -1,6 +1,6 @@
 /**
- * Commands that only the logs of earlier releases hold. No node sends them, and each must replay as
- * it first applied.
+ * Commands and tables that only the logs and snapshots of earlier releases hold. No node sends
+ * those commands, and each must replay as it first applied.
  *
  * <p>Old logs and snapshots also lack what later formats added, so the code must do without it:
  *
@@ -31,7 +31,7 @@
  *       each batch's MARC reader; the hashes of a dump's rejects without an id; a staged batch's
  *       damage and untitled MARC records; new indexes in a compaction; manifests of version 8;
  *       result files of version 3; match files; the algorithm's revision in the key of an entities
- *       run; originals, omissions and patches of indexes; layers and masks
+ *       run; originals, omissions and deltas of indexes; layers and masks
  * </ul>
  *
  * <p>Format 4 also keeps:
@@ -88,6 +88,20 @@
  * <p>The members of format 7 also have their addresses from before a restore.
  *
  * <p>A named reference's files and snapshot are listed under {@code @NAME}.
+ *
+ * <p>Format 8 adds:
+ *
+ * <ul>
+ *   <li>to batches, the records that ended their files, and a dump's note of its held records;
+ *   <li>files that keep the files that they list, and commits without logged steps;
+ *   <li>the log of renamings, and the position from which a renamed decision holds;
+ *   <li>the progress of sources, and the step by which a staged batch changes it;
+ *   <li>tables of decisions, whose rows share a position;
+ *   <li>the decision {@code JOIN}, while the stored {@code TOGETHER} is a move;
+ *   <li>small loads in groups, the changes that a merged batch stands for, and dated keys;
+ *   <li>to a job's result, its inputs, and to the catalogue's receipts, a fingerprint;
+ *   <li>to publications, their times of change, shapes, counts and renamed ids.
+ * </ul>
  */
 @NullMarked
 package org.evenmatch.metadata.legacy;

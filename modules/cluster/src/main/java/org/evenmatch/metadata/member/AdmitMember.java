@@ -22,6 +22,7 @@ public record AdmitMember(Member member, @Nullable Boolean draining)
 
   @Override
   public MemberTable.Standing apply(ClusterState state) {
+    member.release().requireFor(member.name(), state.members().clusterVersion());
     if (!member.stores()) {
       state.members().known(member.id()).ifPresent(AdmitMember::requireComputeNode);
       state

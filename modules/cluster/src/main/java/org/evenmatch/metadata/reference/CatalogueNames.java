@@ -16,6 +16,16 @@ public final class CatalogueNames {
     return PREFIX + dataset + "/files/";
   }
 
+  /** The names of the tables of old ids that wait for the first publication start with this. */
+  public static String oldIds(String dataset) {
+    return PREFIX + dataset + "/old-ids/";
+  }
+
+  /** It has what the last survey found on the sources. No other name starts with it. */
+  public static String survey(String dataset) {
+    return "survey/" + dataset + "/latest";
+  }
+
   public static String datasetOf(String name) {
     return name.substring(PREFIX.length(), name.indexOf('/', PREFIX.length()));
   }

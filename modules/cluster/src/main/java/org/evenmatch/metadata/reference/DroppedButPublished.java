@@ -24,11 +24,6 @@ public record DroppedButPublished(@Nullable String only) implements Query<String
   }
 
   @Override
-  public boolean frequent() {
-    return true;
-  }
-
-  @Override
   public Class<String[]> answerType() {
     return String[].class;
   }

@@ -14,14 +14,17 @@ public record ListReferences(String prefix, boolean withFiles)
    * their lists of files are empty.
    *
    * @param position what a {@link SwapReferences} that builds on this answer has seen
+   * @param sealed the earliest time that it may state
    */
-  public record Answer(long position, List<Reference> references) {}
+  public record Answer(long position, long sealed, List<Reference> references) {}
 
   @Override
   public Answer read(ClusterState state) {
     NamedReferences named = state.files().named();
     return new Answer(
-        named.position(), named.names(prefix).stream().map(name -> describe(state, name)).toList());
+        named.position(),
+        named.sealed(),
+        named.names(prefix).stream().map(name -> describe(state, name)).toList());
   }
 
   private Reference describe(ClusterState state, String name) {

@@ -18,9 +18,4 @@ public record ReferencesVersion() implements Query<ReferencesVersion.Answer> {
   public Class<Answer> answerType() {
     return Answer.class;
   }
-
-  @Override
-  public boolean frequent() {
-    return true;
-  }
 }

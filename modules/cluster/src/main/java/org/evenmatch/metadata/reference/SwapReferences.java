@@ -14,6 +14,7 @@ import org.evenmatch.metadata.DatasetTable;
 import org.evenmatch.metadata.FileTable;
 import org.evenmatch.metadata.NamedReferences;
 import org.evenmatch.metadata.Reference;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sets and removes references, all or none, unless one of them has changed since the caller looked.
@@ -26,9 +27,15 @@ import org.evenmatch.metadata.Reference;
  *
  * @param key unique to this swap
  * @param seen the position of the {@link ListReferences} answer on which the swap builds
+ * @param time at which it claims to take effect, if it does; see {@link SealTime}
  */
-public record SwapReferences(String key, long seen, List<Reference> puts, List<String> removals)
+public record SwapReferences(
+    String key, long seen, List<Reference> puts, List<String> removals, @Nullable Long time)
     implements Command<Boolean> {
+  public SwapReferences(String key, long seen, List<Reference> puts, List<String> removals) {
+    this(key, seen, puts, removals, null);
+  }
+
   @Override
   public Boolean apply(ClusterState state) {
     FileTable files = state.files();
@@ -43,6 +50,7 @@ public record SwapReferences(String key, long seen, List<Reference> puts, List<S
       return true;
     }
     if (seen > named.position()
+        || (time != null && time < named.sealed())
         || names.stream().anyMatch(name -> named.changedAfter(name, seen))) {
       return false;
     }

@@ -99,11 +99,6 @@ public final class BackupHolds {
     public Class<FileRef> answerType() {
       return FileRef.class;
     }
-
-    @Override
-    public boolean frequent() {
-      return true;
-    }
   }
 
   private static String keeper(ClusterState state, String id) {

@@ -197,11 +197,6 @@ public final class Restoration {
     public Class<Boolean> answerType() {
       return Boolean.class;
     }
-
-    @Override
-    public boolean frequent() {
-      return true;
-    }
   }
 
   /** Lets a file live whose copies are written. */

@@ -1,12 +1,16 @@
 package org.evenmatch.metadata.run;
 
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -29,6 +33,7 @@ import org.evenmatch.metadata.RunInfo;
  * @param keep the names of the kept files, which may include those of the run's inputs
  * @param keepStages stages all of whose files are kept, and are left out of {@code keep}
  * @param keepInputs the same for input runs, each with those of its files that are not kept
+ * @param lists by the name of a file that lists others, those as bits over the sorted kept names
  */
 public record CommitRun(
     String id,
@@ -38,6 +43,7 @@ public record CommitRun(
     List<String> keep,
     List<String> keepStages,
     Map<String, List<String>> keepInputs,
+    Map<String, byte[]> lists,
     byte[] result,
     RunFigures news,
     long time)
@@ -47,6 +53,8 @@ public record CommitRun(
     keepStages = Objects.requireNonNullElse(keepStages, List.of());
     // Nor has format 5 these.
     keepInputs = Objects.requireNonNullElse(keepInputs, Map.of());
+    // Nor have formats 6 and 7 these.
+    lists = Objects.requireNonNullElse(lists, Map.of());
   }
 
   public CommitRun(
@@ -58,7 +66,22 @@ public record CommitRun(
       byte[] result,
       RunFigures news,
       long time) {
-    this(id, epoch, stageSizes, files, keep, List.of(), Map.of(), result, news, time);
+    this(id, epoch, stageSizes, files, keep, List.of(), Map.of(), Map.of(), result, news, time);
+  }
+
+  /** The same commit, in which some kept files list others. It must not be abridged yet. */
+  public CommitRun with(Map<FileRef, List<FileRef>> listed) {
+    List<String> kept = listed.isEmpty() ? List.of() : List.copyOf(new TreeSet<>(keep));
+    Map<String, byte[]> bits = new TreeMap<>();
+    listed.forEach(
+        (list, members) -> {
+          BitSet set = new BitSet();
+          members.forEach(file -> set.set(Collections.binarySearch(kept, file.name())));
+          set.clear(Collections.binarySearch(kept, list.name()));
+          bits.put(list.name(), set.toByteArray());
+        });
+    return new CommitRun(
+        id, epoch, stageSizes, files, keep, keepStages, keepInputs, bits, result, news, time);
   }
 
   /**
@@ -86,7 +109,7 @@ public record CommitRun(
       }
     }
     return new CommitRun(
-        id, epoch, stageSizes, files, List.copyOf(rest), whole, inputs, result, news, time);
+        id, epoch, stageSizes, files, List.copyOf(rest), whole, inputs, lists, result, news, time);
   }
 
   @Override
@@ -104,13 +127,39 @@ public record CommitRun(
                 .filter(Predicate.not(Set.copyOf(unwanted)::contains))
                 .forEach(kept::add));
     checkKept(state.files(), kept, run.info.inputRuns());
+    Map<String, List<String>> listed = listed(kept);
     state.files().adopt(id, files);
     state.files().close(id, kept);
+    state.files().list(listed);
     run.note(news);
     run.end(RunInfo.State.COMMITTED, null, result, state.runs().time(time));
     state.runs().ended(id);
     DropRun.removeUnread(state);
     return run.info;
+  }
+
+  /** Lists in a circle would keep each other for ever, and another run's lists must not change. */
+  private Map<String, List<String>> listed(List<String> kept) {
+    List<String> names = lists.isEmpty() ? List.of() : List.copyOf(new TreeSet<>(kept));
+    Map<String, List<String>> listed = new TreeMap<>();
+    lists.forEach(
+        (list, bits) ->
+            listed.put(list, BitSet.valueOf(bits).stream().mapToObj(names::get).toList()));
+    Set<String> open = new HashSet<>(listed.keySet());
+    for (int before = -1; before != open.size(); ) {
+      before = open.size();
+      listed.forEach(
+          (list, members) -> {
+            if (FileNames.owner(list).equals(id) && members.stream().noneMatch(open::contains)) {
+              open.remove(list);
+            }
+          });
+    }
+    if (!open.isEmpty()) {
+      throw new Failure(
+          Failure.Kind.INTERNAL, id + " has lists that are not its own, or form a circle");
+    }
+    return listed;
   }
 
   private static Stream<String> filesOf(Run run, String stage) {

@@ -12,11 +12,6 @@ public record CountCompactions() implements Query<Long> {
   }
 
   @Override
-  public boolean frequent() {
-    return true;
-  }
-
-  @Override
   public Class<Long> answerType() {
     return Long.class;
   }

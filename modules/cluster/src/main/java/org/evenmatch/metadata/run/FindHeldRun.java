@@ -23,11 +23,6 @@ public record FindHeldRun(String id, boolean continues) implements Query<FindHel
   }
 
   @Override
-  public boolean frequent() {
-    return true;
-  }
-
-  @Override
   public Class<Answer> answerType() {
     return Answer.class;
   }

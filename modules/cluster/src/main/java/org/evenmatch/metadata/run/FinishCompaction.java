@@ -77,17 +77,23 @@ public record FinishCompaction(String id) implements Command<Boolean> {
     IntStream.range(0, merges.size())
         .filter(merge -> current.containsAll(merges.get(merge).names()))
         .forEach(merge -> merges.get(merge).names().forEach(name -> mergeOf.put(name, merge)));
+    Map<Integer, Entry> firsts = new HashMap<>();
+    Map<Integer, BatchList.Span> spans = new HashMap<>();
     batches.rewrite(
         entry -> {
           Integer merge = mergeOf.get(entry.upload());
           if (merge == null || !entry.current()) {
             return List.of(entry);
           }
+          Entry first = firsts.computeIfAbsent(merge, _ -> entry);
+          BatchList.Span span = spans.merge(merge, entry.changes(), BatchList.Span::join);
           List<Entry> entries = new ArrayList<>(List.of(entry.removedAt(sequence)));
           if (merges.get(merge).names().getLast().equals(entry.upload())) {
             for (Batch batch : merges.get(merge).batches()) {
               entries.add(
-                  entry.successor(id + "/" + merge + "/" + entries.size(), batch, sequence));
+                  entry
+                      .successor(id + "/" + merge + "/" + entries.size(), batch, sequence)
+                      .merging(first, span));
             }
           }
           return entries;

@@ -12,11 +12,6 @@ public record GetRun(String id) implements Query<RunInfo> {
   }
 
   @Override
-  public boolean frequent() {
-    return true;
-  }
-
-  @Override
   public Class<RunInfo> answerType() {
     return RunInfo.class;
   }

@@ -1,6 +1,5 @@
 package org.evenmatch.metadata.run;
 
-import org.evenmatch.dataset.index.StrongHash;
 import org.evenmatch.metadata.ClusterState;
 import org.evenmatch.metadata.KeyedCommand;
 import org.evenmatch.metadata.Kinship;
@@ -19,15 +18,6 @@ public record StartOnce(StartRun start, @Nullable Kinship kinship, @Nullable Lon
     implements KeyedCommand<RequestedRun> {
   public StartOnce(StartRun start) {
     this(start, null, null);
-  }
-
-  /** A start whose key is bound to its input, and to whether it may build on another run. */
-  public StartOnce(StartRun start, Kinship kinship) {
-    this(start, kinship, fingerprintOf(start.input(), kinship.builds()));
-  }
-
-  public static long fingerprintOf(byte[] input, boolean builds) {
-    return StrongHash.of(input, 0, input.length).getAsLong() + (builds ? 0 : 1);
   }
 
   @Override

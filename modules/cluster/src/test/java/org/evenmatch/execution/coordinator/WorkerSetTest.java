@@ -6,7 +6,11 @@ import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.evenmatch.membership.Cluster.Peer;
+import org.evenmatch.membership.Departure;
+import org.evenmatch.membership.Slowness;
 import org.evenmatch.metadata.Member;
+import org.evenmatch.metadata.Release;
+import org.evenmatch.schedule.Scheduler;
 import org.evenmatch.task.FlowContext;
 import org.junit.jupiter.api.Test;
 
@@ -41,6 +45,19 @@ class WorkerSetTest {
         .containsExactly(new FlowContext.Worker("1", "1", 11, heir.memory(), heir.memoryAlone()));
   }
 
+  @Test
+  void aSlowNodeComputesOnlyIfNoOtherCan() {
+    Peer sound = peer("0", 1, 1L << 30, Member.Role.STORAGE);
+    Member member = peer("1", 1, 1L << 30, Member.Role.STORAGE).member();
+    Peer slow =
+        new Peer(member, "boot", true, false, false, 0, null, Slowness.READS, Departure.NONE);
+
+    WorkerSet both = WorkerSet.of(List.of(sound, slow), "0", 0);
+    assertThat(both.workers()).extracting(FlowContext.Worker::id).containsExactly("0");
+    assertThat(both.nodes()).extracting(Scheduler.Node::unreliable).containsExactly(false, true);
+    assertThat(WorkerSet.of(List.of(slow), "1", 0).workers()).hasSize(1);
+  }
+
   private static Peer peer(String id, int threads, long heap, Member.Role role) {
     return new Peer(new Member(id, id, "", "", threads, heap, role), "boot", true, false, false, 0);
   }
@@ -63,5 +80,18 @@ class WorkerSetTest {
             .toList(),
         "0",
         2);
+  }
+
+  @Test
+  void aRunKeepsToWorkersOfTheLeadersRelease() {
+    Member other =
+        new Member("1", "1", "", "", 8, 1L << 30, Member.Role.STORAGE, new Release("other", 8, 8));
+    Peer leader = peer("0", 1, 1L << 30, Member.Role.STORAGE);
+
+    assertThat(
+            WorkerSet.of(List.of(leader, new Peer(other, "boot", true, true, false, 0)), "0", 1)
+                .workers())
+        .extracting(FlowContext.Worker::id)
+        .containsExactly("0");
   }
 }

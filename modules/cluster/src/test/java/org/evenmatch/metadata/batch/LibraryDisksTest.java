@@ -44,6 +44,9 @@ class LibraryDisksTest {
             null,
             null,
             false,
+            null,
+            null,
+            null,
             null);
     return catchThrowable(() -> LibraryShare.check(state, staged, false));
   }

@@ -13,10 +13,12 @@ import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.evenmatch.dataset.Batch;
+import org.evenmatch.dataset.FileEnds;
 import org.evenmatch.dataset.IdRange;
 import org.evenmatch.dataset.Snapshot;
 import org.evenmatch.dataset.index.HashRange;
 import org.evenmatch.dataset.index.IndexFile;
+import org.evenmatch.dataset.legacy.AddChecks;
 import org.evenmatch.dataset.read.DeadRowResolver;
 import org.evenmatch.dataset.read.FileShares;
 import org.evenmatch.dataset.read.Placement;
@@ -128,9 +130,16 @@ public final class CompactionFlow implements Flow {
               like(inputs, i == 0).withMarcReader(reader),
               rows,
               deletes ? deletions(merge, HashRange.slice(i, slices)) : null,
-              (int) (rows.rows() + (deletes ? deletions / slices : 0))));
+              (int) (rows.rows() + (deletes ? deletions / slices : 0)),
+              i == 0 ? ends(inputs) : List.of()));
     }
     return outputs;
+  }
+
+  /** Once a source has had a dump, only the ends of that dump's files count. */
+  private static List<FileEnds> ends(List<Batch> inputs) {
+    return (inputs.getFirst().replaces() ? inputs.subList(0, 1) : inputs)
+        .stream().map(Batch::fileEnds).toList();
   }
 
   /** A field stays known although its last row is gone, or job files that name it would break. */
@@ -141,7 +150,17 @@ public final class CompactionFlow implements Flow {
         inputs.stream().map(Batch::ids).filter(Objects::nonNull).reduce(IdRange::span).orElse(null);
     Batch first = inputs.getFirst();
     return new Batch(
-        first.source(), isFirst && first.replaces(), List.of(), List.of(), ids, 0, fields, 0, 0, 0);
+            first.source(),
+            isFirst && first.replaces(),
+            List.of(),
+            List.of(),
+            ids,
+            0,
+            fields,
+            0,
+            0,
+            0)
+        .withNotes(null, isFirst ? first.dump() : null);
   }
 
   private MergeBatches.Deletions deletions(Compaction.Merge merge, HashRange range) {

@@ -50,11 +50,14 @@ public final class CompactionPlanner {
   private static final int LEAST_OVERDUE = 4;
   private static final int MOST_OVERDUE = 64;
 
+  /** A busy source does not wait for the others, as each of its loads passes all its batches. */
+  private static final int MOST_OF_A_SOURCE = 256;
+
   /** What can still happen to a batch. */
   public enum State {
     /** It is in the data set, and no undo can remove it. */
     FINAL,
-    /** It must stay apart: an undo could remove it or bring it back, or it excuses flaws. */
+    /** It must stay apart: an undo could remove it or bring it back, or it holds records. */
     UNDOABLE,
     /** Only older snapshots have it. */
     PAST
@@ -66,9 +69,17 @@ public final class CompactionPlanner {
    * @param number shared by the batches that one merge wrote
    * @param current whether it is in the data set now
    * @param inUse whether someone may be reading it, so that its files must stay
+   * @param since the latest snapshot before it that a job may build on. No merge reaches across
+   *     one, as that job would then have to compare the whole source.
    */
   public record Candidate(
-      String name, long number, Batch batch, State state, boolean current, boolean inUse) {}
+      String name,
+      long number,
+      Batch batch,
+      State state,
+      boolean current,
+      boolean inUse,
+      long since) {}
 
   private record Choice(
       List<Integer> inputs, List<Integer> between, boolean keepsDeletions, List<Integer> earlier) {}
@@ -133,6 +144,9 @@ public final class CompactionPlanner {
       if (end == related.size() || all.get(related.get(end)).state() == State.UNDOABLE) {
         chooseMerge(source, related, first, end);
         first = end + 1;
+      } else if (all.get(related.get(end)).since() != all.get(related.get(first)).since()) {
+        chooseMerge(source, related, first, end);
+        first = end;
       }
     }
   }
@@ -317,6 +331,7 @@ public final class CompactionPlanner {
     long mebibytes = merged.stream().mapToLong(place -> batch(place).bytes()).sum() >> 20;
     int saved = merged.cardinality() - choices.size();
     return saved >= Math.max(bySource.size(), Math.clamp(mebibytes, LEAST_OVERDUE, MOST_OVERDUE))
+        || choices.stream().anyMatch(choice -> choice.inputs().size() >= MOST_OF_A_SOURCE)
         || (saved >= MOST_OVERDUE && room < PLAN_BYTES / 8);
   }
 

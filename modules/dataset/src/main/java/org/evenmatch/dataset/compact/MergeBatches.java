@@ -9,6 +9,7 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.evenmatch.base.Packed;
 import org.evenmatch.dataset.Batch;
+import org.evenmatch.dataset.FileEnds;
 import org.evenmatch.dataset.IdRange;
 import org.evenmatch.dataset.index.HashRange;
 import org.evenmatch.dataset.index.IndexFile;
@@ -36,11 +37,17 @@ record MergeBatches(List<Output> outputs) implements Work<MergeBatches.Written> 
   /**
    * One batch to write.
    *
-   * @param like gives the source, the fields, the reader, and in {@code ids} the range of the
-   *     deletions
+   * @param like gives the source, the fields, the reader, the dump's note, and in {@code ids} the
+   *     range of the deletions
    * @param entries about how many rows and deletions it gets
+   * @param ends those whose union it gets
    */
-  record Output(Batch like, SnapshotPart rows, @Nullable Deletions deletions, int entries) {}
+  record Output(
+      Batch like,
+      SnapshotPart rows,
+      @Nullable Deletions deletions,
+      int entries,
+      List<FileEnds> ends) {}
 
   /**
    * The deletions in a slice of the hash range that still count.
@@ -104,6 +111,8 @@ record MergeBatches(List<Output> outputs) implements Work<MergeBatches.Written> 
       }
       IndexWriter index = new IndexWriter(sink, (long) rows + deletions);
       IndexMerge.run(spool, runs, HashRange.ALL, (id, _, at, _) -> index.add(id, at));
+      FileEnds.Builder ends = new FileEnds.Builder();
+      output.ends().forEach(each -> ends.addAll(each, context.files()));
       return new Batch(
           like.source(),
           like.replaces(),
@@ -115,7 +124,10 @@ record MergeBatches(List<Output> outputs) implements Work<MergeBatches.Written> 
           rows,
           deletions,
           0,
-          like.marcReader());
+          like.marcReader(),
+          null,
+          ends.store(sink),
+          like.dump());
     }
 
     @Override

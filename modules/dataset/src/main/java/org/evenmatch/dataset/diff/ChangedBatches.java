@@ -12,6 +12,7 @@ import org.evenmatch.base.Wire;
 import org.evenmatch.dataset.Batch;
 import org.evenmatch.dataset.IdRange;
 import org.evenmatch.dataset.Snapshot;
+import org.evenmatch.dataset.SnapshotChanges;
 import org.evenmatch.dataset.segment.Part;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +42,43 @@ record ChangedBatches(Snapshot shared, Snapshot before, Snapshot after) {
         some(all, i -> i >= firstAfter && changed.get(i)));
   }
 
+  /** The same changes, of which as many as possible count as appended. Shared batches go. */
+  static SnapshotChanges narrow(SnapshotChanges changes) {
+    List<Batch> all =
+        Stream.concat(changes.before().batches().stream(), changes.after().batches().stream())
+            .toList();
+    int firstAfter = changes.before().batches().size();
+    BitSet rewritten = new BitSet();
+    BitSet appended = new BitSet();
+    for (List<Integer> unsorted : groups(all)) {
+      List<Integer> group = unsorted.stream().sorted().toList();
+      int shared = 2 * (int) group.stream().filter(batch -> batch < firstAfter).count();
+      if (shared <= group.size()
+          && isAlike(group.subList(0, shared), all, firstAfter)
+          && group.stream().skip(shared).noneMatch(batch -> all.get(batch).replaces())) {
+        group.stream().skip(shared).forEach(appended::set);
+      } else {
+        group.forEach(rewritten::set);
+      }
+    }
+    return new SnapshotChanges(
+        new Snapshot(
+            Stream.concat(
+                    changes.appended().batches().stream(),
+                    some(all, appended::get).batches().stream())
+                .toList()),
+        some(all, i -> i < firstAfter && rewritten.get(i)),
+        some(all, i -> i >= firstAfter && rewritten.get(i)),
+        changes.gained());
+  }
+
+  /** Groups that share no id, each in the batches' order. Empty batches are in none. */
+  static List<List<Batch>> byRange(List<Batch> batches) {
+    return groups(batches).stream()
+        .map(group -> group.stream().sorted().map(batches::get).toList())
+        .toList();
+  }
+
   private static List<List<Integer>> groups(List<Batch> all) {
     List<Reach> reaches = new ArrayList<>();
     for (int batch = 0; batch < all.size(); batch++) {
@@ -64,7 +102,7 @@ record ChangedBatches(Snapshot shared, Snapshot before, Snapshot after) {
   }
 
   /** The ids whose records the batch may add or end. */
-  private static @Nullable IdRange reach(Batch batch) {
+  static @Nullable IdRange reach(Batch batch) {
     String source = batch.source();
     return source != null && batch.replaces() ? IdRange.ofSource(source) : batch.ids();
   }
@@ -73,10 +111,11 @@ record ChangedBatches(Snapshot shared, Snapshot before, Snapshot after) {
     int half = (int) group.stream().filter(batch -> batch < firstAfter).count();
     return 2 * half == group.size()
         && IntStream.range(0, half)
-            .allMatch(
-                i ->
-                    Arrays.equals(
-                        content(all.get(group.get(i))), content(all.get(group.get(half + i)))));
+            .allMatch(i -> areAlike(all.get(group.get(i)), all.get(group.get(half + i))));
+  }
+
+  private static boolean areAlike(Batch one, Batch other) {
+    return one.equals(other) || Arrays.equals(content(one), content(other));
   }
 
   private static byte[] content(Batch batch) {

@@ -3,7 +3,6 @@ package org.evenmatch.dataset.diff;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
-import java.util.function.Function;
 import org.evenmatch.base.Packed;
 import org.evenmatch.dataset.read.FileShares;
 import org.evenmatch.dataset.read.Placement;
@@ -12,8 +11,6 @@ import org.evenmatch.task.FlowContext;
 import org.evenmatch.task.Input;
 import org.evenmatch.task.Stage;
 import org.evenmatch.task.Task;
-import org.evenmatch.task.Work;
-import org.jspecify.annotations.Nullable;
 
 /** Submits the stages of a {@link SnapshotDiff}: hash, join and store. */
 final class DiffStages {
@@ -22,6 +19,15 @@ final class DiffStages {
 
   private static final long ROW_NANOS = 200;
   private static final long VERSION_NANOS = 500;
+
+  /** Fetching and decoding a stored byte, which is most of the cost of a MARC record. */
+  private static final long BYTE_NANOS = 20;
+
+  /** A dump's changes lie scattered, and each brings its neighbours' bytes along. */
+  private static final long ROWS_READ_WITH_ONE = 32;
+
+  /** Reading a changed version again, out of the page that it shares with unchanged ones. */
+  private static final long COPY_NANOS = 50_000;
 
   /** Each task stores files, so there is about one for a thread. */
   private static final long LEAST_TASK_NANOS = 50_000_000;
@@ -58,6 +64,7 @@ final class DiffStages {
   DiffStages(FlowContext flow, List<DiffPiece> pieces, DiffFields fields) {
     this.flow = flow;
     this.fields = fields;
+    flow.expect((double) nanos(pieces));
     List<FlowContext.Worker> workers = flow.workers();
     long nanos =
         Math.clamp(
@@ -90,30 +97,16 @@ final class DiffStages {
   }
 
   private long sampledChanges() {
-    Joined sample = join("sample-", true, null);
+    Joined sample = join("sample-", true);
     sample.release(flow);
     return sample.counts().changed();
   }
 
-  Joined join(@Nullable Function<HashVersions, Work<Long>> excerpting) {
-    return join("", false, excerpting);
+  Joined join() {
+    return join("", false);
   }
 
-  /** Those of a join that was excerpting. */
-  List<Excerpts> excerpts(Joined joined) {
-    List<Excerpts> all = new ArrayList<>();
-    for (Stage.Accepted<Long> task : joined.hashes().await()) {
-      List<Segment> segments =
-          shares.get(all.size()).items().stream().map(DiffPiece::segment).toList();
-      all.add(
-          new Excerpts(
-              joined.hashes(), all.size(), task.worker(), joiners.partitions() + 1, segments));
-    }
-    return all;
-  }
-
-  private Joined join(
-      String prefix, boolean sample, @Nullable Function<HashVersions, Work<Long>> excerpting) {
+  private Joined join(String prefix, boolean sample) {
     List<Task<Long>> hashing = new ArrayList<>();
     for (FileShares.Share<DiffPiece> share : shares) {
       List<DiffPiece> pieces = share.items();
@@ -121,12 +114,7 @@ final class DiffStages {
           new HashVersions(hashing.size(), pieces, fields, joiners.partitions(), sample);
       long nanos = nanos(pieces) / (sample ? SAMPLE_WORTH : 1);
       hashing.add(
-          new Task<>(
-                  excerpting == null ? work : excerpting.apply(work),
-                  List.of(),
-                  share.worker(),
-                  0,
-                  (double) nanos)
+          new Task<>(work, List.of(), share.worker(), 0, (double) nanos)
               .withLocalBytes(pieces.stream().mapToLong(p -> p.segment().part().size()).sum()));
     }
     Stage<Long> hashes = flow.submit(prefix + "hash", Long.class, hashing);
@@ -158,6 +146,7 @@ final class DiffStages {
       Joined joined, BiConsumer<List<DiffPiece>, Stage.Accepted<StoreVersions.Stored>> listener) {
     List<String> workers = joined.hashes().await().stream().map(Stage.Accepted::worker).toList();
     int kept = joiners.partitions();
+    long copying = joined.counts().changed() * COPY_NANOS / shares.size();
     List<Task<StoreVersions.Stored>> tasks = new ArrayList<>();
     for (FlowContext.Route route : flow.exchange(joined.join(), 0, 1, workers)) {
       int task = tasks.size();
@@ -167,7 +156,7 @@ final class DiffStages {
               List.of(route.input(), joined.hashes().partitions(task, kept, kept + 1)),
               route.worker(),
               0,
-              (double) joined.counts().changed() * VERSION_NANOS / shares.size()));
+              (double) Math.min(copying, nanos(shares.get(task).items()))));
     }
     List<Stage.Accepted<StoreVersions.Stored>> stored =
         flow.submit("store", StoreVersions.Stored.class, tasks).await();
@@ -180,10 +169,13 @@ final class DiffStages {
     return pieces.stream().mapToLong(DiffStages::nanos).sum();
   }
 
-  private static long nanos(DiffPiece piece) {
+  static long nanos(DiffPiece piece) {
     long rows = piece.leastOneSided();
+    Segment segment = piece.segment();
+    double read = Math.min(1, (double) rows * ROWS_READ_WITH_ONE / Math.max(1, segment.rows()));
     return SEGMENT_NANOS
-        + (rows > 0 ? ROW_NANOS * piece.segment().rows() : 0)
-        + VERSION_NANOS * rows;
+        + (rows > 0 ? ROW_NANOS * segment.rows() : 0)
+        + VERSION_NANOS * rows
+        + (long) (BYTE_NANOS * read * segment.part().size());
   }
 }

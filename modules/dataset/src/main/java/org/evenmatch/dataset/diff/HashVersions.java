@@ -6,7 +6,6 @@ import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import org.evenmatch.base.ByteReader;
 import org.evenmatch.base.ByteWriter;
@@ -18,7 +17,6 @@ import org.evenmatch.record.Column;
 import org.evenmatch.record.RecordChunk;
 import org.evenmatch.task.TaskContext;
 import org.evenmatch.task.Work;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Sends the digest of each row that is live on one side only to the partition of its id, and counts
@@ -26,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The partition after those keeps the rows themselves for {@link StoreVersions}, where they are
  * too few to be worth decoding their segment again. It has no place for originals, so rows that
- * were read with theirs are not kept. The partitions of the {@link Excerpts} come last.
+ * were read with theirs are not kept.
  *
  * @param sample whether to send only one record in {@link Segment#SAMPLE_RATE}
  */
@@ -103,14 +101,8 @@ public record HashVersions(
 
   @Override
   public Long run(TaskContext context) {
-    return run(context, null);
-  }
-
-  /** The same, and it keeps an excerpt of each segment of whose live rows few are chosen. */
-  public long run(TaskContext context, @Nullable BiFunction<Segment, BitSet, BitSet> choice) {
     FileSource files = DiffPiece.open(context.files(), pieces);
-    TaskContext.PartitionWriter output =
-        context.output(partitions + 1 + (choice == null ? 0 : pieces.size()));
+    TaskContext.PartitionWriter output = context.output(partitions + 1);
     ByteWriter entry = new ByteWriter();
     long sent = 0;
     for (int number = 0; number < pieces.size(); number++) {
@@ -121,17 +113,7 @@ public record HashVersions(
       if (oneSided.isEmpty()) {
         continue;
       }
-      BitSet chosen =
-          choice == null || after.isEmpty() ? null : choice.apply(piece.segment(), after);
-      Rows rows;
-      if (chosen != null && areFew(chosen.cardinality(), piece)) {
-        chosen.or(oneSided);
-        Rows excerpt = read(number, files, chosen);
-        excerpt.keep(partitions + 1 + number, output, entry);
-        rows = excerpt.among(oneSided);
-      } else {
-        rows = read(number, files, oneSided);
-      }
+      Rows rows = read(number, files, oneSided);
       Column ids = rows.chunk().ids();
       DiffFields.Digests digests = DiffFields.Digests.ofContent(fields, rows.chunk());
       for (int at = 0; at < ids.rows(); at++) {

@@ -2,9 +2,7 @@ package org.evenmatch.dataset.diff;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -14,11 +12,11 @@ import java.util.stream.Stream;
 import org.evenmatch.base.ByteWriter;
 import org.evenmatch.base.Failure;
 import org.evenmatch.dataset.Snapshot;
+import org.evenmatch.dataset.SnapshotChanges;
 import org.evenmatch.dataset.read.DeadRowResolver;
 import org.evenmatch.dataset.read.SnapshotParts;
 import org.evenmatch.dataset.segment.DeadRows;
 import org.evenmatch.dataset.segment.Packer;
-import org.evenmatch.dataset.segment.Part;
 import org.evenmatch.dataset.segment.Segment;
 import org.evenmatch.dataset.segment.SnapshotPart;
 import org.evenmatch.files.FileRef;
@@ -39,14 +37,6 @@ import org.jspecify.annotations.Nullable;
  * compaction need no cases of their own.
  */
 public final class SnapshotDiff {
-  /** Has the tasks that decode segments keep {@link Excerpts} of them. */
-  public interface Excerpter {
-    /**
-     * Returns what takes the place of each such task, or null for no excerpts. It may run stages.
-     */
-    @Nullable Function<HashVersions, Work<Long>> prepare(List<DiffPiece> pieces);
-  }
-
   private static final double RENEWAL_NANOS_PER_ROW = 300;
 
   private final FlowContext flow;
@@ -59,9 +49,8 @@ public final class SnapshotDiff {
   /** The unchanged rows outside the shared batches. */
   private final List<SnapshotPart.Piece> stayed = new ArrayList<>();
 
-  private final Map<Part, SnapshotPart.Piece> withCame = new LinkedHashMap<>();
   private @Nullable List<SnapshotPart.Piece> unchanged;
-  private List<Excerpts> excerpts = List.of();
+
   private long changedRecords;
 
   private SnapshotDiff(
@@ -95,18 +84,6 @@ public final class SnapshotDiff {
       Snapshot after,
       @Nullable Set<String> fields,
       long mostRecords) {
-    return upTo(flow, name, before, after, fields, mostRecords, _ -> null);
-  }
-
-  /** The same, with {@link #excerpts}. */
-  public static Optional<SnapshotDiff> upTo(
-      FlowContext flow,
-      String name,
-      Snapshot before,
-      Snapshot after,
-      @Nullable Set<String> fields,
-      long mostRecords,
-      Excerpter excerpter) {
     FlowContext own = new PrefixedFlowContext(flow, name);
     ChangedBatches batches = ChangedBatches.of(before, after);
     List<List<SnapshotPart.Piece>> sides =
@@ -128,7 +105,7 @@ public final class SnapshotDiff {
         pieces.add(piece);
       }
     }
-    if (!pieces.isEmpty() && !diff.compare(pieces, DiffFields.of(fields), mostRecords, excerpter)) {
+    if (!pieces.isEmpty() && !diff.compare(pieces, DiffFields.of(fields), mostRecords)) {
       return Optional.empty();
     }
     requireEqual("growth", growth, diff.cameRecords() - diff.wentRecords());
@@ -171,12 +148,12 @@ public final class SnapshotDiff {
   /**
    * Has some unchanged records go and come again, because they no longer mean the same. Returns
    * their number, which {@link #changedRecords} leaves out. Call it at most once, before any parts
-   * are placed, and on a diff without excerpts.
+   * are placed.
    *
    * @param work makes a task that picks and stores a part's {@link RenewedVersions}
    */
   public long renew(Function<SnapshotPart, Work<StoreVersions.Stored>> work) {
-    requireEqual("excerpts", 0, excerpts.size());
+
     List<SnapshotParts.Placed> parts =
         SnapshotParts.place(flow, "renewed", unchangedPieces(), after, weighed);
     List<Task<StoreVersions.Stored>> tasks = new ArrayList<>();
@@ -218,14 +195,13 @@ public final class SnapshotDiff {
     return changedRecords == 0;
   }
 
-  /** Whether both snapshots have the same batches, but for empty ones. */
-  public boolean hasSameBatches() {
-    return batches.before().batches().isEmpty() && batches.after().batches().isEmpty();
-  }
-
-  /** The later snapshot's live records. The first call may run stages. */
-  public long records() {
-    return rows(unchangedPieces()) + cameRecords();
+  /** What it has found. */
+  public ChangedRecords changes() {
+    return new ChangedRecords(
+        List.copyOf(went),
+        List.copyOf(came),
+        changedRecords,
+        SnapshotChanges.between(batches.before(), batches.after()));
   }
 
   /** Copies of the versions that went. */
@@ -243,8 +219,8 @@ public final class SnapshotDiff {
     return SnapshotParts.place(flow, "unchanged", unchangedPieces(), after, weighed);
   }
 
-  /** The same, for a caller that groups them itself. The first call may run stages. */
-  public List<SnapshotPart.Piece> unchangedPieces() {
+  /** The first call may run stages. */
+  private List<SnapshotPart.Piece> unchangedPieces() {
     if (unchanged == null) {
       List<SnapshotPart.Piece> settled =
           DeadRowResolver.settle(new PrefixedFlowContext(flow, "shared"), batches.shared());
@@ -253,24 +229,12 @@ public final class SnapshotDiff {
     return unchanged;
   }
 
-  /** The later snapshot's own segments that hold a version that came, with all their live rows. */
-  public List<SnapshotPart.Piece> piecesWithCame() {
-    return List.copyOf(withCame.values());
-  }
-
-  /** Their partitions stay until the run ends. */
-  public List<Excerpts> excerpts() {
-    return excerpts;
-  }
-
-  private boolean compare(
-      List<DiffPiece> pieces, DiffFields fields, long mostRecords, Excerpter excerpter) {
+  private boolean compare(List<DiffPiece> pieces, DiffFields fields, long mostRecords) {
     DiffStages stages = new DiffStages(flow, pieces, fields);
     if (stages.sampleExceeds(mostRecords)) {
       return false;
     }
-    Function<HashVersions, Work<Long>> excerpting = excerpter.prepare(pieces);
-    DiffStages.Joined joined = stages.join(excerpting);
+    DiffStages.Joined joined = stages.join();
     changedRecords = joined.counts().changed();
     if (changedRecords > mostRecords) {
       joined.release(flow);
@@ -281,12 +245,7 @@ public final class SnapshotDiff {
     } else {
       stages.store(joined, this::add);
     }
-    if (excerpting != null && changedRecords > 0) {
-      excerpts = stages.excerpts(joined);
-      flow.release(joined.join());
-    } else {
-      joined.release(flow);
-    }
+    joined.release(flow);
     requireEqual("versions that went", joined.counts().went(), wentRecords());
     requireEqual("versions that came", joined.counts().came(), cameRecords());
     return true;
@@ -296,10 +255,6 @@ public final class SnapshotDiff {
     int[] cameByPiece = task.summary().cameByPiece();
     for (int slot = 0; slot < pieces.size(); slot++) {
       SnapshotPart.Piece piece = pieces.get(slot).after();
-      if (piece != null && cameByPiece[slot] > 0) {
-        // A renewal sees only the unchanged rows of a segment, so the first piece stays.
-        withCame.putIfAbsent(piece.segment().part().bare(), piece);
-      }
       if (piece != null && cameByPiece[slot] == 0) {
         stayed.add(piece);
       } else if (piece != null && cameByPiece[slot] < piece.rows()) {
@@ -313,7 +268,7 @@ public final class SnapshotDiff {
     task.summary().came().forEach(copy -> came.add(located(copy, copies)));
   }
 
-  private static SnapshotPart.Piece located(Segment copy, List<FileRef> files) {
+  static SnapshotPart.Piece located(Segment copy, List<FileRef> files) {
     return new SnapshotPart.Piece(copy.at(Packer.locate(copy.file(), files)), copy.rows(), null);
   }
 

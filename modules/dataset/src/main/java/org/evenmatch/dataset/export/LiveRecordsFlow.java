@@ -2,16 +2,20 @@ package org.evenmatch.dataset.export;
 
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
+import org.evenmatch.dataset.Batch;
 import org.evenmatch.dataset.Snapshot;
 import org.evenmatch.dataset.read.DeadRowResolver;
 import org.evenmatch.dataset.read.Placement;
 import org.evenmatch.dataset.segment.DeadRows;
+import org.evenmatch.dataset.segment.Segment;
 import org.evenmatch.dataset.segment.SnapshotPart;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.task.Flow;
@@ -23,9 +27,11 @@ import org.jspecify.annotations.Nullable;
  * Settles a snapshot, and commits its {@link LiveRecords}.
  *
  * @param source the one whose records are wanted, or null for all
+ * @param held whether only the held records are
  */
-public record LiveRecordsFlow(Snapshot snapshot, @Nullable String source, Survey survey)
-    implements Flow {
+public record LiveRecordsFlow(
+    Snapshot snapshot, @Nullable String source, Survey survey, boolean held) implements Flow {
+
   /** What must be known of all records before the first is written. */
   public enum Survey {
     NOTHING,
@@ -40,7 +46,8 @@ public record LiveRecordsFlow(Snapshot snapshot, @Nullable String source, Survey
   @Override
   public Commit run(FlowContext flow) {
     Snapshot chosen = source == null ? snapshot : snapshot.ofSource(source);
-    List<List<SnapshotPart.Piece>> byBatch = DeadRowResolver.byBatch(flow, chosen);
+    List<List<SnapshotPart.Piece>> byBatch =
+        held ? heldPieces(flow, chosen) : DeadRowResolver.byBatch(flow, chosen);
     List<SnapshotPart.Piece> pieces = byBatch.stream().flatMap(List::stream).toList();
     LiveRecords.Head head =
         new LiveRecords.Head(
@@ -59,6 +66,29 @@ public record LiveRecordsFlow(Snapshot snapshot, @Nullable String source, Survey
             .map(DeadRows::file)
             .filter(file -> !ofBatches.contains(file.name()));
     return new Commit(records, Stream.concat(Stream.of(records.file()), dead.distinct()).toList());
+  }
+
+  /** By batch, the pieces with held records. Sources that have none are not settled. */
+  private static List<List<SnapshotPart.Piece>> heldPieces(FlowContext flow, Snapshot chosen) {
+    Set<@Nullable String> sources = new HashSet<>();
+    chosen.batches().stream()
+        .filter(batch -> batch.hold() != null)
+        .forEach(batch -> sources.add(batch.source()));
+    Predicate<Batch> matters =
+        batch -> sources.contains(batch.source()) || (batch.source() == null && !sources.isEmpty());
+    Iterator<List<SnapshotPart.Piece>> live =
+        DeadRowResolver.byBatch(
+                flow, new Snapshot(chosen.batches().stream().filter(matters).toList()))
+            .iterator();
+    List<List<SnapshotPart.Piece>> byBatch = new ArrayList<>();
+    for (Batch batch : chosen.batches()) {
+      Set<Segment> segments = Set.copyOf(batch.heldSegments());
+      byBatch.add(
+          matters.test(batch)
+              ? live.next().stream().filter(piece -> segments.contains(piece.segment())).toList()
+              : List.of());
+    }
+    return byBatch;
   }
 
   /** Only a segment whose description leaves the question open is read. */

@@ -3,6 +3,7 @@ package org.evenmatch.dataset.index;
 import com.dynatrace.hash4j.hashing.HashValue128;
 import com.dynatrace.hash4j.hashing.Hasher128;
 import com.dynatrace.hash4j.hashing.Hashing;
+import java.nio.charset.StandardCharsets;
 import org.evenmatch.base.ByteReader;
 import org.evenmatch.base.ByteWriter;
 
@@ -29,6 +30,11 @@ public record IdHash(long high, long low, int kind, long checkHigh, long checkLo
   private static final int UNCHECKED = 0;
   private static final int LONG = SHORT_BYTES + 2;
   private static final Hasher128 HASHER = Hashing.xxh3_128();
+
+  public static IdHash of(String id) {
+    byte[] utf8 = id.getBytes(StandardCharsets.UTF_8);
+    return of(utf8, 0, utf8.length);
+  }
 
   public static IdHash of(byte[] bytes, int offset, int length) {
     HashValue128 hash = HASHER.hashBytesTo128Bits(bytes, offset, length);

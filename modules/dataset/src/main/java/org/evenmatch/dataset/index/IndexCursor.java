@@ -21,34 +21,34 @@ public final class IndexCursor {
   public boolean ended;
 
   private final Run base;
-  private final Run patch;
+  private final Run delta;
 
   public IndexCursor(
       FileSource files, List<IndexFile> index, HashRange range, int rank, int bufferBytes) {
     this(
         new Run(files, IndexFile.baseOf(index), range, bufferBytes, IntUnaryOperator.identity()),
         new Run(
-            files, IndexFile.patchOf(index), range, bufferBytes / 4, IntUnaryOperator.identity()),
+            files, IndexFile.deltaOf(index), range, bufferBytes / 4, IntUnaryOperator.identity()),
         rank);
   }
 
   /** Walks the entries that only one of two runs has. */
-  public IndexCursor(Run base, Run patch, int rank) {
+  public IndexCursor(Run base, Run delta, int rank) {
     this.base = base;
-    this.patch = patch;
+    this.delta = delta;
     this.rank = rank;
   }
 
   /** Moves to the next entry, or ends. */
   public IndexCursor advance() {
-    while (patch.hasEntry()) {
-      int order = base.hasEntry() ? base.id.compareTo(patch.id) : 1;
-      order = order != 0 ? order : Integer.compare(base.position, patch.position);
+    while (delta.hasEntry()) {
+      int order = base.hasEntry() ? base.id.compareTo(delta.id) : 1;
+      order = order != 0 ? order : Integer.compare(base.position, delta.position);
       if (order != 0) {
-        return take(order < 0 ? base : patch);
+        return take(order < 0 ? base : delta);
       }
       base.taken = true;
-      patch.taken = true;
+      delta.taken = true;
     }
     if (base.hasEntry()) {
       return take(base);
@@ -61,7 +61,7 @@ public final class IndexCursor {
   /** Moves to the next entry whose hash is at least this, or ends. */
   void advanceTo(long least) {
     base.skipBelow(least);
-    patch.skipBelow(least);
+    delta.skipBelow(least);
     advance();
   }
 
@@ -124,25 +124,30 @@ public final class IndexCursor {
 
     private void skipBelow(long least) {
       while (hasEntry() && id.high() < least) {
-        byte[] bytes = buffer.array();
-        int at = buffer.position();
-        while (at < buffer.end() && ByteReader.longAt(bytes, at) < least) {
-          at += IdHash.sizeAt(bytes, at, checked) + Integer.BYTES;
-        }
-        buffer.skip(at - buffer.position());
+        passOver(least);
         taken = true;
       }
     }
 
+    /** Passes the entries in the buffer whose hashes are below this, without decoding them. */
+    private void passOver(long least) {
+      byte[] bytes = buffer.array();
+      int at = buffer.position();
+      while (at < buffer.end() && ByteReader.longAt(bytes, at) < least) {
+        at += IdHash.sizeAt(bytes, at, checked) + Integer.BYTES;
+      }
+      buffer.skip(at - buffer.position());
+    }
+
     private boolean next() {
-      do {
-        if (!buffer.hasMore() && !fill()) {
+      while (!buffer.hasMore()) {
+        if (!fill()) {
           return false;
         }
-        id = IdHash.read(buffer, checked);
-        position = buffer.readInt();
-      } while (id.high() < range.first());
-      position = renumber.applyAsInt(position);
+        passOver(range.first());
+      }
+      id = IdHash.read(buffer, checked);
+      position = renumber.applyAsInt(buffer.readInt());
       return id.high() <= range.last();
     }
 

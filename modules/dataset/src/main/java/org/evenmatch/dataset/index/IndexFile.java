@@ -1,6 +1,7 @@
 package org.evenmatch.dataset.index;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
 import java.util.stream.Stream;
 import org.evenmatch.dataset.segment.Extent;
@@ -15,9 +16,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Row r has the position 2r + 1 and a deletion that precedes it 2r, so that positions order
  * both.
  *
- * <p>An index may have a <i>patch</i>: a second ascending run of files. An entry that both runs
+ * <p>An index may have a <i>delta</i>: a second ascending run of files. An entry that both runs
  * have is not in the index, and every other entry is. So a batch can share most of an older one's
- * index. An id that the patch names is left with one entry at most.
+ * index. An id that the delta names is left with one entry at most.
  *
  * <p>A file has up to 204,800 entries, each with the id's XXH3-128 hash (upper half first), its
  * check and a 4-byte position. Then come the hash's upper half and the 4-byte offset of every 256th
@@ -28,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * has it decides its fate.
  *
  * @param extent its place in the file, if that is a pack
- * @param patch true if it belongs to the patch, and otherwise null
+ * @param delta true if it belongs to the delta, and otherwise null
  */
 public record IndexFile(
     FileRef file,
@@ -36,7 +37,7 @@ public record IndexFile(
     long firstHash,
     long lastHash,
     @Nullable Extent extent,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean patch) {
+    @JsonProperty("patch") @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean delta) {
   static final int VERSION = 2;
   public static final int MOST_ENTRY_BYTES = IdHash.MOST_BYTES + Integer.BYTES;
 
@@ -53,26 +54,26 @@ public record IndexFile(
     this(file, entries, firstHash, lastHash, null, null);
   }
 
-  /** The files of an index that are not its patch. */
+  /** The files of an index that are not its delta. */
   public static List<IndexFile> baseOf(List<IndexFile> index) {
-    return index.stream().filter(file -> file.patch == null).toList();
+    return index.stream().filter(file -> file.delta == null).toList();
   }
 
-  /** The patch of an index, as an index of its own. */
-  public static List<IndexFile> patchOf(List<IndexFile> index) {
-    return index.stream().filter(file -> file.patch != null).map(file -> file.as(null)).toList();
+  /** The delta of an index, as an index of its own. */
+  public static List<IndexFile> deltaOf(List<IndexFile> index) {
+    return index.stream().filter(file -> file.delta != null).map(file -> file.as(null)).toList();
   }
 
-  public static List<IndexFile> patched(List<IndexFile> base, List<IndexFile> patch) {
-    return Stream.concat(base.stream(), patch.stream().map(file -> file.as(true))).toList();
+  public static List<IndexFile> withDelta(List<IndexFile> base, List<IndexFile> delta) {
+    return Stream.concat(base.stream(), delta.stream().map(file -> file.as(true))).toList();
   }
 
   public static long entriesOf(List<IndexFile> files) {
     return files.stream().mapToLong(IndexFile::entries).sum();
   }
 
-  private IndexFile as(@Nullable Boolean inPatch) {
-    return new IndexFile(file, entries, firstHash, lastHash, extent, inPatch);
+  private IndexFile as(@Nullable Boolean inDelta) {
+    return new IndexFile(file, entries, firstHash, lastHash, extent, inDelta);
   }
 
   /** Whether it is of version 1. Its size tells, since a check makes every entry longer. */
@@ -86,7 +87,7 @@ public record IndexFile(
   }
 
   public IndexFile at(Part part) {
-    return new IndexFile(part.file(), entries, firstHash, lastHash, part.extent(), patch);
+    return new IndexFile(part.file(), entries, firstHash, lastHash, part.extent(), delta);
   }
 
   public static int rowPosition(int row) {

@@ -11,6 +11,7 @@ public final class IndexMerge {
 
   private static final int BUFFER_BYTES = 4 << 20;
   private static final int READS_AT_ONCE = 16;
+  private static final int FEW_INDEXES = 12;
   private static final int STEPS = 16;
 
   /**
@@ -52,7 +53,9 @@ public final class IndexMerge {
     if (cursors.isEmpty()) {
       return;
     }
-    LoserTree tree = new LoserTree(Parallel.map(cursors, READS_AT_ONCE, IndexCursor::advance));
+    // Look-ups of single hashes run side by side already.
+    int atOnce = range.first() == range.last() && cursors.size() <= FEW_INDEXES ? 1 : READS_AT_ONCE;
+    LoserTree tree = new LoserTree(Parallel.map(cursors, atOnce, IndexCursor::advance));
     for (long lastHash = Long.MIN_VALUE; !tree.winner().ended; ) {
       lastHash = mergeSome(tree, skimmed, lastHash, visitor);
     }

@@ -1,15 +1,18 @@
 package org.evenmatch.dataset.override;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +34,12 @@ public record Decision(List<String> left, List<String> right, Note note) {
 
   /** What a decision says of each left record and each right one. */
   public enum Kind {
+    /** Their whole entities are one. If another decision forbids that, it acts as a move. */
+    @JsonProperty("JOIN")
     TOGETHER,
+    /** The two are joined before any match. Up to format 7 it was the only kind that joins. */
+    @JsonProperty("TOGETHER")
+    MOVE,
     APART,
     SPLIT;
 
@@ -95,8 +103,27 @@ public record Decision(List<String> left, List<String> right, Note note) {
     return new Decision(left, right, new Note(note.kind(), time, note.by(), note.reason()));
   }
 
+  /** The same decision on the same records, some of which have new ids. */
+  Decision renamed(Map<String, String> ids) {
+    UnaryOperator<List<String>> side =
+        old -> old.stream().map(id -> ids.getOrDefault(id, id)).sorted().distinct().toList();
+    Decision copy = new Decision(side.apply(left), side.apply(right), note);
+    if (copy.left.stream().anyMatch(id -> has(copy.right, id))) {
+      throw Failure.badInput(
+          "%s would have one record on both sides. Nothing was changed; take it back with --forget first."
+              .formatted(describe()));
+    }
+    return copy;
+  }
+
+  /** Whether its two records share an entity. */
   public boolean joins() {
-    return note.kind() == Kind.TOGETHER;
+    return note.kind() == Kind.TOGETHER || note.kind() == Kind.MOVE;
+  }
+
+  /** A decision takes the place of one that has the same. */
+  Set<List<String>> sides() {
+    return Set.of(left, right);
   }
 
   public Stream<String> ids() {
@@ -106,6 +133,11 @@ public record Decision(List<String> left, List<String> right, Note note) {
   /** Whether it has the two records on different sides. */
   public boolean concerns(String one, String other) {
     return (has(left, one) && has(right, other)) || (has(left, other) && has(right, one));
+  }
+
+  /** Whether it has some of these records on each side. */
+  public boolean isAmong(Set<String> ids) {
+    return pair(left, ids, right, ids).isPresent();
   }
 
   /** The first pair that it has on different sides with a record from each set, in their order. */

@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -29,19 +30,49 @@ public final class DecisionGraph {
    * refuses a decision that contradicts the others, and changes nothing.
    */
   public List<Decision> replacedBy(Decision next) {
+    List<Decision> ofLeft = naming(next.left().getFirst());
+    List<Decision> ofRight = naming(next.right().getFirst());
     List<Decision> replaced =
-        naming(next.left().getFirst()).stream().filter(old -> sameSides(old, next)).toList();
-    if (next.joins()) {
+        (ofLeft.size() <= ofRight.size() ? ofLeft : ofRight)
+            .stream().filter(old -> old.sides().equals(next.sides())).toList();
+    if (isSimple(next.left(), next) || isSimple(next.right(), next)) {
+      return replaced;
+    } else if (next.joins()) {
       checkJoin(next.left().getFirst(), next.right().getFirst(), replaced);
     } else {
       Map<String, @Nullable Decision> joined = joinedWith(next.left(), replaced);
       for (String id : next.right()) {
         if (joined.containsKey(id)) {
-          throw contradiction(chainFrom(id, joined).reversed());
+          throw contradiction("this", chainFrom(id, joined).reversed());
         }
       }
     }
     return replaced;
+  }
+
+  /**
+   * Refuses decisions of which one parts what others join. It visits each record once, where adding
+   * them one by one may walk a large group again and again.
+   */
+  static void requireConsistent(List<Decision> all) {
+    DecisionGraph joins = new DecisionGraph();
+    all.stream().filter(Decision::joins).forEach(joins::add);
+    Map<String, String> groups = new HashMap<>();
+    for (String id : joins.byRecord.keySet()) {
+      if (!groups.containsKey(id)) {
+        joins.joinedWith(List.of(id), List.of()).keySet().forEach(each -> groups.put(each, id));
+      }
+    }
+    for (Decision parting : all.stream().filter(each -> !each.joins()).toList()) {
+      Set<String> left = new HashSet<>();
+      parting.left().forEach(id -> left.add(groups.getOrDefault(id, id)));
+      for (String id : parting.right()) {
+        if (left.contains(groups.getOrDefault(id, id))) {
+          List<Decision> chain = chainFrom(id, joins.joinedWith(parting.left(), List.of()));
+          throw contradiction(parting.describe(), chain.reversed());
+        }
+      }
+    }
   }
 
   /** The decisions that have two records on different sides. It refuses records that have none. */
@@ -75,8 +106,15 @@ public final class DecisionGraph {
                     id, (_, own) -> own.remove(decision) && own.isEmpty() ? null : own));
   }
 
-  private static boolean sameSides(Decision one, Decision other) {
-    return Set.of(one.left(), one.right()).equals(Set.of(other.left(), other.right()));
+  /**
+   * Whether one side of a decision shows by itself that it contradicts nothing, as it is in no
+   * decision yet, or is to be parted and is joined to none. That spares a walk through all that the
+   * other is joined to.
+   */
+  private boolean isSimple(List<String> side, Decision next) {
+    return side.stream()
+        .map(this::naming)
+        .allMatch(own -> next.joins() ? own.isEmpty() : own.stream().noneMatch(Decision::joins));
   }
 
   private void checkJoin(String one, String other, List<Decision> replaced) {
@@ -94,7 +132,7 @@ public final class DecisionGraph {
           List<Decision> chain = new ArrayList<>(chainFrom(pair.getFirst(), some).reversed());
           chain.add(parting);
           chain.addAll(chainFrom(pair.getLast(), others));
-          throw contradiction(chain);
+          throw contradiction("this", chain);
         }
       }
     }
@@ -131,9 +169,9 @@ public final class DecisionGraph {
     return (step.left().contains(id) ? step.right() : step.left()).getFirst();
   }
 
-  private static Failure contradiction(List<Decision> chain) {
+  private static Failure contradiction(String what, List<Decision> chain) {
     StringBuilder message =
-        new StringBuilder("this contradicts other overrides, so nothing was changed:");
+        new StringBuilder(what + " contradicts other overrides, so nothing was changed:");
     for (int i = 0; i < chain.size(); i++) {
       if (i < SHOWN_PER_END || i >= chain.size() - SHOWN_PER_END) {
         message.append("\n  ").append(chain.get(i).describe());

@@ -13,6 +13,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
@@ -75,6 +77,8 @@ public final class RecordLookup {
       IntArrayList found = new IntArrayList();
       IndexPages.Span held = null;
       byte[] bytes = new byte[0];
+      // The entries before this place have lower hashes than all that are still wanted.
+      int from = 0;
       ByteReader in = new ByteReader(hashes);
       for (int id = 0; in.hasMore(); id++) {
         IdHash wanted = IdHash.read(in, true);
@@ -82,11 +86,17 @@ public final class RecordLookup {
         if (!span.equals(held)) {
           bytes = pages.read(span);
           held = span;
+          from = 0;
         }
-        for (ByteReader entries = new ByteReader(bytes); entries.hasMore(); ) {
+        for (ByteReader entries = new ByteReader(bytes, from, bytes.length - from);
+            entries.hasMore(); ) {
           IdHash entry = IdHash.read(entries, pages.areChecked());
           int position = entries.readInt();
-          if (entry.standsFor(wanted)) {
+          if (entry.high() < wanted.high()) {
+            from = entries.position();
+          } else if (entry.high() > wanted.high()) {
+            break;
+          } else if (entry.standsFor(wanted)) {
             found.add(id);
             found.add(position);
           }
@@ -137,6 +147,9 @@ public final class RecordLookup {
 
   private record Hit(String id, int batch, int position) {}
 
+  /** A row of the batch at some place in a snapshot. */
+  public record Place(int batch, int row) {}
+
   private RecordLookup() {}
 
   /** The live records among these ids, each as a chunk of one row with all its fields. */
@@ -174,7 +187,39 @@ public final class RecordLookup {
         .allMatch(
             some ->
                 groups(locate(runner, snapshot, some), runner.atOnce()).stream()
-                    .allMatch(segments -> read(runner, segments, names, visitor)));
+                    .allMatch(
+                        segments ->
+                            read(
+                                runner, segments, _ -> names, chunk -> visitRows(chunk, visitor))));
+  }
+
+  /**
+   * Gives the live records among many ids, as a chunk for each segment. Unlike {@link #visit}, it
+   * opens no page of originals twice.
+   */
+  public static void visitSegments(
+      FileWork.Runner runner,
+      Snapshot snapshot,
+      List<String> ids,
+      Function<Segment, @Nullable List<String>> fields,
+      Consumer<RecordChunk> visitor) {
+    List<Map.Entry<Segment, IntArrayList>> segments = locate(runner, snapshot, ids);
+    segments.forEach(segment -> segment.getValue().sort(null));
+    // A row of MARC takes about 500 bytes, while its original is compressed.
+    int atOnce =
+        Math.clamp(
+            BYTES_AT_ONCE / 1024L * segments.size() / Math.max(1, ids.size()), 1, runner.atOnce());
+    for (List<Map.Entry<Segment, IntArrayList>> some : groups(segments, atOnce)) {
+      var _ =
+          read(
+              runner,
+              some,
+              fields,
+              chunk -> {
+                visitor.accept(chunk);
+                return true;
+              });
+    }
   }
 
   /** Those of the ids that a live record has. It reads only the indexes. */
@@ -183,6 +228,45 @@ public final class RecordLookup {
         .flatMap(some -> live(runner, snapshot, some).stream())
         .map(Hit::id)
         .collect(Collectors.toSet());
+  }
+
+  /** Where the live records among these ids are. It reads only the indexes. */
+  public static Map<String, Place> places(
+      FileWork.Runner runner, Snapshot snapshot, List<String> ids) {
+    return groups(ids.stream().distinct().toList(), IDS_AT_ONCE).stream()
+        .flatMap(some -> live(runner, snapshot, some).stream())
+        .collect(
+            Collectors.toMap(
+                Hit::id, hit -> new Place(hit.batch(), IndexFile.row(hit.position()))));
+  }
+
+  /**
+   * As little of a snapshot as {@link #places} needs for some ids: its batches, without segments
+   * and with only the index files that may hold them.
+   */
+  public static Snapshot indexesOf(Snapshot snapshot, List<String> ids) {
+    Map<Integer, List<IndexFile>> needed =
+        probes(snapshot.batches(), ids).stream()
+            .collect(
+                Collectors.groupingBy(
+                    Probe::batch, Collectors.mapping(Probe::file, Collectors.toList())));
+    List<Batch> batches = new ArrayList<>();
+    for (Batch batch : snapshot.batches()) {
+      List<IndexFile> index = needed.getOrDefault(batches.size(), List.of());
+      batches.add(
+          new Batch(
+              batch.source(),
+              batch.replaces(),
+              List.of(),
+              index,
+              batch.ids(),
+              0,
+              Map.of(),
+              0,
+              0,
+              0));
+    }
+    return new Snapshot(batches);
   }
 
   /** The rows of the live records among these ids, by their segment's {@link RowReader#nameOf}. */
@@ -222,7 +306,7 @@ public final class RecordLookup {
     for (int i = 0; i < probes.size(); i++) {
       for (Hit hit : found.get(i)) {
         List<Hit> ofId = entries.computeIfAbsent(hit.id(), _ -> new ArrayList<>());
-        if (probes.get(i).file().patch() == null || !ofId.remove(hit)) {
+        if (probes.get(i).file().delta() == null || !ofId.remove(hit)) {
           ofId.add(hit);
         }
       }
@@ -303,12 +387,16 @@ public final class RecordLookup {
   private static boolean read(
       FileWork.Runner runner,
       List<Map.Entry<Segment, IntArrayList>> segments,
-      @Nullable List<String> fields,
+      Function<Segment, @Nullable List<String>> fields,
       Predicate<RecordChunk> visitor) {
     BiFunction<Map.Entry<Segment, IntArrayList>, Integer, Rows> read =
         (segment, mostBytes) ->
             runner.run(
-                new ReadRows(segment.getKey(), segment.getValue().toIntArray(), fields, mostBytes));
+                new ReadRows(
+                    segment.getKey(),
+                    segment.getValue().toIntArray(),
+                    fields.apply(segment.getKey()),
+                    mostBytes));
     int share = segments.size() == 1 ? Integer.MAX_VALUE : BYTES_AT_ONCE / segments.size();
     List<Rows> answers =
         Parallel.map(segments, segments.size(), segment -> read.apply(segment, share));
@@ -319,11 +407,18 @@ public final class RecordLookup {
       }
       RecordChunk chunk =
           new RecordChunk(rows.ids(), rows.fields(), new BitSet(), Originals.of(rows.originals()));
-      for (int row = 0; row < chunk.rows(); row++) {
-        Waits.checkInterrupt();
-        if (!visitor.test(Chunks.select(chunk, new int[] {row}))) {
-          return false;
-        }
+      if (!visitor.test(chunk)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static boolean visitRows(RecordChunk chunk, Predicate<RecordChunk> visitor) {
+    for (int row = 0; row < chunk.rows(); row++) {
+      Waits.checkInterrupt();
+      if (!visitor.test(Chunks.select(chunk, new int[] {row}))) {
+        return false;
       }
     }
     return true;

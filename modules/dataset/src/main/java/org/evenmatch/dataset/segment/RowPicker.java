@@ -15,12 +15,16 @@ final class RowPicker {
 
   /** Whether some of so many rows are few and rising. */
   static boolean suits(int[] some, int rows) {
+    return some.length <= rows / FEW_IN && rises(some);
+  }
+
+  static boolean rises(int[] some) {
     for (int i = 1; i < some.length; i++) {
       if (some[i] <= some[i - 1]) {
         return false;
       }
     }
-    return some.length <= rows / FEW_IN;
+    return true;
   }
 
   /** The rows must rise. */

@@ -9,7 +9,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import org.evenmatch.base.ByteReader;
 import org.evenmatch.base.ByteWriter;
@@ -17,6 +16,8 @@ import org.evenmatch.base.Compression;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSink;
 import org.evenmatch.files.FileSource;
+import org.evenmatch.record.CitedColumn;
+import org.evenmatch.record.CitingWriter;
 import org.evenmatch.record.Column;
 import org.evenmatch.record.FieldNames;
 import org.evenmatch.record.Originals;
@@ -26,11 +27,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * A file that holds up to {@link RecordChunk#MAX_ROWS} records, column by column.
  *
- * <p>The file has a version byte (1); the {@code var} length of the ids' frame; for each field its
- * {@code var} name length, its name and its {@code var} frame length; and then the columns, ids
- * first, as one zstd frame each. From 4,096 records on a sample may follow: the 4-byte length of
- * its header, and then a segment of the records whose ids have five leading zero bits in their
- * XXH3-64 hash.
+ * <p>The file has a version byte (1, or 2 if it has a {@link CitedColumn}); the {@code var} length
+ * of the ids' frame; for each field its {@code var} name length, its name and its {@code var} frame
+ * length; and then the columns, ids first, as one zstd frame each unless they cite the originals.
+ * From 4,096 records on a sample may follow: the 4-byte length of its header, and then a segment of
+ * the records whose ids have five leading zero bits in their XXH3-64 hash.
  *
  * @param headerBytes the length of the file's directory of columns
  * @param extent its place in the file, if that is a pack
@@ -49,7 +50,8 @@ public record Segment(
   private static final int LEAST_SAMPLED_ROWS = 4096;
 
   private static final int MOST_READ_BYTES = 4 << 20;
-  private static final int VERSION = 1;
+  private static final int PLAIN = 1;
+  private static final int CITING = 2;
 
   /** A column's place in the segment. */
   private record Frame(String name, int offset, int length) {
@@ -76,6 +78,11 @@ public record Segment(
   }
 
   /** The stored size of all that a job may read. */
+  int fieldBytes() {
+    return columnBytes() + (originals == null ? 0 : originals.citedBytes());
+  }
+
+  /** That of the columns and their sample. */
   int columnBytes() {
     return part().size() - (originals == null ? 0 : originals.bytes());
   }
@@ -93,27 +100,27 @@ public record Segment(
 
   /** Stores a chunk that has no deletions. */
   public static Segment write(RecordChunk chunk, FileSink sink) {
-    List<byte[]> pieces = encode(chunk);
+    List<Originals.Page> pages = chunk.originals().pages(chunk.rows());
+    List<byte[]> pieces = encode(chunk, CitingWriter.write(chunk.fields(), pages));
     if (chunk.rows() >= LEAST_SAMPLED_ROWS) {
-      List<byte[]> sample = encode(Chunks.draw(chunk, SAMPLE_RATE));
+      List<byte[]> sample = encode(Chunks.draw(chunk, SAMPLE_RATE), Map.of());
       ByteWriter headerBytes = new ByteWriter(Integer.BYTES);
       headerBytes.writeInt(sample.getFirst().length);
       pieces.add(headerBytes.toArray());
       pieces.addAll(sample);
     }
-    StoredOriginals originals = StoredOriginals.encode(chunk, pieces);
+    StoredOriginals originals = StoredOriginals.encode(pages, pieces);
     ByteWriter file = new ByteWriter(pieces.stream().mapToInt(piece -> piece.length).sum());
     pieces.forEach(file::write);
     return new Segment(sink.save(file), chunk.rows(), pieces.getFirst().length, null, originals);
   }
 
   /** The header and the frames. */
-  private static List<byte[]> encode(RecordChunk chunk) {
+  private static List<byte[]> encode(RecordChunk chunk, Map<String, byte[]> cited) {
     ByteWriter out = new ByteWriter();
-    long widest = chunk.fields().values().stream().mapToLong(Chunks::rawBytes).max().orElse(0);
-    ByteWriter scratch = new ByteWriter((int) Math.max(widest, Chunks.rawBytes(chunk.ids())) + 32);
+    ByteWriter scratch = new ByteWriter();
     List<byte[]> frames = new ArrayList<>();
-    out.writeByte(VERSION);
+    out.writeByte(cited.isEmpty() ? PLAIN : CITING);
     frames.add(compress(chunk.ids(), scratch));
     out.writeVar(frames.getLast().length);
     chunk
@@ -122,7 +129,7 @@ public record Segment(
             (name, column) -> {
               if (column.values() > 0) {
                 byte[] utf8 = name.getBytes(StandardCharsets.UTF_8);
-                frames.add(compress(column, scratch));
+                frames.add(cited.containsKey(name) ? cited.get(name) : compress(column, scratch));
                 out.writeSized(utf8, 0, utf8.length);
                 out.writeVar(frames.getLast().length);
               }
@@ -133,21 +140,22 @@ public record Segment(
 
   /** Decodes the ids and the wanted fields. A field that no row has is left out. */
   public RecordChunk read(FileSource files, Predicate<String> wanted) {
+    BitSet all = allRows();
+    return decode(openColumns(files), 0, headerBytes, wanted, decoder(files, all, null))
+        .with(readOriginals(files, wanted, all));
+  }
+
+  private BitSet allRows() {
     BitSet all = new BitSet();
     all.set(0, rows);
-    return decode(openColumns(files), 0, headerBytes, wanted, Column::readFrom)
-        .with(readOriginals(files, wanted, all));
+    return all;
   }
 
   /** The same for some rows, in their order. Of the originals, only their pages are fetched. */
   public RecordChunk read(FileSource files, Predicate<String> wanted, int[] some) {
     BitSet needed = new BitSet();
     Arrays.stream(some).forEach(row -> needed.set(Objects.checkIndex(row, rows)));
-    Function<ByteReader, Column> reader =
-        RowPicker.suits(some, rows)
-            ? in -> RowPicker.read(in, some)
-            : in -> Column.readFrom(in).select(some, 0, some.length);
-    return decode(openColumns(files), 0, headerBytes, wanted, reader)
+    return decode(openColumns(files), 0, headerBytes, wanted, decoder(files, needed, some))
         .with(readOriginals(files, wanted, needed).select(some));
   }
 
@@ -156,6 +164,16 @@ public record Segment(
     return some.cardinality() == rows
         ? read(files, wanted)
         : read(files, wanted, some.stream().toArray());
+  }
+
+  private ColumnDecoder decoder(FileSource files, BitSet needed, int @Nullable [] some) {
+    return new ColumnDecoder(
+        rows,
+        needed,
+        some,
+        cited ->
+            Objects.requireNonNull(originals)
+                .fill(files, file, offset() + columnBytes(), needed, cited));
   }
 
   private Originals readOriginals(FileSource files, Predicate<String> wanted, BitSet needed) {
@@ -167,15 +185,15 @@ public record Segment(
   /** Like {@link #read}, but only of the sample if the segment has one. */
   public RecordChunk readSample(FileSource files, Predicate<String> wanted) {
     FileSource source = openColumns(files);
-    ByteReader header = new ByteReader(source.read(file, 0, headerBytes));
-    StoredFiles.checkVersion(file, header.readByte(), VERSION);
+    ColumnDecoder all = decoder(files, allRows(), null);
+    ByteReader header = readHeader(source, 0, headerBytes);
     int end = headerBytes + header.readVarInt();
     while (header.hasMore()) {
       header.skip(header.readVarInt());
       end += header.readVarInt();
     }
     if (end == columnBytes()) {
-      return decode(source, 0, headerBytes, wanted, Column::readFrom);
+      return decode(source, 0, headerBytes, wanted, all);
     }
     byte[] sample = source.read(file, end, columnBytes() - end);
     return decode(
@@ -183,7 +201,14 @@ public record Segment(
         Integer.BYTES,
         new ByteReader(sample).readInt(),
         wanted,
-        Column::readFrom);
+        all);
+  }
+
+  private ByteReader readHeader(FileSource source, int start, int length) {
+    ByteReader header = new ByteReader(source.read(file, start, length));
+    int version = header.readByte();
+    StoredFiles.checkVersion(file, version, version == PLAIN ? PLAIN : CITING);
+    return header;
   }
 
   private RecordChunk decode(
@@ -191,9 +216,8 @@ public record Segment(
       int start,
       int headerLength,
       Predicate<String> wanted,
-      Function<ByteReader, Column> reader) {
-    ByteReader header = new ByteReader(source.read(file, start, headerLength));
-    StoredFiles.checkVersion(file, header.readByte(), VERSION);
+      ColumnDecoder decoder) {
+    ByteReader header = readHeader(source, start, headerLength);
     List<Frame> frames = new ArrayList<>();
     frames.add(new Frame("", start + headerLength, header.readVarInt()));
     for (int offset = frames.getFirst().end(); header.hasMore(); ) {
@@ -204,7 +228,7 @@ public record Segment(
       }
       offset = frame.end();
     }
-    List<Column> columns = readColumns(source, frames, reader);
+    List<Column> columns = readColumns(source, frames, decoder);
     Map<String, Column> fields = new LinkedHashMap<>();
     for (int at = 1; at < frames.size(); at++) {
       fields.put(frames.get(at).name(), columns.get(at));
@@ -213,10 +237,7 @@ public record Segment(
   }
 
   /** Frames that lie close are read together, since each read may be a call to another node. */
-  private List<Column> readColumns(
-      FileSource source, List<Frame> frames, Function<ByteReader, Column> reader) {
-    ByteWriter buffer = new ByteWriter();
-    List<Column> columns = new ArrayList<>();
+  private List<Column> readColumns(FileSource source, List<Frame> frames, ColumnDecoder decoder) {
     for (int first = 0, end = 1; first < frames.size(); first = end++) {
       int offset = frames.get(first).offset();
       while (end < frames.size()
@@ -226,16 +247,15 @@ public record Segment(
       }
       byte[] bytes = source.read(file, offset, frames.get(end - 1).end() - offset);
       for (Frame frame : frames.subList(first, end)) {
-        columns.add(
-            reader.apply(
-                Compression.decompress(bytes, frame.offset() - offset, frame.length(), buffer)));
+        decoder.add(bytes, frame.offset() - offset, frame.length());
       }
     }
-    return columns;
+    return decoder.finish();
   }
 
   private static byte[] compress(Column column, ByteWriter scratch) {
     scratch.truncate(0);
+    scratch.room((int) Chunks.rawBytes(column) + 32);
     column.writeTo(scratch);
     return Compression.compress(scratch);
   }

@@ -29,9 +29,9 @@ public record SnapshotPart(List<Piece> pieces) {
     return pieces.stream().mapToInt(Piece::rows).sum();
   }
 
-  /** The stored size of its segments, without their originals. */
+  /** The stored size of its segments' fields. */
   public long bytes() {
-    return pieces.stream().mapToLong(piece -> piece.segment().columnBytes()).sum();
+    return pieces.stream().mapToLong(piece -> piece.segment().fieldBytes()).sum();
   }
 
   /** Gives the live records with the asked fields, in a fixed order. The chunks may be kept. */

@@ -19,8 +19,10 @@ import org.evenmatch.base.ComputeThreads;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.Parallel;
 import org.evenmatch.dataset.Batch;
+import org.evenmatch.dataset.FileEnds;
 import org.evenmatch.dataset.IdRange;
 import org.evenmatch.dataset.index.HashRange;
+import org.evenmatch.dataset.index.IdHash;
 import org.evenmatch.dataset.index.IndexFile;
 import org.evenmatch.dataset.index.IndexMerge;
 import org.evenmatch.dataset.index.IndexWriter;
@@ -30,6 +32,7 @@ import org.evenmatch.dataset.segment.Chunks;
 import org.evenmatch.dataset.segment.Part;
 import org.evenmatch.dataset.segment.Segment;
 import org.evenmatch.files.FileSink;
+import org.evenmatch.record.Column;
 import org.evenmatch.record.KnownRecords;
 import org.evenmatch.record.RecordChunk;
 import org.jspecify.annotations.Nullable;
@@ -65,7 +68,12 @@ public final class BatchWriter implements Consumer<RecordChunk>, AutoCloseable {
   private final Map<String, Long> fieldBytes = new LinkedHashMap<>();
   private final ChunkJoiner joiner = new ChunkJoiner(this::start);
   private final BitSet doubts = new BitSet();
+  private final FileOverlaps files;
+  private FileOverlaps.@Nullable Overlap overlap;
+  private final FileEnds.Builder ends = new FileEnds.Builder();
+  private @Nullable Long lastRecord;
   private Executor chunkWriter = threads;
+  private Consumer<Column> watcher = _ -> {};
   private int started;
   private long nameBytes;
   private long idBytes;
@@ -96,15 +104,23 @@ public final class BatchWriter implements Consumer<RecordChunk>, AutoCloseable {
     this.pool = new RowPool(sink);
     this.sink = sink;
     this.spool = new RunSpool(scratch);
+    this.files = new FileOverlaps(spool);
     this.slots = slots;
+  }
+
+  /** Shows it the ids of each chunk that is not stored yet, with those that are deleted. */
+  public void watchIds(Consumer<Column> ids) {
+    watcher = ids;
   }
 
   /** Takes the next chunk, which must not change afterwards. */
   @Override
   public void accept(RecordChunk chunk) {
     checkRoom(chunk.rows());
+    watcher.accept(chunk.ids());
     idBytes += Chunks.rawBytes(chunk.ids());
     ReusableRows.fieldBytes(chunk, reusable).forEach(this::countField);
+    noteLast(StoredChunk.lastRecord(chunk));
     joiner.add(chunk);
   }
 
@@ -114,9 +130,25 @@ public final class BatchWriter implements Consumer<RecordChunk>, AutoCloseable {
     joiner.flush();
     idBytes += chunk.idBytes();
     chunk.fieldBytes().forEach(this::countField);
+    files.addChunk(rows + deletions);
     rows += chunk.rows();
     deletions += chunk.entries() - chunk.rows();
+    noteLast(chunk.lastRecord());
     written.put(started++, spooled(chunk));
+  }
+
+  /** Notes that a record which it was not given ended a file. */
+  public void endFileWith(String id) {
+    byte[] utf8 = id.getBytes(StandardCharsets.UTF_8);
+    ends.add(IdHash.of(utf8, 0, utf8.length).brief());
+  }
+
+  /** Notes that a file has given all its chunks. */
+  public void endFile() {
+    if (lastRecord != null) {
+      ends.add(lastRecord);
+      lastRecord = null;
+    }
   }
 
   /** The records that it takes unparsed. */
@@ -150,6 +182,8 @@ public final class BatchWriter implements Consumer<RecordChunk>, AutoCloseable {
         slots.compute(
             slices, slice -> merge(runs, firstRows, HashRange.slice(slice, slices), layout));
     List<IndexFile> index = merged.stream().flatMap(part -> part.index().stream()).toList();
+    int displaced = merged.stream().mapToInt(Merged::displaced).sum();
+    overlap = files.find(runs, deletions, displaced);
     long bytes = idBytes + fieldBytes.values().stream().mapToLong(Long::longValue).sum();
     DumpLayout.Stored stored =
         layout == null
@@ -165,9 +199,26 @@ public final class BatchWriter implements Consumer<RecordChunk>, AutoCloseable {
         fieldBytes,
         rows,
         deletions,
-        merged.stream().mapToInt(Merged::displaced).sum(),
+        displaced,
         Batch.NO_MARC,
-        stored.omissions());
+        stored.omissions(),
+        ends.store(sink),
+        null);
+  }
+
+  /** Notes that the next rows are another file's, for {@link #overlap}. */
+  public void beginFile(String name) {
+    files.begin(name, rows + deletions + joiner.pendingRows());
+  }
+
+  /** See {@link FileOverlaps#markHarvested}. */
+  public void markHarvested(boolean renews) {
+    files.markHarvested(renews);
+  }
+
+  /** A file of the finished batch most of whose records later files displace. */
+  public FileOverlaps.@Nullable Overlap overlap() {
+    return overlap;
   }
 
   /** Notes that the next rows may be meant to come before some earlier ones. */
@@ -196,11 +247,13 @@ public final class BatchWriter implements Consumer<RecordChunk>, AutoCloseable {
     Parallel.rethrow(failure.get());
     slots.take();
     int number = started++;
+    Runnable byFile = files.addChunk(rows + deletions, chunk);
     deletions += chunk.deletions().cardinality();
     rows += chunk.rows() - chunk.deletions().cardinality();
     chunkWriter.execute(
         () -> {
           try {
+            byFile.run();
             written.put(number, spooled(StoredChunk.write(chunk, sink, reusable)));
           } catch (RuntimeException | Error e) {
             failure.compareAndSet(null, e);
@@ -208,6 +261,10 @@ public final class BatchWriter implements Consumer<RecordChunk>, AutoCloseable {
             slots.release();
           }
         });
+  }
+
+  private void noteLast(@Nullable Long record) {
+    lastRecord = record == null ? lastRecord : record;
   }
 
   private void countField(String name, long bytes) {

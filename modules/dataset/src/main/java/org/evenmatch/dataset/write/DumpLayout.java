@@ -30,9 +30,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class DumpLayout {
   /**
-   * A patch may have one entry for so many of the index. Beyond that, the index is written anew.
+   * A delta may have one entry for so many of the index. Beyond that, the index is written anew.
    */
-  private static final int PATCH_SHARE = 8;
+  private static final int DELTA_SHARE = 8;
 
   private static final int BUFFER_BYTES = 1 << 20;
 
@@ -106,7 +106,7 @@ final class DumpLayout {
     chooseSegments(rowBytes);
     List<IndexFile> index =
         !listed.isEmpty() && !reusable.index().isEmpty() && number(true)
-            ? patched(winners, slices)
+            ? withDelta(winners, slices)
             : null;
     if (index == null) {
       number(false);
@@ -184,16 +184,16 @@ final class DumpLayout {
     return next + fresh.stream().mapToLong(Segment::rows).sum() <= Batch.MAX_ROWS;
   }
 
-  /** The older index with a patch, or null if that would be too long. */
-  private @Nullable List<IndexFile> patched(List<IndexFile> winners, int slices) {
-    List<IndexFile> patch = difference(reusable.index(), winners, slices, spool);
-    long entries = IndexFile.entriesOf(patch);
-    if (PATCH_SHARE * entries > IndexFile.entriesOf(winners)) {
+  /** The older index with a delta, or null if that would be too long. */
+  private @Nullable List<IndexFile> withDelta(List<IndexFile> winners, int slices) {
+    List<IndexFile> delta = difference(reusable.index(), winners, slices, spool);
+    long entries = IndexFile.entriesOf(delta);
+    if (DELTA_SHARE * entries > IndexFile.entriesOf(winners)) {
       return null;
     }
     IndexWriter joined = new IndexWriter(sink, entries);
-    IndexMerge.run(spool, List.of(patch), HashRange.ALL, (id, _, at, _) -> joined.add(id, at));
-    return IndexFile.patched(reusable.index(), joined.finish());
+    IndexMerge.run(spool, List.of(delta), HashRange.ALL, (id, _, at, _) -> joined.add(id, at));
+    return IndexFile.withDelta(reusable.index(), joined.finish());
   }
 
   /** Writes the entries that either the base or the batch has, but not both. */

@@ -1,6 +1,5 @@
 package org.evenmatch.dataset.write;
 
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -8,11 +7,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
-import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.evenmatch.base.Parallel;
@@ -23,9 +19,7 @@ import org.evenmatch.dataset.index.IdHash;
 import org.evenmatch.dataset.index.IndexFile;
 import org.evenmatch.dataset.index.IndexMerge;
 import org.evenmatch.dataset.read.ReplacedSources;
-import org.evenmatch.dataset.segment.Segment;
 import org.evenmatch.files.FileSource;
-import org.evenmatch.record.Column;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,11 +36,22 @@ public final class EffectCounter {
   /** So few look-ups share what they read, such as small indexes and the fences of large ones. */
   private static final int SHARING_PROBES = 256;
 
+  private static final int SHARED_PROBE_ENTRIES = 100;
   private static final int RANGES_AT_ONCE = 8;
 
-  public static final int NO_BATCH = -1;
+  /** Hears, from any thread, what becomes of live rows. It knows batches by their places. */
+  public interface Watcher {
+    Watcher NONE = new Watcher() {};
 
-  private record Row(Batch batch, int row, long id) {}
+    /** A replacing batch has no entry for the row's id. */
+    default void lacked(int batch, int row, IdHash id) {}
+
+    /** The batch has a record for the row's id, or else a deletion. */
+    default void met(int batch, int row, boolean byRecord) {}
+
+    /** One of the batch's own rows has an id that is not live. */
+    default void added(int row) {}
+  }
 
   private record Read(String file, int offset, int length) {}
 
@@ -74,7 +79,8 @@ public final class EffectCounter {
   }
 
   /** Counts a dump without records, which removes all that is live. */
-  static EffectCounter ofEmptying(FileSource files, Snapshot batches, @Nullable String source) {
+  public static EffectCounter ofEmptying(
+      FileSource files, Snapshot batches, @Nullable String source) {
     Batch nothing = new Batch(source, true, List.of(), List.of(), null, 0, Map.of(), 0, 0, 0);
     return new EffectCounter(files, batches, nothing);
   }
@@ -100,40 +106,10 @@ public final class EffectCounter {
 
   /** Counts. {@code unknown} takes each unknown id's {@link IdHash#brief}, from any thread. */
   public BatchEffect count(LongConsumer unknown) {
-    return count(unknown, NO_BATCH, _ -> {});
+    return count(unknown, Watcher.NONE);
   }
 
-  /**
-   * Some of the live ids that a replacing batch lacks. It reads only the segments that hold them.
-   *
-   * @param except the place of an earlier batch whose ids are left out, or {@link #NO_BATCH}
-   * @param chosen picks ids by their {@link IdHash#brief}
-   */
-  public List<String> lackedIds(int most, int except, LongPredicate chosen) {
-    Map<Segment, List<Integer>> rows = new ConcurrentHashMap<>();
-    AtomicLong found = new AtomicLong();
-    count(
-        _ -> {},
-        except,
-        lacked -> {
-          if (chosen.test(lacked.id()) && found.incrementAndGet() <= most) {
-            int[] starts = lacked.batch().segmentStarts();
-            int segment = Batch.segmentOf(starts, lacked.row());
-            rows.computeIfAbsent(
-                    lacked.batch().segments().get(segment), _ -> new CopyOnWriteArrayList<>())
-                .add(lacked.row() - starts[segment]);
-          }
-        });
-    List<String> ids = new ArrayList<>();
-    rows.forEach(
-        (segment, wanted) -> {
-          Column column = segment.read(files, _ -> false).ids();
-          wanted.forEach(row -> ids.add(column.text(row)));
-        });
-    return ids;
-  }
-
-  private BatchEffect count(LongConsumer unknown, int except, Consumer<Row> lacked) {
+  public BatchEffect count(LongConsumer unknown, Watcher watcher) {
     if (needsNoIndex()) {
       return new BatchEffect(batch.rows() - batch.displaced(), 0, 0, 0);
     }
@@ -145,17 +121,21 @@ public final class EffectCounter {
     List<List<IndexFile>> indexes =
         Stream.concat(before.stream(), Stream.of(batch)).map(Batch::index).toList();
     boolean probing = probeCost() < mergeCost();
-    FileSource source = probing && entries(batch) <= SHARING_PROBES ? remembering(files) : files;
-    return Parallel.compute(
-            probing ? hashes(source) : slices(),
-            RANGES_AT_ONCE,
-            range -> {
-              Tally tally = new Tally(ended, foreign, unknown, except, lacked);
-              IndexMerge.run(source, indexes, range, tally);
-              return new BatchEffect(tally.added, tally.replaced, tally.removed, tally.unknown);
-            })
-        .stream()
-        .reduce(BatchEffect.NONE, BatchEffect::plus);
+    boolean few = probing && entries(batch) <= SHARING_PROBES;
+    FileSource source = few ? remembering(files) : files;
+    Function<HashRange, BatchEffect> count =
+        range -> {
+          Tally tally = new Tally(ended, foreign, unknown, watcher);
+          IndexMerge.run(source, indexes, range, tally);
+          return new BatchEffect(tally.added, tally.replaced, tally.removed, tally.unknown);
+        };
+    List<HashRange> ranges = probing ? hashes(source) : slices();
+    // A few look-ups only wait, and threads of the system would cost more than they do.
+    List<BatchEffect> counts =
+        few
+            ? Parallel.map(ranges, RANGES_AT_ONCE, count)
+            : Parallel.compute(ranges, RANGES_AT_ONCE, count);
+    return counts.stream().reduce(BatchEffect.NONE, BatchEffect::plus);
   }
 
   private boolean needsNoIndex() {
@@ -169,7 +149,8 @@ public final class EffectCounter {
 
   /** A replacing batch also ends ids that it does not hold, which no look-up finds. */
   private long probeCost() {
-    return batch.replaces() ? Long.MAX_VALUE : entries(batch) * before.size() * PROBE_ENTRIES;
+    long each = entries(batch) <= SHARING_PROBES ? SHARED_PROBE_ENTRIES : PROBE_ENTRIES;
+    return batch.replaces() ? Long.MAX_VALUE : entries(batch) * before.size() * each;
   }
 
   private static long entries(Batch batch) {
@@ -224,24 +205,17 @@ public final class EffectCounter {
     private final List<BitSet> ended;
     private final List<BitSet> foreign;
     private final LongConsumer unknownHashes;
-    private final int except;
-    private final Consumer<Row> lacked;
-    private boolean excepted;
+    private final Watcher watcher;
     private boolean wasLive;
     private int latestIndex;
+    private int latestRow;
     private long added;
     private long replaced;
     private long removed;
     private long unknown;
 
-    Tally(
-        List<BitSet> ended,
-        List<BitSet> foreign,
-        LongConsumer unknownHashes,
-        int except,
-        Consumer<Row> lacked) {
-      this.except = except;
-      this.lacked = lacked;
+    Tally(List<BitSet> ended, List<BitSet> foreign, LongConsumer unknownHashes, Watcher watcher) {
+      this.watcher = watcher;
       this.ended = ended;
       this.foreign = foreign;
       this.unknownHashes = unknownHashes;
@@ -251,9 +225,10 @@ public final class EffectCounter {
     public void entry(IdHash id, int index, int position, boolean latest) {
       boolean row = IndexFile.holdsRow(position);
       if (index < before.size()) {
-        excepted |= row && index == except;
+
         if (index >= latestIndex) {
           latestIndex = index;
+          latestRow = IndexFile.row(position);
           wasLive = row && !ended.get(index).get(IndexFile.row(position));
         }
         if (latest
@@ -261,16 +236,19 @@ public final class EffectCounter {
             && batch.replaces()
             && !foreign.get(index).get(IndexFile.row(position))) {
           removed++;
-          if (!excepted) {
-            lacked.accept(new Row(before.get(index), IndexFile.row(position), id.brief()));
-          }
+          watcher.lacked(index, IndexFile.row(position), id);
         }
       } else if (latest) {
+        if (wasLive) {
+          watcher.met(latestIndex, latestRow, row);
+        } else if (row) {
+          watcher.added(IndexFile.row(position));
+        }
         decide(id.brief(), row);
       }
       if (latest) {
         wasLive = false;
-        excepted = false;
+
         latestIndex = 0;
       }
     }

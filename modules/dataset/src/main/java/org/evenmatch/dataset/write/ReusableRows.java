@@ -43,7 +43,7 @@ public final class ReusableRows implements KnownRecords, AutoCloseable {
   private static final int RARE = 16;
 
   /**
-   * A segment, and its first row in the index that the dump may patch, or -1 if it is not in that.
+   * A segment, and its first row in the index that the dump may reuse, or -1 if it is not in that.
    */
   record Offer(Segment segment, int indexedAt) {}
 
@@ -109,11 +109,12 @@ public final class ReusableRows implements KnownRecords, AutoCloseable {
       return null;
     }
     List<IndexFile> index = IndexFile.baseOf(largestFirst.getFirst().index());
-    boolean patchable =
+    boolean reusesIndex =
         index.stream().allMatch(file -> sound.test(file.file()) && !file.lacksChecks());
     RunSpool spool = new RunSpool(scratch);
     try {
-      ReusableRows reusable = new ReusableRows(offers, patchable ? index : List.of(), files, spool);
+      ReusableRows reusable =
+          new ReusableRows(offers, reusesIndex ? index : List.of(), files, spool);
       reusable.read(batches, slots);
       return reusable;
     } catch (RuntimeException | Error e) {
@@ -216,7 +217,7 @@ public final class ReusableRows implements KnownRecords, AutoCloseable {
     return starts[starts.length - 1] + offers.getLast().segment().rows();
   }
 
-  /** The index that the dump may patch, or none. */
+  /** The index that the dump may reuse, or none. */
   List<IndexFile> index() {
     return index;
   }

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import org.evenmatch.dataset.IdRange;
 import org.evenmatch.dataset.index.HashRange;
+import org.evenmatch.dataset.index.IdHash;
 import org.evenmatch.dataset.index.IndexFile;
 import org.evenmatch.dataset.index.IndexWriter;
 import org.evenmatch.dataset.index.RunSpool;
@@ -26,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * @param index with new rows counted from the chunk's first, and the position {@code ~n} for the
  *     reused row n; it is not stored
  * @param indexBytes its content
+ * @param lastRecord the {@link IdHash#brief} of its last entry that is no deletion
  */
 public record StoredChunk(
     @Nullable Segment segment,
@@ -35,7 +37,8 @@ public record StoredChunk(
     byte[] indexBytes,
     IdRange ids,
     long idBytes,
-    Map<String, Long> fieldBytes) {
+    Map<String, Long> fieldBytes,
+    @Nullable Long lastRecord) {
 
   /** Rows that fill less than a quarter of a segment. */
   public record Few(Column ids, Map<String, Column> fields, List<Originals.Page> originals) {
@@ -82,7 +85,14 @@ public record StoredChunk(
         memory.read(index.file()),
         IdRange.of(chunk.ids()),
         Chunks.rawBytes(chunk.ids()),
-        fieldBytes);
+        fieldBytes,
+        lastRecord(chunk));
+  }
+
+  static @Nullable Long lastRecord(RecordChunk chunk) {
+    int row = chunk.deletions().previousClearBit(chunk.rows() - 1);
+    Column ids = chunk.ids();
+    return row < 0 ? null : IdHash.of(ids.bytes(), ids.start(row), ids.length(row)).brief();
   }
 
   /** Its records and deletions. */

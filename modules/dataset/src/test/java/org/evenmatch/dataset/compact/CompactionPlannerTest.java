@@ -61,7 +61,7 @@ class CompactionPlannerTest {
               rows,
               () -> new FileRef("u." + files, fileBytes.applyAsInt(files++), List.of()));
       batches.add(
-          new Candidate("" + batches.size(), batches.size(), batch, State.FINAL, true, false));
+          new Candidate("" + batches.size(), batches.size(), batch, State.FINAL, true, false, 0));
     }
   }
 

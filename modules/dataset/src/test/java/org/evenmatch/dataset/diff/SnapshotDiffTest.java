@@ -19,10 +19,13 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.evenmatch.dataset.Batch;
 import org.evenmatch.dataset.Snapshot;
+import org.evenmatch.dataset.SnapshotChanges;
 import org.evenmatch.dataset.TestSnapshots;
 import org.evenmatch.dataset.TestSnapshots.Row;
 import org.evenmatch.dataset.index.CraftedIds;
+import org.evenmatch.dataset.read.SegmentRows;
 import org.evenmatch.dataset.read.SnapshotParts;
+import org.evenmatch.dataset.segment.SnapshotPart;
 import org.evenmatch.dataset.write.BatchWriter;
 import org.evenmatch.files.MemoryFiles;
 import org.evenmatch.partition.PartitionStore;
@@ -35,6 +38,8 @@ import org.evenmatch.task.FlowContext;
 import org.evenmatch.task.RunEvent;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SnapshotDiffTest {
   private static final Set<String> V = Set.of("v");
@@ -88,6 +93,15 @@ class SnapshotDiffTest {
   void aLargeDumpIsComparedInManyTasks() {
     Snapshot before = snapshot(batch(300_000, i -> new Row("a:" + i, "v" + i)));
     check(before, snapshot(batch(300_000, i -> new Row("a:" + (i + 5), "v" + (i + 5) % 299_000))));
+  }
+
+  /** The loads are looked up id by id, in slices, or compared with whole segments. */
+  @ParameterizedTest
+  @ValueSource(ints = {3, 9000, 40_000})
+  void aLoadOfAnySizeIsComparedWithTheRecordsBeforeIt(int rows) {
+    Batch base = batch(50_000, i -> new Row("a:" + 2 * i, "v"));
+    Batch load = batch(rows, i -> new Row("a:" + i, i % 7 == 2 ? null : i % 3 == 0 ? "v" : "w"));
+    check(snapshot(base), snapshot(base, load));
   }
 
   @Test
@@ -189,7 +203,43 @@ class SnapshotDiffTest {
           assertThat(TestSnapshots.read(flow, "came", diff.came())).isEqualTo(came);
           assertThat(TestSnapshots.read(flow, "same", diff.unchanged())).isEqualTo(unchanged);
           assertThat(diff.changedRecords()).isEqualTo(ids);
+          ChangedRecords found =
+              ChangedRecords.of(flow, "quick", before, SnapshotChanges.between(before, after), V);
+          assertThat(read(flow, "found-went", found.went())).isEqualTo(went);
+          assertThat(read(flow, "found-came", found.came())).isEqualTo(came);
+          assertThat(found.records()).isEqualTo(ids);
+          AppendedRows few =
+              AppendedRows.of(flow, "few", before, SnapshotChanges.between(before, after));
+          Map<String, String> ended = read(few.went());
+          Map<String, String> brought = read(few.came());
+          Set<Map.Entry<String, String>> same = new HashSet<>(Map.copyOf(ended).entrySet());
+          same.retainAll(brought.entrySet());
+          ended.entrySet().removeAll(same);
+          brought.entrySet().removeAll(same);
+          if (few.rest() != null) {
+            ChangedRecords many = ChangedRecords.of(flow, "many", before, few.rest(), V);
+            ended.putAll(read(flow, "many-went", many.went()));
+            brought.putAll(read(flow, "many-came", many.came()));
+          }
+          assertThat(ended).isEqualTo(went);
+          assertThat(brought).isEqualTo(came);
         });
+  }
+
+  private Map<String, String> read(List<SegmentRows> all) {
+    Map<String, String> values = new HashMap<>();
+    for (SegmentRows some : all) {
+      RecordChunk chunk = some.read(files, V::contains);
+      IntStream.range(0, chunk.rows())
+          .forEach(row -> values.put(chunk.ids().text(row), chunk.field("v").text(row)));
+    }
+    return values;
+  }
+
+  private static Map<String, String> read(
+      FlowContext flow, String name, List<SnapshotPart.Piece> pieces) {
+    return TestSnapshots.read(
+        flow, name, SnapshotParts.place(flow, name + "-parts", pieces, snapshot(), V));
   }
 
   private long changed(Snapshot before, Snapshot after, Set<String> fields) {

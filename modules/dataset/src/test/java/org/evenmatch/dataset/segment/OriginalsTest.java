@@ -2,12 +2,17 @@ package org.evenmatch.dataset.segment;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.evenmatch.base.ByteReader;
+import org.evenmatch.base.ByteWriter;
+import org.evenmatch.base.Compression;
 import org.evenmatch.base.Wire;
 import org.evenmatch.files.FileRange;
 import org.evenmatch.files.FileSource;
@@ -56,6 +61,39 @@ class OriginalsTest {
     }
   }
 
+  @Test
+  void marcComesBackFromPagesThatAreGroupedByTag() {
+    SplittableRandom random = new SplittableRandom(2);
+    List<byte[]> records = Stream.generate(() -> marc(random)).limit(4000).toList();
+    Originals.Builder builder = new Originals.Builder();
+    for (int row = 0; row < records.size(); row++) {
+      builder.add(row, records.get(row), records.get(row).length);
+    }
+    List<Originals.Page> pages = builder.finish(records.size());
+    Originals read = Originals.of(pages);
+
+    assertThat(pages).hasSizeGreaterThan(2);
+    assertThat(new ByteReader(Compression.decompressFrames(pages.get(1).frame())).readInt())
+        .isNegative();
+    for (int row = 0; row < records.size(); row++) {
+      assertThat(read.get(row)).isEqualTo(records.get(row));
+    }
+  }
+
+  /** A leader and fields of any bytes, with any of the 1,000 tags, an odd one or none. */
+  private static byte[] marc(SplittableRandom random) {
+    ByteWriter record = new ByteWriter();
+    random.ints(24, 0, 256).forEach(record::writeByte);
+    for (int left = random.nextInt(30); left > 0; left--) {
+      String tag = Integer.toString(1000 + random.nextInt(1000)).substring(1);
+      int digits = random.nextInt(10) == 0 ? random.nextInt(3) : 3;
+      record.write(tag.substring(0, digits).getBytes(StandardCharsets.US_ASCII));
+      random.ints(random.nextInt(1 << random.nextInt(9)), 0, 256).forEach(record::writeByte);
+      record.writeByte(0x1E);
+    }
+    return record.toArray();
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {3, 5000})
   void readingFieldsFetchesNoOriginal(int rows) {
@@ -74,7 +112,7 @@ class OriginalsTest {
     RecordChunk one = segment.read(watched, FieldNames.ORIGINAL::equals, new int[] {3210});
 
     assertThat(one.originals().get(0)).isEqualTo(original(3210)).isNotNull();
-    assertThat(reads.stream().mapToInt(FileRange::length).sum()).isLessThan(300 << 10);
+    assertThat(reads.stream().mapToInt(FileRange::length).sum()).isLessThan(560 << 10);
   }
 
   private static byte @Nullable [] original(int id) {

@@ -7,7 +7,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.evenmatch.base.ByteWriter;
 import org.evenmatch.base.Failure;
@@ -111,8 +110,7 @@ public final class ChunkBuilder {
     records.rowsBefore = piece.state().count();
     if (!piece.format().isMarc()) {
       records.folderFields.addAll(
-          piece.file(),
-          piece.format().hasTypes() ? HivePartitions.Type.UNKNOWN : HivePartitions.Type.TEXT);
+          piece.file(), HivePartitions.Type.of(piece.format(), piece.options()));
     }
     return records;
   }
@@ -266,15 +264,10 @@ public final class ChunkBuilder {
   }
 
   private void keep(boolean deletion) {
-    idRules.checkCount(idField.lastRecord == record ? idField.column.openValues() : 0);
-    ByteBuffer id = idField.column.openValue(0);
-    if (fromTable && id.get(id.position()) == 0) {
-      throw new BadRecord(
-          "the id starts with a zero byte, as after damage or in appended rows of UTF-16");
-    }
-    idRules.add(ids, id.array(), id.arrayOffset() + id.position(), id.remaining(), deletion);
-    if (fromTable) {
-      longIds.add(id.array(), id.arrayOffset() + id.position(), id.remaining());
+    if (sink.needsIds()) {
+      keepId(deletion);
+    } else {
+      idRules.addUnchecked(ids, stagedIds().stream().findFirst().orElse(RecordSink.NO_ID));
     }
     if (deletion) {
       deletions.set(ids.rows() - 1);
@@ -287,6 +280,24 @@ public final class ChunkBuilder {
     startRecord();
   }
 
+  private void keepId(boolean deletion) {
+    idRules.checkCount(idField.lastRecord == record ? idField.column.openValues() : 0);
+    ByteBuffer id = idField.column.openValue(0);
+    if (fromTable && id.get(id.position()) == 0) {
+      throw new BadRecord(
+          "the id starts with a zero byte, as after damage or in appended rows of UTF-16");
+    }
+    idRules.add(ids, id.array(), id.arrayOffset() + id.position(), id.remaining(), deletion);
+    if (fromTable) {
+      longIds.add(id.array(), id.arrayOffset() + id.position(), id.remaining());
+    }
+  }
+
+  /** Whether the file may lack the id column: none was named, and the sink needs none. */
+  public boolean mayLackIds() {
+    return !sink.needsIds() && idField.name.equals(ReadOptions.DEFAULT.idField());
+  }
+
   /**
    * Passes on whole chunks, before any record is staged. Returns false and keeps none unless every
    * row has a good id and needs no folder's value.
@@ -294,7 +305,7 @@ public final class ChunkBuilder {
    * @param chunks each has a column of checked values for each of the {@code order}'s fields
    */
   public boolean addChunks(List<Field> order, List<List<Column>> chunks) {
-    if (folderFields.size() > 0 || rowNumbers.areWanted()) {
+    if (folderFields.size() > 0 || rowNumbers.areWanted() || !sink.needsIds()) {
       return false;
     }
     RecordIds rules = idRules.copy();
@@ -350,12 +361,7 @@ public final class ChunkBuilder {
 
   /** The fault of a record of sound structure, all of whose readable values are staged. */
   public BadRecord ofStaged(BadRecord fault) {
-    Map<String, List<String>> values = new TreeMap<>(Map.of(idField.name, stagedIds()));
-    fields.all().forEach(field -> values.put(field.name, staged(field)));
-    values.values().removeIf(List::isEmpty);
-    return fault
-        .withId(stagedIds().size() == 1 ? stagedIds().getFirst() : null)
-        .in(values.toString());
+    return fault.withId(stagedIds().size() == 1 ? stagedIds().getFirst() : null);
   }
 
   private List<String> staged(Field field) {

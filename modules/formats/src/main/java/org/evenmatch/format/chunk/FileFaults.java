@@ -1,16 +1,7 @@
 package org.evenmatch.format.chunk;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import java.nio.ByteBuffer;
-import java.util.HashSet;
-import java.util.Objects;
-import java.util.Set;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
-import org.apache.commons.codec.digest.DigestUtils;
 import org.evenmatch.format.BadRecord;
-import org.evenmatch.format.Flaw;
 import org.evenmatch.format.RecordSink;
 import org.evenmatch.format.Reject;
 import org.evenmatch.format.RejectedRecord;
@@ -26,11 +17,6 @@ public final class FileFaults {
   private static final Pattern FILLED_NUMBER = Pattern.compile("([^:]*:)?(0|-1)");
 
   private static final Pattern FILLED_TEXT = Pattern.compile("\\xFF{3}|\\x{FFFF}");
-  private static final Pattern VALUE_END = Pattern.compile("[\\n\"\\x1E\\x1F\\[\\]]");
-  private static final Pattern UNUSUAL = Pattern.compile("[^\\s!-~]");
-
-  /** Further habits are reported each time. */
-  public static final int MOST_HABITS = 10_000;
 
   private final String fileName;
   private final RecordSink sink;
@@ -38,7 +24,7 @@ public final class FileFaults {
   private @Nullable RejectedRecord held;
   private boolean holdsNext;
   private boolean open;
-  private final Set<String> habits = new HashSet<>();
+  private boolean flawed;
 
   FileFaults(String fileName, RecordSink sink) {
     this.fileName = fileName;
@@ -47,13 +33,9 @@ public final class FileFaults {
 
   /** Reports a reject, with its id as it would be stored if it has a valid one. */
   void reject(String position, BadRecord cause, @Nullable String id) {
-    String content =
-        id == null
-            ? cause.content()
-            : id + cause.reason() + unusualValues(Objects.toString(cause.content(), ""));
-    Long hash = content == null ? null : hash(content);
+
     release();
-    justRejected = new RejectedRecord(new Reject(fileName, position, cause.reason()), id, hash);
+    justRejected = new RejectedRecord(new Reject(fileName, position, cause.reason()), id);
     held = justRejected;
     if (!holdsNext) {
       release();
@@ -86,37 +68,16 @@ public final class FileFaults {
     }
   }
 
-  /** Reports a {@link Flaw}, which is the same wherever the content is. */
-  public void flaw(String position, String cause, String content) {
-    sink.flawed(new Flaw(new Reject(fileName, position, cause), hash(content), Flaw.Kind.SINGLE));
-  }
-
-  /**
-   * Reports undecodable bytes in a text, whose other values may change, as an export's date does.
-   */
-  public void undecodable(String position, String text) {
-    flaw(position, "some bytes do not fit the encoding", unusualValues(text));
-  }
-
-  /** A record's values that are not printable ASCII. */
-  public static String unusualValues(String record) {
-    return VALUE_END
-        .splitAsStream(record)
-        .filter(UNUSUAL.asPredicate())
-        .collect(Collectors.joining("\n"));
-  }
-
-  /** Reports a flaw that may be its writer's habit, which is the same wherever the cause is. */
-  public void habit(String position, String cause) {
-
-    if (habits.size() < MOST_HABITS ? habits.add(cause) : !habits.contains(cause)) {
-      sink.flawed(new Flaw(new Reject(fileName, position, cause), hash(cause), Flaw.Kind.HABIT));
+  /** Reports a sign of damage. One is enough for a file. */
+  public void flaw(String position, String cause) {
+    if (!flawed) {
+      flawed = true;
+      sink.flawed(new Reject(fileName, position, cause));
     }
   }
 
-  /** Reports the sign of a {@link #habit} that hides no record here. */
-  public void harmless(String position, String cause) {
-    sink.flawed(new Flaw(new Reject(fileName, position, cause), hash(cause), Flaw.Kind.HARMLESS));
+  public void undecodable(String position) {
+    flaw(position, "some bytes do not fit the encoding");
   }
 
   /** Whether it is a control character other than white space, an escape or a separator. */
@@ -132,19 +93,16 @@ public final class FileFaults {
   /** Reports a value with {@linkplain #isNoText no text}, or with what bytes of 0xFF decode to. */
   public void noText(String position, String value) {
     if (isFilled(value)) {
-      flaw(position, "a value has a run of the byte 0xFF, as an erased sector has", value);
+      flaw(position, "a value has a run of the byte 0xFF, as an erased sector has");
+    } else if (value.indexOf(0) >= 0) {
+      flaw(position, "a value has zero bytes, as a crash or a broken transfer leaves them");
+    } else {
+      value
+          .chars()
+          .filter(FileFaults::isNoText)
+          .findFirst()
+          .ifPresent(c -> flaw(position, "a value has the control character " + c));
     }
-    int zero = value.indexOf(0);
-    if (zero >= 0 && value.chars().skip(zero).allMatch(c -> c == 0)) {
-      habit(position, "zero bytes fill a value up to " + value.getBytes(UTF_8).length + " bytes");
-    } else if (zero >= 0) {
-      flaw(position, "a value has zero bytes, as a crash or a broken transfer leaves them", value);
-    }
-    value
-        .chars()
-        .filter(c -> c > 0 && isNoText(c))
-        .distinct()
-        .forEach(c -> habit(position, "a value has the control character " + c));
   }
 
   /**
@@ -158,7 +116,7 @@ public final class FileFaults {
     for (int row = 0, run = 0; row < ids.rows(); row++) {
       run = row > 0 && ids.compare(row, ids, row - 1) == 0 ? run + 1 : 1;
       if (run == LONG_RUN || (run == 2 && FILLED_NUMBER.matcher(ids.text(row)).matches())) {
-        habit("row " + (before + row + 1), "the id " + ids.text(row) + " fills a run of rows");
+        flaw("row " + (before + row + 1), "the id " + ids.text(row) + " fills a run of rows");
       }
       boolean noText = false;
       for (int at = ids.start(row), end = at + ids.length(row); at < end; at++) {
@@ -172,10 +130,6 @@ public final class FileFaults {
 
   public static boolean isFilled(CharSequence text) {
     return FILLED_TEXT.matcher(text).find();
-  }
-
-  private static long hash(String content) {
-    return ByteBuffer.wrap(DigestUtils.sha256(content)).getLong();
   }
 
   void recordKept() {

@@ -1,19 +1,31 @@
 package org.evenmatch.format.chunk;
 
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import org.evenmatch.format.BadRecord;
 import org.evenmatch.format.ReaderState;
 import org.evenmatch.format.chunk.ChunkBuilder.Field;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gives a file's records the {@link HivePartitions} of its path. A folder supplies only the fields
  * that the file lacks, so either all records take a folder's value or none does.
  */
 final class FolderFields {
+  /** A value is read when a record first needs it, as the file may state its type or have it. */
+  private static final class Partition {
+    final String text;
+    HivePartitions.Type type;
+    @Nullable String value;
+
+    Partition(String text, HivePartitions.Type type) {
+      this.text = text;
+      this.type = type;
+    }
+  }
+
   private final ChunkBuilder records;
-  private final Map<Field, List<String>> supplied = new LinkedHashMap<>();
+  private final Map<Field, Partition> supplied = new LinkedHashMap<>();
 
   /** Whether the values have gone into earlier records. */
   private boolean used;
@@ -33,16 +45,18 @@ final class FolderFields {
 
   private void add(Field field, String text, HivePartitions.Type type) {
     if (!field.isNamed()) {
-      supplied.putIfAbsent(field, field.equals(records.id()) ? List.of(text) : type.values(text));
+      supplied.putIfAbsent(
+          field, new Partition(text, field.equals(records.id()) ? HivePartitions.Type.TEXT : type));
     }
   }
 
   void type(String name, HivePartitions.Type type) {
-    supplied.replaceAll(
-        (field, values) ->
-            field.name().equals(name) && !field.equals(records.id())
-                ? type.values(values.getFirst())
-                : values);
+    supplied.forEach(
+        (field, partition) -> {
+          if (field.name().equals(name) && !field.equals(records.id())) {
+            partition.type = type;
+          }
+        });
   }
 
   /** Notes that the file has this field itself. */
@@ -63,7 +77,18 @@ final class FolderFields {
   void stage() {
     if (!supplied.isEmpty()) {
       used = true;
-      supplied.forEach((field, values) -> values.forEach(value -> records.add(field, value)));
+      supplied.forEach((field, partition) -> records.add(field, valueOf(partition)));
+    }
+  }
+
+  private String valueOf(Partition partition) {
+    try {
+      if (partition.value == null) {
+        partition.value = partition.type.value(partition.text);
+      }
+      return partition.value;
+    } catch (BadRecord e) {
+      throw records.unreadable("its path", e.reason());
     }
   }
 }

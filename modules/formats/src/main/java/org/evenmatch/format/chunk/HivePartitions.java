@@ -1,5 +1,6 @@
 package org.evenmatch.format.chunk;
 
+import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.time.LocalDateTime;
 import java.time.ZoneId;
@@ -8,58 +9,83 @@ import java.time.ZonedDateTime;
 import java.time.format.DateTimeParseException;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.commons.codec.DecoderException;
 import org.apache.commons.codec.net.PercentCodec;
 import org.evenmatch.base.Failure;
+import org.evenmatch.format.BadRecord;
+import org.evenmatch.format.Format;
+import org.evenmatch.format.ReadOptions;
 
 /** The columns that a partitioned table keeps in the names of its folders, as in year=2004/. */
 public final class HivePartitions {
   private static final String MISSING = "__HIVE_DEFAULT_PARTITION__";
-  private static final Pattern WHOLE_NUMBER = Pattern.compile("(-?[0-9]+)\\.0+");
+
+  /** No writer pads a number, or leaves out both the point and the exponent's sign. */
+  private static final Pattern FRACTION =
+      Pattern.compile(
+          "-?(?:0|[1-9][0-9]*+)(?:\\.[0-9]++(?:[eE][+-]?[0-9]{1,3})?|[eE][+-][0-9]{1,3})");
+
   private static final Pattern TIMESTAMP =
       Pattern.compile("([0-9-]{10})[ T]([0-9:.]+)(Z|\\+00(?::?00)?)?");
 
-  /** Turns a folder's text into a field's values. */
+  /** Turns a folder's text into a field's value. */
   public interface Type {
-    Type TEXT = List::of;
-    Type UNKNOWN = zoned(ZoneOffset.UTC);
+    Type TEXT = text -> text;
+    Type TYPED = zoned(ZoneOffset.UTC);
+
+    /** Refuses a text on which the other two differ. */
+    Type UNKNOWN = HivePartitions::requireOneReading;
 
     /** A folder names an instant in UTC, whatever zone its column is shown in. */
     static Type zoned(ZoneId zone) {
-      return text -> spellings(text, zone);
+      return text -> typed(text, zone);
     }
 
-    List<String> values(String text);
+    /** The type of a column about which a file says nothing. */
+    static Type of(Format format, ReadOptions options) {
+      return switch (options.partitions()) {
+        case TEXT -> TEXT;
+        case TYPED -> TYPED;
+        case null -> format.hasTypes() ? UNKNOWN : TEXT;
+      };
+    }
+
+    String value(String text);
   }
 
   private HivePartitions() {}
 
-  /**
-   * A folder's text, and what a typed column gives for it where that differs. The name does not
-   * tell whether 2004.0 was text or a double, so the field gets both.
-   */
-  private static List<String> spellings(String text, ZoneId zone) {
-    Matcher number = WHOLE_NUMBER.matcher(text);
-    if (number.matches()) {
-      return List.of(text, number.group(1));
+  private static String requireOneReading(String text) {
+    String typed = typed(text, ZoneOffset.UTC);
+    if (!typed.equals(text)) {
+      throw new BadRecord(
+          "a folder's '%s' could be text, or the typed value %s; add --partitions text or --partitions typed"
+              .formatted(text, typed));
+    }
+    return text;
+  }
+
+  /** What a typed column gives for the value that is written so. */
+  private static String typed(String text, ZoneId zone) {
+    if (FRACTION.matcher(text).matches()) {
+      return TypedNumbers.plainText(new BigDecimal(text));
     }
     Matcher time = TIMESTAMP.matcher(text);
     if (!time.matches()) {
-      return List.of(text);
+      return text;
     }
     try {
       LocalDateTime local = LocalDateTime.parse(time.group(1) + "T" + time.group(2));
       if (time.group(3) == null) {
-        return List.of(text, TypedNumbers.timestamp(local, null));
+        return TypedNumbers.timestamp(local, null);
       }
       ZonedDateTime shown = local.atOffset(ZoneOffset.UTC).atZoneSameInstant(zone);
-      return List.of(text, TypedNumbers.timestamp(shown.toLocalDateTime(), shown.getOffset()));
+      return TypedNumbers.timestamp(shown.toLocalDateTime(), shown.getOffset());
     } catch (DateTimeParseException _) {
-      return List.of(text);
+      return text;
     }
   }
 

@@ -100,17 +100,28 @@ public final class RecordIds {
     ids.endRow();
   }
 
+  /** Adds a row with an id that need not tell its record from others. */
+  void addUnchecked(ColumnBuilder ids, String id) {
+    byte[] utf8 = id.getBytes(StandardCharsets.UTF_8);
+    add(ids, utf8, 0, utf8.length, true);
+  }
+
   /** The id under which a rejected record would be stored, or null if the text is no valid id. */
   @Nullable String ofReject(@Nullable String id) {
+    return stored(options.source(), id);
+  }
+
+  /** The id under which a source's record is stored, or null if the text is no valid id. */
+  public static @Nullable String stored(@Nullable String source, @Nullable String id) {
     if (id == null
         || Text.isBlank(id)
-        || prefix.length + id.getBytes(StandardCharsets.UTF_8).length > InputLimits.ID_BYTES
         || mayMeanMissing(id.strip())
         || ROUNDED.matcher(id).matches()
         || GARBLED.matcher(id).find()) {
       return null;
     }
-    return new String(prefix, StandardCharsets.UTF_8) + id;
+    String whole = source == null ? id : source + ":" + id;
+    return whole.getBytes(StandardCharsets.UTF_8).length > InputLimits.ID_BYTES ? null : whole;
   }
 
   /** Whether some program writes a missing value so. */

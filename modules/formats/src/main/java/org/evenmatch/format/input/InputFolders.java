@@ -152,7 +152,7 @@ public final class InputFolders {
   }
 
   /** False for hidden files, markers such as _SUCCESS, checksums and notes. */
-  static boolean holdsRecords(String relativePath) {
+  public static boolean holdsRecords(String relativePath) {
     List<String> names = List.of(relativePath.split("/", -1));
     String name = names.getLast();
     return names.stream().noneMatch(InputFolders::isHidden)

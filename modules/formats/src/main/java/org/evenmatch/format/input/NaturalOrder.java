@@ -13,7 +13,7 @@ public final class NaturalOrder {
   private NaturalOrder() {}
 
   /** A text whose {@link Comparator#naturalOrder} is this order. 7 and 007 have the same key. */
-  static String key(String name) {
+  public static String key(String name) {
     return NUMBER
         .matcher(name)
         .replaceAll(number -> "0" + Math.min(number.group(1).length(), DATE_DIGITS) + "$1");

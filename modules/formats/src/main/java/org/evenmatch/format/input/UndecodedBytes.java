@@ -25,6 +25,12 @@ public final class UndecodedBytes extends CharsetDecoder {
   /** The bytes of the latest fault that have no mark yet. */
   private int unmarked;
 
+  /** Whether characters have several bytes, and the later ones can look like first ones. */
+  private final boolean losesStep;
+
+  /** Whether nothing shows where the next character starts. That lasts until a byte of ASCII. */
+  private boolean outOfStep;
+
   UndecodedBytes(Charset charset) {
     this(charset.newDecoder());
   }
@@ -34,6 +40,10 @@ public final class UndecodedBytes extends CharsetDecoder {
     this.decoder = decoder;
     String name = charset().name();
     unit = name.contains("UTF-32") ? 4 : name.contains("UTF-16") ? 2 : 1;
+    losesStep =
+        !name.contains("UTF")
+            && charset().canEncode()
+            && charset().newEncoder().maxBytesPerChar() > 1;
     onMalformedInput(CodingErrorAction.REPLACE).replaceWith(String.valueOf(UNKNOWN));
   }
 
@@ -68,11 +78,20 @@ public final class UndecodedBytes extends CharsetDecoder {
         }
         out.put(mark(in.get()));
       }
+      if (outOfStep) {
+        if (!in.hasRemaining()) {
+          return CoderResult.UNDERFLOW;
+        }
+        outOfStep = in.get(in.position()) < 0;
+        unmarked = outOfStep ? 1 : 0;
+        continue;
+      }
       CoderResult result = decoder.decode(in, out, false);
       if (!result.isError()) {
         return result;
       }
       unmarked = faultBytes(in, result.length());
+      outOfStep = losesStep && unmarked == 1;
     }
   }
 
@@ -99,6 +118,7 @@ public final class UndecodedBytes extends CharsetDecoder {
   @Override
   protected void implReset() {
     decoder.reset();
+    outOfStep = false;
     unmarked = 0;
   }
 }

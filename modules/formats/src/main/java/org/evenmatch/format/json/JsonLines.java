@@ -80,8 +80,7 @@ public final class JsonLines {
           int line = json.currentTokenLocation().getLineNr();
           try {
             if (token != JsonToken.START_OBJECT) {
-              BadRecord fault = new BadRecord("the value is not a JSON object");
-              throw token.isScalarValue() ? fault.in(json.getString()) : fault;
+              throw new BadRecord("the value is not a JSON object");
             }
             record.accept(json);
           } catch (BadRecord e) {
@@ -131,12 +130,11 @@ public final class JsonLines {
       }
       requireEnd(json);
       return parsed;
-    } catch (BadRecord e) {
-      throw e.in(line);
+
     } catch (JacksonException e) {
-      throw explain(e).in(line);
+      throw explain(e);
     } catch (NumberFormatException e) {
-      throw BadRecord.tooManyDigits().in(line);
+      throw BadRecord.tooManyDigits();
     }
   }
 

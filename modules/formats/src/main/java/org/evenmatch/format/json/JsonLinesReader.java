@@ -186,14 +186,14 @@ public final class JsonLinesReader {
     }
   }
 
-  /** Stages a record. After a bad value it reads on, to tell the id and content of the reject. */
+  /** Stages a record. After a bad value it reads on, to tell the id of the reject. */
   private ChunkBuilder record(JsonParser json) {
     int depth = json.streamReadContext().getNestingDepth();
     try {
       return object(json, "", "");
     } catch (BadRecord e) {
       Set<String> ids = new HashSet<>(records.stagedIds());
-      StringBuilder content = new StringBuilder(records.ofStaged(e).content());
+
       long limit = json.currentLocation().getCharOffset() + InputLimits.RECORD_BYTES;
       long idDepth = depth + options.idField().chars().filter(c -> c == '.').count();
       for (JsonToken token = json.currentToken();
@@ -202,15 +202,14 @@ public final class JsonLinesReader {
         if (json.currentLocation().getCharOffset() > limit) {
           throw e;
         }
-        // Stored hashes of rejects without an id have spaces between the values.
-        content.append(ids.isEmpty() ? ' ' : '\n').append(json.getString());
+
         if (token.isScalarValue()
             && json.streamReadContext().getNestingDepth() <= idDepth
             && isId(name(json.streamReadContext(), depth))) {
           ids.add(idText(json, token));
         }
       }
-      throw e.withId(ids.size() == 1 ? ids.iterator().next() : null).in(content);
+      throw e.withId(ids.size() == 1 ? ids.iterator().next() : null);
     }
   }
 

@@ -2,9 +2,7 @@ package org.evenmatch.format.marc;
 
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
-import java.util.stream.IntStream;
 import org.evenmatch.base.ByteSearch;
 import org.evenmatch.base.Failure;
 import org.evenmatch.format.BadRecord;
@@ -13,7 +11,6 @@ import org.evenmatch.format.Marc8Evidence;
 import org.evenmatch.format.Piece;
 import org.evenmatch.format.ReaderState;
 import org.evenmatch.format.chunk.ChunkBuilder;
-import org.evenmatch.format.chunk.FileFaults;
 import org.evenmatch.format.input.ZeroBlocks;
 import org.evenmatch.record.KnownRecords;
 import org.jspecify.annotations.Nullable;
@@ -26,11 +23,6 @@ import org.marc4j.Constants;
 public final class Iso2709Reader {
   private static final int STARTS_TRIED = 200;
 
-  /** Some writers fill up blocks, from this size up to a tape's. */
-  private static final int SECTOR = 512;
-
-  private static final int TAPE_BLOCK = 2048;
-
   private final ChunkBuilder records;
   private final MarcRecords marc;
   private final UsedTags usedTags;
@@ -39,7 +31,7 @@ public final class Iso2709Reader {
   private final @Nullable UnchangedRecords unchanged;
   private byte[] buffer = new byte[1 << 17];
   private long bufferOffset;
-  private long fileEnd = Long.MAX_VALUE;
+
   private long count;
   private @Nullable String firstGuess;
 
@@ -70,7 +62,7 @@ public final class Iso2709Reader {
       int start = lastTerminator(bytes, end) + 1;
       ChunkBuilder records =
           new ChunkBuilder(file.file(), file.options(), _ -> {}, ReaderState.START);
-      MarcRecords marc = new MarcRecords(records, file.options().idField());
+      MarcRecords marc = new MarcRecords(records, file.options());
       Iso2709Reader trial = new Iso2709Reader(file, records, marc);
       trial.buffer = bytes;
       try {
@@ -100,7 +92,7 @@ public final class Iso2709Reader {
     return ByteSearch.distantIndexOf(buffer, Constants.RT, from, limit);
   }
 
-  public ReaderState read(InputStream in, boolean endsFile) throws IOException {
+  public ReaderState read(InputStream in) throws IOException {
     int start = 0;
     int filled = 0;
     boolean skipping = false;
@@ -139,7 +131,7 @@ public final class Iso2709Reader {
       }
     }
     flush();
-    fileEnd = endsFile ? bufferOffset + filled : fileEnd;
+
     int last = frameAllButLast(skipping ? Iso2709Layout.nextStart(buffer, 0, filled) : 0, filled);
     boolean cut = skipPadding(last, filled) < filled;
     if (cut) {
@@ -205,7 +197,7 @@ public final class Iso2709Reader {
           firstGuess = position(start);
         }
       } catch (BadRecord e) {
-        records.reject(position(start), (sound ? e : e.withId(null)).in(text(start, end)));
+        records.reject(position(start), sound ? e : e.withId(null));
       }
       start = skipPadding(end, limit);
     }
@@ -213,20 +205,16 @@ public final class Iso2709Reader {
 
   private void noteFlaw(int start, Iso2709Layout layout, MarcRecord record) {
     marc.markFlawed();
-    String content = text(start, layout.end());
     if (record.isLossy()) {
-      records.faults().undecodable(position(start), content);
-    } else if (layout.isMiscounted(buffer)
-        && content.chars().noneMatch(FileFaults::isNoText)
-        && !FileFaults.isFilled(content)) {
-      records.faults().habit(position(start), "the record's leader or directory is miscounted");
+      records.faults().undecodable(position(start));
     } else {
       records
           .faults()
           .flaw(
               position(start),
-              "the directory does not fit the fields",
-              content.length() + marc.idOf(record) + FileFaults.unusualValues(content));
+              layout.isMiscounted(buffer)
+                  ? "the record's leader or directory is miscounted"
+                  : "the directory does not fit the fields");
     }
   }
 
@@ -249,10 +237,6 @@ public final class Iso2709Reader {
       MarcRecords.refuseUnimarc(layout::has);
       throw e.withId(marc.bookId(decoder.outline(buffer, layout, marc.idTag())));
     }
-  }
-
-  private String text(int start, int end) {
-    return new String(buffer, start, end - start, StandardCharsets.ISO_8859_1);
   }
 
   private void unterminated(int from, int limit, BadRecord cause) {
@@ -283,34 +267,8 @@ public final class Iso2709Reader {
 
   /** Padding that has room for a record may stand in its place. */
   private void notePadding(int start, int length) {
-    int block = Math.max(SECTOR, 2 * Integer.highestOneBit(length));
-    if (length >= TAPE_BLOCK) {
-      String cause = length + " blank or zero bytes follow the record";
-      records.faults().flaw(position(start), cause, cause);
-    } else if (bufferOffset + start + length == fileEnd && fileEnd % block == 0) {
-      noteFilledBlock(start, length, block);
-    } else if (length >= Iso2709Layout.START_BYTES) {
-      // A run also excuses shorter ones.
-      for (int most = SECTOR; most <= block; most *= 2) {
-        records
-            .faults()
-            .habit(position(start), "up to " + most + " blank or zero bytes follow the record");
-      }
-    }
-  }
-
-  /** The rest of a last block has another length each night, so it excuses all sizes that fit. */
-  private void noteFilledBlock(int start, int length, int leastBlock) {
-    for (int filler :
-        IntStream.range(start, start + length).map(at -> buffer[at] & 0xFF).distinct().toArray()) {
-      for (int block = SECTOR; block <= TAPE_BLOCK && fileEnd % block == 0; block *= 2) {
-        String cause = "the byte " + filler + " fills up a last block of " + block + " bytes";
-        if (block == leastBlock && length >= Iso2709Layout.START_BYTES) {
-          records.faults().habit(position(start), cause);
-        } else {
-          records.faults().harmless(position(start), cause);
-        }
-      }
+    if (length >= Iso2709Layout.START_BYTES) {
+      records.faults().flaw(position(start), length + " blank or zero bytes follow the record");
     }
   }
 

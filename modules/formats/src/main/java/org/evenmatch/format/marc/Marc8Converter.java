@@ -31,6 +31,9 @@ final class Marc8Converter extends MarcPermissiveStreamReader {
   /** The escapes to Cyrillic and to Chinese, Japanese and Korean. */
   private static final Pattern TO_SCRIPT_WITH_BAR = Pattern.compile("\\e(?:([(,]N)|[(,]?\\$)");
 
+  private static final Pattern CUT_CHARACTER =
+      Pattern.compile("\\e\\$,?1(?:[^\\e\\x1F]{3})*+[^\\e\\x1F]{1,2}\\x1F");
+
   /** In a field with escapes, a stretch that is not Chinese, Japanese or Korean. */
   private static final Pattern NARROW_TEXT =
       Pattern.compile("^[^\\e]*+(?=\\e)|\\e(?![(,]?\\$|[)-])[^\\e]*+");
@@ -44,6 +47,8 @@ final class Marc8Converter extends MarcPermissiveStreamReader {
   /** The latest data field, with only its true delimiters. */
   private byte[] lastField = {};
 
+  private boolean mendsDelimiters;
+
   Marc8Converter() {
     this(new Feed());
   }
@@ -53,8 +58,13 @@ final class Marc8Converter extends MarcPermissiveStreamReader {
     this.feed = feed;
   }
 
-  /** Reads a record with true lengths. */
-  Record convert(ByteWriter record) {
+  /**
+   * Reads a record with true lengths.
+   *
+   * @param mend whether a delimiter may be taken for part of a letter
+   */
+  Record convert(ByteWriter record, boolean mend) {
+    mendsDelimiters = mend;
     feed.set(record);
     return next();
   }
@@ -103,6 +113,11 @@ final class Marc8Converter extends MarcPermissiveStreamReader {
     return text.toString();
   }
 
+  /** Whether a delimiter stands inside a character of Chinese, Japanese or Korean. */
+  static boolean cutsACharacter(String raw) {
+    return CUT_CHARACTER.matcher(raw).find();
+  }
+
   static boolean hasScriptWithBar(String raw) {
     return TO_SCRIPT_WITH_BAR.matcher(raw).find();
   }
@@ -119,6 +134,9 @@ final class Marc8Converter extends MarcPermissiveStreamReader {
   @Override
   public void cleanupBadFieldSeperators(byte[] field, Record record) {
     lastField = field;
+    if (!mendsDelimiters) {
+      return;
+    }
     String text = new String(field, StandardCharsets.ISO_8859_1);
     if (text.indexOf(ESCAPE) < 0) {
       super.cleanupBadFieldSeperators(field, record);

@@ -68,7 +68,7 @@ final class Marc8Fields {
     MarcRecord record = new MarcRecord(MarcRecord.Syntax.MARKUP);
     record.setLeader(layout.leader());
     if (all || Arrays.stream(special).anyMatch(layout::isControl)) {
-      Record converted = convert(bytes, layout, used, lostEscapes);
+      Record converted = convert(bytes, layout, used, lostEscapes, true);
       for (ControlField field : converted.getControlFields()) {
         record.addField(
             field.getTag(), field.getData(), MarcRecord.CONTROL + UsedTags.number(field.getTag()));
@@ -77,7 +77,7 @@ final class Marc8Fields {
       return record;
     }
     Iterator<DataField> converted =
-        convert(bytes, layout, special, false).getDataFields().iterator();
+        convert(bytes, layout, special, false, true).getDataFields().iterator();
     for (int field : used) {
       if (Arrays.binarySearch(special, field) >= 0) {
         add(converted.next(), record);
@@ -110,7 +110,13 @@ final class Marc8Fields {
       try {
         // marc4j mends a field only in a record that shows the loss.
         int[] fields = lostEscapes ? new int[] {stripped, field} : new int[] {field};
-        List<DataField> mended = convert(bytes, layout, fields, lostEscapes).getDataFields();
+        // A used field stays as its values were read. Elsewhere a delimiter is trusted if it can be
+        // one.
+        boolean mend =
+            lostEscapes
+                || layout.key(field) != MarcRecord.UNUSED
+                || Marc8Converter.cutsACharacter(raw);
+        List<DataField> mended = convert(bytes, layout, fields, lostEscapes, mend).getDataFields();
         if (mended.size() == fields.length) {
           MarcRecord record = new MarcRecord(MarcRecord.Syntax.MARKUP);
           converter.restoreCodes(mended.getLast());
@@ -172,7 +178,8 @@ final class Marc8Fields {
   }
 
   /** Hands marc4j some fields as a record with true lengths. */
-  private Record convert(byte[] bytes, Iso2709Layout layout, int[] fields, boolean lostEscapes) {
+  private Record convert(
+      byte[] bytes, Iso2709Layout layout, int[] fields, boolean lostEscapes, boolean mend) {
     StringBuilder directory = new StringBuilder();
     ByteWriter data = new ByteWriter(1024);
     for (int field : fields) {
@@ -194,7 +201,7 @@ final class Marc8Fields {
             .getBytes(StandardCharsets.ISO_8859_1));
     record.write(data.array(), 0, data.size());
     try {
-      return converter.convert(record);
+      return converter.convert(record, mend);
     } catch (RuntimeException e) {
       throw notMarc8();
     }

@@ -60,6 +60,11 @@ final class MarcCarrier {
   /** Whether there is one 338, which then is about the item itself. */
   private final boolean soleCarrierType;
 
+  /** The first 300, and the item's own extent in it. */
+  private final int extent;
+
+  private String firstExtent = "";
+
   /** The carrier of what only comes with the item, as a book's disc. */
   private String accompanying = "";
 
@@ -89,9 +94,9 @@ final class MarcCarrier {
       }
     }
     soleCarrierType = carrierTypes == 1;
-    int extent = record.find(300);
+    extent = record.find(300);
     if (extent >= 0) {
-      readAccompanying(extent);
+      readAccompanying();
     }
     for (int field = 0; field < record.fields(); field++) {
       int tag = record.key(field) - MarcRecord.CONTROL;
@@ -174,8 +179,9 @@ final class MarcCarrier {
     return stated.startsWith("micro") && !stated.equals(MICROFORM) ? stated : usual;
   }
 
-  private void readAccompanying(int extent) {
+  private void readAccompanying() {
     String[] parts = splitExtent(extent);
+    firstExtent = parts[0];
     String beside = text(extent, "e");
     if ((parts.length > 1 || !beside.isEmpty()) && type != 'm' && ofWords(parts[0]).isEmpty()) {
       accompanying = ofWords((parts.length > 1 ? parts[1] : "") + " " + beside);
@@ -184,8 +190,8 @@ final class MarcCarrier {
 
   /** The item's own extent, and that of what accompanies it if that follows. */
   private String[] splitExtent(int field) {
-    String extent = text(field, "a");
-    return extent.indexOf('+') < 0 ? new String[] {extent} : PLUS.split(extent, 2);
+    String whole = text(field, "a");
+    return whole.indexOf('+') < 0 ? new String[] {whole} : PLUS.split(whole, 2);
   }
 
   /** The carrier of a 007 or a 338, which are also given for what accompanies the item. */
@@ -224,7 +230,7 @@ final class MarcCarrier {
       case 250 -> name(ofLettering(describe(field, "a")));
       case 254, 347, 538 -> describe(field, "ab");
       case 300 -> {
-        name(ofWords(splitExtent(field)[0]));
+        name(ofWords(field == extent ? firstExtent : splitExtent(field)[0]));
         name(ofLettering(text(field, "b")));
         describe(field, "ac");
       }
@@ -235,14 +241,13 @@ final class MarcCarrier {
           name(alone ? carrier : own(carrier));
         }
         hasOtherVersion |= code.equals("nc");
-        description +=
-            switch (code) {
-              case "sd" -> " audio disc";
-              case "ss" -> " audiocassette";
-              case "vd" -> " videodisc";
-              case "vf" -> " videocassette";
-              default -> "";
-            };
+        switch (code) {
+          case "sd" -> description += " audio disc";
+          case "ss" -> description += " audiocassette";
+          case "vd" -> description += " videodisc";
+          case "vf" -> description += " videocassette";
+          default -> {}
+        }
       }
       case 340 -> name(ofLettering(text(field, "n")));
       case 530, 776 ->
@@ -309,6 +314,9 @@ final class MarcCarrier {
   }
 
   private static String ofLettering(String text) {
+    if (text.isEmpty()) {
+      return "";
+    }
     if (LARGE_PRINT_WORDS.anyIn(text)) {
       return LARGE_PRINT;
     }

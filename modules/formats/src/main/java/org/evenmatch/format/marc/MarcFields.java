@@ -11,7 +11,6 @@ import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.evenmatch.format.chunk.ChunkBuilder;
 import org.evenmatch.format.marc.MarcValues.Target;
@@ -119,8 +118,8 @@ final class MarcFields {
 
   private static final Pattern DECADE = Pattern.compile("[^0-9]*[0-9]{2,3}-");
 
-  /** A rule's field, and its codes without the sign for {@link #EACH}. */
-  private record Step(Target target, String codes, boolean each) {}
+  /** A rule's field, and the set of its codes. */
+  private record Step(Target target, long codes, boolean each) {}
 
   private static final Step[] NO_STEPS = {};
 
@@ -150,7 +149,7 @@ final class MarcFields {
       Step step =
           new Step(
               values.target(rule.name()),
-              rule.codes().replace(EACH, ""),
+              MarcRecord.codeSet(rule.codes()),
               rule.codes().startsWith(EACH));
       for (String tag : rule.tags().split(" ", -1)) {
         int number = Integer.parseInt(tag);
@@ -233,7 +232,8 @@ final class MarcFields {
 
   private void addDataField(MarcRecord record, int field, char level) {
     switch (record.key(field)) {
-      case 19 -> values.putEach(target(Computed.OCLC_FORMER), record, field, 'a');
+      case 19 ->
+          values.putEach(target(Computed.OCLC_FORMER), record, field, MarcRecord.codeSet("a"));
       case 35 -> {
         for (int at = record.firstSubfield(field); at < record.firstSubfield(field + 1); at++) {
           addSystemNumber(record.code(at), record.text(at).strip());
@@ -286,7 +286,9 @@ final class MarcFields {
           default -> MarcValues.clean(record.joined(field, "2"));
         });
     if (record.count(field, 'z') > 0) {
-      values.unhashed(() -> values.putEach(target(Computed.DOCUMENT_FORMER), record, field, 'z'));
+      long former = MarcRecord.codeSet("z");
+      values.unhashed(
+          () -> values.putEach(target(Computed.DOCUMENT_FORMER), record, field, former));
     }
   }
 
@@ -307,8 +309,11 @@ final class MarcFields {
       return;
     }
     for (Step step : ofTag) {
+      if (!record.hasAny(field, step.codes())) {
+        continue;
+      }
       if (step.each()) {
-        values.putEach(step.target(), record, field, step.codes().charAt(0));
+        values.putEach(step.target(), record, field, step.codes());
       } else {
         values.putJoined(step.target(), record, field, step.codes());
       }
@@ -378,12 +383,12 @@ final class MarcFields {
 
   /** Whether a round year only stands for an imprint's decade or century, such as "[189-?]". */
   private static boolean isGuess(MarcRecord record, String year) {
-    return year.endsWith("0")
-        && IntStream.range(0, record.fields())
-            .anyMatch(
-                field ->
-                    isImprint(record.key(field))
-                        && DECADE.matcher(record.joined(field, "c")).lookingAt());
+    for (int field = 0; year.endsWith("0") && field < record.fields(); field++) {
+      if (isImprint(record.key(field)) && DECADE.matcher(record.joined(field, "c")).lookingAt()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static boolean isImprint(int key) {

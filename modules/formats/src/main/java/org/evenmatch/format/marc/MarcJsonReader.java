@@ -3,6 +3,7 @@ package org.evenmatch.format.marc;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.Reader;
+import java.io.StringWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -14,22 +15,30 @@ import org.evenmatch.format.input.LineReader;
 import org.evenmatch.format.json.JsonLines;
 import org.evenmatch.format.whole.WholeField;
 import org.evenmatch.record.Text;
+import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
+import tools.jackson.core.ObjectWriteContext;
+import tools.jackson.core.json.JsonFactory;
 
 /** Reads MARC-in-JSON: one record a line, or indented records, alone or in an array. */
 public final class MarcJsonReader {
+
+  private static final JsonFactory JSON = new JsonFactory();
 
   private final ChunkBuilder records;
   private final MarcRecords marc;
   private final WorkingMemory memory = new WorkingMemory("reading the largest MARC record");
   private long recordStart;
 
-  /** Whether the parser is in a field that is not used. What is malformed there is passed over. */
+  /** Whether the parser is in a field that is not used. What is malformed there is set aside. */
   private boolean lenient;
 
   /** Whether the record in hand had such a part. */
-  private boolean passedOver;
+  private boolean malformed;
+
+  private MarcRecord record = new MarcRecord(MarcRecord.Syntax.MARKUP);
+  private String tag = "";
 
   public MarcJsonReader(ChunkBuilder records, MarcRecords marc) {
     this.records = records;
@@ -53,9 +62,9 @@ public final class MarcJsonReader {
   }
 
   private MarcRecord record(JsonParser json) {
-    MarcRecord record = marc.blank(MarcRecord.Syntax.MARKUP);
+    record = marc.blank(MarcRecord.Syntax.MARKUP);
     lenient = false;
-    passedOver = false;
+    malformed = false;
     recordStart = json.currentLocation().getCharOffset();
     members(
         json,
@@ -63,17 +72,13 @@ public final class MarcJsonReader {
           if (name.equals("leader")) {
             record.setLeader(MarcLeader.repaired(json.getString()));
           } else if (name.equals("fields")) {
-            listedMembers(json, tag -> field(json, tag, record));
+            listedMembers(json, key -> field(json, key));
           }
         });
-    if (passedOver) {
+    record.addStrays();
+    if (malformed) {
       record.markLossy();
-      records
-          .faults()
-          .flaw(
-              "id " + marc.idOf(record),
-              "a field is malformed",
-              marc.idOf(record) + " " + record.size());
+      records.faults().flaw("id " + marc.idOf(record), "a field is malformed");
     }
     return record;
   }
@@ -86,7 +91,8 @@ public final class MarcJsonReader {
     memory.need(MarcRecords.HEAP_PER_CHARACTER * characters);
   }
 
-  private void field(JsonParser json, String tag, MarcRecord record) {
+  private void field(JsonParser json, String name) {
+    tag = name;
     checkSize(json);
     int key = marc.tags().key(tag);
     lenient = key == MarcRecord.UNUSED;
@@ -94,13 +100,13 @@ public final class MarcJsonReader {
     if (lenient ? json.currentToken().isScalarValue() : tag.startsWith("00")) {
       record.addText(text(json));
     } else {
-      dataField(json, tag, record);
+      dataField(json);
     }
     record.endField(key);
     lenient = false;
   }
 
-  private void dataField(JsonParser json, String tag, MarcRecord record) {
+  private void dataField(JsonParser json) {
     char[] indicators = {' ', ' '};
     List<WholeField.Subfield> subfields = new ArrayList<>();
     boolean[] hasOthers = {false};
@@ -108,14 +114,15 @@ public final class MarcJsonReader {
         json,
         name -> {
           switch (name) {
-            case "ind1" -> indicators[0] = first(json.getValueAsString(""));
-            case "ind2" -> indicators[1] = first(json.getValueAsString(""));
+            case "ind1" -> indicators[0] = indicator(json);
+            case "ind2" -> indicators[1] = indicator(json);
             case "subfields" -> listedMembers(json, code -> addSubfield(json, code, subfields));
             default -> {
               hasOthers[0] = true;
+              record.keepStray(name + ": " + spelled(json), tag);
               records
                   .faults()
-                  .habit("field " + tag, "the member '" + Text.first(name, 40) + "' is unknown");
+                  .flaw("field " + tag, "the member '" + Text.first(name, 40) + "' is unknown");
             }
           }
         });
@@ -123,11 +130,9 @@ public final class MarcJsonReader {
       if (!lenient) {
         throw BadRecord.noSubfield(tag);
       }
-      passedOver = true;
+      malformed = true;
     }
-    if (hasOthers[0]) {
-      record.markLossy();
-    }
+
     record.addText(new String(indicators));
     subfields.forEach(subfield -> record.addSubfield(subfield.code(), subfield.text()));
   }
@@ -135,9 +140,11 @@ public final class MarcJsonReader {
   /** In a field that is not used, each text of a list or an object repeats the subfield. */
   private void addSubfield(JsonParser json, String code, List<WholeField.Subfield> subfields) {
     checkSize(json);
-    require(
+    if (!require(
         code.codePointCount(0, code.length()) <= 1,
-        "a subfield's key is its code, as in {\"a\": \"text\"}");
+        "a subfield's key is its code, as in {\"a\": \"text\"}")) {
+      record.keepStray(code.substring(1), tag);
+    }
     String text = text(json);
     if (!json.currentToken().isStructStart()) {
       subfields.add(new WholeField.Subfield(first(code), text));
@@ -157,8 +164,9 @@ public final class MarcJsonReader {
     if (require(json.isExpectedStartArrayToken(), "expected '['")) {
       while (json.nextToken() != JsonToken.END_ARRAY) {
         members(json, member);
-        json.skipChildren();
       }
+    } else {
+      record.keepStray(spelled(json), tag);
     }
   }
 
@@ -170,7 +178,36 @@ public final class MarcJsonReader {
         member.accept(name);
         json.skipChildren();
       }
+    } else {
+      record.keepStray(spelled(json), tag);
     }
+  }
+
+  private char indicator(JsonParser json) {
+    boolean scalar = json.currentToken().isScalarValue();
+    String text = scalar ? json.getValueAsString("") : " " + spelled(json);
+    if (text.length() > 1 && !text.substring(1).isBlank()) {
+      record.keepStray(text.substring(1), tag);
+    }
+    return first(text);
+  }
+
+  /** Reads the current value: a text as it is, and all else as JSON. */
+  private String spelled(JsonParser json) {
+    if (json.currentToken().isScalarValue()) {
+      return json.getValueAsString("null");
+    }
+    StringWriter text = new StringWriter();
+    try (JsonGenerator copy = JSON.createGenerator(ObjectWriteContext.empty(), text)) {
+      int depth = 0;
+      do {
+        checkSize(json);
+        copy.copyCurrentEventExact(json);
+        JsonToken token = json.currentToken();
+        depth += token.isStructStart() ? 1 : token.isStructEnd() ? -1 : 0;
+      } while (depth > 0 && json.nextToken() != null);
+    }
+    return text.toString();
   }
 
   private String text(JsonParser json) {
@@ -182,7 +219,7 @@ public final class MarcJsonReader {
     if (!holds && !lenient) {
       throw new BadRecord("this is not MARC-in-JSON: " + rule);
     }
-    passedOver |= !holds;
+    malformed |= !holds;
     return holds;
   }
 

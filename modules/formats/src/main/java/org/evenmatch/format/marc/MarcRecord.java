@@ -2,6 +2,7 @@ package org.evenmatch.format.marc;
 
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import org.evenmatch.base.ByteReader;
 import org.evenmatch.base.ByteSearch;
 import org.evenmatch.base.ByteWriter;
@@ -32,13 +33,22 @@ final class MarcRecord {
     MARKUP
   }
 
+  private static final long[] CODE_BITS =
+      IntStream.rangeClosed(0, 'z')
+          .map(
+              code -> Character.isUpperCase(code) ? -1 : Character.digit(code, Character.MAX_RADIX))
+          .mapToLong(bit -> bit < 0 ? 0 : 1L << bit)
+          .toArray();
+
   private static final byte NOT_ASCII = 0x7F;
+  private static final byte[] STRAY_START = "887  \u001Fa".getBytes(StandardCharsets.US_ASCII);
 
   private final ByteWriter bytes = new ByteWriter(2048);
   private Syntax syntax;
   private boolean hasLeader;
   private boolean lossy;
   private @Nullable MarcRecord original;
+  private final ByteWriter strays = new ByteWriter();
 
   private int fields;
   private int[] keys = new int[48];
@@ -46,6 +56,9 @@ final class MarcRecord {
   private int[] ends = new int[48];
   private int[] firstSubfields = new int[49];
   private boolean[] plain = new boolean[48];
+
+  /** The {@link #codeSet} of each field's subfields. */
+  private long[] codeSets = new long[48];
 
   private int subfields;
   private char[] codes = new char[48];
@@ -64,6 +77,7 @@ final class MarcRecord {
     hasLeader = false;
     lossy = false;
     original = null;
+    strays.truncate(0);
     fields = 0;
     subfields = 0;
     return this;
@@ -95,6 +109,33 @@ final class MarcRecord {
   /** Notes that something of the file's record is not in this one, or not as text. */
   void markLossy() {
     lossy = true;
+  }
+
+  /**
+   * Keeps text for which MARC has no place, until {@link #addStrays}.
+   *
+   * @param tag the field in which it stood, or ""
+   */
+  void keepStray(String text, String tag) {
+    lossy = true;
+    strays.write(STRAY_START);
+    MarcOriginal.writeText(text, strays);
+    if (!tag.isEmpty()) {
+      strays.writeByte(Constants.US);
+      MarcOriginal.writeText("2field " + tag, strays);
+    }
+    strays.writeByte(Constants.FT);
+  }
+
+  /** Ends the record with an 887, MARC's field for other data, for each stray text. */
+  void addStrays() {
+    for (int at = 0; at < strays.size(); ) {
+      int start = at + MarcOriginal.TAG_BYTES;
+      int end = ByteSearch.indexOf(strays.array(), Constants.FT, start, strays.size());
+      addField(strays.array(), at, start, end - start, UNUSED);
+      at = end + 1;
+    }
+    strays.truncate(0);
   }
 
   boolean isLossy() {
@@ -153,9 +194,11 @@ final class MarcRecord {
       starts = Arrays.copyOf(starts, 2 * fields);
       ends = Arrays.copyOf(ends, 2 * fields);
       plain = Arrays.copyOf(plain, 2 * fields);
+      codeSets = Arrays.copyOf(codeSets, 2 * fields);
       firstSubfields = Arrays.copyOf(firstSubfields, 2 * fields + 1);
     }
     starts[fields] = bytes.size();
+    codeSets[fields] = 0;
   }
 
   void endField(int key) {
@@ -207,6 +250,7 @@ final class MarcRecord {
       code = Character.toLowerCase(MarcOriginal.text(array, codeAt, start).charAt(0));
     }
     codes[subfields] = (char) code;
+    codeSets[fields] |= codeSet((char) code);
     valueStarts[subfields] = start;
     valueEnds[subfields++] = end;
   }
@@ -325,13 +369,26 @@ final class MarcRecord {
     return codes[subfield];
   }
 
-  /** Whether its code is one of a few. The JDK's search is slow to start. */
-  boolean hasCode(int subfield, String wanted) {
-    boolean found = false;
-    for (int i = 0; i < wanted.length(); i++) {
-      found |= wanted.charAt(i) == codes[subfield];
+  /** A bit for each digit and small letter among some codes. */
+  static long codeSet(String codes) {
+    long set = 0;
+    for (int i = 0; i < codes.length(); i++) {
+      set |= codeSet(codes.charAt(i));
     }
-    return found;
+    return set;
+  }
+
+  private static long codeSet(char code) {
+    return code < CODE_BITS.length ? CODE_BITS[code] : 0;
+  }
+
+  boolean hasCode(int subfield, long wanted) {
+    return (codeSet(codes[subfield]) & wanted) != 0;
+  }
+
+  /** Whether a field has a subfield with any of these codes. */
+  boolean hasAny(int field, long wanted) {
+    return (codeSets[field] & wanted) != 0;
   }
 
   int start(int subfield) {
@@ -356,7 +413,12 @@ final class MarcRecord {
   }
 
   /** The subfields with any of these codes, each stripped, with spaces between them. */
-  String joined(int field, String wanted) {
+  String joined(int field, String codes) {
+    long wanted = codeSet(codes);
+    return hasAny(field, wanted) ? joined(field, wanted) : "";
+  }
+
+  String joined(int field, long wanted) {
     String first = "";
     StringBuilder all = null;
     for (int at = firstSubfields[field]; at < firstSubfields[field + 1]; at++) {

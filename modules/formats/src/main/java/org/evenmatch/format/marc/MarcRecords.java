@@ -2,12 +2,11 @@ package org.evenmatch.format.marc;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -37,16 +36,11 @@ public final class MarcRecords {
   private static final String HOLDINGS = "uvxy";
   private static final String OTHER_TYPES = "qwz";
 
-  private static final int MOST_CONTINUED_FIELDS = 100_000;
-
   /** A full record of short fields has this much beside its directory. */
   private static final int LEAST_CONTINUED_BYTES = 40_000;
 
   /** What even the shortest record takes on the heap. */
   private static final int PART_BYTES = 4096;
-
-  /** Each continuation derives the row anew, from all fields so far. This bounds their sum. */
-  private static final long MOST_DERIVED_FIELDS = 50_000_000;
 
   /** A mark that no search tries, so that a flawed record is parsed and reported at each load. */
   private static final byte FLAWED = 4;
@@ -58,18 +52,15 @@ public final class MarcRecords {
   private final int idNumber;
   private final String idTag;
   private final @Nullable Character idCode;
+  private final @Nullable String suppressed;
   private final List<MarcRecord> blanks =
       Arrays.asList(new MarcRecord(Syntax.BINARY), new MarcRecord(Syntax.BINARY));
-
-  /** The control and id fields of a continued record, which its further parts may repeat. */
-  private final Set<String> repeated = new HashSet<>();
 
   /** The parts of a record whose id has not come yet. Its reject is held back meanwhile. */
   private final List<MarcRecord> unnamed = new ArrayList<>();
 
   private int unnamedBytes;
-  private boolean isContinued;
-  private long derivedFields;
+  private @Nullable ContinuedRecord continued;
 
   private @Nullable MarcRecord previous;
   private String previousId = "";
@@ -79,12 +70,10 @@ public final class MarcRecords {
   private boolean foundOthers;
   private boolean foundHoldings;
 
-  /**
-   * Starts a file.
-   *
-   * @param idPlace as {@code --id} names it, in lower case
-   */
-  public MarcRecords(ChunkBuilder records, String idPlace) {
+  /** Starts a file. */
+  public MarcRecords(ChunkBuilder records, ReadOptions options) {
+    String idPlace = options.idField();
+    suppressed = options.suppressed();
     this.records = records;
     fields = new MarcFields(records);
     originals = records.keepOriginals();
@@ -104,6 +93,7 @@ public final class MarcRecords {
               + idPlace);
     }
     used.add(Integer.toString(UNIMARC_TITLE));
+    Optional.ofNullable(suppressed).ifPresent(rule -> used.add(rule.substring(0, 3)));
     tags = new UsedTags(used);
     idNumber = UsedTags.number(idTag);
   }
@@ -134,12 +124,15 @@ public final class MarcRecords {
 
   /** Adds the record or its deletion, or passes over holdings. */
   void add(MarcRecord record, String id) {
+    if (suppressed != null && has(record, suppressed)) {
+      record.markDeleted();
+    }
     try {
       judge(record, id);
     } catch (BadRecord e) {
       previous = null;
       previousId = id;
-      throw e.withId(bookId(record, id)).in(id + record);
+      throw e.withId(bookId(record, id));
     }
   }
 
@@ -176,6 +169,10 @@ public final class MarcRecords {
           "the record is not bibliographic: its leader gives the type '" + type + "'");
     }
     if (joinsByControlNumber(record, id)) {
+      return;
+    }
+    if (id.isEmpty() && !records.sink().needsIds() && !record.isDeleted()) {
+      keep(record, id);
       return;
     }
     if (id.isEmpty()) {
@@ -346,11 +343,22 @@ public final class MarcRecords {
     if (idCode == null || record.has(MarcRecord.CONTROL + idNumber)) {
       return Text.strip(record.control(idNumber));
     }
+    return firstValue(record, idNumber, idCode, _ -> true);
+  }
+
+  /** Takes a subfield and its value as TAG$C=VALUE. */
+  private static boolean has(MarcRecord record, String rule) {
+    int tag = Integer.parseInt(rule, 0, 3, 10);
+    return !firstValue(record, tag, rule.charAt(4), rule.substring(6)::equals).isEmpty();
+  }
+
+  private static String firstValue(MarcRecord record, int tag, char code, Predicate<String> fits) {
     for (int field = 0; field < record.fields(); field++) {
-      int end = record.key(field) == idNumber ? record.firstSubfield(field + 1) : 0;
+      int end = record.key(field) == tag ? record.firstSubfield(field + 1) : 0;
       for (int at = record.firstSubfield(field); at < end; at++) {
         // The code as it is written, since local fields use $A and $a for different things.
-        if (record.bytes()[record.start(at) - 1] == idCode) {
+        if (record.bytes()[record.start(at) - 1] == code
+            && fits.test(Text.strip(record.text(at)))) {
           return Text.strip(record.text(at));
         }
       }
@@ -380,37 +388,14 @@ public final class MarcRecords {
   private void extend(MarcRecord first, MarcRecord rest) {
     // The latest row will no longer be what its own bytes give.
     records.digests().remove(records.rows() - 1);
-    MarcRecord whole = isContinued ? first.original() : startContinued(first);
+    continued = continued != null ? continued : new ContinuedRecord(first, idTag);
+    MarcRecord whole = first.original();
     int before = whole.size();
-    MarcRecord part = rest.original();
-    if (before + part.size() > InputLimits.CONTINUED_RECORD_BYTES) {
-      throw new BadRecord(
-          "a continued record is over the limit of "
-              + (InputLimits.CONTINUED_RECORD_BYTES >> 20)
-              + " MiB");
-    }
-    for (int field = 0; field < part.fields(); field++) {
-      if (!repeated.contains(part.spelling(field))) {
-        whole.addField(part, field, MarcRecord.UNUSED);
-      }
-    }
-    int[] more = dataFields(rest).filter(field -> rest.key(field) != idNumber).toArray();
-    if (more.length == 0) {
+    if (!continued.add(rest)) {
       originals.amendLatest(before, whole.bytes(), whole.size());
       return;
     }
-    long fields = dataFields(first).count() + more.length;
-    derivedFields += fields;
-    if (derivedFields > MOST_DERIVED_FIELDS) {
-      throw new BadRecord("a record is continued too often for its " + fields + " fields");
-    }
-    if (fields > MOST_CONTINUED_FIELDS) {
-      throw new BadRecord(
-          "a continued record is over the limit of " + MOST_CONTINUED_FIELDS + " fields");
-    }
-    for (int field : more) {
-      first.addField(rest, field, rest.key(field));
-    }
+    records.sink().continued(records.rows() - 1);
     addRow(first, previousId);
     if (records.rows() > 1) {
       // The new row displaces the one before it, of whose original only the leader stays.
@@ -419,36 +404,12 @@ public final class MarcRecords {
     originals.add(records.rows() - 1, whole.bytes(), whole.size());
   }
 
-  /** Gives the record an original of its own, which grows apart from its used fields. */
-  private MarcRecord startContinued(MarcRecord first) {
-    derivedFields = 0;
-    MarcRecord read = first.original();
-    MarcRecord whole = new MarcRecord(Syntax.MARKUP);
-    whole.setLeader(read.leader());
-    repeated.clear();
-    for (int field = 0; field < read.fields(); field++) {
-      whole.addField(read, field, MarcRecord.UNUSED);
-      String spelling = read.spelling(field);
-      if (spelling.startsWith("00") || spelling.startsWith(idTag)) {
-        repeated.add(spelling);
-      }
-    }
-    first.setOriginal(whole);
-    isContinued = true;
-    return whole;
-  }
-
-  private static IntStream dataFields(MarcRecord record) {
-    return IntStream.range(0, record.fields())
-        .filter(field -> MarcRecord.isData(record.key(field)));
-  }
-
   private void keep(MarcRecord record, String id) {
     addRow(record, id);
     originals.add(records.rows() - 1, record.original().bytes(), record.original().size());
     previous = record;
     previousId = id;
-    isContinued = false;
+    continued = null;
     latestIsLossy = false;
     latestIsFlawed = false;
     noteLoss(record, id);

@@ -16,7 +16,7 @@ public final class MarcRevisions {
   /**
    * This program's reader. Reader N came with release 0.N.0, and 3 also stands for earlier ones.
    */
-  public static final int READER = 7;
+  public static final int READER = 8;
 
   private static final Map<Integer, String> ADDED =
       Map.of(

@@ -68,7 +68,7 @@ public final class MarcTextReader {
   private long count;
 
   /** The record's lines so far. */
-  private final StringBuilder content = new StringBuilder();
+  private long recordChars;
 
   private boolean afterBlank;
 
@@ -144,7 +144,7 @@ public final class MarcTextReader {
       endRecord();
     }
     spoil(lines, new BadRecord("the record breaks off in " + lines.position()));
-    content.append(line, 0, start);
+    recordChars += start;
     return line.substring(start);
   }
 
@@ -161,11 +161,11 @@ public final class MarcTextReader {
     }
     boolean first = record == null;
     MarcRecord open = open(lines);
-    if (content.length() + line.length() > InputLimits.RECORD_BYTES) {
+    if (recordChars + line.length() > InputLimits.RECORD_BYTES) {
       throw BadRecord.tooLarge();
     }
-    memory.need(MarcRecords.HEAP_PER_CHARACTER * (content.length() + line.length()));
-    content.append(line).append('\n');
+    memory.need(MarcRecords.HEAP_PER_CHARACTER * (recordChars + line.length()));
+    recordChars += line.length() + 1;
     if (tag.isEmpty()) {
       throw new BadRecord(lines.position() + " does not start with = and a tag, as .mrk lines do");
     }
@@ -270,7 +270,7 @@ public final class MarcTextReader {
     if (record == null) {
       record = marc.blank(MarcRecord.Syntax.LINES);
       position = "record " + ++count + " at " + lines.position();
-      content.setLength(0);
+      recordChars = 0;
       lateId = false;
     }
     return record;
@@ -286,7 +286,7 @@ public final class MarcTextReader {
       }
       marc.add(record);
     } catch (BadRecord e) {
-      records.reject(position, e.in(content));
+      records.reject(position, e);
     }
     previousLengthHeld = lacking == 0;
     record = null;

@@ -2,7 +2,6 @@ package org.evenmatch.format.marc;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
-import java.nio.charset.StandardCharsets;
 import java.text.Normalizer;
 import java.util.Base64;
 import java.util.Map;
@@ -71,10 +70,10 @@ final class MarcValues {
     records.addChecked(target.field(), text, 0, text.length);
   }
 
-  /** Gives one value for each subfield with this code. */
-  void putEach(Target target, MarcRecord record, int field, char code) {
+  /** Gives one value for each subfield with one of these codes. */
+  void putEach(Target target, MarcRecord record, int field, long codes) {
     for (int at = record.firstSubfield(field); at < record.firstSubfield(field + 1); at++) {
-      if (record.code(at) != code) {
+      if (!record.hasCode(at, codes)) {
         continue;
       }
       if (record.isPlain(field)) {
@@ -86,7 +85,7 @@ final class MarcValues {
   }
 
   /** Gives {@link MarcRecord#joined} as one value. */
-  void putJoined(Target target, MarcRecord record, int field, String codes) {
+  void putJoined(Target target, MarcRecord record, int field, long codes) {
     if (!record.isPlain(field)) {
       put(target, record.joined(field, codes));
       return;
@@ -212,7 +211,7 @@ final class MarcValues {
         value.indexOf('&') < 0
             ? value
             : REFERENCE.matcher(value).replaceAll(MarcValues::referenced);
-    if (text.getBytes(StandardCharsets.UTF_8).length != text.length()) {
+    if (!isComposed(text)) {
       // Two-letter ligatures and tildes come as one mark or as two halves.
       text =
           text.replace('\uFE20', '\u0361')
@@ -226,6 +225,15 @@ final class MarcValues {
       end--;
     }
     return text.substring(0, end).strip();
+  }
+
+  /** No character below the combining marks is changed by NFC, alone or beside another. */
+  private static boolean isComposed(String text) {
+    int highest = 0;
+    for (int i = 0; i < text.length(); i++) {
+      highest = Math.max(highest, text.charAt(i));
+    }
+    return highest < '\u0300';
   }
 
   private static String referenced(MatchResult reference) {

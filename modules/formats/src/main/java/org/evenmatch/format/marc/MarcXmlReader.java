@@ -1,10 +1,12 @@
 package org.evenmatch.format.marc;
 
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.Reader;
 import java.io.UnsupportedEncodingException;
 import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -12,6 +14,7 @@ import org.apache.commons.io.input.ProxyInputStream;
 import org.evenmatch.base.WorkingMemory;
 import org.evenmatch.format.BadRecord;
 import org.evenmatch.format.InputLimits;
+import org.evenmatch.format.OaiHeader;
 import org.evenmatch.format.ReadOptions;
 import org.evenmatch.format.chunk.ChunkBuilder;
 import org.evenmatch.record.KnownRecords;
@@ -44,6 +47,10 @@ public final class MarcXmlReader extends DefaultHandler {
     boolean hasHeader;
     boolean deleted;
     String identifier = "";
+    long datestamp = OaiHeader.UNDATED;
+
+    /** Whether no newer version came before it. Null until the sink has been asked. */
+    @Nullable Boolean latest;
 
     Frame(String namespace, int depth, int line) {
       this.namespace = namespace;
@@ -65,7 +72,14 @@ public final class MarcXmlReader extends DefaultHandler {
   /** The record in one of whose fields the parser is. */
   private @Nullable MarcXmlRecord inField;
 
-  private @Nullable StringBuilder identifier;
+  /** The text of the header's identifier or datestamp, while the parser is in one. */
+  private @Nullable StringBuilder headerText;
+
+  /** The text of an SRU record's data, until an element shows that it is not packed as a string. */
+  private @Nullable StringBuilder packed;
+
+  private boolean unpacking;
+
   private boolean inHeader;
   private boolean foundMarc;
   private int depth;
@@ -103,8 +117,10 @@ public final class MarcXmlReader extends DefaultHandler {
       throw records.unreadable("line 1", "unknown encoding " + e.getMessage());
     }
     headers.flush();
-    if (!foundMarc && !response.isEmptyList()) {
-      throw records.unreadable("line 1", "this XML holds no MARC records");
+    if (!foundMarc && !response.isEmptyList() && !search.hasNoHits()) {
+      throw records.unreadable(
+          "line 1",
+          Objects.requireNonNullElse(search.diagnostic(), "this XML holds no MARC records"));
     }
   }
 
@@ -113,6 +129,10 @@ public final class MarcXmlReader extends DefaultHandler {
     depth++;
     afterStartTag = true;
     search.start(name);
+    packed =
+        name.equals("recordData") && inField == null && !frames.isEmpty() && !unpacking
+            ? new StringBuilder()
+            : null;
     Frame frame = frames.isEmpty() ? null : frames.getLast();
     if (name.equals("record")) {
       noteNesting();
@@ -147,8 +167,8 @@ public final class MarcXmlReader extends DefaultHandler {
       inHeader = true;
       frame.hasHeader = true;
       frame.deleted = "deleted".equalsIgnoreCase(attributes.getValue("status"));
-    } else if (name.equals("identifier") && inHeader) {
-      identifier = new StringBuilder();
+    } else if (inHeader && (name.equals("identifier") || name.equals("datestamp"))) {
+      headerText = new StringBuilder();
     }
   }
 
@@ -173,8 +193,10 @@ public final class MarcXmlReader extends DefaultHandler {
     }
     if (inField != null) {
       inField.characters(chars, start, length);
-    } else if (identifier != null) {
-      identifier.append(chars, start, length);
+    } else if (headerText != null) {
+      headerText.append(chars, start, length);
+    } else if (packed != null) {
+      packed.append(chars, start, length);
     } else if (frames.isEmpty()) {
       response.characters(chars, start, length);
     } else {
@@ -187,6 +209,9 @@ public final class MarcXmlReader extends DefaultHandler {
 
   @Override
   public void endElement(String uri, String name, String qualified) {
+    if (packed != null) {
+      unpack(packed.toString().strip());
+    }
     depth--;
     if (inField == null) {
       search.end(name, line());
@@ -206,13 +231,34 @@ public final class MarcXmlReader extends DefaultHandler {
       response.end(name, line());
     } else if (frames.getLast().depth > depth) {
       endRecord(frames.removeLast());
-    } else if (name.equals("identifier") && identifier != null) {
-      String text = XmlSource.marked(identifier.toString().strip());
+    } else if (name.equals("identifier") && headerText != null) {
+      String text = XmlSource.marked(headerText.toString().strip());
       frames.getLast().identifier = text.substring(0, Math.min(text.length(), LONGEST_IDENTIFIER));
-      identifier = null;
+      headerText = null;
+    } else if (name.equals("datestamp") && headerText != null) {
+      frames.getLast().datestamp = OaiEnvelope.seconds(headerText.toString());
+      headerText = null;
     } else if (name.equals("header")) {
       inHeader = false;
     }
+  }
+
+  /** Reads a record that SRU has packed as a string, as if its elements stood in its place. */
+  private void unpack(String xml) {
+    packed = null;
+    if (!xml.startsWith("<")) {
+      return;
+    }
+    unpacking = true;
+    try {
+      InputStream bytes = new ByteArrayInputStream(xml.getBytes(StandardCharsets.UTF_8));
+      new XmlDocument(new XmlSource(bytes, StandardCharsets.UTF_8, STRETCH), this).parse();
+    } catch (SAXParseException | IOException e) {
+      throw records.unreadable(
+          "line " + line(),
+          "the XML that is packed as a string is not well-formed: " + e.getMessage());
+    }
+    unpacking = false;
   }
 
   private void endRecord(Frame frame) {
@@ -235,14 +281,14 @@ public final class MarcXmlReader extends DefaultHandler {
     try {
       if (frame.marc != null) {
         add(frame.marc, envelope(frame));
-        for (String text : frame.marc.leftOut()) {
-          records
-              .faults()
-              .habit(position(frame.line), "the record has no place for '" + text + "'");
+        for (String text : frame.marc.misplaced()) {
+          records.faults().flaw(position(frame.line), "the record has no place for '" + text + "'");
         }
       } else if (frame.deleted) {
         foundMarc = true;
-        headers.deleted(frame.identifier, position(frame.line));
+        if (isLatest(frame, frame.identifier)) {
+          headers.deleted(frame.identifier, position(frame.line));
+        }
       } else if (frame.hasHeader) {
         throw new BadRecord(
             "the OAI-PMH record holds no MARC record; harvest a MARCXML metadataPrefix");
@@ -250,8 +296,7 @@ public final class MarcXmlReader extends DefaultHandler {
         throw new BadRecord("the record has no MARC leader or fields");
       }
     } catch (BadRecord e) {
-      String fields = frame.marc == null ? "" : frame.marc.record().toString();
-      records.reject(position(frame.line), e.in(envelope(frame).identifier + fields));
+      records.reject(position(frame.line), e);
     }
   }
 
@@ -263,7 +308,7 @@ public final class MarcXmlReader extends DefaultHandler {
   }
 
   private void add(MarcXmlRecord read, Frame envelope) {
-    read.endGap();
+    read.endRecord();
     MarcRecord record = read.record();
     String named = envelope.identifier;
     String id =
@@ -280,7 +325,28 @@ public final class MarcXmlReader extends DefaultHandler {
     if (!named.isEmpty() && !id.isEmpty() && MarcRecords.isBibliographic(record)) {
       headers.live(named, id);
     }
-    marcRecords.add(record, id);
+    if (named.isEmpty()
+        && search.isInResponse()
+        && !frames.isEmpty()
+        && MarcRecords.isBibliographic(record)) {
+      // SRU has no dates, but its pages may overlap too.
+      isLatest(frames.getFirst(), id);
+    }
+    if (isLatest(envelope, named)) {
+      marcRecords.add(record, id);
+    }
+  }
+
+  /** Asks once for each header, under which a record may have holdings or continuations. */
+  private boolean isLatest(Frame envelope, String name) {
+    if (envelope.latest == null) {
+      envelope.latest =
+          name.isEmpty()
+              || records
+                  .sink()
+                  .isLatest(new OaiHeader(name, envelope.datestamp, response.responseDate()));
+    }
+    return envelope.latest;
   }
 
   private int line() {

@@ -23,7 +23,7 @@ final class MarcXmlRecord {
   private static final int PIECE = 1 << 16;
 
   private final UsedTags usedTags;
-  private final Set<String> leftOut = new LinkedHashSet<>();
+  private final Set<String> misplaced = new LinkedHashSet<>();
   private final MarcRecord record = new MarcRecord(MarcRecord.Syntax.MARKUP);
   private final StringBuilder text = new StringBuilder();
   private @Nullable BadRecord fault;
@@ -139,8 +139,8 @@ final class MarcXmlRecord {
 
   /**
    * Text beside the subfields would be missing from derived values. In an unused field it stays
-   * where it stands. A stray sign is left out as a loss, and an escaped line end as none, unless
-   * the field has nothing else.
+   * where it stands. A stray sign is set aside, and an escaped line end is dropped, unless the
+   * field has nothing else.
    */
   private void takeStrayText(boolean alone) {
     if (!element.equals("datafield") || Text.isBlank(text)) {
@@ -148,7 +148,7 @@ final class MarcXmlRecord {
     }
     String stray = ESCAPED_SPACE.matcher(text).replaceAll("");
     if (!alone && stray.codePoints().noneMatch(Character::isLetterOrDigit)) {
-      leaveOut(stray);
+      setAside(XmlSource.marked(stray), tag);
       return;
     }
     if (key == MarcRecord.UNUSED) {
@@ -158,22 +158,29 @@ final class MarcXmlRecord {
     }
   }
 
-  private void leaveOut(CharSequence stray) {
+  private void setAside(String stray, String inTag) {
     if (!Text.isBlank(stray) && !Text.isBlank(ESCAPED_SPACE.matcher(stray).replaceAll(""))) {
-      record.markLossy();
-      leftOut.add(Text.first(stray.toString().strip(), LONGEST_QUOTED));
+      record.keepStray(stray.strip(), inTag);
+      misplaced.add(Text.first(stray.strip(), LONGEST_QUOTED));
     }
   }
 
   /** The starts of the texts for which the record had no place. */
-  Set<String> leftOut() {
-    return leftOut;
+  Set<String> misplaced() {
+    return misplaced;
   }
 
   /** Ends the text between two fields, for which a record has no place. */
-  void endGap() {
-    leaveOut(text);
+  private void endGap() {
+    if (!Text.isBlank(text)) {
+      setAside(XmlSource.marked(text.toString()), "");
+    }
     text.setLength(0);
+  }
+
+  void endRecord() {
+    endGap();
+    record.addStrays();
   }
 
   private void keep(String value) {
@@ -219,7 +226,7 @@ final class MarcXmlRecord {
       return ' ';
     }
     String marked = XmlSource.marked(value);
-    leaveOut(marked.substring(1));
+    setAside(marked.substring(1), tag);
     return marked.charAt(0);
   }
 }

@@ -1,6 +1,18 @@
 package org.evenmatch.format.marc;
 
+import java.time.DateTimeException;
+import java.time.OffsetDateTime;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeFormatterBuilder;
+import java.time.temporal.ChronoField;
+import java.time.temporal.TemporalAccessor;
+import java.util.Locale;
 import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.evenmatch.format.OaiHeader;
 import org.evenmatch.format.OaiPage;
 import org.evenmatch.format.chunk.ChunkBuilder;
 import org.evenmatch.record.Text;
@@ -14,7 +26,25 @@ final class OaiEnvelope {
   /** The answer on a night without changes. */
   private static final String NO_RECORDS = "noRecordsMatch";
 
-  private final ChunkBuilder records;
+  private static final DateTimeFormatter DATESTAMP =
+      new DateTimeFormatterBuilder()
+          .parseCaseInsensitive()
+          .append(DateTimeFormatter.ISO_LOCAL_DATE)
+          .optionalStart()
+          .appendLiteral('T')
+          .append(DateTimeFormatter.ISO_LOCAL_TIME)
+          .optionalEnd()
+          .optionalStart()
+          .parseLenient()
+          .appendOffset("+HH", "Z")
+          .optionalEnd()
+          .parseDefaulting(ChronoField.HOUR_OF_DAY, 0)
+          .parseDefaulting(ChronoField.OFFSET_SECONDS, 0)
+          .toFormatter(Locale.ROOT);
+
+  private final String file;
+  private final Consumer<OaiPage> pages;
+  private final ObjIntConsumer<String> errors;
   private final StringBuilder text = new StringBuilder();
   private boolean inResponse;
   private boolean inPage;
@@ -22,18 +52,39 @@ final class OaiEnvelope {
   private @Nullable String error;
   private String set = "";
   private String asked = "";
-  private String from = "";
+  private String period = "";
+  private long responseDate = OaiHeader.UNDATED;
   private long cursor = -1;
   private long listSize = -1;
   private long count;
 
   OaiEnvelope(ChunkBuilder records) {
-    this.records = records;
+    this(
+        records.fileName(),
+        page -> records.sink().harvested(page),
+        (cause, line) -> {
+          throw records.unreadable("line " + line, cause + "; harvest again");
+        });
+  }
+
+  /** Passes on each page, and each error with its line. */
+  OaiEnvelope(String file, Consumer<OaiPage> pages, ObjIntConsumer<String> errors) {
+    this.file = file;
+    this.pages = pages;
+    this.errors = errors;
+  }
+
+  boolean isNoMatch() {
+    return NO_RECORDS.equals(error);
   }
 
   /** Whether the server has answered that there are no records. */
   boolean isEmptyList() {
     return emptyList;
+  }
+
+  long responseDate() {
+    return responseDate;
   }
 
   void start(String name, Attributes attributes) {
@@ -43,7 +94,11 @@ final class OaiEnvelope {
       case "request" -> {
         set = value(attributes, "set");
         asked = value(attributes, "resumptionToken");
-        from = value(attributes, "from");
+        period =
+            Stream.of("from", "until")
+                .filter(bound -> !value(attributes, bound).isEmpty())
+                .map(bound -> bound + " " + Text.first(value(attributes, bound), LONGEST_TEXT))
+                .collect(Collectors.joining(" "));
       }
       case "ListRecords" -> inPage = true;
       case "resumptionToken" -> {
@@ -68,13 +123,8 @@ final class OaiEnvelope {
   }
 
   void end(String name, int line) {
-    if (name.equals("request") && !from.isEmpty()) {
-      // A whole harvest may name a fixed early date.
-      records
-          .faults()
-          .habit(
-              "line " + line,
-              "the harvest has only the changes from " + Text.first(from, LONGEST_TEXT));
+    if (name.equals("responseDate")) {
+      responseDate = seconds(text.toString());
     } else if (name.equals("resumptionToken")) {
       endPage(text.toString().strip());
     } else if (name.equals("ListRecords") && inPage) {
@@ -83,26 +133,35 @@ final class OaiEnvelope {
       emptyList = true;
       endPage("");
     } else if (name.equals("error") && error != null) {
-      throw records.unreadable(
-          "line " + line,
-          "the OAI-PMH server answered with the error %s (%s); harvest again"
+      errors.accept(
+          "the OAI-PMH server answered with the error %s (%s)"
               .formatted(
                   Text.first(error, LONGEST_TEXT),
-                  Text.first(text.toString().strip(), LONGEST_TEXT)));
+                  Text.first(text.toString().strip(), LONGEST_TEXT)),
+          line);
     }
     text.setLength(0);
   }
 
   private void endPage(String next) {
-    records
-        .sink()
-        .harvested(new OaiPage(records.fileName(), set, asked, next, cursor, listSize, count));
+    emptyList |= inResponse && count == 0;
+    pages.accept(new OaiPage(file, set, period, asked, next, cursor, listSize, count));
     // A harvester may join the pages under the first page's request.
     asked = asked.isEmpty() ? "" : next;
     inPage = false;
     cursor = -1;
     listSize = -1;
     count = 0;
+  }
+
+  /** Reads a day, or a time with any offset. One without an offset is in UTC, as all should be. */
+  static long seconds(String text) {
+    try {
+      TemporalAccessor time = DATESTAMP.parse(text.strip().replace(' ', 'T'));
+      return OffsetDateTime.from(time).toEpochSecond();
+    } catch (DateTimeException _) {
+      return OaiHeader.UNDATED;
+    }
   }
 
   static long number(String text) {

@@ -106,7 +106,7 @@ final class OaiHeaders {
         marc.delete(idOf(deletion));
         firstApplied = firstApplied == null ? deletion : firstApplied;
       } catch (BadRecord e) {
-        records.reject(deletion.position(), e.in(deletion.identifier()));
+        records.reject(deletion.position(), e);
       }
     }
     waiting.clear();

@@ -2,6 +2,7 @@ package org.evenmatch.format.marc;
 
 import org.evenmatch.format.OaiPage;
 import org.evenmatch.format.chunk.ChunkBuilder;
+import org.jspecify.annotations.Nullable;
 
 /** Reads an SRU response's place in its result, and reports that as a page of a harvest. */
 final class SruEnvelope {
@@ -14,12 +15,30 @@ final class SruEnvelope {
   private long next = -1;
   private long count;
   private boolean inDiagnostics;
+  private boolean inResponse;
+  private boolean noHits;
+  private @Nullable String diagnostic;
 
   SruEnvelope(ChunkBuilder records) {
     this.records = records;
   }
 
+  boolean isInResponse() {
+    return inResponse;
+  }
+
+  /** Whether the server has found nothing, and has no complaint either. */
+  boolean hasNoHits() {
+    return noHits && diagnostic == null;
+  }
+
+  /** The server's latest complaint. */
+  @Nullable String diagnostic() {
+    return diagnostic;
+  }
+
   void start(String name) {
+    inResponse |= name.equals("searchRetrieveResponse");
     text.setLength(0);
     inDiagnostics |= name.equals("diagnostics");
   }
@@ -37,9 +56,8 @@ final class SruEnvelope {
       case "diagnostics" -> inDiagnostics = false;
       case "uri", "message" -> {
         if (inDiagnostics) {
-          records
-              .faults()
-              .habit("line " + line, "the SRU server reports " + text.toString().strip());
+          diagnostic = "the SRU server reports " + text.toString().strip();
+          records.faults().flaw("line " + line, diagnostic);
         }
       }
       case "searchRetrieveResponse" -> endPage();
@@ -52,7 +70,11 @@ final class SruEnvelope {
     long after = next > 0 || first < 0 ? next : first + count;
     String token = after > 0 && after <= total ? Long.toString(after) : "";
     long cursor = after > 0 ? after - 1 - count : -1;
-    records.sink().harvested(new OaiPage(records.fileName(), "", "", token, cursor, total, count));
+    records
+        .sink()
+        .harvested(new OaiPage(records.fileName(), "", "", "", token, cursor, total, count));
+    noHits |= total == 0;
+    inResponse = false;
     total = -1;
     first = -1;
     next = -1;

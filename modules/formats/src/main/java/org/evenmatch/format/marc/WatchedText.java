@@ -7,7 +7,7 @@ import org.evenmatch.format.chunk.FileFaults;
 
 /**
  * Reports the flaws of MARC in a text form, also in the parts that its parser passes over or keeps
- * unchecked. A flaw is known by the text around it, up to the nearest line end or markup.
+ * unchecked.
  */
 final class WatchedText extends Reader {
   private final Reader in;
@@ -58,7 +58,7 @@ final class WatchedText extends Reader {
     if (undecoded || noText) {
       keep(chars, start, end);
       if (undecoded) {
-        faults.undecodable("line " + line, value.toString());
+        faults.undecodable("line " + line);
       } else {
         faults.noText("line " + line, value.toString());
       }

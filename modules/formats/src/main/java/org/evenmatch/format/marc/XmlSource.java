@@ -60,7 +60,7 @@ final class XmlSource extends Reader {
     this.stretch = stretch;
   }
 
-  private static Charset declared(InputStream bytes) throws IOException {
+  static Charset declared(InputStream bytes) throws IOException {
     bytes.mark(DECLARATION_BYTES);
     byte[] head = bytes.readNBytes(DECLARATION_BYTES);
     bytes.reset();

@@ -10,7 +10,7 @@ import tools.jackson.databind.json.JsonMapper;
 /**
  * What a file's metadata tells of the data frame that it was written from.
  *
- * @param types those of its columns of text or of zoned times, which may have become folders
+ * @param types those of its columns of text, fractions or times, which may have become folders
  */
 record PandasFrame(PandasIndex index, Map<String, HivePartitions.Type> types) {
   /** Python writes NaN in a frame's attributes as it is. */
@@ -29,7 +29,9 @@ record PandasFrame(PandasIndex index, Map<String, HivePartitions.Type> types) {
       } else if (!zone.isEmpty()) {
         types.put(
             name,
-            text -> HivePartitions.Type.zoned(ArrowHints.zone(name, zone).zone()).values(text));
+            text -> HivePartitions.Type.zoned(ArrowHints.zone(name, zone).zone()).value(text));
+      } else if (column.path("pandas_type").asString("").matches("float[0-9]*|decimal|datetime")) {
+        types.put(name, HivePartitions.Type.TYPED);
       }
     }
     return new PandasFrame(PandasIndex.of(frame, rows), types);

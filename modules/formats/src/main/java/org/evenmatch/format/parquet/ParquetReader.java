@@ -70,9 +70,13 @@ final class ParquetReader {
       findFields(file);
       file.frame().types().forEach(records::typeFolder);
       boolean rangeIsId = range != null && records.field(range.name()).equals(records.id());
-      if (!fields.contains(records.id()) && !rangeIsId && !records.sink().numbersRows()) {
+      boolean needsId = !records.sink().numbersRows() && !records.mayLackIds();
+      if (!fields.contains(records.id()) && !rangeIsId && needsId) {
         throw new BadRecord(
-            "there is no column '" + records.id().name() + "'; name the id column with --id");
+            "there is no column '"
+                + records.id().name()
+                + "'; name the id column with --id"
+                + BadRecord.WITHOUT_IDS);
       }
       if (end == file.groups() && (first < end || end == 0) && parse(file::isJoined)) {
         throw new BadRecord("several Parquet files were joined; load them apart, or as a folder");

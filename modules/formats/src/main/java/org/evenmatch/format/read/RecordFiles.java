@@ -14,6 +14,7 @@ import org.evenmatch.format.PieceReaders;
 import org.evenmatch.format.ReadOptions;
 import org.evenmatch.format.ReaderState;
 import org.evenmatch.format.RecordSink;
+import org.evenmatch.format.RejectedRecord;
 import org.evenmatch.format.chunk.ChunkBuilder;
 import org.evenmatch.format.chunk.LongIds;
 import org.evenmatch.format.input.Archives;
@@ -114,6 +115,9 @@ public final class RecordFiles {
       throw Failure.badInput(
           fileName + ": MARC records need --source, because libraries reuse each other's numbers");
     }
+    if (!format.isMarc() && options.suppressed() != null) {
+      throw Failure.badInput(fileName + " is not MARC, so --suppressed cannot apply to it");
+    }
     Piece file = new Piece(fileName, format, options, ReaderState.start(sink), 0, null);
     PieceReaders readers = sink.readers();
     ZeroBlocks bytes = new ZeroBlocks(upload.bytes());
@@ -123,9 +127,9 @@ public final class RecordFiles {
             new ParquetSplitter(file, tempDir, sink).read(upload.bytes(), footer);
           } else if (readers != null && RecordBoundaries.arePossible(file, upload.head())) {
             StreamSplitter.Rest rest = StreamSplitter.read(file, bytes, readers, sink);
-            readEnd(upload, rest.piece(), rest.bytes(), sink);
+            readEnd(rest.piece(), rest.bytes(), sink);
           } else {
-            readEnd(upload, file, bytes, sink);
+            readEnd(file, bytes, sink);
           }
         });
     if (bytes.found() && !TAKE_ZEROS.contains(format)) {
@@ -134,12 +138,15 @@ public final class RecordFiles {
     sink.ended(fileName, format);
   }
 
-  private static void readEnd(UnpackedInput upload, Piece piece, InputStream in, RecordSink sink)
-      throws IOException {
+  private static void readEnd(Piece piece, InputStream in, RecordSink sink) throws IOException {
     ChunkBuilder records = ChunkBuilder.of(piece, sink);
     readStream(piece, in, records, true);
+    RejectedRecord last = records.faults().justRejected();
+    if (last != null && last.id() != null) {
+      sink.endedWithReject(last.id());
+    }
     if (records.faults().isOpen()) {
-      sink.endedOpen(piece.file(), !upload.isPlain());
+      sink.endedOpen(piece.file());
     }
   }
 
@@ -173,11 +180,7 @@ public final class RecordFiles {
   private static @Nullable ReaderState readTable(
       Piece piece, InputStream in, ChunkBuilder records, boolean last) throws IOException {
     LongIds ids = records.watchLongIds();
-    TableReader table = new TableReader(piece.format(), piece.options(), records);
-    ReaderState state = table.read(piece, in);
-    if (last) {
-      table.finish();
-    }
+    ReaderState state = new TableReader(piece.format(), piece.options(), records).read(piece, in);
     if (last && ids.merged() != null) {
       throw records.unreadable(
           "id " + ids.merged(),
@@ -191,7 +194,7 @@ public final class RecordFiles {
   private static @Nullable ReaderState readMarc(
       Piece piece, InputStream in, ChunkBuilder records, boolean last) throws IOException {
     ReadOptions options = piece.options();
-    MarcRecords marc = new MarcRecords(records, options.idField());
+    MarcRecords marc = new MarcRecords(records, options);
     ReaderState state = null;
     switch (piece.format()) {
       case MARCXML ->
@@ -202,7 +205,7 @@ public final class RecordFiles {
       case MRK -> new MarcTextReader(records, marc).read(UnpackedInput.textOf(piece, in));
       default -> {
         Iso2709Reader reader = new Iso2709Reader(piece, records, marc);
-        state = reader.read(in, last);
+        state = reader.read(in);
         if (last) {
           reader.finish();
         }

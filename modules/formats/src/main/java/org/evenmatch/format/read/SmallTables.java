@@ -54,6 +54,18 @@ public final class SmallTables {
         new RowSink(name, rows));
   }
 
+  /** Refuses a value with bytes that were not UTF-8, which are read as halves of characters. */
+  public static String decoded(String value) {
+    for (int at = 0; at < value.length(); ) {
+      int next = value.codePointAt(at);
+      if (Character.getType(next) == Character.SURROGATE) {
+        throw Failure.badInput("the text is not UTF-8; save the table again in that encoding");
+      }
+      at += Character.charCount(next);
+    }
+    return value;
+  }
+
   /** Turns chunks back into rows. The fields of the first are the header. */
   private static final class RowSink implements RecordSink {
     private final String file;

@@ -11,11 +11,10 @@ final class EnclosedIds {
   /** A line may be too wide or too narrow, so its id is sought from both ends. */
   static void report(
       List<String> cells, TableHeader columns, char delimiter, ChunkBuilder records) {
-    String between = String.valueOf(delimiter);
-    Pattern cellEnd = Pattern.compile(between, Pattern.LITERAL);
+    Pattern cellEnd = Pattern.compile(String.valueOf(delimiter), Pattern.LITERAL);
     int column = columns.idColumn();
     String own = column < cells.size() ? cells.get(column) : "";
-    for (String line : String.join(between, cells).lines().toList()) {
+    for (String line : QuotedLines.of(cells, delimiter)) {
       String[] parts = cellEnd.split(line, -1);
       int fromEnd = column + parts.length - columns.size();
       int one = column == columns.size() - 1 ? fromEnd : column;

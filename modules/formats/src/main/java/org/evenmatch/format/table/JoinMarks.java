@@ -47,10 +47,10 @@ final class JoinMarks extends Reader {
   }
 
   /** Tells of the end marks up to a line, and of their lines. The parser reads further ahead. */
-  void report(long lastLine, ObjLongConsumer<String> habits) {
+  void report(long lastLine, ObjLongConsumer<String> flaws) {
     while (!runs.isEmpty() && runs.firstEntry().getValue() <= lastLine) {
       Map.Entry<Integer, Long> run = runs.pollFirstEntry();
-      habits.accept("the row follows " + run.getKey() + " end marks", run.getValue());
+      flaws.accept("the row follows " + run.getKey() + " end marks", run.getValue());
     }
   }
 

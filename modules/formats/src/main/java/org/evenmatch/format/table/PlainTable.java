@@ -8,7 +8,6 @@ import org.evenmatch.base.ByteReader;
 import org.evenmatch.base.ByteWriter;
 import org.evenmatch.format.BadRecord;
 import org.evenmatch.format.InputLimits;
-import org.evenmatch.format.QuoteEvidence;
 import org.evenmatch.format.chunk.ChunkBuilder;
 import org.evenmatch.format.chunk.FileFaults;
 import org.evenmatch.format.chunk.UnchangedRows;
@@ -34,23 +33,18 @@ final class PlainTable {
   private final byte delimiter;
   private final long delimiters;
   private final boolean quoting;
-  private final @Nullable StrayQuotes strayQuotes;
+  private final boolean doubtsQuotes;
   private final ByteWriter unescaped = new ByteWriter();
   private final @Nullable UnchangedRows unchanged;
   private final RowCells row = new RowCells();
   private @Nullable TableHeader header;
   private long lines;
 
-  /** Whether no row has shown yet that the writer quotes. */
-  private boolean watchesQuotes;
-
   // The row in hand. A cell with doubled quotes has a negative length.
   private final int[] starts = new int[InputLimits.FIELDS];
   private final int[] lengths = new int[InputLimits.FIELDS];
   private int cells;
   private int innerLines;
-  private boolean quotedDelimiter;
-  private boolean doubledQuote;
 
   /** Takes an ASCII delimiter, and the header unless that is the first row. */
   PlainTable(
@@ -58,7 +52,7 @@ final class PlainTable {
       ChunkBuilder records,
       char delimiter,
       boolean quoting,
-      @Nullable StrayQuotes strayQuotes,
+      boolean doubtsQuotes,
       List<String> header,
       @Nullable UnchangedRows unchanged) {
     this.unchanged = unchanged;
@@ -68,18 +62,15 @@ final class PlainTable {
     this.delimiter = (byte) delimiter;
     this.delimiters = LineWindow.repeated(delimiter);
     this.quoting = quoting;
-    this.strayQuotes = strayQuotes;
+    this.doubtsQuotes = doubtsQuotes;
     this.header = header.isEmpty() ? null : new TableHeader(header, records);
   }
 
-  /** Returns the evidence on the file's quotes, with that of the rows that it has taken. */
-  QuoteEvidence read(QuoteEvidence quotes) throws IOException {
-    watchesQuotes = strayQuotes != null && !quotes.sound();
+  void read() throws IOException {
     int stop = CUT_OFF;
     while (stop == CUT_OFF && window.advance()) {
       stop = readWindow();
     }
-    return strayQuotes == null || watchesQuotes ? quotes : QuoteEvidence.SOUND;
   }
 
   /** The lines that it has taken. */
@@ -97,13 +88,9 @@ final class PlainTable {
       if (end < 0) {
         return end;
       }
-      boolean isRecord = header != null;
-      // The full parser looks for a run of lines, which takes delimiters in quotes.
-      boolean mayRun = watchesQuotes && quotedDelimiter && innerLines + 1 >= QuoteEvidence.RUN;
-      if (mayRun || !Utf8Check.isValid(bytes, window.start, end) || !keepRow()) {
+      if (!Utf8Check.isValid(bytes, window.start, end) || !keepRow()) {
         return NOT_PLAIN;
       }
-      watchesQuotes &= !(isRecord && (quotedDelimiter || doubledQuote || innerLines > 0));
       window.start = end;
       lines += 1 + innerLines;
     }
@@ -113,8 +100,7 @@ final class PlainTable {
   /** Finds the cells, and returns the row's end. */
   private int scanRow(int start) {
     innerLines = 0;
-    quotedDelimiter = false;
-    doubledQuote = false;
+
     if (header != null && (ByteReader.longAt(bytes, start) & 0xFFFFFF) == BYTE_ORDER_MARK) {
       return NOT_PLAIN;
     }
@@ -146,17 +132,17 @@ final class PlainTable {
 
   private int scanQuoted(int cell, int start) {
     boolean doubled = false;
-    int linesBefore = innerLines;
+
     for (int at = start; at < window.limit; at++) {
-      at = window.find(at, QUOTES, watchesQuotes ? delimiters : QUOTES);
-      quotedDelimiter |= bytes[at] == delimiter;
+      at = window.find(at, QUOTES, QUOTES);
+
       if (bytes[at] == '"' && bytes[at + 1] != '"') {
         starts[cell] = start;
         lengths[cell] = doubled ? start - at : at - start;
-        return innerLines > linesBefore && mayHideRows(start, at) ? NOT_PLAIN : at + 1;
+        return at + 1;
       } else if (bytes[at] == '"') {
         doubled = true;
-        doubledQuote = true;
+
         at++;
       } else if (bytes[at] == '\n' || bytes[at] == '\r') {
         if (window.afterLineEnd(at) < 0) {
@@ -168,15 +154,6 @@ final class PlainTable {
       }
     }
     return CUT_OFF;
-  }
-
-  private boolean mayHideRows(int start, int end) {
-    for (int at = start; strayQuotes != null && at < end; at++) {
-      if (strayQuotes.endsCell(bytes, at)) {
-        return true;
-      }
-    }
-    return false;
   }
 
   private boolean keepRow() {
@@ -191,7 +168,8 @@ final class PlainTable {
 
   private boolean keepHeader() {
     List<String> texts = texts();
-    if (texts.stream().allMatch(Text::isBlank)
+    if ((doubtsQuotes && innerLines > 0)
+        || texts.stream().allMatch(Text::isBlank)
         || texts.stream().anyMatch(name -> name.length() > InputLimits.FIELD_NAME_LENGTH)) {
       return false;
     }
@@ -204,8 +182,13 @@ final class PlainTable {
         || (mayBeHeader(columns) && columns.kindOf(texts()) != TableHeader.Kind.RECORD)) {
       return false;
     }
-    if (strayQuotes != null && innerLines > 0) {
-      EnclosedIds.report(texts(), columns, strayQuotes.delimiter(), records);
+    if (doubtsQuotes && innerLines > 0) {
+      List<String> cellTexts = texts();
+      if (QuotedLines.mayBeRows(
+          QuotedLines.of(cellTexts, (char) delimiter), cells, (char) delimiter)) {
+        return false;
+      }
+      EnclosedIds.report(cellTexts, columns, (char) delimiter, records);
     }
     if (unchanged != null && rowCells().beginIn(unchanged, columns).pass()) {
       return true;

@@ -27,7 +27,6 @@ import org.evenmatch.format.BadRecord;
 import org.evenmatch.format.Format;
 import org.evenmatch.format.InputLimits;
 import org.evenmatch.format.Piece;
-import org.evenmatch.format.QuoteEvidence;
 import org.evenmatch.format.ReadOptions;
 import org.evenmatch.format.ReaderState;
 import org.evenmatch.format.chunk.ChunkBuilder;
@@ -52,7 +51,6 @@ public final class TableReader {
   private @Nullable CsvParseException headFault;
   private @Nullable UnchangedRows unchanged;
   private long linesBefore;
-  private QuoteEvidence quotes = QuoteEvidence.NONE;
 
   public TableReader(Format format, ReadOptions options, ChunkBuilder records) {
     this.format = format;
@@ -65,7 +63,7 @@ public final class TableReader {
     ReaderState.Table table = piece.state().table();
     if (table != null) {
       linesBefore = piece.state().count();
-      quotes = table.quotes();
+
       return readRows(piece, in, table.delimiter().charAt(0), table.header());
     }
     Peek peek = new Peek(in, PEEK_BYTES);
@@ -76,16 +74,6 @@ public final class TableReader {
     String head = IOUtils.toString(UnpackedInput.textOf(piece, peek.head()));
     return readRows(
         piece, all, delimiter(head.substring(0, Math.min(head.length(), PEEK_CHARS))), List.of());
-  }
-
-  /** Applies the run rule of {@link QuoteEvidence} at the end of the file. */
-  public void finish() {
-    if (quotes.firstRun() != null) {
-      throw records.unreadable(
-          quotes.firstRun(),
-          "these quotes enclose lines that could be rows, as do all that the file needs; "
-              + QuoteEvidence.REMEDY);
-    }
   }
 
   /** Reads what is plain from the bytes, and the rest as text. */
@@ -101,10 +89,10 @@ public final class TableReader {
             records,
             delimiter,
             format != Format.PLAIN_TSV,
-            strayQuotes(delimiter),
+            doubtsQuotes(delimiter),
             header,
             unchanged);
-    quotes = plain.read(quotes);
+    plain.read();
     linesBefore += plain.lines();
     return readRows(
         UnpackedInput.decoded(window.rest(), StandardCharsets.UTF_8), delimiter, plain.header());
@@ -124,19 +112,19 @@ public final class TableReader {
 
   private ReaderState readRows(Reader in, char delimiter, List<String> header) {
     TableRows rows =
-        new TableRows(records, strayQuotes(delimiter), quotes, this::position, unchanged);
+        new TableRows(records, delimiter, doubtsQuotes(delimiter), this::position, unchanged);
     if (!header.isEmpty()) {
       rows.resume(header);
     }
     Tail text = new Tail(in);
     JoinMarks marks = new JoinMarks(text, delimiter, quote());
-    ObjLongConsumer<String> habits = (cause, line) -> records.faults().habit(position(line), cause);
+    ObjLongConsumer<String> flaws = (cause, line) -> records.faults().flaw(position(line), cause);
     try {
       for (TableRows row : dialect(delimiter).build(rows, marks)) {
-        marks.report(row.line(), habits);
+        marks.report(row.line(), flaws);
         row.keep();
       }
-      marks.report(Long.MAX_VALUE, habits);
+      marks.report(Long.MAX_VALUE, flaws);
     } catch (CsvParseException e) {
       throw explain(e, rows.line());
     }
@@ -147,11 +135,11 @@ public final class TableReader {
     if ("\r\n\u001A".indexOf(text.last) < 0) {
       records.faults().endsOpen();
     }
-    quotes = rows.quotes();
+
     // The parser has begun a row after the last line end.
     return records.state(
         linesBefore + rows.line() - 1,
-        new ReaderState.Table(String.valueOf(delimiter), rows.header(), quotes),
+        new ReaderState.Table(String.valueOf(delimiter), rows.header()),
         null);
   }
 
@@ -166,13 +154,12 @@ public final class TableReader {
     }
   }
 
-  private @Nullable StrayQuotes strayQuotes(char delimiter) {
+  /** Whether the format leaves open if the writer quotes its values. */
+  private boolean doubtsQuotes(char delimiter) {
     // Spark's commas are trusted, as no other format could read a file that was refused.
-    boolean doubted =
-        format == Format.CSV
-            || format == Format.TSV
-            || (format == Format.SPARK_CSV && !StrayQuotes.isInProse(delimiter));
-    return doubted ? new StrayQuotes(delimiter) : null;
+    return format == Format.CSV
+        || format == Format.TSV
+        || (format == Format.SPARK_CSV && (delimiter == '\t' || delimiter == '|'));
   }
 
   /** Remembers the file's last character, and keeps DOS's marks at its end from the parser. */
@@ -235,6 +222,7 @@ public final class TableReader {
   private char delimiter(String head) {
     String candidates = delimiters();
     List<CsvRecord> widest = List.of();
+    char ofWidest = 0;
     CsvRecord laterHeader = null;
     for (int i = 0; i < candidates.length(); i++) {
       List<CsvRecord> rows = firstRows(head, candidates.charAt(i));
@@ -246,6 +234,7 @@ public final class TableReader {
       }
       if (widest.isEmpty() || rows.getFirst().getFieldCount() > widest.getFirst().getFieldCount()) {
         widest = rows;
+        ofWidest = candidates.charAt(i);
       }
       laterHeader = rows.stream().filter(this::hasId).findFirst().orElse(laterHeader);
     }
@@ -253,6 +242,9 @@ public final class TableReader {
       throw headFault == null
           ? records.unreadable(position(1), "the file has no header")
           : explain(headFault, 1);
+    }
+    if (records.mayLackIds() && laterHeader == null && head.indexOf('\0') < 0) {
+      return ofWidest;
     }
     throw records.unreadable(
         position(widest.getFirst().getStartingLineNumber()),
@@ -272,7 +264,8 @@ public final class TableReader {
     return problem
         + " among ["
         + Text.first(names, 300)
-        + "]; name the id column with --id, or the separator with --delimiter";
+        + "]; name the id column with --id, or the separator with --delimiter"
+        + BadRecord.WITHOUT_IDS;
   }
 
   /** The first rows that are not empty, as far as they parse with this delimiter. */

@@ -7,12 +7,10 @@ import de.siegmar.fastcsv.reader.CsvParseException;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.nio.CharBuffer;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.function.LongFunction;
 import org.evenmatch.format.BadRecord;
 import org.evenmatch.format.InputLimits;
-import org.evenmatch.format.QuoteEvidence;
 import org.evenmatch.format.chunk.ChunkBuilder;
 import org.evenmatch.format.chunk.FileFaults;
 import org.evenmatch.format.chunk.UnchangedRows;
@@ -36,13 +34,9 @@ final class TableRows extends AbstractBaseCsvCallbackHandler<TableRows> {
   private final ChunkBuilder records;
   private final LongFunction<String> positions;
 
-  /** Null if the file's quotes are known to be sound. */
-  private final @Nullable StrayQuotes strayQuotes;
-
+  private final char delimiter;
+  private final boolean doubtsQuotes;
   private final List<String> held = new ArrayList<>();
-
-  /** The places of the held cells that have several lines. */
-  private final BitSet multiline = new BitSet();
 
   /** As much of each cell as a name or an id can have, in case the row is a header or a reject. */
   private final StringBuilder starts = new StringBuilder();
@@ -57,19 +51,18 @@ final class TableRows extends AbstractBaseCsvCallbackHandler<TableRows> {
   private boolean filled;
   private @Nullable BadRecord fault;
 
-  private QuoteEvidence quotes;
-  private boolean needsQuotes;
+  private boolean multiline;
 
   TableRows(
       ChunkBuilder records,
-      @Nullable StrayQuotes strayQuotes,
-      QuoteEvidence quotes,
+      char delimiter,
+      boolean doubtsQuotes,
       LongFunction<String> positions,
       @Nullable UnchangedRows unchanged) {
     this.unchanged = unchanged;
-    this.quotes = quotes;
+    this.delimiter = delimiter;
     this.records = records;
-    this.strayQuotes = strayQuotes;
+    this.doubtsQuotes = doubtsQuotes;
     this.positions = positions;
   }
 
@@ -86,10 +79,6 @@ final class TableRows extends AbstractBaseCsvCallbackHandler<TableRows> {
   /** The cells of the latest header. */
   List<String> header() {
     return header == null ? List.of() : header.cells();
-  }
-
-  QuoteEvidence quotes() {
-    return quotes;
   }
 
   @Override
@@ -117,11 +106,8 @@ final class TableRows extends AbstractBaseCsvCallbackHandler<TableRows> {
     if (unchanged != null && rowChars <= MOST_DIGESTED_CHARS) {
       row.add(chars, start, length);
     }
-    if (quoted && strayQuotes != null && !quotes.sound()) {
-      watchQuoted(strayQuotes.delimiter(), chars, start, length);
-    }
-    if (holding || (quoted && strayQuotes != null && mayHaveLines(chars, start, length))) {
-      hold(cell, chars, start, length, quoted);
+    if (holding || (quoted && doubtsQuotes && mayHaveLines(chars, start, length))) {
+      hold(chars, start, length);
     } else if (filled && cell < columns.size() && fault == null) {
       try {
         records.add(columns.column(cell), chars, start, length);
@@ -143,21 +129,13 @@ final class TableRows extends AbstractBaseCsvCallbackHandler<TableRows> {
     return found;
   }
 
-  private void watchQuoted(char delimiter, char[] chars, int start, int length) {
-    for (int i = start; i < start + length; i++) {
-      char c = chars[i];
-      needsQuotes |= c == delimiter || c == '\n' || c == '\r';
-      quotes = c == '"' ? QuoteEvidence.SOUND : quotes;
-    }
-  }
-
-  private void hold(int cell, char[] chars, int start, int length, boolean quoted) {
+  private void hold(char[] chars, int start, int length) {
     heldChars += length;
     if (heldChars > 3L * InputLimits.RECORD_BYTES) {
       throw new CsvParseException("the row is too long");
     }
     String text = new String(chars, start, length);
-    multiline.set(cell, quoted && (text.contains("\n") || text.contains("\r")));
+    multiline |= text.contains("\n") || text.contains("\r");
     held.add(text);
     holding = true;
   }
@@ -184,10 +162,10 @@ final class TableRows extends AbstractBaseCsvCallbackHandler<TableRows> {
     row.clear();
     rowChars = 0;
     held.clear();
-    multiline.clear();
+    multiline = false;
     heldChars = 0;
     holding = false;
-    needsQuotes = false;
+
     starts.setLength(0);
     startEnds.clear();
     namesId = false;
@@ -206,19 +184,13 @@ final class TableRows extends AbstractBaseCsvCallbackHandler<TableRows> {
           positions.apply(line()),
           "the row could be a record, or a second header with a new column; if files were joined, load them apart,"
               + " and if it is a record, rename the columns that it spells");
-    } else if (!keepHiddenRows(columns, staged)) {
-      if (strayQuotes != null && !multiline.isEmpty()) {
-        EnclosedIds.report(cells(staged, held), columns, strayQuotes.delimiter(), records);
+    } else {
+      if (multiline) {
+        List<String> cells = cells(staged);
+        refuseRowsInQuotes(cells, columns.size());
+        EnclosedIds.report(cells, columns, delimiter, records);
       }
-      if (needsQuotes && strayQuotes != null) {
-        quotes =
-            quotes.with(
-                cells(staged, held),
-                columns.size(),
-                strayQuotes.delimiter(),
-                positions.apply(line()));
-      }
-      keepRecord(columns, staged, held, line(), rowChars <= MOST_DIGESTED_CHARS);
+      keepRecord(columns, staged);
     }
   }
 
@@ -230,9 +202,9 @@ final class TableRows extends AbstractBaseCsvCallbackHandler<TableRows> {
     return names;
   }
 
-  private List<String> cells(int staged, List<String> rest) {
+  private List<String> cells(int staged) {
     List<String> cells = new ArrayList<>(names().subList(0, staged));
-    cells.addAll(rest);
+    cells.addAll(held);
     return cells;
   }
 
@@ -244,72 +216,69 @@ final class TableRows extends AbstractBaseCsvCallbackHandler<TableRows> {
     } catch (BadRecord e) {
       throw records.unreadable(positions.apply(line()), e.reason());
     }
+    if (doubtsQuotes) {
+      refuseRowsInQuotes(names(), getFieldCount());
+    }
   }
 
-  /** Keeps the lines of the row as rows, if its quotes were text. */
-  private boolean keepHiddenRows(TableHeader columns, int staged) {
-    if (strayQuotes == null || multiline.isEmpty() || columns.size() < 2) {
-      return false;
-    }
-    List<String> cells = cells(staged, held);
-    List<List<String>> lines = strayQuotes.lines(cells, multiline);
-    StrayQuotes.Verdict verdict = strayQuotes.judge(columns, cells, lines);
-    if (verdict == StrayQuotes.Verdict.UNCLEAR) {
+  private void refuseRowsInQuotes(List<String> cells, int width) {
+    List<String> lines = QuotedLines.of(cells, delimiter);
+    if (QuotedLines.mayBeRows(lines, width, delimiter)) {
       throw records.unreadable(
           positions.apply(line()),
           "the quotes from here to %s enclose lines that could be rows; %s"
-              .formatted(positions.apply(line() + lines.size() - 1), QuoteEvidence.REMEDY));
+              .formatted(positions.apply(line() + lines.size() - 1), QuotedLines.REMEDY));
     }
-    if (verdict == StrayQuotes.Verdict.ONE_ROW) {
-      return false;
-    }
-    for (int i = 0; i < lines.size(); i++) {
-      int from = i == 0 ? staged : 0;
-      List<String> rest = lines.get(i).subList(from, lines.get(i).size());
-      if (!StrayQuotes.isBlank(rest)) {
-        keepRecord(columns, from, rest, line() + i, false);
-      }
-    }
-    return true;
   }
 
-  /** Ends a row of so many cells that are staged, and the rest. */
-  private void keepRecord(
-      TableHeader columns, int staged, List<String> rest, long line, boolean digested) {
+  /** The id is counted from the row's start, or from its end if a value before it was split. */
+  private void noteLikelyIds(List<String> cells, TableHeader columns) {
+    int column = columns.idColumn();
+    int fromEnd = column == 0 ? 0 : column + cells.size() - columns.size();
+    for (int at : new int[] {column, fromEnd}) {
+      String id = at >= 0 && at < cells.size() ? records.storedId(cells.get(at)) : null;
+      if (id != null) {
+        records.sink().enclosed(id);
+      }
+    }
+  }
+
+  /** Ends a row of so many cells that are staged, and those that are held. */
+  private void keepRecord(TableHeader columns, int staged) {
     try {
-      int count = staged + rest.size();
+      int count = staged + held.size();
       if (count != columns.size()) {
         throw new BadRecord(
             "the row has %d values but the header has %d%s"
-                .formatted(
-                    count,
-                    columns.size(),
-                    count > columns.size()
-                        ? "; a value that holds the delimiter needs quotes"
-                        : ""));
+                .formatted(count, columns.size(), count > columns.size() ? whyTooWide() : ""));
       }
       if (fault != null) {
         throw fault;
       }
-      for (int i = 0; i < rest.size(); i++) {
-        records.add(columns.column(staged + i), rest.get(i));
+      for (int i = 0; i < held.size(); i++) {
+        records.add(columns.column(staged + i), held.get(i));
       }
-      if (unchanged != null && digested) {
+      if (unchanged != null && rowChars <= MOST_DIGESTED_CHARS) {
         row.beginIn(unchanged, columns).endRecord(0);
       } else {
         records.endRecord();
       }
     } catch (BadRecord e) {
-      List<String> cells = cells(staged, rest);
+      List<String> cells = cells(staged);
       // In a row of the wrong width, any cell may be the id, and rows may have run together.
       String id = cells.size() == columns.size() ? cells.get(columns.idColumn()) : null;
-      // Of a long cell only the start is at hand, so bad bytes behind that show in the length.
-      boolean cut =
-          fault != null && cells.stream().anyMatch(cell -> cell.length() > InputLimits.ID_BYTES);
-      String content = String.join("\n", cells) + (cut ? "\n…" + rowChars : "");
-      records.reject(positions.apply(line), e.withId(id).in(content));
+      if (id == null) {
+        noteLikelyIds(cells, columns);
+      }
+      records.reject(positions.apply(line()), e.withId(id));
     }
     fault = null;
+  }
+
+  /** Where no id column is sought, a title above the header passes for the header. */
+  private String whyTooWide() {
+    return "; a value that holds the delimiter needs quotes"
+        + (records.sink().needsIds() ? "" : ", and a title above the header needs --skip-rows");
   }
 
   long line() {

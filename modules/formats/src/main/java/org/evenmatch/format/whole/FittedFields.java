@@ -30,7 +30,7 @@ public final class FittedFields {
     return pieces(uncut ? foreign(safe) : safe);
   }
 
-  private static WholeField foreign(WholeField field) {
+  static WholeField foreign(WholeField field) {
     return WholeField.of(
         "886",
         "%s \u001Fa%s\u001Fb%s"

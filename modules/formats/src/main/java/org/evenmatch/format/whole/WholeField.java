@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.evenmatch.base.ByteReader;
 import org.evenmatch.base.ByteSearch;
 
 /**
@@ -15,6 +16,8 @@ public final class WholeField {
   /** The byte before each subfield's code. */
   public static final byte DELIMITER = 0x1F;
 
+  private static final int KNOWN = 1;
+
   /** A subfield. A code beyond the Basic Multilingual Plane runs on into the text. */
   public record Subfield(char code, String text) {}
 
@@ -23,6 +26,11 @@ public final class WholeField {
   final byte[] bytes;
   final int from;
   final int to;
+
+  /**
+   * Found on first use: a bit for the low five bits of each subfield's code, and {@link #KNOWN}.
+   */
+  private int codes;
 
   /** Shares the array, which must not change afterwards. */
   public WholeField(String tag, byte[] bytes, int from, int to) {
@@ -109,12 +117,30 @@ public final class WholeField {
 
   /** Whether it has a subfield with this ASCII code. */
   public boolean has(char code) {
+    if ((codes() >>> code & 1) == 0) {
+      return false;
+    }
     for (int at = nextDelimiter(from); at + 1 < to; at = nextDelimiter(at + 1)) {
       if (bytes[at + 1] == code) {
         return true;
       }
     }
     return false;
+  }
+
+  private int codes() {
+    int found = codes;
+    if (found == 0) {
+      found = KNOWN;
+      for (int at = from; at < to - 1; at += Long.BYTES) {
+        long delimiters = ByteSearch.matches(ByteReader.wordAt(bytes, at, to - 1), DELIMITER);
+        for (; delimiters != 0; delimiters &= delimiters - 1) {
+          found |= 1 << bytes[at + 1 + (Long.numberOfTrailingZeros(delimiters) >>> 3)];
+        }
+      }
+      codes = found;
+    }
+    return found;
   }
 
   /** A copy with one more subfield at its end. */

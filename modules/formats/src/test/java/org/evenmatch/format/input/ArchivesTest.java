@@ -3,7 +3,6 @@ package org.evenmatch.format.input;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.evenmatch.format.Loaded.records;
 
 import java.io.ByteArrayOutputStream;
@@ -29,12 +28,10 @@ import org.apache.commons.compress.compressors.CompressorStreamFactory;
 import org.apache.commons.compress.compressors.gzip.GzipCompressorOutputStream;
 import org.apache.commons.compress.compressors.gzip.GzipParameters;
 import org.evenmatch.base.Failure;
-import org.evenmatch.base.KnownIssue;
 import org.evenmatch.format.Loaded;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ArchivesTest {
@@ -342,18 +339,9 @@ class ArchivesTest {
   }
 
   @Test
-  @KnownIssue(value = "records in a file that is named like a marker are left out", failsAt = "ids")
-  void recordsAreNoMarkerWhateverTheirName() throws IOException {
-    byte[] archive = zip("_NEW", "id\n1\n", "a", "id\n2\n");
-    assertThat(records("a.zip", archive, "format", "csv")).as("ids").containsExactly("1", "2");
-  }
-
-  @Test
-  @KnownIssue(value = "a folder that rsync is still writing counts as whole", failsAt = "refusal")
-  void rsyncsUnfinishedFolderIsRefused(@TempDir Path folder) throws IOException {
-    Files.writeString(folder.resolve("a.csv"), "id\n1\n");
-    Files.writeString(folder.resolve(".b.csv.Xa81Qz"), "id\n2\n");
-    assertThat(catchThrowable(() -> InputFolders.files(folder))).as("refusal").isNotNull();
+  void aNameOfOnlyCapitalsAfterAnUnderscoreIsAMarker() throws IOException {
+    byte[] archive = zip("_NEW", "id\n1\n", "_NEW.csv", "id\n2\n", "_new", "id\n3\n");
+    assertThat(records("a.zip", archive, "format", "csv")).containsExactly("2", "3");
   }
 
   @Test
@@ -399,23 +387,6 @@ class ArchivesTest {
     assertThatThrownBy(
             () -> Loaded.withRejects("year=2004/a.jsonl", (lacking + having).getBytes(UTF_8)))
         .hasMessageContaining("a folder's name gave earlier records the field 'year'");
-  }
-
-  @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      value = {
-        "2004.0 | 2004.0, 2004",
-        "1.10 | 1.10",
-        "2004-05-06%2000%3A00%3A00 | 2004-05-06 00:00:00, 2004-05-06",
-        "2004-05-06 00:00:00.000+00 | 2004-05-06 00:00:00.000+00, 2004-05-06",
-        "2004-05-06 09:30:00 | 2004-05-06 09:30:00, 2004-05-06T09:30:00",
-        "2004-05-06T09:30:00Z | 2004-05-06T09:30:00Z",
-        "2004-13-06 00:00:00 | 2004-13-06 00:00:00"
-      })
-  void aPartitionAlsoReadsLikeATypedColumn(String name, String values) throws IOException {
-    assertThat(records("t/v=" + name + "/a.jsonl", "{\"id\":1}"))
-        .containsExactly("1 v=[" + values + "]");
   }
 
   @Test

@@ -16,7 +16,6 @@ import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.evenmatch.base.ByteWriter;
-import org.evenmatch.base.KnownIssue;
 import org.evenmatch.format.Loaded;
 import org.evenmatch.format.MarcSamples;
 import org.evenmatch.format.input.UndecodedBytes;
@@ -138,17 +137,17 @@ class MarcOriginalTest {
         .isEqualTo("日" + UndecodedBytes.mark(first) + UndecodedBytes.mark(second) + "中文");
   }
 
-  @Test
-  @KnownIssue(
-      value = "an unknown wide character can put the text after it out of step",
-      failsAt = "the text")
-  void alsoIfItsFirstByteIsUnused() {
-    byte[] bytes = "図書館".getBytes(Charset.forName("Shift_JIS"));
-    bytes[0] = (byte) 0x87;
-    bytes[1] = (byte) 0x8A;
-    assertThat(UndecodedBytes.text(bytes, 0, bytes.length, Charset.forName("Shift_JIS")))
-        .as("the text")
-        .endsWith("書館");
+  @ParameterizedTest
+  @ValueSource(strings = {"Shift_JIS", "Big5", "EUC-KR"})
+  void whereTheStepIsLostTheBytesAreKeptUpToAscii(Charset charset) {
+    byte[] bytes = "..中文 中文".getBytes(charset);
+    bytes[0] = (byte) (charset.name().equals("Shift_JIS") ? 0x87 : 0xFF);
+    bytes[1] = (byte) (charset.name().equals("Shift_JIS") ? 0x8A : 0xA4);
+    StringBuilder expected = new StringBuilder();
+    for (int at = 0; at < 6; at++) {
+      expected.append(bytes[at] < 0 ? UndecodedBytes.mark(bytes[at]) : (char) bytes[at]);
+    }
+    assertThat(UndecodedBytes.text(bytes, 0, bytes.length, charset)).isEqualTo(expected + " 中文");
   }
 
   @Test

@@ -161,7 +161,7 @@ class MarcXmlTest {
     Loaded loaded = new Loaded(true);
     ChunkBuilder records = new ChunkBuilder("a", ReadOptions.DEFAULT, loaded, ReaderState.START);
     try {
-      new MarcXmlReader(records, new MarcRecords(records, "id"), ReadOptions.DEFAULT)
+      new MarcXmlReader(records, new MarcRecords(records, ReadOptions.DEFAULT), ReadOptions.DEFAULT)
           .read(new ByteArrayInputStream(file), null, stretch);
     } catch (Failure failure) {
       loaded.rejects.add(failure.getMessage());

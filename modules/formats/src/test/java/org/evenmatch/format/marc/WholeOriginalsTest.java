@@ -12,13 +12,13 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.evenmatch.base.KnownIssue;
 import org.evenmatch.format.Loaded;
 import org.evenmatch.format.MarcSamples;
 import org.evenmatch.format.whole.WholeRecords;
 import org.evenmatch.record.RecordChunk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.marc4j.MarcStreamWriter;
 import org.marc4j.marc.Record;
@@ -90,7 +90,7 @@ class WholeOriginalsTest {
         "Bound with<datafield tag='852'><subfield code='a'>Shelf</subfield></datafield>",
         "Bound with"
       })
-  void whatHasNoPlaceCountsAsLost(String fields) throws IOException {
+  void whatHasNoPlaceIsCounted(String fields) throws IOException {
     assertThat(xml(fields).lossy).isNotNull();
   }
 
@@ -103,10 +103,58 @@ class WholeOriginalsTest {
         .isNotNull();
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '~',
+      value = {
+        "Bound with | 887   $aBound with",
+        "Bound with<datafield tag='852'><subfield code='a'>A</subfield></datafield> | 887   $aBound with",
+        "<datafield tag='245'><subfield code='a'>C</subfield>++</datafield> | 887   $a++$2field 245",
+        "<datafield tag='852'><subfield code='ab'>A</subfield></datafield> | 887   $ab$2field 852",
+        "<datafield tag='852' ind1='01'><subfield code='a'>A</subfield></datafield> | 887   $a1$2field 852"
+      })
+  void strayTextIsKeptInAn887(String fields, String kept) throws IOException {
+    assertThat(lastFields(xml(fields))).endsWith(kept).containsOnlyOnce(kept);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '~',
+      value = {
+        "['x', {'y': 1.50}] | ['x',{'y':1.50}]",
+        "{'a': 'x'} | a: x",
+        "{'subfields': 'x'} | x",
+        "{'subfields': [['x'], {'a': 'y'}]} | ['x']",
+        "{'ind1': ['0'], 'subfields': [{'a': 'y'}]} | ['0']",
+        "{'ind2': '0x', 'subfields': [{'a': 'y'}]} | x",
+        "{'subfields': [{'ab': 'x'}]} | b"
+      })
+  void soIsAMalformedPartOfJson(String note, String kept) throws IOException {
+    String json =
+        "{'leader': '00000nam a2200000 a 4500', 'fields': [{'001': '7'}, {'500': %s}, {'590': {'subfields': [{'a': 'z'}]}}]}"
+            .formatted(note)
+            .replace('\'', '"');
+    assertThat(lastFields(Loaded.withRejects("a.marc.json", json.getBytes(UTF_8), "source", "s")))
+        .endsWith("590   $az", "887   $a" + kept.replace('\'', '"') + "$2field 500");
+  }
+
   @Test
-  @KnownIssue(value = "an original lacks the parts for which MARC has no place", failsAt = "fields")
-  void textBetweenFieldsIsKept() throws IOException {
-    assertThat(lastFields(xml("Bound with"))).as("fields").anyMatch(f -> f.contains("Bound with"));
+  void aDelimiterInsideAChineseCharacterIsStillMended() throws IOException {
+    assertThat(binary(' ', "245 10$aA", "590   $a\u001B~1!0^\u001B(B").getLast())
+        .isEqualTo(binary(' ', "245 10$aA", "590   $a\u001B~1!0|\u001B(B").getLast());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "=003  DLC\n=007  ta\n"})
+  void onlyTheWholeOpeningCountsAsSaidAgain(String again) throws IOException {
+    String first = PART + "=003  DLC\n=007  ta\n=245  10$aGazette\n";
+    String rest = "=852  01$aAnnex\n=007  ta\n";
+    assertThat(lastFields(text(first + "\n" + PART + again + rest)))
+        .isEqualTo(lastFields(text(first + rest)));
+    assertThat(lastFields(text(first + "\n" + PART + "=007  ta\n" + rest)))
+        .isEqualTo(lastFields(text(first + "=007  ta\n" + rest)));
   }
 
   @Test
@@ -146,19 +194,15 @@ class WholeOriginalsTest {
   }
 
   @Test
-  @KnownIssue(
-      value = "a delimiter in a script that was left open can pass for a letter",
-      failsAt = "the subfields")
   void aCapitalCodeEndsAScriptThatWasLeftOpen() throws IOException {
     assertThat(binary(' ', "245 10$aA", "952   $a\u001B(NDAR^B\u001B(BStack").getLast())
         .as("the subfields")
         .isEqualTo("952   $aдар$BStack");
+    assertThat(binary(' ', "245 10$aA", "500   $a\u001B(NDAR^BStack^aHall").getLast())
+        .isEqualTo("500   $aдар$BStack$aHall");
   }
 
   @Test
-  @KnownIssue(
-      value = "a continuation's control field passes for a repeat of the first part's",
-      failsAt = "the fields")
   void equalControlFieldsOfHoldingsStayInAContinuation() throws IOException {
     Loaded joined = text(FIRST_PART + "=007  ta\n\n" + PART + "=852  01$aAnnex\n=007  ta\n");
     assertThat(lastFields(joined))
@@ -169,7 +213,6 @@ class WholeOriginalsTest {
   }
 
   @Test
-  @KnownIssue(value = "a continuation's control fields are not read", failsAt = "the fields")
   void aCarrierMayStandInAContinuation() throws IOException {
     Loaded joined = text(FIRST_PART + "\n" + PART + "=007  cr\n");
     Loaded whole = text(FIRST_PART + "=007  cr\n");

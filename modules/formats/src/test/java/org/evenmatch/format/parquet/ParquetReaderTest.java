@@ -15,7 +15,6 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
-import org.evenmatch.format.Flaw;
 import org.evenmatch.format.Loaded;
 import org.evenmatch.format.ReadOptions;
 import org.evenmatch.format.ReaderState;
@@ -178,14 +177,13 @@ class ParquetReaderTest {
 
   /** Each column has three ids of nine rows. A hole in delta-coded ids makes such a run too. */
   @Test
-  void aRunOfOneIdExcusesNoRunOfAnother() throws IOException {
-    assertThat(flawsOfItems("next")).hasSize(3).doesNotContain(flawsOfItems("id").getLast());
-  }
-
-  private List<Long> flawsOfItems(String id) throws IOException {
-    return Loaded.withRejects("a.parquet", resource("item-rows.parquet"), "id", id).flaws.stream()
-        .map(Flaw::hash)
-        .toList();
+  void aRunOfOneIdIsAFlaw() throws IOException {
+    for (String id : List.of("id", "next")) {
+      assertThat(Loaded.withRejects("a.parquet", resource("item-rows.parquet"), "id", id).flaws)
+          .singleElement()
+          .asString()
+          .contains("fills a run of rows");
+    }
   }
 
   @Test

@@ -25,7 +25,8 @@ class JoinMarksTest {
   void quotesAfterTheMarksOfAJoinAreQuotes(String marks) throws IOException {
     String text = "t,id\na,1\n~\"b, c\",2\n~\"d\n~\",3\n~\"\",4\n5\",5\n~\"e,\"\"\",6\n";
     for (Charset charset : List.of(UTF_8, StandardCharsets.UTF_16)) {
-      assertThat(records("a.csv", text.replace("~", marks).getBytes(charset)))
+      assertThat(
+              records("a.csv", text.replace("~", marks).getBytes(charset), "format", "quoted-csv"))
           .containsExactly(
               "1 t=[a]", "2 t=[b, c]", "3 t=[d\n" + marks + "]", "4", "5 t=[5\"]", "6 t=[e,\"]");
     }

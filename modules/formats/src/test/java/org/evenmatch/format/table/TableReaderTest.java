@@ -5,14 +5,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.evenmatch.format.Loaded.records;
 
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.Random;
 import org.evenmatch.base.Failure;
 import org.evenmatch.format.InputLimits;
 import org.evenmatch.format.Loaded;
+import org.evenmatch.format.RecordSink;
+import org.evenmatch.format.read.RecordFiles;
+import org.evenmatch.record.RecordChunk;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -80,6 +88,23 @@ class TableReaderTest {
   }
 
   @Test
+  void aTitleRowIsNamedWhereATableNeedsNoIds(@TempDir Path temp) {
+    RecordSink sink =
+        new RecordSink() {
+          @Override
+          public void accept(RecordChunk chunk) {}
+
+          @Override
+          public boolean needsIds() {
+            return false;
+          }
+        };
+    InputStream table = new ByteArrayInputStream("Orders\nt,y\na,1990\n".getBytes(UTF_8));
+    assertThatThrownBy(() -> RecordFiles.read("a.csv", table, Loaded.options(), temp, sink))
+        .hasMessageContaining("--skip-rows");
+  }
+
+  @Test
   void aNamedIdColumnGetsTheSourceAndStaysAField() throws IOException {
     assertThat(records("a.csv", "Key,id\n1,x\n", "id", "key", "source", "north"))
         .containsExactly("north:1 id=[x] key=[1]");
@@ -94,23 +119,19 @@ class TableReaderTest {
   }
 
   @Test
-  void quotesAreTextInATsvRowThatWouldNotFitOtherwise() throws IOException {
+  void quotesAreTextOnlyIfTheFormatSaysSo() throws IOException {
     String text =
         "id\tt\ty\n1\t\"Ahoy, said\t1990\n\n2\tb\t2004\r\n3\tc\tOn 7\"\n4\td\t\"x\n5\te\"\t\n";
-    assertThat(records("a.tsv", text))
-        .hasSize(5)
-        .isEqualTo(records("a.tsv", text, "format", "plain-tsv"));
-    Loaded ragged =
-        Loaded.withRejects("a.tsv", "id\tt\ty\n1\t\"a\t\n2\n4\t\t\n3\t\tc\"\n".getBytes(UTF_8));
-    assertThat(ragged.ids()).containsExactly("1", "4", "3");
-    assertThat(ragged.rejects).singleElement().asString().contains("line 3");
+    assertThatThrownBy(() -> Loaded.withRejects("a.tsv", text.getBytes(UTF_8)))
+        .hasMessageContaining("--format plain-tsv");
+    assertThat(records("a.tsv", text, "format", "plain-tsv")).hasSize(5);
   }
 
   @Test
   void aQuotedValueMayHoldLinesAndDelimiters() throws IOException {
     assertThat(records("a.tsv", "id\tt\ty\n1\t\"a\nb\"\tc\n2\td\t\"e\n\tf \"\"g\"\"\"\n"))
         .containsExactly("1 t=[a\nb] y=[c]", "2 t=[d] y=[e\n\tf \"g\"]");
-    assertThat(records("a.csv", "id,t,y\n1,\"High St, Ely\nCambs, UK\",c\n")).hasSize(1);
+    assertThat(records("a.csv", "id,t,y\n1,\"High St, Ely, Cambs\nUK\",c\n")).hasSize(1);
   }
 
   @ParameterizedTest
@@ -160,15 +181,6 @@ class TableReaderTest {
     assertThat(records("a.csv", "t,id\r\na\u001A,1" + end)).containsExactly("1 t=[a\u001A]");
   }
 
-  @Test
-  void aQuotedTableInAValueIsNotSplit() throws IOException {
-    String note = "Contents\n1\tTides\tp. 5\n2\tWinds\tp. 40\nIndex";
-    String text = "id\tnote\tt\n3\t\"" + note + "\"\tSea";
-    assertThat(records("a.tsv", text)).containsExactly("3 note=[" + note + "] t=[Sea]");
-    assertThatThrownBy(() -> Loaded.withRejects("a.tsv", (text + "\tx").getBytes(UTF_8)))
-        .hasMessageContaining("lines that could be rows");
-  }
-
   @ParameterizedTest
   @ValueSource(
       strings = {
@@ -197,18 +209,6 @@ class TableReaderTest {
     byte[] file = "id,t,y\n1,\"Ahoy, said,1990\n2,b,2004\n3,c,7\"\n".getBytes(UTF_8);
     assertThatThrownBy(() -> Loaded.withRejects("a.csv", file))
         .hasMessageContaining("line 2: the quotes from here to line 4");
-  }
-
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "Dear Ann,\nyes, we do",
-        "Prices\nIt costs 1,000",
-        "Dear Ann\nwe met\nin Ely\nAnn,Bo"
-      })
-  void proseIsNotTakenForRows(String note) throws IOException {
-    assertThat(records("a.csv", "id,note\n1,\"" + note + "\"\n"))
-        .containsExactly("1 note=[" + note + "]");
   }
 
   @Test
@@ -343,39 +343,11 @@ class TableReaderTest {
         .hasMessageContaining("lines that could be rows");
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"Dear Ann\nAnn,Bo\nbye", "{\n\"a\":1,\n\"b\":2,\n\"c\":3\n}"})
-  void aLastColumnMayHoldLinesWithCommas(String note) throws IOException {
-    assertThat(records("a.csv", "id,note\n1,\"" + note.replace("\"", "\"\"") + "\"\n"))
-        .containsExactly("1 note=[" + note + "]");
-  }
-
   @Test
   void strayQuotesHideNoRowOfSparksTsv() {
     String text = "id\tt\ty\n1\t\"Ahoy\t1990\n2\tb\t2004\n3\tOn 7\"\t1980\n";
     assertThatThrownBy(() -> records("a.tsv", text, "format", "spark-csv"))
         .hasMessageContaining("lines that could be rows");
-  }
-
-  @Test
-  void whereNoRuleSeesRowsTheQuotesAreThoseOfRfc4180() throws IOException {
-    assertThat(records("a.csv", "id,t,y\n1,\"Ahoy,said,1990\n3,On 7\",1980\n"))
-        .containsExactly("1 t=[Ahoy,said,1990\n3,On 7] y=[1980]");
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"\"Hi, Mom\"", "\"two\nlines\"", "\"7\"\" disk\"", "\"a\nb\nc, d\""})
-  void aRunOfLinesIsOneValueOnlyIfAnotherRowNeedsItsQuotes(String other) throws IOException {
-    String run = "1,\"Ahoy, 1990\n2,b, 2004\n3,c\", 1980\n";
-    for (Charset charset : List.of(UTF_8, StandardCharsets.UTF_16)) {
-      String needless = "id,t,y\n0,\"a\",\"\"\n" + run + run;
-      assertThatThrownBy(() -> Loaded.withRejects("a.csv", needless.getBytes(charset)))
-          .hasMessageContainingAll("line 3", "--format plain-tsv", "--format quoted-csv");
-      assertThat(records("a.csv", needless.getBytes(charset), "format", "quoted-csv")).hasSize(3);
-      String row = "0," + other + ",1\n";
-      assertThat(records("a.csv", ("id,t,y\n" + row + run).getBytes(charset))).hasSize(2);
-      assertThat(records("a.csv", ("id,t,y\n" + run + row).getBytes(charset))).hasSize(2);
-    }
   }
 
   @Test
@@ -436,16 +408,6 @@ class TableReaderTest {
   }
 
   @Test
-  void aLongNoteMayHaveManyLinesOfARowsWidth() throws IOException {
-    String holdings = "v.3 no.1,2,5 (1953)\nv.4 no.1 (1954)\n".repeat(12);
-    assertThat(records("a.csv", "id,note,y\n1,\"Has:\n" + holdings + "No index\",1900\n"))
-        .hasSize(1);
-    String prices = "Volume 3 costs 1,200 dollars\n".repeat(12);
-    assertThat(records("a.csv", "id,note\n1,\"Prices:\n" + prices + "End\"\n2,\"a, b\"\n"))
-        .hasSize(2);
-  }
-
-  @Test
   void tenWholeRowsAreNotHiddenWhateverSurroundsThem() {
     String rows = "2,b,2004\n".repeat(10);
     for (String quoted :
@@ -470,14 +432,67 @@ class TableReaderTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "id,note/1,\"Dear Ann,/yes, we do\"/",
+        "id,note/1,\"{/\"\"a\"\":1,/\"\"b\"\":2/}\"/",
+        "id,note,y/1,\"Has:/v.3 no.1,2,5 (1953)/No index\",1900/",
+        "id\tnote\tt/3\t\"Contents/1\tTides\tp. 5/Index\"\tSea/",
+        "to,id/\"Acme,/London\",1/",
+        "to,id/\"Acme/\",1/",
+        "id,t,y/1,\"Ahoy,said,1990/3,On 7\",1980/"
+      })
+  void aSoundFileWithALineOfARowsWidthNeedsItsFormat(String lines) throws IOException {
+    for (String end : List.of("\n", "\r\n", "\r")) {
+      String text = lines.replace("/", end);
+      assertThatThrownBy(() -> records("a.csv", text)).hasMessageContaining("--format quoted-csv");
+      assertThat(records("a.csv", text, "format", "quoted-csv")).hasSize(1);
+    }
+  }
+
   @Test
-  void linesThatEndInACommaAreNoRows() throws IOException {
-    assertThat(records("a.csv", "to,id\n\"Acme, \nLondon\",1\n\"Acme,\nEly\",2\n")).hasSize(2);
-    assertThat(
-            records(
-                "a.csv", "to,id\n\"Acme\n12 High Street,\nCamden,\nLondon\",1\n\"Ely, UK\",2\n"))
-        .hasSize(2);
-    assertThat(records("a.csv", "id,years\n1,\"[\n1990,\n1991,\n1992,\n1993\n]\"\n2,\"[\n]\"\n"))
-        .hasSize(2);
+  void quotesThatOpenInTheHeaderHideNoRow() throws IOException {
+    for (Charset charset : List.of(UTF_8, StandardCharsets.UTF_16)) {
+      byte[] stray = "id,\"t\n1,a\n2,On 7\"\n3,b\n".getBytes(charset);
+      assertThatThrownBy(() -> records("a.csv", stray))
+          .hasMessageContainingAll("line 1", "--format plain-tsv");
+      assertThat(records("a.csv", stray, "format", "quoted-csv")).hasSize(1);
+      assertThat(records("a.csv", "id,\"Year of\nissue\",t\n1,1990,a\n".getBytes(charset)))
+          .hasSize(1);
+    }
+  }
+
+  /** A writer that never quotes puts marks anywhere, and some of its rows are ragged. */
+  @Test
+  void noRowOfTheHeadersWidthEverHides() throws IOException {
+    Random random = new Random(5);
+    List<String> cells = List.of("a", "b c", " d", "", "\"Ahoy", "On 7\"", "\"Hi, Mom\"", "x, y");
+    int loaded = 0;
+    for (int round = 0; round < 3000; round++) {
+      int width = 2 + random.nextInt(3);
+      StringBuilder text = new StringBuilder("id,t,y,z".substring(0, 2 * width) + "\n");
+      int rows = 2 + random.nextInt(4);
+      int narrow = 0;
+      for (int row = 0; row < rows; row++) {
+        StringBuilder line = new StringBuilder("r" + row);
+        for (int cell = random.nextInt(8) == 0 ? 2 : 1; cell < width; cell++) {
+          line.append(',').append(cells.get(random.nextInt(cells.size())));
+        }
+        narrow += line.chars().filter(c -> c == ',').count() < width - 1 ? 1 : 0;
+        text.append(line).append('\n');
+      }
+      Charset charset = random.nextBoolean() ? UTF_8 : StandardCharsets.UTF_16;
+      try {
+        Loaded read = Loaded.withRejects("a.csv", text.toString().getBytes(charset));
+        assertThat(read.ids().size() + read.rejects.size())
+            .as(text.toString())
+            .isGreaterThanOrEqualTo(rows - narrow);
+        loaded++;
+      } catch (Failure refusal) {
+        assertThat(refusal).hasMessageContaining("--format");
+      }
+    }
+    assertThat(loaded).isBetween(500, 2500);
   }
 }

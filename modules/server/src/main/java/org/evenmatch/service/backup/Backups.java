@@ -12,10 +12,10 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
+import org.evenmatch.base.FormatVersion;
 import org.evenmatch.files.FileNames;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.membership.Cluster;
-import org.evenmatch.membership.Hello;
 import org.evenmatch.membership.Ids;
 import org.evenmatch.membership.Threads;
 import org.evenmatch.metadata.BackupTable;
@@ -50,7 +50,7 @@ public final class Backups {
             .writeStringProperty("epoch", moment.head().hold().epoch())
             .writeBooleanProperty("alone", moment.head().hold().alone())
             .writeStringProperty("time", Instant.now().truncatedTo(ChronoUnit.SECONDS).toString())
-            .writeNumberProperty("format", Hello.FORMAT)
+            .writeNumberProperty("format", FormatVersion.current())
             .writeName("state")
             .writeBinary(moment.in(), moment.head().stateBytes());
         json.writeArrayPropertyStart("files");

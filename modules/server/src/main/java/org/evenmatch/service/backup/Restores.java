@@ -7,10 +7,9 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.zip.CRC32C;
-import org.apache.commons.io.IOUtils;
 import org.evenmatch.base.Failure;
-import org.evenmatch.base.FrameParts;
-import org.evenmatch.consensus.StateLimit;
+import org.evenmatch.base.FormatVersion;
+import org.evenmatch.consensus.BackupState;
 import org.evenmatch.files.FileNames;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.membership.Cluster;
@@ -39,10 +38,10 @@ public final class Restores {
 
   /** Begins a restore, or takes up one that was interrupted. */
   public Begun begin(int format, InputStream state) throws IOException {
-    if (!Hello.reads(format)) {
+    if (!Hello.reads(format) || format > FormatVersion.current()) {
       throw Failure.badInput(
-          "the backup has format version %d, and this cluster reads up to %d; restore it with a later release"
-              .formatted(format, Hello.FORMAT));
+          "the backup has format version %d, and this cluster reads up to %d; restore it with a later release, after `cluster upgrade`"
+              .formatted(format, FormatVersion.current()));
     }
     // A second state may not fit the heap of a voter that has one.
     cluster.metadata().query(new Restoration.RequireEmpty());
@@ -86,17 +85,6 @@ public final class Restores {
   }
 
   private ClusterState decode(InputStream state) throws IOException {
-    long limit = StateLimit.bytesFor(cluster.peers().stream().map(Cluster.Peer::member).toList());
-    FrameParts frame = FrameParts.read(state, limit);
-    try (InputStream plain = frame.open()) {
-      if (frame.bytes() <= limit && IOUtils.skip(plain, limit + 1) <= limit) {
-        return frame.decode(ClusterState.class);
-      }
-    } catch (IOException | RuntimeException e) {
-      throw new Failure(Failure.Kind.BAD_INPUT, "this is not the state of a backup", e);
-    }
-    throw Failure.badInput(
-        "the backup's metadata is over this cluster's limit of %d MiB; give the nodes more --memory"
-            .formatted(limit >> 20));
+    return BackupState.read(state, cluster.peers().stream().map(Cluster.Peer::member).toList());
   }
 }

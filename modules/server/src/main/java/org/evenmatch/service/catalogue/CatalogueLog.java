@@ -1,21 +1,27 @@
 package org.evenmatch.service.catalogue;
 
+import java.time.Duration;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
 import java.util.function.Function;
-import org.evenmatch.base.Compression;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.Wire;
 import org.evenmatch.catalogue.Catalogue;
 import org.evenmatch.catalogue.ChangeCounts;
 import org.evenmatch.catalogue.PublicationInfo;
 import org.evenmatch.membership.Cluster;
+import org.evenmatch.membership.Threads;
+import org.evenmatch.metadata.KeyedCommand;
 import org.evenmatch.metadata.Refusals;
 import org.evenmatch.metadata.UnlessKeyUsed;
+import org.evenmatch.metadata.order.BesideOrder;
+import org.evenmatch.metadata.order.PublishRound;
 import org.evenmatch.metadata.reference.SwapOnce;
 import org.evenmatch.metadata.reference.SwapReferences;
+import org.evenmatch.service.legacy.OlderFingerprints;
 import org.evenmatch.service.load.Caller;
 import org.evenmatch.store.FileStore;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +35,7 @@ final class CatalogueLog {
   /**
    * A request.
    *
-   * @param words all that it asks for, which tell it from another under the same key
+   * @param words describe it, and begin with the verb whose keys it uses
    * @param job the job that it publishes, if any
    * @param announces whether its answer is the latest publication
    */
@@ -39,21 +45,28 @@ final class CatalogueLog {
       return SwapOnce.verbOf(words);
     }
 
-    /** Before format 7 a receipt was not compressed, and named only the job of a publish. */
     boolean isAnsweredBy(SwapOnce.Receipt receipt) {
-      return words.equals(receipt.request())
-          || (job != null
-              && !Compression.isFrame(receipt.value())
-              && words.startsWith(receipt.request() + " "));
+      Long first = Wire.decode(receipt.value(), Outcome.class).fingerprint;
+      return first == null
+          ? OlderFingerprints.isOfCatalogueChange(receipt, caller.fingerprint(), words)
+          : first == fingerprint();
+    }
+
+    long fingerprint() {
+      return caller.fingerprint().withoutBody();
     }
   }
 
-  /** What a receipt holds. Before format 7 that was only {@code latest}. */
+  /**
+   * What a receipt holds. Before format 7 that was only {@code latest}, and the fingerprint came
+   * with format 8.
+   */
   private record Outcome(
       @Nullable PublicationInfo latest,
       @Nullable SortedMap<String, ChangeCounts> sources,
       Failure.@Nullable Kind refused,
-      @Nullable String reason) {}
+      @Nullable String reason,
+      @Nullable Long fingerprint) {}
 
   private final Cluster cluster;
   private final FileStore store;
@@ -66,15 +79,16 @@ final class CatalogueLog {
   /** Returns the first answer to a change, which is empty unless the change announces. */
   Optional<Publisher.Published> apply(
       Change change, Function<Catalogue, StoredCatalogue.Next> step) {
+    PublicationClock clock = new PublicationClock();
     while (true) {
       StoredCatalogue stored = read(change.dataset);
       // Asked second, so that a refusal never rests on this request's own earlier attempt.
       SwapOnce.Receipt receipt = receipt(change);
       try {
         if (receipt == null) {
-          receipt =
-              swap(
-                  change, stored, step.apply(stored.toChange(cluster, System.currentTimeMillis())));
+          StoredCatalogue.Next next =
+              step.apply(stored.toChange(cluster, System.currentTimeMillis()));
+          receipt = swap(change, stored, confirm(stored, next, clock));
         }
       } catch (Failure failure) {
         // A rival's change may have taken away what this one was reading.
@@ -86,6 +100,70 @@ final class CatalogueLog {
         return answer(change, receipt);
       }
     }
+  }
+
+  /**
+   * Applies a publication of a standing order.
+   *
+   * @param step prepares it, and then adds it to any catalogue with the same latest publication
+   * @param entry makes its log entry from its number and its swap
+   */
+  void applyRound(
+      String dataset,
+      Function<Catalogue, Function<Catalogue, StoredCatalogue.Next>> step,
+      BiFunction<Long, SwapReferences, PublishRound> entry) {
+    StoredCatalogue stored = read(dataset);
+    Function<Catalogue, StoredCatalogue.Next> prepared = step.apply(stored.catalogue());
+    long latest = stored.catalogue().lastNumber();
+    PublicationClock clock = new PublicationClock();
+    // The archive may change meanwhile, which costs no new preparation.
+    for (stored = read(dataset);
+        stored.catalogue().lastNumber() == latest;
+        stored = read(dataset)) {
+      StoredCatalogue.Next next =
+          confirm(
+              stored, prepared.apply(stored.toChange(cluster, System.currentTimeMillis())), clock);
+      SwapReferences swap = stored.swapFor(next, cluster.id());
+      if (cluster.metadata().submit(entry.apply(next.catalogue().latest().number(), swap))) {
+        return;
+      }
+    }
+    throw Failure.notNow("another publication has come in between");
+  }
+
+  /** Applies a change that no user asked for, and that readers cannot tell. */
+  void tidy(String dataset, Function<Catalogue, StoredCatalogue.Next> step) {
+    while (true) {
+      StoredCatalogue stored = read(dataset);
+      StoredCatalogue.Next next = step.apply(stored.catalogue());
+      if (next.catalogue().equals(stored.catalogue())) {
+        return;
+      }
+      // The old id must still tell the next publication that the cluster has gone back.
+      SwapReferences swap = stored.swapFor(next, Objects.requireNonNull(stored.cluster()));
+      store.confirmCopies(swap);
+      if (cluster.metadata().submit(swap)) {
+        return;
+      }
+    }
+  }
+
+  /** Waits for the copies. Only then does a new publication get its time, as that may take long. */
+  private StoredCatalogue.Next confirm(
+      StoredCatalogue stored, StoredCatalogue.Next next, PublicationClock clock) {
+    store.confirmCopies(stored.swapFor(next, cluster.id()));
+    Catalogue after = next.catalogue();
+    if (!stored.isPublishedBy(next)) {
+      return next;
+    }
+    long early = after.latest().time() - System.currentTimeMillis();
+    if (early > 0 && early <= Catalogue.LEAST_MILLIS_APART) {
+      Threads.sleep(Duration.ofMillis(early));
+    }
+    return new StoredCatalogue.Next(
+        after.at(clock.next(System.currentTimeMillis(), stored.sealed())),
+        next.newFiles(),
+        next.pin());
   }
 
   /** The answer that this very change has had under its key, if any. */
@@ -113,7 +191,8 @@ final class CatalogueLog {
   }
 
   private SortedMap<String, ChangeCounts> sourcesIfKept(String dataset, PublicationInfo info) {
-    return read(dataset).catalogue().publications().contains(info)
+    return read(dataset).catalogue().publications().stream()
+            .anyMatch(each -> each.number() == info.number())
         ? info.sources(store)
         : new TreeMap<>();
   }
@@ -127,23 +206,29 @@ final class CatalogueLog {
         .receipt();
   }
 
-  private StoredCatalogue read(String dataset) {
+  StoredCatalogue read(String dataset) {
     return StoredCatalogue.of(dataset, cluster.metadata().query(StoredCatalogue.query(dataset)));
   }
 
-  /** Null if the catalogue has changed since it was read. */
+  /** Null if the catalogue has changed since it was read, or the time has been sealed. */
   private SwapOnce.@Nullable Receipt swap(
       Change change, StoredCatalogue stored, StoredCatalogue.Next next) {
     Catalogue after = next.catalogue();
     Outcome outcome =
         change.announces
-            ? new Outcome(after.latest(), after.latest().sources(store), null, null)
-            : new Outcome(null, null, null, null);
+            ? new Outcome(
+                after.latest(), after.latest().sources(store), null, null, change.fingerprint())
+            : new Outcome(null, null, null, null, change.fingerprint());
     // Even a change without effect is logged, so that its key and its place in the order hold.
     SwapReferences swap = stored.swapFor(next, cluster.id());
-    store.confirmCopies(swap);
     SwapOnce entry = entry(change, swap, outcome, after.hasPublications() ? null : change.dataset);
-    return change.caller.submit(cluster.metadata(), entry.scope(), null, entry).receipt();
+    KeyedCommand<SwapOnce.Answer> command =
+        switch (change.verb()) {
+          case "publish" -> new BesideOrder(change.dataset, false, entry);
+          case "revert", "drop" -> new BesideOrder(change.dataset, true, entry);
+          default -> entry;
+        };
+    return change.caller.submit(cluster.metadata(), entry.scope(), null, command).receipt();
   }
 
   /** The log decides between attempts under one key, of which some may not be refused. */
@@ -151,7 +236,8 @@ final class CatalogueLog {
     if (!Refusals.isRefusal(failure)) {
       throw failure;
     }
-    Outcome outcome = new Outcome(null, null, failure.kind(), failure.getMessage());
+    Outcome outcome =
+        new Outcome(null, null, failure.kind(), failure.getMessage(), change.fingerprint());
     return cluster
         .metadata()
         .submit(new UnlessKeyUsed<>(entry(change, null, outcome, null)))

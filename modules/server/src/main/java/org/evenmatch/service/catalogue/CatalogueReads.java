@@ -1,6 +1,7 @@
 package org.evenmatch.service.catalogue;
 
 import java.util.List;
+import java.util.function.Supplier;
 import org.evenmatch.base.Failure;
 import org.evenmatch.files.DamagedFile;
 import org.evenmatch.files.FileRef;
@@ -16,8 +17,17 @@ import org.evenmatch.store.FileStore;
 record CatalogueReads(FileStore store, Metadata metadata) implements FileSource {
   @Override
   public byte[] read(FileRef file, int offset, int length) {
+    return unlessFreed(file, () -> store.read(file, offset, length));
+  }
+
+  @Override
+  public byte[] readShared(FileRef file, int offset, int length) {
+    return unlessFreed(file, () -> store.readShared(file, offset, length));
+  }
+
+  private byte[] unlessFreed(FileRef file, Supplier<byte[]> read) {
     try {
-      return store.read(file, offset, length);
+      return read.get();
     } catch (DamagedFile failure) {
       if (metadata.query(new FindFiles(List.of(file.name()))).known().isEmpty()) {
         throw Failure.notNow(

@@ -2,12 +2,15 @@ package org.evenmatch.service.catalogue;
 
 import java.util.List;
 import java.util.Objects;
+import org.evenmatch.base.Failure;
 import org.evenmatch.base.Wire;
 import org.evenmatch.catalogue.Catalogue;
+import org.evenmatch.catalogue.LastingId;
 import org.evenmatch.catalogue.export.MarcOptions;
 import org.evenmatch.catalogue.export.MergeFlow;
 import org.evenmatch.catalogue.export.MergedExport;
-import org.evenmatch.dataset.NameRules;
+import org.evenmatch.catalogue.history.RewoundFlow;
+import org.evenmatch.catalogue.read.CatalogueReader;
 import org.evenmatch.dataset.Snapshot;
 import org.evenmatch.files.FileSource;
 import org.evenmatch.format.output.OutputFormat;
@@ -30,14 +33,15 @@ public final class MergedExports {
       @Nullable String source,
       List<String> prefer,
       String format,
-      MarcOptions marc) {
+      MarcOptions marc,
+      @Nullable String entity) {
     /** Format 6 stored no options for MARC. */
     public Wanted {
       marc = Objects.requireNonNullElse(marc, MarcOptions.PLAIN);
     }
   }
 
-  record Request(Catalogue catalogue, Wanted wanted) {}
+  record Request(Catalogue catalogue, Wanted wanted, @Nullable LastingId live) {}
 
   private final RecordExports exports;
   private final Publications publications;
@@ -53,31 +57,45 @@ public final class MergedExports {
   public static Flow flow(RunInfo run, Snapshot snapshot) {
     Request request = Wire.decode(run.input(), Request.class);
     Wanted wanted = request.wanted();
-    return MergeFlow.ofPublished(
-            request.catalogue(),
-            snapshot,
-            wanted.since(),
-            wanted.source(),
-            wanted.prefer(),
-            OutputFormat.named(wanted.format()))
-        .with(wanted.marc());
+    return new RewoundFlow(
+        request.catalogue(),
+        Objects.requireNonNullElse(wanted.publication(), request.catalogue().latest().number()),
+        snapshot,
+        (catalogue, records) -> flow(request, catalogue, records));
+  }
+
+  private static MergeFlow flow(Request request, Catalogue catalogue, Snapshot records) {
+    Wanted wanted = request.wanted();
+    OutputFormat format = OutputFormat.named(wanted.format());
+    MergeFlow flow =
+        request.live() != null
+            ? MergeFlow.ofEntity(
+                catalogue, records, request.live(), wanted.source(), wanted.prefer(), format)
+            : MergeFlow.ofPublished(
+                catalogue, records, wanted.since(), wanted.source(), wanted.prefer(), format);
+    return flow.with(wanted.marc());
   }
 
   /** Waits for a new export, which the reader then holds. */
   public RunInfo begin(String dataset, Wanted wanted, RecordExports.Reader reader) {
-    NameRules.checkSource(wanted.source());
-    wanted.prefer().forEach(NameRules::checkSource);
-    Catalogue all = publications.catalogue(dataset);
-    Catalogue catalogue =
-        all.upTo(Objects.requireNonNullElse(wanted.publication(), all.latest().number()));
     Long since = wanted.since();
-    Catalogue needed =
-        catalogue.trimBefore(since == null || since == 0 ? catalogue.latest().number() : since);
-    boolean whole = wanted.source() == null && (since == null || since == 0);
+    if (since != null && wanted.entity() != null) {
+      throw Failure.badInput("give either --entity or --since");
+    }
+    CatalogueReader published = publications.reader(dataset, wanted.publication());
+    Catalogue needed = published.forMerging(since, wanted.source(), wanted.prefer());
+    LastingId live =
+        wanted.entity() == null
+            ? null
+            : published
+                .entity(wanted.entity())
+                .orElseThrow(() -> Failure.notFound(dataset + " has no entity " + wanted.entity()))
+                .id();
+    boolean whole = live == null && wanted.source() == null && (since == null || since == 0);
     return exports.begin(
         whole ? RecordExports.Group.ALL_MERGED : RecordExports.Group.SOME_MERGED,
         dataset,
-        Wire.encode(new Request(needed, wanted)),
+        Wire.encode(new Request(needed, wanted, live)),
         StoredCatalogue.references(needed),
         reader);
   }

@@ -1,66 +1,48 @@
 package org.evenmatch.service.catalogue;
 
 import java.time.InstantSource;
-import java.util.Arrays;
-import java.util.LinkedHashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
-import java.util.stream.Stream;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import org.evenmatch.base.Failure;
-import org.evenmatch.base.Wire;
 import org.evenmatch.catalogue.Catalogue;
 import org.evenmatch.catalogue.ChangeCounts;
-import org.evenmatch.catalogue.PreparedEdition;
+import org.evenmatch.catalogue.IdImport;
 import org.evenmatch.catalogue.PublicationInfo;
-import org.evenmatch.catalogue.PublishedChanges;
 import org.evenmatch.catalogue.PublishedEntities;
-import org.evenmatch.catalogue.PublishedJob;
-import org.evenmatch.catalogue.PublishedKeys;
-import org.evenmatch.catalogue.publish.PublishFlow;
-import org.evenmatch.dataset.Snapshot;
-import org.evenmatch.dataset.diff.SnapshotDiff;
+import org.evenmatch.catalogue.PublishingRules;
+import org.evenmatch.catalogue.publish.EarlyComparison;
 import org.evenmatch.execution.coordinator.RunClient;
-import org.evenmatch.files.FileRef;
-import org.evenmatch.match.StoredResult;
 import org.evenmatch.membership.Cluster;
-import org.evenmatch.metadata.Metadata;
 import org.evenmatch.metadata.RunInfo;
-import org.evenmatch.metadata.batch.ListOverrides;
-import org.evenmatch.metadata.batch.PinPosition;
-import org.evenmatch.metadata.batch.PinnedSnapshot;
+import org.evenmatch.metadata.order.BesideOrder;
+import org.evenmatch.metadata.order.ListOrders;
+import org.evenmatch.metadata.order.PublishRound;
 import org.evenmatch.service.CommittedJobs;
 import org.evenmatch.service.Entities;
 import org.evenmatch.service.load.Caller;
 import org.evenmatch.store.FileStore;
-import org.evenmatch.task.Flow;
 import org.jspecify.annotations.Nullable;
 
 /** Changes catalogues, through a {@link CatalogueLog}. */
 public final class Publisher {
-  /** The kind of the runs that {@link #flow} drives. */
-  public static final String KIND = "publish";
-
   /** A publication, with what it changed for each source. */
   public record Published(PublicationInfo info, SortedMap<String, ChangeCounts> sources) {}
-
-  /** The last three are null before format 7; see {@link PublishFlow.Previous}. */
-  record Request(
-      FileRef entities,
-      Catalogue.@Nullable Kept previous,
-      @Nullable Boolean lostIndex,
-      @Nullable Boolean lostRecords,
-      @Nullable List<PublicationInfo> history) {}
 
   private final Cluster cluster;
   private final FileStore store;
   private final RunClient runs;
-  private final CommittedJobs committed;
   private final Entities entities;
   private final CatalogueLog log;
+  private final EditionPreparer preparer;
+  private final Takeovers takeovers;
+  private final Reverts reverts;
   private final InstantSource clock = InstantSource.system();
 
   public Publisher(
@@ -72,43 +54,22 @@ public final class Publisher {
     this.cluster = cluster;
     this.store = store;
     this.runs = runs;
-    this.committed = committed;
     this.entities = entities;
     log = new CatalogueLog(cluster, store);
-  }
-
-  /**
-   * The flow of a run of this {@link #KIND}. The run's number is the issue of its ids: the cluster
-   * never gives one out twice, and the run starts after the publication that it follows.
-   */
-  public static Flow flow(
-      Metadata metadata, CommittedJobs committed, RunInfo run, Snapshot snapshot) {
-    Request request = Wire.decode(run.input(), Request.class);
-    Catalogue.Kept previous = request.previous();
-    StoredResult job = committed.open(run.pin()).stored();
-    return new PublishFlow(
-        Long.parseLong(run.id().substring(KIND.length() + 1)),
-        job.yaml(),
-        snapshot,
-        request.entities(),
-        PublishedKeys.of(job),
-        previous == null
-            ? null
-            : new PublishFlow.Previous(
-                previous,
-                metadata.query(new PinnedSnapshot(StoredCatalogue.pin(run.dataset(), previous))),
-                !Boolean.TRUE.equals(request.lostRecords()),
-                !Boolean.TRUE.equals(request.lostIndex()),
-                request.history()));
+    reverts = new Reverts(cluster, store, runs);
+    preparer = new EditionPreparer(cluster, store, runs, committed, entities);
+    takeovers = new Takeovers(store, runs);
   }
 
   /**
    * Makes a job's entities the next publication of its data set, unless they are the latest.
    *
    * @param seen the latest publication when the caller began, if the caller says
+   * @param oldIds the name of the table that a first publication takes over
    */
-  public Published publish(RunInfo run, double maxChurn, @Nullable Long seen, Caller caller) {
-    Catalogue.checkMaxChurn(maxChurn);
+  public Published publish(
+      RunInfo run, double maxChurn, @Nullable Long seen, @Nullable String oldIds, Caller caller) {
+    PublishingRules.checkMaxChurn(maxChurn);
     String id = run.id();
     // This throws if the key was refused before the job existed.
     var _ = log.earlier(publishing(withoutDataset(id), id, maxChurn, caller));
@@ -117,25 +78,128 @@ public final class Publisher {
         log.apply(
             publishing(run.dataset(), id, maxChurn, caller),
             catalogue -> {
+              requireNotFollowed(run.dataset());
               // Unlike the result, the status is gone once a job that has readers is dropped.
               var _ = runs.status(id);
-              StoredResult result = committed.open(id).stored();
-              PinPosition.Answer pin = cluster.metadata().query(new PinPosition(id));
-              PublishedJob job =
-                  new PublishedJob(id, pin.position(), pin.lastChange(), PublishedKeys.of(result));
-              if (catalogue.hasPublished(job, kept -> sameRules(run, result, kept))) {
-                return new StoredCatalogue.Next(catalogue);
-              }
-              if (seen != null) {
-                catalogue.requireNoneTakenBackSince(seen);
-              }
-              PreparedEdition next = prepare(id, catalogue, runKeys);
-              return new StoredCatalogue.Next(
-                  catalogue.publish(job, next, maxChurn, clock.millis(), store),
-                  filesOf(next, job));
+              return withJob(catalogue, id, maxChurn, seen, oldIds, runKeys);
             });
     runKeys.forEach(runs::discard);
     return published.orElseThrow();
+  }
+
+  /**
+   * Tells what {@link #publish} would make of old ids. The edition is kept with the job, so that
+   * publishing it then takes no more work.
+   */
+  public IdImport pair(RunInfo job, String oldIds) {
+    requireNotFollowed(job.dataset());
+    Catalogue now = log.read(job.dataset()).toChange(cluster, clock.millis());
+    Catalogue next = withJob(now, job.id(), 100, null, oldIds, new HashSet<>()).catalogue();
+    return Objects.requireNonNull(
+        PublishedEntities.open(store, next.editions().getFirst()).imported());
+  }
+
+  private void requireNotFollowed(String dataset) {
+    if (!cluster.metadata().query(new ListOrders(dataset, null)).orders().isEmpty()) {
+      throw BesideOrder.followed(dataset);
+    }
+  }
+
+  /**
+   * Only after a failure are all inherited files read through, as that grows with the catalogue.
+   */
+  private StoredCatalogue.Next withJob(
+      Catalogue catalogue,
+      String job,
+      double maxChurn,
+      @Nullable Long seen,
+      @Nullable String oldIds,
+      Set<String> runKeys) {
+    Function<EditionPreparer.Care, StoredCatalogue.Next> attempt =
+        care ->
+            preparer
+                .withJob(
+                    catalogue,
+                    job,
+                    new EditionPreparer.Options(maxChurn, seen, oldIds, care, null, null),
+                    runKeys)
+                .apply(catalogue);
+    try {
+      return attempt.apply(EditionPreparer.Care.QUICK);
+    } catch (Failure failure) {
+      if (!(failure instanceof EditionPreparer.RunFailed)
+          && failure.kind() != Failure.Kind.DAMAGED) {
+        throw failure;
+      }
+      return attempt.apply(EditionPreparer.Care.FULL);
+    }
+  }
+
+  /**
+   * A job of a standing order.
+   *
+   * @param rules the id of the order's rules
+   * @param oldIds see {@link #publish}
+   * @param careful whether to look for lost files first, as after a round that has failed
+   * @param guard throws if the catalogue with the new publication must not be
+   */
+  public record Round(
+      String dataset,
+      long rules,
+      String job,
+      @Nullable String oldIds,
+      boolean careful,
+      Takeovers.@Nullable Compared compared,
+      @Nullable Fold fold,
+      Consumer<Catalogue> guard) {}
+
+  /** A committed run of {@link EditionFolds}, with its request key. */
+  public record Fold(String run, String key) {}
+
+  /** Publishes a round. It takes no request key, and overtakes no user's change. */
+  public void publish(Round round) {
+    Set<String> runKeys = new LinkedHashSet<>();
+    String fold = round.fold == null ? null : round.fold.run;
+    if (round.fold != null) {
+      runKeys.add(round.fold.key);
+    }
+    var _ = entities.prepareRound(round.job, fold);
+    log.applyRound(
+        round.dataset,
+        catalogue -> {
+          EarlyComparison compared =
+              round.compared == null ? null : takeovers.current(catalogue, round.compared);
+          var options =
+              new EditionPreparer.Options(
+                  100,
+                  null,
+                  round.oldIds,
+                  round.careful ? EditionPreparer.Care.FULL : EditionPreparer.Care.NONE,
+                  compared,
+                  new EditionPreparer.Folds(fold));
+          return preparer
+              .withJob(catalogue, round.job, options, runKeys)
+              .andThen(
+                  next -> {
+                    round.guard.accept(next.catalogue());
+                    return next;
+                  });
+        },
+        (number, swap) ->
+            new PublishRound(
+                round.dataset, round.rules, round.job, number, swap, List.copyOf(runKeys)));
+  }
+
+  /**
+   * Compares a job's entities with the latest publication, if that spares a later round the work.
+   */
+  public Takeovers.@Nullable Compared compare(String dataset, String job, String key) {
+    return takeovers.compare(log.read(dataset).catalogue(), entities.directory(job), key);
+  }
+
+  /** The name under which changes to a catalogue and to its standing order are ordered. */
+  public static String scope(String dataset) {
+    return StoredCatalogue.scope(dataset);
   }
 
   /**
@@ -161,17 +225,32 @@ public final class Publisher {
   public Published revert(
       String dataset, @Nullable Long named, @Nullable Long seen, Caller caller) {
     String words = named == null ? "revert" : "revert " + named;
-    return log.apply(
+    Set<String> runKeys = new LinkedHashSet<>();
+    Optional<Published> published =
+        log.apply(
             new CatalogueLog.Change(dataset, caller, words, null, true),
-            catalogue -> new StoredCatalogue.Next(catalogue.revert(named, seen, clock.millis())))
-        .orElseThrow();
+            catalogue ->
+                preparer.withLastMembers(catalogue.revert(named, seen, clock.millis()), runKeys));
+    runKeys.forEach(runs::discard);
+    return published.orElseThrow();
+  }
+
+  /** Publishes an earlier publication's state again. */
+  public Published revertTo(String dataset, long number, Caller caller) {
+    Set<String> runKeys = new LinkedHashSet<>();
+    Optional<Published> published =
+        log.apply(
+            new CatalogueLog.Change(dataset, caller, "revert to " + number, null, true),
+            catalogue -> reverts.to(catalogue, number, caller, runKeys));
+    runKeys.forEach(runs::discard);
+    return published.orElseThrow();
   }
 
   /** Forgets the publications before one. */
   public void trim(String dataset, long before, Caller caller) {
     log.apply(
         new CatalogueLog.Change(dataset, caller, "trim before " + before, null, false),
-        catalogue -> new StoredCatalogue.Next(catalogue.trimBefore(before)));
+        catalogue -> new StoredCatalogue.Next(catalogue.trimBefore(before, store)));
   }
 
   /** Forgets all publications and their lasting ids, and the overrides of a dropped data set. */
@@ -179,100 +258,12 @@ public final class Publisher {
     log.apply(
         new CatalogueLog.Change(dataset, caller, "drop the publications", null, false),
         catalogue -> new StoredCatalogue.Next(catalogue.drop()));
+    Surveys.forget(cluster.metadata(), dataset);
   }
 
   private static CatalogueLog.Change publishing(
       String dataset, String job, double maxChurn, Caller caller) {
     String limit = maxChurn == Catalogue.MAX_CHURN ? "" : " with max_churn " + maxChurn;
     return new CatalogueLog.Change(dataset, caller, "publish " + job + limit, job, true);
-  }
-
-  private boolean sameRules(RunInfo run, StoredResult result, Catalogue.Kept edition) {
-    String dataset = run.dataset();
-    Metadata metadata = cluster.metadata();
-    return result.yaml().equals(PublishedEntities.open(store, edition).jobFile())
-        && Arrays.equals(
-            metadata.query(new ListOverrides(dataset, run.id(), null)),
-            metadata.query(
-                new ListOverrides(dataset, StoredCatalogue.pin(dataset, edition), null)));
-  }
-
-  /** An edition also keeps its job's analysis, which numbers the big keys, and common values. */
-  private Map<FileRef, List<FileRef>> filesOf(PreparedEdition next, PublishedJob job) {
-    Map<FileRef, List<FileRef>> files = new LinkedHashMap<>(next.files(store));
-    PublishedKeys keys = job.keys();
-    if (keys != null) {
-      files.merge(
-          next.edition(),
-          keys.files(),
-          (own, more) -> Stream.concat(own.stream(), more.stream()).toList());
-    }
-    return files;
-  }
-
-  /** Adds the key of the run to {@code runKeys}. */
-  private PreparedEdition prepare(String job, Catalogue catalogue, Set<String> runKeys) {
-    Catalogue.Kept previous = catalogue.hasPublications() ? catalogue.editions().getFirst() : null;
-    // The run would keep most of the index unread, and so not notice a loss.
-    boolean lostIndex =
-        previous != null
-            && store.check(PublishedEntities.open(store, previous).index()).anyUnreadable();
-    FileRef directory = entities.directory(job, this::anyDestroyed);
-    List<PublicationInfo> history =
-        previous == null || PublishedEntities.open(store, previous).hasLastMembers()
-            ? null
-            : catalogue.publications().reversed().stream()
-                .takeWhile(this::hasChanges)
-                .toList()
-                .reversed();
-    // Retries and rivals share a run, and so does a second try with a higher limit.
-    // A restored run is not shared, as a lost publication may have issued its ids.
-    String key =
-        "%s %s with %s in %s after %s%s"
-            .formatted(
-                KIND,
-                job,
-                directory.name(),
-                cluster.id(),
-                previous == null ? "none " + catalogue.lastNumber() : catalogue.latest().number(),
-                lostIndex ? " without its index" : "");
-    runKeys.add(key);
-    Request request = new Request(directory, previous, lostIndex, false, history);
-    RunInfo run = runs.runChild(key, KIND, job, Wire.encode(request));
-    // Doing without the records changes the counts, so nothing but a proven loss may lead there.
-    if (run.error() != null
-        && previous != null
-        && anyDestroyed(comparedFiles(StoredCatalogue.pin(catalogue.dataset(), previous), job))) {
-      String without = key + " without its records";
-      runKeys.add(without);
-      run =
-          runs.runChild(
-              without,
-              KIND,
-              job,
-              Wire.encode(new Request(directory, previous, true, true, history)));
-    }
-    return Wire.decode(CommittedJobs.result(run), PreparedEdition.class);
-  }
-
-  private boolean hasChanges(PublicationInfo publication) {
-    return !anyDestroyed(List.of(publication.changes()))
-        && !anyDestroyed(PublishedChanges.Step.of(store, publication).rows().files());
-  }
-
-  /** The files of a pinned snapshot that comparing it with another may read. */
-  private List<FileRef> comparedFiles(String pin, String other) {
-    Metadata metadata = cluster.metadata();
-    return SnapshotDiff.mayDiffer(
-            metadata.query(new PinnedSnapshot(other)), metadata.query(new PinnedSnapshot(pin)))
-        .batches()
-        .stream()
-        .flatMap(batch -> batch.files().stream())
-        .distinct()
-        .toList();
-  }
-
-  private boolean anyDestroyed(List<FileRef> files) {
-    return store.check(files).anyDestroyed();
   }
 }

@@ -1,11 +1,12 @@
 package org.evenmatch.service.catalogue;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
-import java.util.stream.Collectors;
 import org.evenmatch.base.Wire;
 import org.evenmatch.catalogue.Catalogue;
 import org.evenmatch.dataset.NameRules;
@@ -26,13 +27,22 @@ import org.jspecify.annotations.Nullable;
  *
  * @param cluster the id that the cluster had when the catalogue last changed
  * @param seen the position of the references at which it was read
+ * @param sealed the earliest time that the next publication could then have
  */
-record StoredCatalogue(Catalogue catalogue, @Nullable String cluster, long seen) {
+record StoredCatalogue(Catalogue catalogue, @Nullable String cluster, long seen, long sealed) {
 
   private record Head(String cluster, Catalogue catalogue) {}
 
-  /** A catalogue with what its new files list. */
-  record Next(Catalogue catalogue, Map<FileRef, List<FileRef>> newFiles) {
+  /**
+   * A catalogue with what its new files list.
+   *
+   * @param pin that of a new edition's snapshot, unless it is its job's
+   */
+  record Next(Catalogue catalogue, Map<FileRef, List<FileRef>> newFiles, @Nullable String pin) {
+    Next(Catalogue catalogue, Map<FileRef, List<FileRef>> newFiles) {
+      this(catalogue, newFiles, null);
+    }
+
     Next(Catalogue catalogue) {
       this(catalogue, Map.of());
     }
@@ -54,10 +64,10 @@ record StoredCatalogue(Catalogue catalogue, @Nullable String cluster, long seen)
   /** Reads the answer to a {@link #query}. */
   static StoredCatalogue of(String dataset, ListReferences.Answer found) {
     if (found.references().isEmpty()) {
-      return new StoredCatalogue(Catalogue.empty(dataset), null, found.position());
+      return new StoredCatalogue(Catalogue.empty(dataset), null, found.position(), found.sealed());
     }
     Head head = Wire.decode(found.references().getFirst().value(), Head.class);
-    return new StoredCatalogue(head.catalogue(), head.cluster(), found.position());
+    return new StoredCatalogue(head.catalogue(), head.cluster(), found.position(), found.sealed());
   }
 
   /**
@@ -97,9 +107,11 @@ record StoredCatalogue(Catalogue catalogue, @Nullable String cluster, long seen)
             Wire.compress(new Head(cluster, next.catalogue())),
             List.of(),
             null));
-    Map<FileRef, String> jobs =
-        next.catalogue().editions().stream()
-            .collect(Collectors.toMap(Catalogue.Kept::file, kept -> kept.job().id()));
+    Map<FileRef, String> pins = new HashMap<>();
+    next.catalogue()
+        .editions()
+        .forEach(
+            kept -> pins.put(kept.file(), Objects.requireNonNullElse(next.pin, kept.job().id())));
     // A file that the catalogue does not name gets no reference, as nothing would remove it.
     Set<FileRef> staying = Set.copyOf(next.catalogue().files());
     for (FileRef file : staying) {
@@ -110,7 +122,7 @@ record StoredCatalogue(Catalogue catalogue, @Nullable String cluster, long seen)
                 name(dataset, file),
                 new byte[0],
                 listed.stream().map(FileRef::name).toList(),
-                jobs.get(file)));
+                pins.get(file)));
       }
     }
     List<String> removals =
@@ -118,7 +130,14 @@ record StoredCatalogue(Catalogue catalogue, @Nullable String cluster, long seen)
             .filter(file -> !staying.contains(file))
             .map(file -> name(dataset, file))
             .toList();
-    return new SwapReferences(UUID.randomUUID().toString(), seen, puts, removals);
+    Long time = isPublishedBy(next) ? next.catalogue().latest().time() : null;
+    return new SwapReferences(UUID.randomUUID().toString(), seen, puts, removals, time);
+  }
+
+  /** Whether the next catalogue has a new publication. */
+  boolean isPublishedBy(Next next) {
+    return next.catalogue().hasPublications()
+        && next.catalogue().latest().number() > catalogue.lastNumber();
   }
 
   private static String name(String dataset, FileRef file) {

@@ -19,12 +19,15 @@ import org.evenmatch.dataset.NameRules;
 import org.evenmatch.dataset.write.BatchEffect;
 import org.evenmatch.dataset.write.FirstIds;
 import org.evenmatch.files.FileRef;
+import org.evenmatch.membership.Cluster;
+import org.evenmatch.metadata.BatchCommitter;
 import org.evenmatch.metadata.BatchFingerprint;
 import org.evenmatch.metadata.BatchInfo;
 import org.evenmatch.metadata.BatchReceipt;
 import org.evenmatch.metadata.DatasetTable.Upload;
 import org.evenmatch.metadata.Metadata;
 import org.evenmatch.metadata.Refusals;
+import org.evenmatch.metadata.RenamingChange;
 import org.evenmatch.metadata.StagedBatch;
 import org.evenmatch.metadata.batch.ConfirmBatch;
 import org.evenmatch.metadata.batch.ConfirmBundle;
@@ -48,21 +51,29 @@ final class BatchConfirmer {
 
   private static final int CHECKED_RECOUNTS = 20;
 
+  /** After so many, later changes wait. */
+  private static final int PATIENT_RECOUNTS = 2;
+
   private static final int COUNTS_AT_ONCE = 4;
   private static final int REFUSALS_AT_ONCE = 32;
 
+  private final Cluster cluster;
   private final Metadata metadata;
   private final BatchCounter counter;
+  private final Renamer renamer;
   private final UnaryOperator<List<FileRef>> restore;
   private final DiskShare share;
 
   BatchConfirmer(
-      Metadata metadata,
+      Cluster cluster,
       BatchCounter counter,
+      Renamer renamer,
       UnaryOperator<List<FileRef>> restore,
       DiskShare share) {
-    this.metadata = metadata;
+    this.cluster = cluster;
+    metadata = cluster.metadata();
     this.counter = counter;
+    this.renamer = renamer;
     this.restore = restore;
     this.share = share;
   }
@@ -73,15 +84,22 @@ final class BatchConfirmer {
    *
    * @param ids those of a deletion, if they are known
    * @param atStart its source when its upload began; if that had no batches, the log is not asked
-   *     again
+   *     again. Null if it has been overtaken before.
    */
   BatchReceipt confirm(
       StagedBatch staged,
       Caller caller,
       @Nullable FirstIds ids,
       CurrentBatches.@Nullable Answer atStart) {
-    try {
-      return countAndConfirm(staged, caller, ids, atStart);
+    try (UploadTurn turn = new UploadTurn(cluster, staged)) {
+      try {
+        return countAndConfirm(staged, caller, ids, atStart, turn);
+      } catch (Overtaken again) {
+        if (atStart == null) {
+          turn.keepFrom(again.position());
+        }
+        throw again;
+      }
     } catch (Failure failure) {
       if (!Refusals.isRefusal(failure)) {
         throw failure;
@@ -104,9 +122,10 @@ final class BatchConfirmer {
       StagedBatch staged,
       Caller caller,
       @Nullable FirstIds ids,
-      CurrentBatches.@Nullable Answer atStart) {
+      CurrentBatches.@Nullable Answer atStart,
+      UploadTurn turn) {
     boolean checked = isChecked(staged);
-    boolean needed = checked || staged.deletion();
+    boolean needed = checked || staged.deletion() || staged.renamed() != null;
     // Stored versions that are out of date would undo a change.
     boolean exact = checked || BatchCounter.readsStoredRecords(staged);
     // Without a position of its client's, an overtaken batch passes only by its counts.
@@ -116,19 +135,32 @@ final class BatchConfirmer {
     CurrentBatches.Answer empty =
         atStart == null || atStart.batches() == null || staged.deletion() ? null : atStart;
     for (int recounts = empty == null ? 0 : -1; recounts <= CHECKED_RECOUNTS; recounts++) {
-      BatchCounter.Count count =
+      if (recounts >= 0) {
+        turn.await(recounts >= PATIENT_RECOUNTS);
+      }
+      BatchCounter.Count fit =
           counter.count(
               query,
               empty != null && recounts < 0 ? empty : metadata.query(query),
               staged,
               needed,
+              true,
               ids == null ? _ -> {} : ids::mark);
-      check(staged, count);
+      check(staged, fit);
+      BatchCounter.Count count = counter.hold(query, staged, fit);
+      if (count == null) {
+        continue;
+      }
       if (caller.library()) {
-        share.check(staged.upload().dataset(), count.batch(), count.effect());
+        share.check(
+            staged.upload().dataset(),
+            count.batch(),
+            count.effect(),
+            count.renamed() == null ? List.of() : count.renamed().steps());
       }
       Batch batch = count.batch().withFiles(onLiveNodes(Stream.of(count.batch())));
-      boolean completed = batch.rows() > staged.batch().rows();
+      RenamingChange renaming = renamer.change(staged, count.renamed(), this::copiesOnLiveNodes);
+      boolean completed = batch.rows() > staged.batch().rows() || renaming != null;
       ConfirmBatch.Answer answer =
           metadata.submit(
               new ConfirmBatch(
@@ -137,16 +169,17 @@ final class BatchConfirmer {
                   caller.position(),
                   info(staged, count),
                   count.before().position(),
-                  exact || (count.effect() != null && recounts < wanted),
+                  exact || renaming != null || (count.effect() != null && recounts < wanted),
                   caller.implied(),
-                  completed ? batch : null));
+                  completed ? batch : null,
+                  renaming));
       if (answer.receipt() != null) {
         return answer.receipt();
       }
       if (answer.overtakenAt() != null) {
         if (ids != null && staged.firstIds() == null) {
           // The node that confirms it must name the ids that are unknown by then.
-          return countAndConfirm(staged.withFirstIds(ids.ids()), caller, ids, null);
+          return countAndConfirm(staged.withFirstIds(ids.ids()), caller, ids, null, turn);
         }
         throw new Overtaken(answer.overtakenAt(), staged.upload().id());
       }
@@ -216,8 +249,13 @@ final class BatchConfirmer {
       CurrentBatches.Answer before,
       @Nullable Long position) {
     try {
-      BatchCounter.Count count = counter.count(query, before, staged, isChecked(staged), _ -> {});
+      BatchCounter.Count count =
+          counter.count(query, before, staged, isChecked(staged), false, _ -> {});
       check(staged, count);
+      if (count.lacking() != null) {
+        // Only an upload of its own can store the records that it holds.
+        return Optional.empty();
+      }
       return Optional.of(
           new ConfirmBatch(staged, position, info(staged, count), count.before().position(), true));
     } catch (Failure _) {
@@ -226,7 +264,26 @@ final class BatchConfirmer {
     }
   }
 
-  /** Whether a dump may be refused for what it removes. Damage counts under any limit. */
+  /** Checks and counts a load on top of some batches. Null if those could not be read. */
+  BatchCommitter.@Nullable Counted countSmall(
+      SmallLoad load, long began, CurrentBatches.Answer before) {
+    StagedBatch staged = load.staged();
+    FirstIds ids = FirstIds.of(Objects.requireNonNullElse(staged.firstIds(), List.of()));
+    BatchCounter.Count count =
+        counter.count(
+            BatchCounter.query(staged, true), before, staged, staged.deletion(), false, ids::mark);
+    if (!count.before().equals(before)) {
+      return null;
+    }
+    check(staged, count);
+    if (load.library()) {
+      share.check(load.dataset(), count.batch(), count.effect(), List.of());
+    }
+    return new BatchCommitter.Counted(
+        staged.withFirstIds(null).with(staged.batch(), named(ids)), info(staged, count), began);
+  }
+
+  /** Whether a dump must learn what it lacks. Damage counts under any limit. */
   private static boolean isChecked(StagedBatch staged) {
     return staged.batch().replaces()
         && (staged.maxShrink() < 100 || staged.damage() != null || staged.unread() != null);
@@ -238,8 +295,8 @@ final class BatchConfirmer {
         staged.files(),
         count.effect(),
         count.live(),
-        count.flaws(),
-        null);
+        null,
+        count.held());
   }
 
   private void check(StagedBatch staged, BatchCounter.Count count) {
@@ -250,7 +307,7 @@ final class BatchConfirmer {
     }
     boolean apart = Boolean.FALSE.equals(staged.prefixedIds());
     if (apart && !staged.deletion()) {
-      counter.checkPrefixes(dataset, staged.batch(), count.before());
+      counter.checkPrefixes(dataset, count.batch(), count.before());
     }
     BatchEffect effect = count.effect();
     if (effect == null) {
@@ -294,8 +351,12 @@ final class BatchConfirmer {
 
   /** Makes sure that every copy is on a live node, as a holder may have died during the upload. */
   private Function<FileRef, FileRef> onLiveNodes(Stream<Batch> batches) {
+    return copiesOnLiveNodes(batches.flatMap(batch -> batch.files().stream()));
+  }
+
+  private Function<FileRef, FileRef> copiesOnLiveNodes(Stream<FileRef> files) {
     Map<String, FileRef> restored =
-        restore.apply(batches.flatMap(batch -> batch.files().stream()).distinct().toList()).stream()
+        restore.apply(files.distinct().toList()).stream()
             .collect(Collectors.toMap(FileRef::name, file -> file));
     return file -> restored.getOrDefault(file.name(), file);
   }

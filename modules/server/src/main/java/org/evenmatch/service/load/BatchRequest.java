@@ -11,20 +11,28 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.apache.commons.io.input.CloseShieldInputStream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.MemoryBudget;
 import org.evenmatch.dataset.Batch;
+import org.evenmatch.dataset.DumpNote;
 import org.evenmatch.dataset.NameRules;
+import org.evenmatch.dataset.rename.Renaming;
 import org.evenmatch.dataset.write.BatchWriter;
 import org.evenmatch.dataset.write.FirstIds;
+import org.evenmatch.files.FileRef;
+import org.evenmatch.files.FileSink;
 import org.evenmatch.format.PieceReaders;
 import org.evenmatch.format.ReadOptions;
 import org.evenmatch.format.Reject;
 import org.evenmatch.format.read.RecordFiles;
 import org.evenmatch.io.DumpGaps;
 import org.evenmatch.io.LoadSink;
+import org.evenmatch.io.RenamingTables;
 import org.evenmatch.metadata.DatasetTable.Upload;
+import org.evenmatch.metadata.ProgressTable;
 import org.evenmatch.metadata.StagedBatch;
+import org.evenmatch.service.RequestFingerprint;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,13 +40,19 @@ import org.jspecify.annotations.Nullable;
  *
  * @param replacement not null for a dump
  * @param deleted not null for a deletion
+ * @param renamed if not null, its next file is a table of old and new ids, and comes before the
+ *     input
+ * @param step what the batch does to the progress of its source
  */
 record BatchRequest(
+    RequestFingerprint asked,
     ReadOptions options,
     @Nullable Replacement replacement,
     @Nullable FirstIds deleted,
     @Nullable Consumer<Reject> rejects,
-    Input input) {
+    @Nullable Iterator<Datasets.File> renamed,
+    Input input,
+    ProgressTable.@Nullable Step step) {
   /** A refusal that the stored records may have caused, so that a repeat might not meet it. */
   static final class Refused extends RuntimeException {
     final Failure failure;
@@ -60,6 +74,7 @@ record BatchRequest(
   }
 
   static BatchRequest load(
+      RequestFingerprint asked,
       ReadOptions options,
       @Nullable Replacement replacement,
       Iterator<Datasets.File> files,
@@ -92,7 +107,15 @@ record BatchRequest(
             }
           }
         };
-    return new BatchRequest(options, replacement, null, rejects, input);
+    return new BatchRequest(asked, options, replacement, null, rejects, null, input, null);
+  }
+
+  BatchRequest afterTableIn(Iterator<Datasets.File> files) {
+    return new BatchRequest(asked, options, replacement, deleted, rejects, files, input, step);
+  }
+
+  BatchRequest taking(ProgressTable.@Nullable Step next) {
+    return new BatchRequest(asked, options, replacement, deleted, rejects, renamed, input, next);
   }
 
   UploadMeter.Kind kind() {
@@ -103,39 +126,75 @@ record BatchRequest(
   }
 
   /** Reads the input and keeps nothing, for its rejects and its fingerprint. */
-  Fingerprint readAgain(@Nullable String storedTitles, MemoryBudget budget) throws IOException {
-    Fingerprint fingerprint = new Fingerprint(options, replacement);
+  Fingerprint readAgain(@Nullable String storedTitles, MemoryBudget budget, Path scratch)
+      throws IOException {
+    Fingerprint fingerprint = new Fingerprint(asked, options, replacement);
     // The stored records answer as they did the first time, whatever is stored by now.
     BitSet answers =
         storedTitles == null ? new BitSet() : BitSet.valueOf(HexFormat.of().parseHex(storedTitles));
     AtomicInteger asked = new AtomicInteger();
     Predicate<String> titles = _ -> answers.get(asked.getAndIncrement());
-    input.read(new LoadSink(_ -> {}, null, rejects, null, titles, budget), fingerprint);
+    var _ = readTable(fingerprint, (_, length) -> new FileRef("", length, List.of()));
+    try (LoadSink sink = new LoadSink(_ -> {}, null, rejects, null, titles, budget, scratch)) {
+      input.read(sink, fingerprint);
+    }
     return fingerprint;
+  }
+
+  private @Nullable Renaming readTable(Fingerprint fingerprint, FileSink sink) throws IOException {
+    if (renamed == null) {
+      return null;
+    }
+    if (!renamed.hasNext()) {
+      throw Failure.badInput("the request has no file, so no table of renamed records");
+    }
+    Datasets.File file = renamed.next();
+    InputStream bytes = fingerprint.addingTable(file);
+    Renaming table =
+        RenamingTables.read(
+            file.name(), CloseShieldInputStream.wrap(bytes), options.source(), sink);
+    bytes.transferTo(OutputStream.nullOutputStream());
+    return table;
   }
 
   /** Reads the input into a batch. */
   StagedBatch write(
       Upload upload,
+      FileSink files,
       BatchWriter writer,
       @Nullable PieceReaders readers,
       StoredVersions stored,
       Predicate<String> hasStoredTitle,
-      MemoryBudget budget)
+      MemoryBudget budget,
+      Path scratch)
       throws IOException {
-    Fingerprint fingerprint = new Fingerprint(options, replacement);
+    Fingerprint fingerprint = new Fingerprint(asked, options, replacement);
+    Renaming table = readTable(fingerprint, files);
     DumpGaps gaps = new DumpGaps();
+    if (replacement != null && replacement.unfinished()) {
+      gaps.statedUnfinished();
+    }
     LoadSink sink =
         new LoadSink(
-                writer, readers, rejects, replacement == null ? null : gaps, hasStoredTitle, budget)
+                writer,
+                readers,
+                rejects,
+                replacement == null ? null : gaps,
+                hasStoredTitle,
+                budget,
+                scratch)
             .knowing(writer.known(replacement != null));
     Batch batch;
-    try {
+    try (sink) {
       input.read(sink, fingerprint);
       gaps.finish();
       batch =
           writer.finish(options.source(), replacement != null).withMarcReader(sink.marcReader());
-      sink.checkOrder(writer);
+      batch =
+          batch.withNotes(
+              batch.ends(),
+              batch.replaces() ? new DumpNote(fingerprint.ofBytes(), gaps.sets(), null) : null);
+      sink.checkOrder(writer, options);
       if (batch.replaces() && batch.rows() == 0 && sink.rejected() > 0) {
         throw Failure.badInput(
             "all %d records were rejected, so --replace would leave %s with none"
@@ -155,13 +214,28 @@ record BatchRequest(
         sink.files(),
         List.of(),
         null,
-        stored.saveUnread(
-            upload, batch, gaps, sink, replacement != null && replacement.usualFlaws()),
+        stored.saveUnread(upload, batch, gaps, sink),
         gaps.damage(),
         null,
         sink.lossyOriginals(),
         // A deletion without a source may name any record.
         options.prefixedIds() || (deleted != null && options.source() == null),
-        sink.storedTitles());
+        sink.storedTitles(),
+        facts(gaps),
+        table,
+        step);
+  }
+
+  private StagedBatch.@Nullable DumpFacts facts(DumpGaps gaps) {
+    if (replacement == null) {
+      return null;
+    }
+    StagedBatch.DumpFacts facts =
+        new StagedBatch.DumpFacts(
+            gaps.unfinished(),
+            gaps.isFinished(),
+            replacement.whole(),
+            replacement.allowsLostFields());
+    return facts.equals(StagedBatch.DumpFacts.NONE) ? null : facts;
   }
 }

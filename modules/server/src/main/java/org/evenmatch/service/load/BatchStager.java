@@ -106,7 +106,8 @@ final class BatchStager {
                 countPiece.andThen(writer::append),
                 writer.known(request.replacement() != null))) {
       StagedBatch staged =
-          request.write(upload, writer, readers, stored, titles(upload, request), budget);
+          request.write(
+              upload, counted, writer, readers, stored, titles(upload, request), budget, scratch);
       limit.check(staged.batch().parts().size());
       return staged;
     }
@@ -115,7 +116,7 @@ final class BatchStager {
   /** The batches of {@link Datasets#loadBundle} that met no trouble, by source. */
   Map<String, StagedBatch> writeBundle(
       Upload upload,
-      String key,
+      Caller caller,
       ReadOptions options,
       @Nullable Replacement replacement,
       Iterator<File> files,
@@ -143,7 +144,8 @@ final class BatchStager {
         continue;
       }
       Upload own =
-          new Upload(upload.id() + "/" + n, upload.dataset(), key + "." + n, upload.node());
+          new Upload(
+              upload.id() + "/" + n, upload.dataset(), caller.key() + "." + n, upload.node());
       BoundedInputStream bytes =
           BoundedInputStream.builder()
               .setInputStream(file.bytes())
@@ -156,14 +158,16 @@ final class BatchStager {
       try {
         NameRules.checkBatch(upload.dataset(), source);
         BatchRequest request =
-            BatchRequest.load(options.withSource(source), replacement, one, null, scratch);
+            BatchRequest.load(
+                caller.fingerprint(), options.withSource(source), replacement, one, null, scratch);
         StagedBatch written;
         try (ReusableRows reusable =
                 head.length < LEAST_REUSING_BYTES
                     ? null
                     : held.open(request, InputLimits.BUNDLED_SOURCES - n - 1);
             BatchWriter writer = new BatchWriter(sink, scratch, slots, reusable)) {
-          written = request.write(own, writer, null, stored, titles(own, request), budget);
+          written =
+              request.write(own, sink, writer, null, stored, titles(own, request), budget, scratch);
         }
         if (bytes.getCount() > InputLimits.BUNDLED_FILE_BYTES) {
           continue;

@@ -37,11 +37,17 @@ public final class Compactor {
   /** After a failure, such as a full disk, the next try waits for five minutes. */
   private static final int ROUNDS_AFTER_FAILURE = 1_200;
 
+  /**
+   * A plan passes over all batches, so a busy cluster makes one only after a change for so many.
+   */
+  private static final int BATCHES_PER_CHANGE = 32;
+
   private record Watched(String id, boolean overdue, List<String> reads) {}
 
   private final Leadership leadership;
   private int roundsToPlan = ROUNDS_BETWEEN_PLANS;
   private long lastSequence = -1;
+  private long plannedAt = Long.MIN_VALUE / 2;
 
   /** The rounds for which the cluster has had nothing else to do. */
   private long pause;
@@ -104,9 +110,12 @@ public final class Compactor {
     pause = idle ? pause : 0;
     boolean paused = pause > 2 * tooShort;
     lastSequence = version.sequence();
-    if (version.equals(compacted) || (!paused && version.equals(postponed))) {
+    long batches = version.kept().stream().mapToLong(Long::longValue).sum();
+    boolean early = version.sequence() - plannedAt < batches / BATCHES_PER_CHANGE;
+    if (version.equals(compacted) || (!paused && (early || version.equals(postponed)))) {
       return;
     }
+    plannedAt = version.sequence();
     boolean waiting = false;
     for (String dataset : inTurn(leadership.read(Compactions::datasets))) {
       Compaction plan =

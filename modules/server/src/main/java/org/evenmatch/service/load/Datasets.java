@@ -12,6 +12,9 @@ import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -28,8 +31,10 @@ import org.evenmatch.files.FileSource;
 import org.evenmatch.format.ReadOptions;
 import org.evenmatch.format.RecordSink;
 import org.evenmatch.format.Reject;
+import org.evenmatch.format.chunk.PaddedIds;
 import org.evenmatch.format.read.DeletionFiles;
 import org.evenmatch.membership.Cluster;
+import org.evenmatch.membership.SharedQueries;
 import org.evenmatch.metadata.BatchReceipt;
 import org.evenmatch.metadata.StagedBatch;
 import org.evenmatch.metadata.UndoAnswer;
@@ -37,16 +42,15 @@ import org.evenmatch.metadata.batch.DatasetPosition;
 import org.evenmatch.metadata.batch.DropDatasetOnce;
 import org.evenmatch.metadata.batch.FindStagedBatch;
 import org.evenmatch.metadata.batch.HadPosition;
-import org.evenmatch.metadata.batch.ListDatasets;
 import org.evenmatch.metadata.batch.UndoBatch;
 import org.evenmatch.metadata.reference.CatalogueNames;
-import org.evenmatch.metadata.reference.DroppedButPublished;
+import org.evenmatch.record.Column;
 import org.evenmatch.record.RecordChunk;
 import org.evenmatch.rpc.Rpc;
 import org.evenmatch.store.FileStore;
 import org.jspecify.annotations.Nullable;
 
-/** Loads, deletes, lists and drops. Each batch is applied whole, and once for each key. */
+/** Loads, deletes, undoes and drops. Each batch is applied whole, and once for each key. */
 public final class Datasets {
 
   private static final Duration BETWEEN_LOADS = Duration.ofSeconds(2);
@@ -69,6 +73,10 @@ public final class Datasets {
           files -> HeldSources.sound(store.check(files)));
     }
 
+    Storage with(FileSource otherFiles, Function<String, FileSink> otherSinks) {
+      return new Storage(otherFiles, otherSinks, restore, sound);
+    }
+
     FileSink sink(String owner) {
       return sinks.apply(owner);
     }
@@ -87,10 +95,15 @@ public final class Datasets {
   }
 
   private final Cluster cluster;
+  private final SharedQueries queries;
   private final UploadRunner uploads;
   private final BatchStager stager;
   private final BatchCounter counter;
+  private final Renamer renamer;
   private final BatchConfirmer confirmer;
+  private final OldIdUploads oldIds;
+  private final SmallLoads small;
+  private final int smallBytes;
   private final DiskShare share;
   private final Path scratch;
   private final MemoryBudget budget;
@@ -102,7 +115,14 @@ public final class Datasets {
    * @param scratch a folder for temporary files, which is made or emptied
    */
   public Datasets(Cluster cluster, Rpc rpc, FileStore store, Path scratch, MemoryBudget budget) {
-    this(cluster, rpc, Storage.of(store), emptied(scratch), budget, Duration.ofSeconds(1));
+    this(
+        cluster,
+        rpc,
+        Storage.of(store),
+        emptied(scratch),
+        budget,
+        Duration.ofSeconds(1),
+        SmallLoads.MOST_BYTES);
   }
 
   Datasets(
@@ -111,22 +131,49 @@ public final class Datasets {
       Storage storage,
       Path scratch,
       MemoryBudget budget,
-      Duration cleanerPause) {
+      Duration cleanerPause,
+      int smallBytes) {
+    this.smallBytes = smallBytes;
     this.cluster = cluster;
+    queries = new SharedQueries(cluster.metadata());
     this.scratch = scratch;
     this.budget = budget;
     ChunkSlots slots = new ChunkSlots(budget);
     StoredVersions stored = new StoredVersions(storage, scratch, slots);
-    counter = new BatchCounter(cluster.metadata(), storage.files(), stored);
+    renamer = new Renamer(cluster.metadata(), storage, scratch, slots);
+    counter = new BatchCounter(cluster.metadata(), storage.files(), stored, renamer, scratch);
     share = new DiskShare(cluster, () -> DiskSpace.of(scratch));
-    confirmer = new BatchConfirmer(cluster.metadata(), counter, storage.restore(), share);
+    UploadLeases.serve(rpc);
+    confirmer = new BatchConfirmer(cluster, counter, renamer, storage.restore(), share);
     stager =
         new BatchStager(cluster, rpc, storage, scratch, budget, slots, stored, counter, active);
     uploads = new UploadRunner(cluster, budget, active);
+    oldIds = new OldIdUploads(cluster.metadata(), uploads, storage);
+    small = new SmallLoads(cluster, storage, budget, scratch);
+    Function<FileSource, BatchConfirmer> confirmers =
+        files ->
+            new BatchConfirmer(
+                cluster,
+                new BatchCounter(cluster.metadata(), files, stored, renamer, scratch),
+                renamer,
+                storage.restore(),
+                share);
+    Set<String> confirming = ConcurrentHashMap.newKeySet();
+    LoadQueue.serve(
+        cluster,
+        rpc,
+        leadership ->
+            new GroupCommitter(
+                leadership,
+                cluster.self().member().id(),
+                storage,
+                new GroupCounter(leadership, storage.files(), confirmers),
+                active),
+        confirming::add);
     rpc.serve(UploadCleaner.ACTIVE, _ -> new UploadCleaner.Active(active.ids()));
     cluster.whileLeading(
         "upload-cleaner",
-        leadership -> new UploadCleaner(cluster, rpc, leadership).run(cleanerPause));
+        leadership -> new UploadCleaner(cluster, rpc, leadership, confirming).run(cleanerPause));
   }
 
   /**
@@ -143,11 +190,32 @@ public final class Datasets {
       Iterator<File> input,
       @Nullable Consumer<Reject> rejects)
       throws IOException {
-    try (UploadMeter meter = share.meter(dataset, caller, options.source())) {
-      Iterator<File> files = meter.reading(input);
-      return store(
-          dataset, caller, meter, BatchRequest.load(options, replacement, files, rejects, scratch));
-    }
+    return load(dataset, caller, options, replacement, false, input, rejects);
+  }
+
+  /** The same, where the first file is a table of old and new ids if {@code renamed} says so. */
+  public BatchReceipt load(
+      String dataset,
+      Caller caller,
+      ReadOptions options,
+      @Nullable Replacement replacement,
+      boolean renamed,
+      Iterator<File> input,
+      @Nullable Consumer<Reject> rejects)
+      throws IOException {
+    return store(
+        dataset,
+        caller,
+        caller.key(),
+        options.source(),
+        new BufferedFiles(input, replacement == null && !renamed ? smallBytes : 0),
+        (files, unreadable) -> {
+          BatchRequest request =
+              BatchRequest.load(
+                  caller.fingerprint(), options, replacement, files, unreadable, scratch);
+          return renamed ? request.afterTableIn(files) : request;
+        },
+        rejects);
   }
 
   /**
@@ -167,6 +235,10 @@ public final class Datasets {
       throws IOException {
     NameRules.checkBatch(dataset, null);
     NameRules.token("a bundle's Idempotency-Key", caller.key());
+    if (!NameRules.dateOfKey(caller.key()).isEmpty()) {
+      // Its sources would have other keys when they are loaded alone.
+      throw Failure.badInput("a bundle's Idempotency-Key cannot state a position");
+    }
     return uploads.run(
         dataset,
         null,
@@ -174,7 +246,7 @@ public final class Datasets {
         replacement != null,
         (upload, _) -> {
           Map<String, StagedBatch> staged =
-              stager.writeBundle(upload, caller.key(), options, replacement, files, sourceOfLatest);
+              stager.writeBundle(upload, caller, options, replacement, files, sourceOfLatest);
           return confirmer.confirmBundle(upload, staged, caller.position());
         });
   }
@@ -182,12 +254,25 @@ public final class Datasets {
   /** Removes the ids that a list or a table holds, as one batch. */
   public BatchReceipt delete(
       String dataset, Caller caller, ReadOptions options, Iterator<File> files) throws IOException {
-    try (UploadMeter meter = share.meter(dataset, caller, options.source())) {
-      return store(dataset, caller, meter, deletion(options, meter.reading(files)));
-    }
+    return delete(dataset, caller, options, 0, files);
   }
 
-  private BatchRequest deletion(ReadOptions options, Iterator<File> files) {
+  /** The same, with zeros before each number that has fewer than {@code digits}. */
+  public BatchReceipt delete(
+      String dataset, Caller caller, ReadOptions options, int digits, Iterator<File> files)
+      throws IOException {
+    return store(
+        dataset,
+        caller,
+        "delete " + caller.key(),
+        options.source(),
+        new BufferedFiles(files, smallBytes),
+        (ids, _) -> deletion(caller, options, digits, ids),
+        null);
+  }
+
+  private BatchRequest deletion(
+      Caller caller, ReadOptions options, int digits, Iterator<File> files) {
     FirstIds first = new FirstIds();
     BatchRequest.Input input =
         (sink, fingerprint) -> {
@@ -197,8 +282,9 @@ public final class Datasets {
                 public void accept(RecordChunk chunk) {
                   BitSet all = new BitSet();
                   all.set(0, chunk.rows());
-                  first.add(chunk.ids());
-                  sink.accept(new RecordChunk(chunk.ids(), Map.of(), all));
+                  Column ids = PaddedIds.of(chunk.ids(), options.source(), digits);
+                  first.add(ids);
+                  sink.accept(new RecordChunk(ids, Map.of(), all));
                 }
 
                 @Override
@@ -223,14 +309,29 @@ public final class Datasets {
                 deletions);
           }
         };
-    return new BatchRequest(options, null, first, null, input);
+    return new BatchRequest(caller.fingerprint(), options, null, first, null, null, input, null);
   }
 
-  /** Confirms a batch that was {@link Overtaken}, at a newer position. Any node can. */
-  public BatchReceipt confirm(String dataset, String upload, long position) {
+  /**
+   * Confirms a batch that was {@link Overtaken}, at a newer position. Any node can.
+   *
+   * @param source that of the caller's credential, to which no other source's upload exists
+   */
+  public BatchReceipt confirm(
+      String dataset, String upload, long position, @Nullable String source) {
+    if (upload.startsWith(SmallLoad.ID_PREFIX)) {
+      BatchReceipt receipt =
+          small.confirm(new LoadQueue.Confirmation(dataset, upload, position, source));
+      if (receipt == null) {
+        throw new Overtaken(position(), null);
+      }
+      return receipt;
+    }
     FindStagedBatch.Answer found = cluster.metadata().query(new FindStagedBatch(upload));
     StagedBatch staged = found.staged();
-    if (staged == null || !staged.upload().dataset().equals(dataset)) {
+    if (staged == null
+        || !staged.upload().dataset().equals(dataset)
+        || (source != null && !source.equals(staged.batch().source()))) {
       throw new Overtaken(found.position(), null);
     }
     List<String> first = staged.firstIds();
@@ -258,7 +359,7 @@ public final class Datasets {
 
   /** The number of the latest change to any data set. */
   public long position() {
-    return cluster.metadata().query(new DatasetPosition());
+    return queries.query(new DatasetPosition());
   }
 
   /** Whether {@link #position} may ever have had this value. */
@@ -266,25 +367,19 @@ public final class Datasets {
     return cluster.metadata().query(new HadPosition(position));
   }
 
-  public List<ListDatasets.Dataset> list() {
-    return list(null);
+  public DatasetQueries queries() {
+    return new DatasetQueries(cluster.metadata(), counter);
   }
 
-  public ListDatasets.Dataset describe(String dataset) {
-    return list(dataset).getFirst();
-  }
-
-  private List<ListDatasets.Dataset> list(@Nullable String only) {
-    ListDatasets.Answer listing = cluster.metadata().query(new ListDatasets(only));
-    return listing.datasets().stream()
-        .map(set -> counter.complete(set, listing.position()))
-        .toList();
+  public OldIdUploads oldIds() {
+    return oldIds;
   }
 
   /** Takes back a source's latest batch. */
   public UndoAnswer.Receipt undo(String dataset, String source, Caller caller) {
     NameRules.checkBatch(dataset, source);
-    UndoBatch undo = new UndoBatch(dataset, source, caller.key());
+    UndoBatch undo =
+        new UndoBatch(dataset, source, caller.key(), true, renamer.undoing(dataset, source));
     return caller.submit(cluster.metadata(), dataset, source, undo).orThrow();
   }
 
@@ -297,20 +392,44 @@ public final class Datasets {
     }
   }
 
-  private BatchReceipt store(String dataset, Caller caller, UploadMeter meter, BatchRequest request)
+  private BatchReceipt store(
+      String dataset,
+      Caller caller,
+      String key,
+      @Nullable String source,
+      BufferedFiles input,
+      BiFunction<Iterator<File>, @Nullable Consumer<Reject>, BatchRequest> request,
+      @Nullable Consumer<Reject> rejects)
       throws IOException {
-    NameRules.checkBatch(dataset, request.options().source());
+    NameRules.checkDecoded(source);
+    NameRules.checkBatch(dataset, source);
+    BatchReceipt receipt =
+        input.areSmall() && caller.step() == null
+            ? small.load(dataset, key, caller, own -> request.apply(input.files(), own), rejects)
+            : null;
+    if (receipt != null) {
+      return receipt;
+    }
+    try (UploadMeter meter = share.meter(dataset, caller, source)) {
+      BatchRequest alone = request.apply(meter.reading(input.files()), rejects);
+      return storeAlone(dataset, caller, key, meter, alone.taking(caller.step()));
+    }
+  }
+
+  private BatchReceipt storeAlone(
+      String dataset, Caller caller, String key, UploadMeter meter, BatchRequest request)
+      throws IOException {
     return uploads.run(
         dataset,
         request.options().source(),
-        request.deleted() != null ? "delete " + caller.key() : caller.key(),
+        key,
         request.replacement() != null,
         (upload, begun) -> {
           BatchReceipt earlier = begun.earlier();
           meter.begin(earlier != null ? UploadMeter.Kind.REPEAT : request.kind());
           if (earlier != null) {
             // The client may have lost the rejects along with the first answer.
-            Fingerprint again = request.readAgain(earlier.storedTitles(), budget);
+            Fingerprint again = request.readAgain(earlier.storedTitles(), budget, scratch);
             return Fingerprint.check(earlier, again.value(), again.digest());
           }
           StagedBatch staged;
@@ -342,10 +461,5 @@ public final class Datasets {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-  }
-
-  /** The dropped data sets whose publications still hold their records. */
-  public List<String> droppedButPublished() {
-    return List.of(cluster.metadata().query(new DroppedButPublished(null)));
   }
 }

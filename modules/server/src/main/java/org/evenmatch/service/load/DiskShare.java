@@ -9,6 +9,8 @@ import java.util.function.Supplier;
 import org.evenmatch.base.DiskSpace;
 import org.evenmatch.base.Failure;
 import org.evenmatch.dataset.Batch;
+import org.evenmatch.dataset.rename.Renaming;
+import org.evenmatch.dataset.segment.Part;
 import org.evenmatch.dataset.write.BatchEffect;
 import org.evenmatch.membership.Cluster;
 import org.evenmatch.metadata.batch.SourceHolding;
@@ -39,12 +41,13 @@ final class DiskShare {
     return caller.library() ? new Claim(Objects.requireNonNull(source), dataset) : UploadMeter.NONE;
   }
 
-  /** What an upload takes. It counts against its library's other uploads on this node. */
+  /** What an upload takes. It counts against its library's other uploads. */
   private final class Claim implements UploadMeter {
     private static final int CHECK_BYTES = 64 << 10;
 
     private final String source;
     private final String dataset;
+    private final UploadLeases.Lease lease;
     private final AtomicLong read = new AtomicLong();
     private final AtomicLong stored = new AtomicLong();
     private volatile Kind kind = Kind.LOAD;
@@ -58,6 +61,7 @@ final class DiskShare {
     Claim(String source, String dataset) {
       this.source = source;
       this.dataset = dataset;
+      lease = new UploadLeases.Lease(cluster, source);
     }
 
     @Override
@@ -113,21 +117,22 @@ final class DiskShare {
         DiskSpace disk = ownDisk.get();
         long spooled = Math.min(size, freeAtStart - disk.free());
         if (spooled >= CHECK_BYTES) {
-          take(spooled, Math.max(0, disk.room()));
+          take(spooled, 0, Math.max(0, disk.room()));
         }
       } else {
         // The nodes' figures lag behind a fast upload.
-        take(size, Math.min(room(), Math.max(0, roomAtStart - stored.get())));
+        long room = Math.min(room(), Math.max(0, roomAtStart - stored.get()));
+        take(size, lease.take(size, room), room);
       }
       checked = size;
     }
 
-    private void take(long bytes, long room) {
+    private void take(long bytes, long elsewhere, long room) {
       synchronized (claims) {
         // A refused upload leaves at once, or it could take another with it.
         claims.remove(this);
         long others = claims.stream().filter(this::competes).mapToLong(it -> it.taken).sum();
-        require(held + others + bytes, room);
+        require(held + elsewhere + others + bytes, room);
         taken = bytes;
         // A writer's thread may still report after a failure.
         if (!closed) {
@@ -146,17 +151,21 @@ final class DiskShare {
         closed = true;
         claims.remove(this);
       }
+      lease.close();
     }
   }
 
   /**
    * Throws unless a library may keep a batch, as it is stored. This covers all that can pile up,
-   * however small each upload is. A dump cannot, as it takes the place of the earlier batches.
+   * however small each upload is. A dump cannot, as it takes the place of the earlier batches,
+   * unless it renames records.
    */
-  void check(String dataset, Batch batch, @Nullable BatchEffect effect) {
-    if (!batch.replaces() && !mostlyRemoves(batch, effect)) {
+  void check(String dataset, Batch batch, @Nullable BatchEffect effect, List<Renaming> renamings) {
+    long tables =
+        renamings.stream().flatMap(each -> each.storedParts().stream()).mapToLong(Part::size).sum();
+    if (tables > 0 || (!batch.replaces() && !mostlyRemoves(batch, effect))) {
       String source = Objects.requireNonNull(batch.source());
-      requireRoom(heldBeside(source, dataset, false) + batch.bytes());
+      requireRoom(heldBeside(source, dataset, batch.replaces()) + batch.bytes() + tables);
     }
   }
 

@@ -1,12 +1,16 @@
 package org.evenmatch.service.load;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.security.DigestInputStream;
 import java.security.MessageDigest;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedInputStream;
 import org.evenmatch.base.Failure;
@@ -15,6 +19,7 @@ import org.evenmatch.format.ReadOptions;
 import org.evenmatch.format.chunk.HivePartitions;
 import org.evenmatch.metadata.BatchFingerprint;
 import org.evenmatch.metadata.BatchReceipt;
+import org.evenmatch.service.RequestFingerprint;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,28 +27,52 @@ import org.jspecify.annotations.Nullable;
  * receipts have only that. Files can be crafted to share it, so the content also gets a digest.
  */
 final class Fingerprint {
+  /**
+   * The parameters that come in with the options for reading, the replacement and the files. Stored
+   * checksums fix their form, and a bundle names its sources and files elsewhere than a load.
+   */
+  private static final Set<String> OWN_PARAMETERS =
+      Stream.concat(
+              ReadOptions.PARSE_PARAMETERS.stream(),
+              Stream.of("source", "prefixed_ids", "later_wins", "replace", "max_shrink", "file"))
+          .collect(Collectors.toUnmodifiableSet());
+
   private final CRC32C content = new CRC32C();
   private final CRC32C rest = new CRC32C();
   private final MessageDigest sha256 = StrongHash.newDigest();
+  private CRC32C file = new CRC32C();
+  private long earlierFiles;
 
-  Fingerprint(ReadOptions options, @Nullable Replacement replacement) {
+  Fingerprint(RequestFingerprint request, ReadOptions options, @Nullable Replacement replacement) {
     String settings = (replacement != null) + " " + new TreeMap<>(options.toParameters());
     add(content, settings);
     addToDigest(settings);
-    add(
-        rest,
-        replacement == null
-            ? "null"
-            : replacement.maxShrink() + (replacement.usualFlaws() ? " usual" : ""));
+    add(rest, replacement == null ? "null" : Double.toString(replacement.maxShrink()));
+    add(rest, request.textWithout(OWN_PARAMETERS));
   }
 
   /** Adds a file's name, where it starts, and its bytes as they are read. */
-  InputStream adding(Datasets.File file) {
+  InputStream adding(Datasets.File next) {
     // Some folders' names give fields.
-    HivePartitions.of(file.name())
+    HivePartitions.of(next.name())
         .forEach((field, value) -> addToDigest(field + "=" + value + "/"));
-    add(rest, " " + content.getValue() + " " + file.name().length() + " " + file.name());
-    return new CheckedInputStream(new DigestInputStream(file.bytes(), sha256), content);
+    add(rest, " " + content.getValue() + " " + next.name().length() + " " + next.name());
+    earlierFiles = ofBytes();
+    file = new CRC32C();
+    return new CheckedInputStream(
+        new CheckedInputStream(new DigestInputStream(next.bytes(), sha256), content), file);
+  }
+
+  /** Adds a table of renamed records, which is not among the files of {@link #ofBytes}. */
+  InputStream addingTable(Datasets.File table) {
+    add(content, " renamed ");
+    addToDigest(" renamed ");
+    return new CheckedInputStream(new DigestInputStream(table.bytes(), sha256), content);
+  }
+
+  /** A checksum of the files' bytes alone, which is the same in any order of files. */
+  long ofBytes() {
+    return earlierFiles + HashCommon.murmurHash3(file.getValue());
   }
 
   BatchFingerprint value() {

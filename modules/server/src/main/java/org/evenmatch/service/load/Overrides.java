@@ -1,12 +1,16 @@
 package org.evenmatch.service.load;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.security.MessageDigest;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.Wire;
@@ -18,7 +22,9 @@ import org.evenmatch.dataset.read.RecordLookup;
 import org.evenmatch.files.FileSource;
 import org.evenmatch.files.FileWork;
 import org.evenmatch.format.InputLimits;
+import org.evenmatch.io.OverrideTables;
 import org.evenmatch.metadata.Metadata;
+import org.evenmatch.metadata.OverrideRoom;
 import org.evenmatch.metadata.Refusals;
 import org.evenmatch.metadata.batch.ChangeOverrides;
 import org.evenmatch.metadata.batch.CurrentBatches;
@@ -31,6 +37,7 @@ public final class Overrides {
   /** What a request asks for. */
   public enum Action {
     TOGETHER,
+    MOVE,
     APART,
     SPLIT,
     FORGET
@@ -39,8 +46,10 @@ public final class Overrides {
   /**
    * A request, as the API takes it.
    *
-   * @param publication the one in which the caller saw the records, which must be the latest
-   * @param replaces if not null, the times of the only decisions that it may replace or forget
+   * @param publication the one in which the caller saw the records, which must not have changed
+   *     since
+   * @param replaces if not null, the times of the only decisions that it may replace or forget. A
+   *     split must list the newest decision among the members of its entity too.
    */
   public record Request(
       Action action,
@@ -61,7 +70,12 @@ public final class Overrides {
   /** {@code removed} counts the decisions that the change replaced or forgot. */
   public record Receipt(String dataset, int removed) {}
 
-  /** Reads the latest publication, and refuses if that is not the one that was {@code seen}. */
+  /** Of a table's {@code rows}, {@code added} did not stand yet, and replaced {@code removed}. */
+  public record TableReceipt(String dataset, int rows, int added, int removed) {}
+
+  /**
+   * Reads the latest publication, and refuses if the entity has changed since the one {@code seen}.
+   */
   public interface Published {
     List<String> membersWith(String dataset, @Nullable Long seen, String recordId, int most);
   }
@@ -88,11 +102,7 @@ public final class Overrides {
     if (request.action() == Action.SPLIT ? ids.isEmpty() : ids.size() != 2) {
       throw Failure.badInput("an override needs two records, and --split at least one");
     }
-    if (ids.stream()
-        .anyMatch(id -> id.getBytes(StandardCharsets.UTF_8).length > InputLimits.ID_BYTES)) {
-      throw Failure.badInput(
-          "no record has an id of over %,d bytes".formatted(InputLimits.ID_BYTES));
-    }
+    ids.forEach(Overrides::requireShort);
     Decision decision = null;
     String refusal = null;
     if (request.action() != Action.FORGET) {
@@ -109,21 +119,59 @@ public final class Overrides {
         refusal = Refusals.reason(failure);
       }
     }
-    byte[] encoded = Wire.encode(request);
+
     ChangeOverrides change =
         new ChangeOverrides(
             dataset,
             caller.key(),
-            StrongHash.of(encoded, 0, encoded.length).getAsLong(),
+            caller.fingerprint().with(Wire.encode(request)),
             decision,
             request.action() == Action.FORGET ? ids : List.of(),
             refusal,
             request.replaces == null
                 ? null
                 : request.replaces.stream().map(Instant::toEpochMilli).toList(),
-            request.action() == Action.FORGET);
+            request.action() == Action.FORGET,
+            request.action() == Action.SPLIT,
+            null);
     return new Receipt(
         dataset, caller.submit(metadata, dataset, ChangeOverrides.SOURCE, change).orThrow());
+  }
+
+  /** Adds the rows of a table in one log entry. Their records need not be live. */
+  public TableReceipt addAll(String dataset, Caller caller, Datasets.File table)
+      throws IOException {
+    NameRules.checkBatch(dataset, null);
+    List<Decision> rows = new ArrayList<>();
+    AtomicLong bytes = new AtomicLong();
+    MessageDigest digest = StrongHash.newDigest();
+    OverrideTables.read(
+        table.name(),
+        table.bytes(),
+        true,
+        row -> {
+          row.ids().forEach(Overrides::requireShort);
+          // What no node could keep must not fill this one.
+          OverrideRoom.require(
+              bytes.addAndGet(OverrideRoom.bytes(row)), Runtime.getRuntime().maxMemory());
+          digest.update(Wire.encode(row));
+          rows.add(row);
+        });
+    long fingerprint = caller.fingerprint().with(digest.digest());
+    ChangeOverrides change =
+        new ChangeOverrides(
+            dataset, caller.key(), fingerprint, null, List.of(), null, null, null, null, rows);
+    ChangeOverrides.Answer answer =
+        caller.submit(metadata, dataset, ChangeOverrides.SOURCE, change);
+    int removed = answer.orThrow();
+    return new TableReceipt(dataset, rows.size(), Objects.requireNonNull(answer.added()), removed);
+  }
+
+  private static void requireShort(String id) {
+    if (id.getBytes(StandardCharsets.UTF_8).length > InputLimits.ID_BYTES) {
+      throw Failure.badInput(
+          "no record has an id of over %,d bytes".formatted(InputLimits.ID_BYTES));
+    }
   }
 
   private Decision decide(String dataset, Request request, Decision.Note note) {
@@ -139,7 +187,7 @@ public final class Overrides {
       return split;
     }
     if (request.publication() != null) {
-      var _ = published.membersWith(dataset, request.publication(), ids.getFirst(), 0);
+      ids.forEach(id -> published.membersWith(dataset, request.publication(), id, 0));
     }
     requireLive(dataset, ids);
     return Decision.of(ids.getFirst(), ids.getLast(), note);

@@ -57,7 +57,11 @@ final class PieceDispatcher implements PieceReaders, AutoCloseable {
    */
   private static final int FIRST_ASKED_BY_ONE_THREAD = 8;
 
-  private static final int ASKED_EVERY = 64;
+  private static final int ASKED_EVERY = 32;
+
+  /** A node that has had no load of its own for so long will probably get none soon. */
+  private static final Duration IDLE = Duration.ofSeconds(1);
+
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
   private static final Duration TIMEOUT_PER_MEBIBYTE = Duration.ofMillis(500);
 
@@ -80,8 +84,8 @@ final class PieceDispatcher implements PieceReaders, AutoCloseable {
 
   private final Map<Member, Integer> offers = new ConcurrentHashMap<>();
 
-  /** Those that helped, and then failed or got loads of their own. */
-  private final Set<Member> dismissed = ConcurrentHashMap.newKeySet();
+  /** Those that helped, and then failed. One that got loads of its own is asked again. */
+  private final Set<Member> failed = ConcurrentHashMap.newKeySet();
 
   private int started;
 
@@ -155,18 +159,21 @@ final class PieceDispatcher implements PieceReaders, AutoCloseable {
     return peers.stream()
         .map(Cluster.Peer::member)
         .filter(node -> chosen.contains(node.id()) && 5 * node.memory() >= 4 * self.memory())
-        .filter(node -> !offers.containsKey(node) && !dismissed.contains(node))
+        .filter(node -> !offers.containsKey(node) && !failed.contains(node))
         .toList();
   }
 
   private boolean isUsable(String node) {
-    return cluster.peer(node).filter(peer -> peer.up() && !peer.draining()).isPresent();
+    return cluster
+        .peer(node)
+        .filter(peer -> peer.up() && !peer.draining() && !peer.avoided())
+        .isPresent();
   }
 
   private void ask(Member node) {
     try {
-      enlist(
-          node, rpc.call(node.address(), PieceService.OFFER, System.nanoTime() - begun, TIMEOUT));
+      long idle = Math.min(System.nanoTime() - begun, IDLE.toNanos());
+      enlist(node, rpc.call(node.address(), PieceService.OFFER, idle, TIMEOUT));
     } catch (Failure failure) {
       LOG.debug("{} does not help with {}", node.name(), upload, failure);
     }
@@ -174,6 +181,8 @@ final class PieceDispatcher implements PieceReaders, AutoCloseable {
 
   private void enlist(Member node, int offer) {
     if (offer > 0 && offers.putIfAbsent(node, offer) == null) {
+      free.removeIf(node::equals);
+      resting.removeIf(node::equals);
       free.addAll(Collections.nCopies(offer, node));
     }
   }
@@ -182,7 +191,7 @@ final class PieceDispatcher implements PieceReaders, AutoCloseable {
       throws InterruptedException {
     while (true) {
       Member node = free.take();
-      if (dismissed.contains(node)) {
+      if (!offers.containsKey(node)) {
         continue;
       }
       if (!node.equals(self) && isReusing()) {
@@ -215,8 +224,10 @@ final class PieceDispatcher implements PieceReaders, AutoCloseable {
       Waits.checkInterrupt();
       LOG.debug("{} stops helping with {}", node.name(), upload, failure);
     }
+    if (answer == null) {
+      failed.add(node);
+    }
     if (answer == null || answer.offer() == 0) {
-      dismissed.add(node);
       offers.remove(node);
     }
     return answer;

@@ -19,9 +19,9 @@ import org.evenmatch.rpc.Rpc;
  */
 final class PieceService {
   /**
-   * How many pieces a node would take of a load that is so many nanoseconds old. It takes none if
-   * it has had a load of its own meanwhile: then all nodes are probably loading, and sending a
-   * piece costs as much as reading it.
+   * How many pieces a node would take of a load. It takes none if it has had a load of its own
+   * within so many nanoseconds: then all nodes are probably loading, and sending a piece costs as
+   * much as reading it.
    */
   static final Operation<Long, Integer> OFFER =
       new Operation<>("dataset.offer", Long.class, Integer.class);

@@ -4,13 +4,19 @@ package org.evenmatch.service.load;
  * What a caller states of a dump, which becomes its source's whole holding.
  *
  * @param maxShrink the percentage of the source's records that it may remove
- * @param usualFlaws that the source's exports always have its rejects and flaws. That counts only
- *     where no earlier dump tells which are usual.
+ * @param whole that it is finished, which a limit of 100 says too
+ * @param allowsLostFields that it may lack a field which most of the source's records have
+ * @param unfinished that it may lack records of its source, whatever else is stated
  */
-public record Replacement(double maxShrink, boolean usualFlaws) {
+public record Replacement(
+    double maxShrink, boolean whole, boolean allowsLostFields, boolean unfinished) {
   public static final Replacement DEFAULT = upTo(10);
 
+  public Replacement(double maxShrink, boolean whole, boolean allowsLostFields) {
+    this(maxShrink, whole, allowsLostFields, false);
+  }
+
   public static Replacement upTo(double maxShrink) {
-    return new Replacement(maxShrink, false);
+    return new Replacement(maxShrink, false, false);
   }
 }

@@ -1,9 +1,12 @@
 package org.evenmatch.service.load;
 
 import com.fasterxml.jackson.annotation.JsonAlias;
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -11,6 +14,8 @@ import org.evenmatch.base.Failure;
 import org.evenmatch.base.Wire;
 import org.evenmatch.dataset.Batch;
 import org.evenmatch.dataset.Snapshot;
+import org.evenmatch.dataset.dump.DumpSigns;
+import org.evenmatch.dataset.dump.LackingRecords;
 import org.evenmatch.dataset.read.RecordLookup;
 import org.evenmatch.dataset.write.BatchUnion;
 import org.evenmatch.dataset.write.BatchWriter;
@@ -19,7 +24,6 @@ import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSink;
 import org.evenmatch.files.FileWork;
 import org.evenmatch.io.DumpGaps;
-import org.evenmatch.io.FlawList;
 import org.evenmatch.io.LoadSink;
 import org.evenmatch.io.RoundedIds;
 import org.evenmatch.metadata.DatasetTable.Upload;
@@ -29,38 +33,39 @@ import org.evenmatch.record.KnownRecords;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Completes a replacing batch with the stored versions of the records that it could not read. Such
- * a copy holds only for the state that it was made of, so each try at confirming makes its own.
+ * Completes a replacing batch with the stored versions of the records that it could not read, and
+ * of those that it holds. Such a copy is right only for the state that it was made of, so each try
+ * at confirming makes its own.
  */
 final class StoredVersions {
   /**
-   * What a dump knows of its rejects and flaws.
+   * What a dump knows of its rejects.
    *
    * @param ids the ids of rejects that it lacks
+   * @param flaws only an upload that has waited since format 7 lists its damage here
    * @param enclosedIds see {@link DumpGaps#enclosedIds}
    * @param untitled ids of MARC records without a title, which must replace none that has one
    * @param rounded see {@link RoundedIds#suspects}
-   * @param harmless see {@link DumpGaps#harmless}
-   * @param usualFlaws see {@link Replacement#usualFlaws}
    */
+  @JsonIgnoreProperties({"harmless", "usualFlaws"}) // Format 7 stored these.
   record Unread(
       List<String> ids,
-      @JsonAlias("idless") @Nullable List<FlawList.Entry> flaws,
+      @JsonAlias("idless") @Nullable List<Map<String, Object>> flaws,
       long @Nullable [] enclosedIds,
       @Nullable List<String> untitled,
-      @Nullable List<String> rounded,
-      @Nullable List<Long> harmless,
-      @Nullable Boolean usualFlaws) {
-    List<FlawList.Entry> allFlaws() {
-      return Objects.requireNonNullElse(flaws, List.of());
-    }
+      @Nullable List<String> rounded) {
 
-    /** The hashes that the next dump is excused. */
-    List<Long> excuses() {
-      return Stream.concat(
-              allFlaws().stream().map(FlawList.Entry::hash),
-              Stream.ofNullable(harmless).flatMap(List::stream))
-          .toList();
+    DumpSigns signsOf(StagedBatch staged) {
+      StagedBatch.DumpFacts facts = staged.dumpFacts();
+      return new DumpSigns(
+          flaws == null || flaws.isEmpty()
+              ? staged.damage()
+              : String.valueOf(flaws.getFirst().get("message")),
+          id -> enclosedIds != null && Arrays.binarySearch(enclosedIds, id) >= 0,
+          facts.unfinished(),
+          facts.finished(),
+          (facts.whole() || staged.maxShrink() >= 100)
+              && !DumpGaps.STATED_UNFINISHED.equals(facts.unfinished()));
     }
   }
 
@@ -77,34 +82,30 @@ final class StoredVersions {
   }
 
   /** Stores what a dump knows of its rejects, if anything, for whichever node confirms it. */
-  @Nullable FileRef saveUnread(
-      Upload upload, Batch dump, DumpGaps gaps, LoadSink sink, boolean usualFlaws) {
+  @Nullable FileRef saveUnread(Upload upload, Batch dump, DumpGaps gaps, LoadSink sink) {
     List<String> untitled = sink.untitled();
     List<String> rounded = RoundedIds.suspects(sink.doubtedIds());
     List<String> ids = RecordLookup.lacking(runner, dump, gaps.ids());
-    List<FlawList.Entry> flaws = gaps.flaws();
+
     long[] enclosed = gaps.enclosedIds();
-    if (Stream.of(ids, flaws, untitled, rounded, gaps.harmless()).allMatch(List::isEmpty)
-        && enclosed.length == 0) {
+    if (Stream.of(ids, untitled, rounded).allMatch(List::isEmpty) && enclosed.length == 0) {
       return null;
     }
     byte[] bytes =
         Wire.compress(
             new Unread(
                 ids,
-                flaws,
+                null,
                 enclosed.length == 0 ? null : enclosed,
                 untitled,
-                rounded.isEmpty() ? null : rounded,
-                gaps.harmless(),
-                usualFlaws));
+                rounded.isEmpty() ? null : rounded));
     return storage.sink(upload.id()).save(bytes, bytes.length);
   }
 
   Unread unread(StagedBatch staged) {
     FileRef file = staged.unread();
     return file == null
-        ? new Unread(List.of(), null, null, null, null, null, null)
+        ? new Unread(List.of(), null, null, null, null)
         : Wire.decode(storage.files().read(file), Unread.class);
   }
 
@@ -127,6 +128,16 @@ final class StoredVersions {
     }
   }
 
+  /** The counted dump, with the lacking records that stay. */
+  Batch hold(Upload upload, LackingRecords lacking, LackingRecords.Verdict verdict) {
+    FileSink sink = storage.sink(upload.id());
+    try (BatchWriter writer = new BatchWriter(sink, scratch, slots)) {
+      return lacking.hold(verdict, writer, sink, scratch, System.currentTimeMillis());
+    } catch (Failure failure) {
+      throw explained("the records that the dump lacks cannot be held", failure);
+    }
+  }
+
   /** Returns whether any of the ids is live. */
   private boolean copy(List<String> ids, Snapshot from, BatchWriter writer) {
     boolean[] found = {false};
@@ -144,16 +155,21 @@ final class StoredVersions {
             return true;
           });
     } catch (Failure failure) {
-      throw failure.kind() != Failure.Kind.DAMAGED
-          ? failure
-          : new Failure(
-              failure.kind(),
-              "the rejected records cannot keep their stored versions, as "
-                  + failure.getMessage()
-                  + "; to do without them, first empty the source with --replace --max-shrink 100"
-                  + " and a CSV file that has only the header 'id'",
-              failure);
+      throw explained("the rejected records cannot keep their stored versions", failure);
     }
     return found[0];
+  }
+
+  private static Failure explained(String what, Failure failure) {
+    return failure.kind() != Failure.Kind.DAMAGED
+        ? failure
+        : new Failure(
+            failure.kind(),
+            what
+                + ", as "
+                + failure.getMessage()
+                + "; to do without them, first empty the source with --replace --max-shrink 100"
+                + " and a CSV file that has only the header 'id'",
+            failure);
   }
 }

@@ -43,6 +43,7 @@ final class UploadCleaner {
   private final Cluster cluster;
   private final Rpc rpc;
   private final Leadership leadership;
+  private final Set<String> confirming;
 
   /**
    * For each upload that the last check saw, how many checks in a row its node has not answered.
@@ -52,7 +53,9 @@ final class UploadCleaner {
   /** For each upload whose node is down, for how many rounds in a row it has been. */
   private Map<String, Integer> roundsDown = Map.of();
 
-  UploadCleaner(Cluster cluster, Rpc rpc, Leadership leadership) {
+  /** It takes from the set the uploads that any node has lately been confirming. */
+  UploadCleaner(Cluster cluster, Rpc rpc, Leadership leadership, Set<String> confirming) {
+    this.confirming = confirming;
     this.cluster = cluster;
     this.rpc = rpc;
     this.leadership = leadership;
@@ -110,12 +113,14 @@ final class UploadCleaner {
             .distinct()
             .toList();
     List<Optional<Active>> answers = Parallel.map(nodes, CALLS_AT_ONCE, this::ask);
+    Set<String> wanted = Set.copyOf(confirming);
+    confirming.removeAll(wanted);
     Map<String, Integer> next = new HashMap<>();
     List<String> abandoned = new ArrayList<>();
     for (DatasetTable.Upload upload : uploads) {
       Integer before = silences.get(upload.id());
       int silence =
-          before == null
+          before == null || wanted.contains(upload.id())
               ? 0
               : answers
                   .get(nodes.indexOf(upload.node()))

@@ -1,6 +1,7 @@
 import { count, duration, short, sum, svg } from "./dom.js";
 
-const WIDTH = 580;
+/** On a narrow screen a chart is drawn narrower, so that its labels keep their size. */
+const WIDTH = Math.min(580, innerWidth - 50);
 const HEIGHT = 170;
 const LEFT = 54;
 const RIGHT = WIDTH - 44;
@@ -16,7 +17,7 @@ const box = (x, y, width, height, kind, title) =>
   svg("rect", { x, y, width, height, class: kind }, svg("title", {}, title));
 
 /** One bar a worker, tallest first, so that a thousand of them still read as one shape. */
-export function workerChart(label, workers, field, format) {
+export function workerChart(label, workers, field, format, warns) {
   const sorted = workers.toSorted((a, b) => b[field] - a[field]);
   const mean = sum(sorted.map((worker) => worker[field])) / sorted.length;
   const most = Math.max(sorted[0][field], 1.35 * mean);
@@ -25,7 +26,7 @@ export function workerChart(label, workers, field, format) {
   const gap = step > 5 ? step / 5 : -0.3;
   const bars = sorted.map((worker, i) =>
     box(LEFT + i * step + gap / 2, y(worker[field]), step - gap, BOTTOM - y(worker[field]),
-      worker[field] > LIMIT * mean ? "over" : "", `${worker.name}: ${format(worker[field])}`));
+      warns && worker[field] > LIMIT * mean ? "over" : "", `${worker.name}: ${format(worker[field])}`));
   const names = sorted.every((worker) => worker.name.length * 7 < step)
     ? sorted.map((worker, i) => text(LEFT + (i + 0.5) * step, HEIGHT - 5, "middle", worker.name))
     : text(WIDTH / 2, HEIGHT - 5, "middle", `${count(sorted.length)} workers, busiest first`);
@@ -54,7 +55,7 @@ export function scoreChart(scores, threshold) {
   for (let decade = 0; decade <= decades; decade += Math.ceil(decades / 5)) {
     grid.push(rule(y(10 ** decade), ""), text(LEFT - 5, y(10 ** decade) + 4, "end", short(10 ** decade)));
   }
-  const every = bins.length > 10 ? 5 : 1;
+  const every = step >= 40 ? 1 : step >= 8 ? 5 : 10;
   const bars = bins.map((pairs, bin) => [
     pairs > 0 && box(LEFT + bin * step, y(pairs), step * 0.85, BOTTOM - y(pairs), "",
       `${count(pairs)} pairs from ${edge(bin)} to below ${edge(bin + 1)}`),

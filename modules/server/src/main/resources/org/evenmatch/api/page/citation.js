@@ -35,4 +35,4 @@ export function citation(dataset, record, ...extras) {
       isMarc(record) && record.fields.has("carrier") && badge(values(record, "carrier")), extras));
 }
 
-export const entityLink = (dataset, id) => link(dataset.address("entity", { id }), `Entity ${id}`);
+export const entityLink = (dataset, id) => link(dataset.address("entity", { id }), "Entity ", quoted(id));

@@ -1,9 +1,9 @@
 import { varied } from "./address.js";
-import { decisionForm, standingOn } from "./decide.js";
+import { decisionForm } from "./decide.js";
 import { decisionLine } from "./decisions.js";
 import { card, el, note } from "./dom.js";
 import { sheet } from "./sheet.js";
-import { later } from "./states.js";
+import { standingOn } from "./standing.js";
 import { verdict } from "./verdict.js";
 
 const ACTIONS = [["together", "Keep together"], ["apart", "Keep apart"], ["forget", "Forget the decision"]];
@@ -12,25 +12,21 @@ const ACTIONS = [["together", "Keep together"], ["apart", "Keep apart"], ["forge
 export async function compareView(dataset, query, { publication }) {
   const ids = [query.get("a") ?? "", query.get("b") ?? ""];
   const pair = { id_l: ids[0], id_r: ids[1] };
-  const [records, judged, standing] = await Promise.all([dataset.wholeRecords(ids), dataset.get("published/comparison", pair), standingOn(dataset, ids)]);
-  return [verdict(dataset, records, judged), decision(dataset, ids, publication, standing), sideBySide(dataset, records, query)];
+  const [records, judged, decided] = await Promise.all([dataset.wholeRecords(ids), dataset.get("published/comparison", pair), decision(dataset, ids, pair, publication)]);
+  return [verdict(dataset, records, judged), decided, sideBySide(dataset, records, query)];
 }
 
-function decision(dataset, ids, publication, standing) {
-  const lines = el("div", { id: "standing" });
+async function decision(dataset, ids, pair, publication) {
   const form = decisionForm(dataset, ACTIONS, () => ids, async (sent) => ({ publication, replaces: await standing.seen(sent) }),
-    () => standing.refresh().then(show, (error) => lines.replaceChildren(note(error.message, "bad"))));
-  function show() {
-    const { decisions } = standing;
+    (saved) => standing.refresh(saved));
+  const standing = await standingOn(dataset, pair, (decisions) => {
     // It keeps its place, so that no button moves.
     form.querySelector("[value=forget]").disabled = decisions.length === 0;
-    lines.replaceChildren(el("div", { class: "stack" },
-      decisions.length === 0 && note("Nobody has decided on these two records."),
+    return [decisions.length === 0 && note("Nobody has decided on these two records."),
       decisions.map((each) => decisionLine(each)),
-      decisions.some((each) => each.count_l + each.count_r > 2) && note("Forgetting takes back the whole split, for all its records.")));
-  }
-  show();
-  return card("Your decision", lines, form);
+      decisions.some((each) => each.count_l + each.count_r > 2) && note("Forgetting takes back the whole split, for all its records.")];
+  });
+  return card("Your decision", standing.lines, form, note("“Keep together” joins the whole entities of both records."));
 }
 
 function sideBySide(dataset, records, query) {

@@ -18,6 +18,19 @@ export class Dataset {
     return get(`datasets/${this.name}/${path}`, parameters);
   }
 
+  /** The number of the latest publication, once a standing order has published what is saved. */
+  async settledPublication() {
+    const { following } = await get("cluster");
+    if (following.some((order) => order.dataset === this.name)) {
+      const { change } = await this.get("follow");
+      for (let waiting = true; waiting; ) {
+        const { published, order } = await this.get("follow", { change, wait: 5 });
+        waiting = !published && !order.halted;
+      }
+    }
+    return (await this.get("published/summary")).publication;
+  }
+
   decide(body, key) {
     return post(`datasets/${this.name}/overrides`, body, key);
   }

@@ -3,7 +3,7 @@ import { badge, count, el, link, moment, note, quoted } from "./dom.js";
 import { countedPager, range } from "./paging.js";
 import { empty } from "./states.js";
 
-const KINDS = { together: ["Keep together", "up"], apart: ["Keep apart", "warn"], split: ["Split", "warn"] };
+const KINDS = { together: ["Keep together", "up"], move: ["Moved together", "up"], apart: ["Keep apart", "warn"], split: ["Split", "warn"] };
 
 export const decisionBadge = ({ decision }) => badge(...KINDS[decision]);
 
@@ -11,6 +11,9 @@ export const decisionBadge = ({ decision }) => badge(...KINDS[decision]);
 export const decisionLine = (decision, ...extras) => el("p", { class: "facts" }, decisionBadge(decision),
   decision.reason && el("q", {}, quoted(decision.reason)),
   el("span", {}, decision.by && [quoted(decision.by), ", "], moment(decision.time)), extras);
+
+/** Leads to the comparison of a decision's first two records. */
+export const changeLink = (dataset, { ids_l: [a], ids_r: [b] }) => el("a", { href: dataset.address("compare", { a, b }), class: "button" }, "Change or forget");
 
 /** The decisions that stand, newest first. */
 export async function decisionsView(dataset, query) {
@@ -25,9 +28,7 @@ export async function decisionsView(dataset, query) {
     size > 1 && note(`and ${count(size - 1)} more`));
 
   function item(decision) {
-    const [a, b] = [decision.ids_l[0], decision.ids_r[0]];
-    const change = records.has(a) && records.has(b)
-      && el("a", { href: dataset.address("compare", { a, b }), class: "button" }, "Change or forget");
+    const change = records.has(decision.ids_l[0]) && records.has(decision.ids_r[0]) && changeLink(dataset, decision);
     return el("li", { class: "pair" }, decisionLine(decision, change),
       el("div", { class: "halves" }, party(decision.ids_l, decision.count_l), party(decision.ids_r, decision.count_r)));
   }

@@ -5,19 +5,30 @@ import { recordSearch } from "./scoring.js";
 
 const BLOCKS = 10;
 const RETRIES = 5;
+const PACE_SECONDS = 20;
 
 /** One job: where it stands, how evenly it is spread and what it found. */
 export function jobView(job, query) {
   const path = `jobs/${encodeURIComponent(job)}`;
   const cards = el("div", { class: "cards" });
+  let recent = [];
+
+  /** By the pace of the last seconds, which a slow start or an outage before them does not touch. */
+  function secondsLeft(status) {
+    const goesOn = (earlier) => earlier.phase === status.phase && earlier.progress <= status.progress && earlier.seconds >= status.seconds - PACE_SECONDS;
+    recent = status.waiting_for ? [] : [...recent.filter(goesOn), status];
+    const [first = status] = recent;
+    const gained = status.progress - first.progress;
+    return status.phase === "match" && gained > 0 ? ((1 - status.progress) * (status.seconds - first.seconds)) / gained : status.seconds_left;
+  }
 
   async function refresh() {
     const status = await get(path);
     const report = await get(`${path}/report`);
     cards.replaceChildren(
-      summary(status, report),
-      balance("Comparisons by worker", report.workers, "comparisons", short),
-      balance("Busy time by worker", report.workers, "busy_seconds", duration),
+      summary({ ...status, seconds_left: secondsLeft(status) }, report),
+      balance("Comparisons by worker", used(report), "comparisons", short),
+      balance("Busy time by worker", used(report), "busy_seconds", duration),
       timeline(report),
       card("Pairs by score", report.scores.length ? scoreChart(report.scores, report.threshold) : note("No pairs are committed.")));
     if (status.state === "committed") {
@@ -47,19 +58,31 @@ function summary(status, report) {
       committed && ["Pairs", count(report.pairs)],
       Boolean(report.parent) && [`Changed since ${report.parent}`, count(report.changed_records)],
       committed && ["Result", bytes(report.result_bytes)],
-      ["Workers", count(report.workers.length)]),
-    running && el("progress", { value: status.progress, "aria-label": "Progress of the phase" }),
+      ["Workers", count(report.workers_used ?? report.workers.length)]),
+    running && el("label", {}, phases(status, report), el("progress", { value: status.progress })),
     status.waiting_for && note(`Waiting for ${status.waiting_for}`, "warn"),
     status.error && note(status.error, "bad")));
 }
+
+/** The bar is that of one phase, so its label names those before. */
+function phases({ phase, progress }, { timeline }) {
+  const done = [...new Set(timeline.filter((event) => event.type === "phase" && event.text !== phase).map((event) => event.text))];
+  return note(`${done.length ? `Finished: ${done.join(", ")}. ` : ""}Phase ${done.length + 1}, ${phase || "starting"}, is ${Math.floor(100 * progress)}% done.`);
+}
+
+/** A small job leaves most workers idle, and its balance is among the others. */
+const used = (report) =>
+  report.workers.toSorted((a, b) => b.comparisons - a.comparisons || b.busy_seconds - a.busy_seconds).slice(0, report.workers_used);
 
 function balance(title, workers, field, format) {
   const total = sum(workers.map((worker) => worker[field]));
   if (total === 0) return card(title, note("Nothing to show."));
   const most = workers.reduce((a, b) => (b[field] > a[field] ? b : a));
   const ratio = (most[field] * workers.length) / total;
-  return card(title, workerChart(title, workers, field, format),
-    note(`The busiest, ${most.name}, has ${ratio.toFixed(2)} times the mean.`, ratio > 1.25 ? "warn" : "faint"));
+  const brief = workers.every((worker) => worker.busy_seconds < 1);
+  return card(title, workerChart(title, workers, field, format, !brief),
+    brief ? note("No worker has been busy for a second, so their balance does not matter.") :
+      note(`The busiest, ${most.name}, has ${ratio.toFixed(2)} times the mean.`, ratio > 1.25 ? "warn" : "faint"));
 }
 
 function timeline(report) {

@@ -59,5 +59,7 @@ async function poll(view, first) {
   if (pause != null) setTimeout(poll, pause, view, false);
 }
 
+// A bookmark has the secret of an earlier "evenmatch ui", and finds the present one here.
+localStorage.setItem("page", location.pathname);
 addEventListener("hashchange", route);
 route();

@@ -5,9 +5,11 @@ export const CHANGE_HEADINGS = [">Added", ">Removed", ">Edited", ">Moved"];
 export const changeCounts = ({ added, removed, edited, moved }) => [added, removed, edited, moved].map(count);
 export const legend = () => note("An edited record has other content than before. A moved record has another entity id.");
 
-/** All publications that are kept, newest first. */
+const MOST_LISTED = 10000;
+
+/** The latest publications that are kept, newest first. */
 export async function publicationsView(dataset, query) {
-  const { publications } = await dataset.get("publications");
+  const { publications } = await dataset.get("publications", { limit: MOST_LISTED });
   const { offset, limit } = range(query);
   const row = (each) => [
     [link(dataset.address("publication", { number: each.publication }), `Publication ${each.publication}`),

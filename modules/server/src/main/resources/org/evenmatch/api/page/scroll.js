@@ -2,11 +2,14 @@
 
 let entry = null;
 
+const save = () => sessionStorage.setItem(`scroll ${entry}`, scrollY);
+
 history.scrollRestoration = "manual";
+addEventListener("pagehide", save);
 
 /** Call it before a view is replaced, and call its result afterwards. */
 export function noteScroll(main) {
-  sessionStorage.setItem(`scroll ${entry}`, scrollY);
+  save();
   entry = history.state ?? crypto.randomUUID();
   history.replaceState(entry, "");
   const top = Number(sessionStorage.getItem(`scroll ${entry}`));

@@ -1,13 +1,20 @@
-import { go } from "./address.js";
+import { go, varied } from "./address.js";
 import { citation, entityLink } from "./citation.js";
-import { count, el, link, plural } from "./dom.js";
+import { count, el, link, note, plural, quoted } from "./dom.js";
 import { areMarc } from "./labels.js";
-import { cursor, cursorPager, PAGE_ROWS } from "./paging.js";
+import { countedPager, range } from "./paging.js";
+import { ranked, titleWords } from "./ranking.js";
 import { selection } from "./selection.js";
 import { empty, later, sentence } from "./states.js";
 
 const MARC_CHOICES = [["title", "Title or ISBN"], ["names", "Author"], ["title_original", "Title in the original script"],
   ["publisher", "Publisher"], ["series", "Series"], ["issn", "ISSN"], ["document_number", "Document number"]];
+
+/** The cluster finds records in the order of their storage, and the page ranks so many at a time. */
+const RANKED = 1000;
+const MEMBERS_READ = 100;
+const HITS_NAMED = 3;
+const HOLDERS_NAMED = 12;
 
 /** No field's name starts with a space. */
 const RECORD_ID = " record";
@@ -59,20 +66,36 @@ export function searchView(dataset, query, latest) {
 
 async function results(dataset, query, latest, field, text) {
   const isbn = ["title", "isbn"].includes(field) && latest.fields.includes("isbn") && isbnIn(text);
-  const find = (terms) => dataset.get("find", { ...terms, limit: PAGE_ROWS + 1, after: cursor(query), format: "json" });
-  let rows = await find(isbn ? { isbn } : { where: `${field === "id" ? "_id" : field}=${text}` });
+  const find = (terms) => dataset.get("find", { ...terms, limit: RANKED + 1, after: query.get("after"), format: "json" });
+  let searched = field === "id" ? "_id" : field;
+  let rows = await find(isbn ? { isbn } : { where: `${searched}=${field === "title" ? titleWords(text) : text}` });
   // A title in another script is usually catalogued in Latin letters, with the original beside it.
   if (rows.length === 0 && !isbn && field === "title" && latest.fields.includes("title_original")) {
-    rows = await find({ where: `title_original=${text}` });
+    searched = "title_original";
+    rows = await find({ where: `${searched}=${text}` });
   }
   if (rows.length === 0) {
     return isbn ? empty("No record has this ISBN", "Both its 10-digit and its 13-digit form were searched. Try the title.")
       : empty("No record has all of these words", "Words must be whole. Try fewer words.");
   }
-  const ids = rows.slice(0, PAGE_ROWS).map((row) => row.id);
-  const records = await dataset.records(ids);
+  const entities = ranked(rows.slice(0, RANKED), isbn ? null : searched, text);
+  const { offset, limit } = range(query);
+  const shown = entities.slice(offset, offset + limit);
+  const [records, ...wholes] = await Promise.all([dataset.records(shown.map(([best]) => best.id)),
+    ...shown.map(([best]) => dataset.get("entity/members", { record: best.id, limit: MEMBERS_READ }).catch(() => null))]);
   const ticked = selection(dataset, "search", "Tick two records to compare them, also from different searches.");
-  const item = (record) => ticked.item(record.id, citation(dataset, record, entityLink(dataset, record.entity_id)));
-  return [ticked.bar, el("ul", { class: "rows" }, [...records.values()].map(item)),
-    cursorPager(query, rows.length > PAGE_ROWS ? ids.at(-1) : null)];
+  const item = ([{ id }, ...others], i) => records.has(id) &&
+    ticked.item(id, citation(dataset, records.get(id), entityLink(dataset, records.get(id).entity_id), wholes[i] && holders(wholes[i]),
+      others.length > 0 && el("span", {}, "also found: ", quoted(others.slice(0, HITS_NAMED).map((row) => row.id).join(", ")), others.length > HITS_NAMED && ", …")));
+  return [ticked.bar, el("ul", { class: "rows" }, shown.map(item)), countedPager(query, entities.length),
+    rows.length > RANKED && note([`These are the entities of ${count(RANKED)} records, and more have these words. Add a word, or `,
+      link(varied({ after: rows[RANKED - 1].id, page: null }), "go on to the next ones"), "."])];
+}
+
+/** An entity's size and sources. */
+function holders({ size, members }) {
+  const sources = [...new Set(members.filter((id) => id.includes(":")).map((id) => id.slice(0, id.indexOf(":"))))];
+  const more = sources.length > HOLDERS_NAMED || size > members.length;
+  return el("span", {}, plural(size, "record"),
+    sources.length > 0 && [", held by ", quoted(sources.slice(0, HOLDERS_NAMED).join(", ")), more && " and perhaps others"]);
 }

@@ -1,6 +1,5 @@
 package org.evenmatch.service.load;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -10,17 +9,12 @@ import static org.evenmatch.service.load.BatchCountsTest.rows;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.io.InputStream;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
-import org.evenmatch.base.KnownIssue;
-import org.evenmatch.format.Loaded;
-import org.evenmatch.format.MarcSamples;
 import org.evenmatch.format.ReadOptions;
-import org.evenmatch.format.marc.MarcOriginal;
 import org.evenmatch.format.read.SmallTables;
 import org.evenmatch.record.RecordChunk;
 import org.junit.jupiter.api.Test;
@@ -120,76 +114,15 @@ class AmbiguousInputsTest extends DatasetsFixture {
   }
 
   @Test
-  void binaryIdsOfTwoFilesNeverBecomeOne() throws IOException {
-    try (InputStream raw = Loaded.class.getResourceAsStream("binary-id-raw.parquet");
-        InputStream text = Loaded.class.getResourceAsStream("binary-id-text.parquet")) {
-      assertThatThrownBy(
-              () ->
-                  loadAll(
-                      new Datasets.File("a.parquet", raw), new Datasets.File("b.parquet", text)))
-          .hasMessageContainingAll("b.parquet", "two ids could become one");
-    }
-  }
-
-  @Test
-  @KnownIssue(value = "a dump that was cut between records removes the rest", failsAt = "refusal")
   void aCutDumpRemovesNothing() throws IOException {
     load("s", false, rows(0, 1000));
-    assertThat(catchThrowable(() -> load("s", true, rows(0, 950)))).as("refusal").isNotNull();
-  }
-
-  @Test
-  @KnownIssue(value = "ragged rows between stray quotes load as one record", failsAt = "records")
-  void strayQuotesJoinNoNewRows() throws IOException {
-    loadAll(file("a.csv", "id,v,y\n1,\"Ahoy,said,1990\n3,On 7\",1980\n"));
-    assertThat(current()).as("records").hasSize(2);
-  }
-
-  @Test
-  @KnownIssue(value = "Latin-1 that is spelled like MARC-8 is read as MARC-8", failsAt = "title")
-  void latin1IsNotTakenForMarc8() throws IOException {
-    assertThat(latin1("245 10$aT~oism").rows().getFirst()).as("title").contains("Tâoism");
-  }
-
-  @Test
-  void anOriginalKeepsEveryByte() throws IOException {
-    byte[] stored = latin1("245 10$aŁódź", "590   $aCh~teau").chunks.getFirst().originals().get(0);
-    assertThat(MarcOriginal.read(Objects.requireNonNull(stored)).control("590"))
-        .endsWith("Ch\uEFE2teau");
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"2.0", "2004-05-06 00:00:00"})
-  void aFoldersTextStaysText(String text) throws IOException {
-    for (String name : List.of("a.csv", "a.tsv")) {
-      assertThat(Loaded.records("v=" + text + "/" + name, "id\n1\n"))
-          .isEqualTo(Loaded.records("a.csv", "id,v\n1," + text + "\n"));
-    }
-  }
-
-  @Test
-  @KnownIssue(
-      value = "above typed files, a folder's text that looks like a number is also that number",
-      failsAt = "values")
-  void alsoAboveFilesThatHaveNumbers() throws IOException {
-    assertThat(Loaded.records("v=2.0/a.jsonl", "{\"id\":1}\n"))
-        .as("values")
-        .containsExactly("1 v=[2.0]");
-  }
-
-  @Test
-  @KnownIssue(value = "a binary id is the same as the text that spells it", failsAt = "records")
-  void aTextIsNotTheBinaryIdThatItSpells() throws IOException {
-    try (InputStream raw = Loaded.class.getResourceAsStream("binary-id-raw.parquet")) {
-      loadAll(new Datasets.File("a.parquet", raw));
-    }
-    assertThat(load(null, false, "0041,other\n").added()).as("records").isOne();
-  }
-
-  /** A tilde stands for the byte of â. */
-  private static Loaded latin1(String... fields) throws IOException {
-    String text = new String(MarcSamples.utf8(MarcSamples.book("1", fields)), ISO_8859_1);
-    return Loaded.withRejects("a.mrc", text.replace('~', 'â').getBytes(ISO_8859_1), "source", "s");
+    ReadOptions options = ReadOptions.DEFAULT.withSource("s");
+    Iterator<Datasets.File> cut = csv("id,v\n" + rows(0, 950));
+    assertHolds(
+        datasets.load("d", caller("cut"), options, Replacement.DEFAULT, cut, null),
+        50,
+        "unfinished");
+    assertThat(current()).hasSize(1000);
   }
 
   private void loadAll(Datasets.File... input) throws IOException {

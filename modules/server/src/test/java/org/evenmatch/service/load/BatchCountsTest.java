@@ -109,15 +109,15 @@ class BatchCountsTest extends DatasetsFixture {
     assertThat(counts(load("s", false, rows(0, 4) + rows(0, 1)))).containsExactly(4L, 0L, 0L, 4L);
     assertThat(counts(load("s", false, rows(2, 5)))).containsExactly(1L, 2L, 0L, 5L);
     assertThat(counts(load("s", true, rows(4, 7)))).containsExactly(2L, 1L, 4L, 3L);
-    BatchSummary batch = datasets.describe("d").batches().getLast();
+    BatchSummary batch = datasets.queries().describe("d").batches().getLast();
     assertThat(batch.files()).containsExactly("a.csv");
     assertThat(batch.time()).isNotNull();
     assertThat(batch.removed()).isEqualTo(4);
 
     assertThat(counts(load(null, false, "s:4,v\ns:9,v\nz,v\n"))).containsExactly(2L, 1L, 0L, 5L);
-    assertThat(datasets.describe("d").sources().getFirst().live()).isEqualTo(4);
+    assertThat(datasets.queries().describe("d").sources().getFirst().live()).isEqualTo(4);
     assertThat(counts(load("s", true, rows(4, 5)))).containsExactly(0L, 1L, 3L, 1L);
-    assertThat(datasets.describe("d").live()).isEqualTo(2);
+    assertThat(datasets.queries().describe("d").live()).isEqualTo(2);
   }
 
   @Test
@@ -127,7 +127,7 @@ class BatchCountsTest extends DatasetsFixture {
     load("s", true, rows(0, 1));
     Caller late = new Caller("late", datasets.position());
     datasets.undo("d", "s", caller("x"));
-    assertThat(datasets.describe("d").live()).isEqualTo(6);
+    assertThat(datasets.queries().describe("d").live()).isEqualTo(6);
     assertThatThrownBy(() -> datasets.delete("d", late, SOURCE, files("ids", "1")))
         .isInstanceOf(Overtaken.class);
     assertThat(counts(load("s", false, rows(5, 7)))).containsExactly(1L, 1L, 0L, 7L);
@@ -138,7 +138,7 @@ class BatchCountsTest extends DatasetsFixture {
     load("s", false, rows(0, 4));
     files.names().forEach(files::lose);
     assertThat(counts(load("s", false, rows(0, 4)))).containsOnlyNulls();
-    assertThat(datasets.describe("d").live()).isNull();
+    assertThat(datasets.queries().describe("d").live()).isNull();
     assertThat(replace(datasets, 100, rows(0, 4)).live()).isEqualTo(4);
   }
 
@@ -170,7 +170,7 @@ class BatchCountsTest extends DatasetsFixture {
     load("lib", false, rows(0, 3));
     assertThatThrownBy(() -> datasets.delete("d", caller("x"), SOURCE, files("ids", "1")))
         .hasMessageContaining("no source named s");
-    assertThat(datasets.describe("d").sources()).hasSize(1);
+    assertThat(datasets.queries().describe("d").sources()).hasSize(1);
 
     load(null, false, "s:1,v\n");
     assertThatThrownBy(() -> datasets.delete("d", caller("y"), SOURCE, files("ids", "1")))
@@ -194,12 +194,12 @@ class BatchCountsTest extends DatasetsFixture {
   }
 
   @Test
-  void aDumpThatIsCutBetweenRecordsWithdrawsTheRestUntilItIsUndone() throws IOException {
+  void aDumpThatIsCutBetweenRecordsHoldsTheRestUntilItIsUndone() throws IOException {
     load("s", false, rows(0, 100));
-    assertThat(replace(datasets, Replacement.DEFAULT.maxShrink(), rows(0, 95)).removed())
-        .isEqualTo(5);
+    assertHolds(replace(datasets, Replacement.DEFAULT.maxShrink(), rows(0, 95)), 5, "unfinished");
     datasets.undo("d", "s", caller("undo"));
     assertThat(current()).hasSize(100);
+    assertThat(datasets.queries().describe("d").sources().getFirst().held()).isZero();
   }
 
   @Test

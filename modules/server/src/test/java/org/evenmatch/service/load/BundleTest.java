@@ -161,7 +161,8 @@ class BundleTest extends DatasetsFixture {
         .hasMessageContaining("different field names");
     assertThat(different).hasNext();
     Iterator<Datasets.File> same = IntStream.range(0, 30).mapToObj(_ -> wideFile("s")).iterator();
-    assertThat(datasets.load("d", caller("l"), ReadOptions.DEFAULT, null, same, null).records())
+    ReadOptions oneRecord = ReadOptions.DEFAULT.withLaterWins(true);
+    assertThat(datasets.load("d", caller("l"), oneRecord, null, same, null).records())
         .isEqualTo(30);
   }
 

@@ -49,7 +49,7 @@ class ContinuationsTest extends DatasetsFixture {
             Overtaken.class,
             () -> node.load("d", caller, SOURCE, null, files("a.mrk", REST), null));
     String upload = Objects.requireNonNull(overtaken.upload());
-    assertThatThrownBy(() -> datasets.confirm("d", upload, overtaken.position()))
+    assertThatThrownBy(() -> datasets.confirm("d", upload, overtaken.position(), null))
         .hasMessageContaining("s:1 has no 245");
   }
 

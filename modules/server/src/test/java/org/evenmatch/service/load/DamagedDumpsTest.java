@@ -3,7 +3,6 @@ package org.evenmatch.service.load;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.evenmatch.service.load.BatchCountsTest.rows;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
@@ -19,7 +18,6 @@ import java.util.stream.IntStream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
 import org.evenmatch.base.Failure;
-import org.evenmatch.base.KnownIssue;
 import org.evenmatch.format.MarcSamples;
 import org.evenmatch.format.ReadOptions;
 import org.evenmatch.format.read.RecordFiles;
@@ -54,7 +52,7 @@ class DamagedDumpsTest extends DatasetsFixture {
         assertThat(dump(dataset, name, damaged).removed()).as(damaged).isZero();
       } catch (Failure failure) {
         assertThat(failure.kind()).isEqualTo(Failure.Kind.BAD_INPUT);
-        assertThat(datasets.describe(dataset).live()).isEqualTo(RECORDS);
+        assertThat(datasets.queries().describe(dataset).live()).isEqualTo(RECORDS);
       }
       kept++;
     }
@@ -63,15 +61,25 @@ class DamagedDumpsTest extends DatasetsFixture {
 
   @ParameterizedTest
   @ValueSource(strings = {",v\n", "#REF!,v\n", "1\n", "1,2,000 leagues\n", "a line of a log\n"})
-  void aRefusalNamesTheLinesAndTheIds(String row) throws IOException {
+  void theReceiptNamesTheLine(String row) throws IOException {
     load("s", false, rows(0, 3));
-    assertThatThrownBy(() -> dump("0,new\n" + row))
-        .hasMessageContainingAll("a.csv, line 3", "lacks: 1, 2\n");
-    assertThat(current()).isEqualTo(Map.of("s:0", "v", "s:1", "v", "s:2", "v"));
+    assertHolds(dump("0,new\n" + row), 2, "a.csv, line 3");
+    assertThat(current()).isEqualTo(Map.of("s:0", "new", "s:1", "v", "s:2", "v"));
 
     datasets.delete("d", caller("gone"), SOURCE, files("ids", "1\n2"));
-    dump("0,new\n" + row);
+    assertThat(dump("0,new\n" + row).held()).isZero();
     assertThat(current()).isEqualTo(Map.of("s:0", "new"));
+  }
+
+  @Test
+  void aRecordWhoseRowIsTooWideEveryNightStaysHeld() throws IOException {
+    load("s", false, rows(0, 3));
+    for (int night = 0; night < 3; night++) {
+      BatchReceipt receipt = dump("1,2,000 leagues\n0,night " + night + "\n");
+      assertThat(receipt.held()).isEqualTo(night == 0 ? 2 : 1);
+    }
+    assertThat(current()).isEqualTo(Map.of("s:0", "night 2", "s:1", "v"));
+    assertThat(dump("0,last\n").removed()).isOne();
   }
 
   /** The zeros stand for the bytes from inside the first title to inside the third. */
@@ -84,8 +92,12 @@ class DamagedDumpsTest extends DatasetsFixture {
     int third = sound.indexOf(title, sound.indexOf(title, first + 1) + 1);
     String holed = sound.substring(0, first + 1) + "\0".repeat(4096) + sound.substring(third + 1);
     dump("d", name, sound);
-    assertThatThrownBy(() -> dump("d", name, holed)).hasMessageContaining("4096 zero bytes");
-    assertThat(datasets.describe("d").live()).isEqualTo(RECORDS);
+    if (name.equals("a.mrc")) {
+      assertHolds(dump("d", name, holed), 3, "byte 0");
+    } else {
+      assertThatThrownBy(() -> dump("d", name, holed)).hasMessageContaining("4096 zero bytes");
+    }
+    assertThat(datasets.queries().describe("d").live()).isEqualTo(RECORDS);
   }
 
   @Test
@@ -95,41 +107,32 @@ class DamagedDumpsTest extends DatasetsFixture {
   }
 
   @Test
-  void aTableWithoutItsLastLineEndLoadsOnlyIfItLacksNothing() throws IOException {
-    load("s", false, rows(0, 3));
-    for (String cut : List.of("0,v\n1,v", "0,v\n1,\"v\"")) {
-      assertThatThrownBy(() -> dump(cut)).hasMessageContainingAll("no line end", "lacks: 2\n");
+  void aTableWithoutItsLastLineEndHoldsWhatItLacks() throws IOException {
+    for (String cut : List.of("0,v\n2,v", "0,v\n2,\"v\"")) {
+      dump(rows(0, 3));
+      assertHolds(dump(cut), 1, "no line end");
     }
-    assertThat(dump("0,v\n1,v\n2,v").live()).isEqualTo(3);
+    assertThat(dump("0,v\n1,v\n2,v").held()).isZero();
   }
 
   @Test
-  void packingExcusesAnOpenEndOnlyAsTheWritersHabit() throws IOException {
-    packedDump("0,v\n1,v\n2,v\n3,v\n");
-    assertThatThrownBy(() -> packedDump("0,v\n1,v\n2,"))
-        .hasMessageContainingAll("no line end", "lacks: 3\n");
-
+  void packingExcusesNoOpenEndHoweverOftenItCame() throws IOException {
     packedDump("0,v\n1,v\n2,v\n3,w");
-    assertThat(packedDump("0,v\n1,v\n2,v").removed()).isOne();
+    packedDump("0,v\n1,v\n2,v\n3,v");
+    assertHolds(packedDump("0,v\n1,v\n3,v"), 1, "no line end");
   }
 
   @Test
   void oneFilesOpenEndExcusesNoOthers() throws IOException {
     packedDump("0,v", "1,v\n2,v\n3,v\n4,v\n");
-    assertThatThrownBy(() -> packedDump("0,v", "1,v\n2,")).hasMessageContaining("lacks: 3, 4\n");
-    assertThat(packedDump("0,v", "1,v\n2,v\n3,v\n").removed()).isOne();
-
-    packedDump("0,v", "1,v\n2,v\n3,v");
-    assertThat(packedDump("0,v", "1,v", "2,v").removed()).isOne();
+    assertHolds(packedDump("0,v", "1,v\n2,"), 2, "no line end");
   }
 
   @Test
-  @KnownIssue(value = "a packed dump's cut excuses the next one's", failsAt = "the refusal")
   void aCutAmongNewRecordsIsNoHabit() throws IOException {
     packedDump("0,v\n1,v\n");
     packedDump("0,v\n1,v\n2,");
-
-    assertThat(catchThrowable(() -> packedDump("0,v\n1,"))).as("the refusal").isNotNull();
+    assertHolds(packedDump("0,v\n1,"), 1, "no line end");
   }
 
   private BatchReceipt packedDump(String... rowsOfFiles) throws IOException {
@@ -144,30 +147,32 @@ class DamagedDumpsTest extends DatasetsFixture {
   }
 
   @Test
-  void theLastDumpsRejectsAreExcusedAsOftenAsTheyCame() throws IOException {
-    dump(rows(0, 4) + ",x\n,x\n,y\n");
-    assertThatThrownBy(() -> dump(rows(0, 3) + ",x\n,x\n,x\n"))
-        .hasMessageContaining("line 7")
-        .hasMessageNotContaining("line 6");
-    assertThat(dump(",x\n" + rows(0, 3) + ",x\n").removed()).isOne();
-    assertThatThrownBy(() -> dump(rows(0, 2) + ",y\n")).hasMessageContaining("lacks: 2\n");
-
-    datasets.undo("d", "s", caller("undo"));
-    assertThat(dump(rows(0, 2) + ",y\n").removed()).isEqualTo(2);
+  void aRejectThatRecursMakesWithdrawalsComeOneDumpLate() throws IOException {
+    dump(rows(0, 4) + ",x\n");
+    assertHolds(dump(rows(1, 4) + ",x\n"), 1, "line 5");
+    BatchReceipt next = dump(rows(2, 4) + ",x\n");
+    assertThat(List.of(next.removed(), next.held())).containsExactly(1L, 1L);
+    assertThat(current()).containsOnlyKeys("s:1", "s:2", "s:3");
   }
 
   @Test
-  void anExcuseDoesNotCoverARecordThatCameLater() throws IOException {
+  void aRecordThatCameAfterTheLastDumpIsHeldToo() throws IOException {
     dump(rows(0, 3) + ",x\n");
     load("s", false, "1,changed\n7,x\n");
-    assertThatThrownBy(() -> dump("0,v\n,x\n")).hasMessageContaining("lacks: 7\n");
-    assertThat(dump("0,v\n7,x\n,x\n").removed()).isEqualTo(2);
+    assertHolds(dump("0,v\n2,v\n,x\n"), 2, "line 4");
+    assertThat(current()).containsEntry("s:1", "changed").containsEntry("s:7", "x");
   }
 
   @Test
   void aRecordWithoutASourceIsProtectedOnlyIfItIsTheSources() throws IOException {
     load(null, false, "s:1,v\nt:1,v\n");
-    assertThatThrownBy(() -> dump("0,v\n,x\n")).hasMessageContaining("lacks: 1\n");
+    ReadOptions options = SOURCE.withPrefixedIds(true);
+    assertHolds(
+        datasets.load(
+            "d", caller("x"), options, Replacement.DEFAULT, csv("id,v\n0,v\n,x\n"), _ -> {}),
+        1,
+        "line 3");
+    assertThat(current()).containsOnlyKeys("s:0", "s:1", "t:1");
   }
 
   @Test
@@ -187,18 +192,18 @@ class DamagedDumpsTest extends DatasetsFixture {
                     csv("id,v\n0,v\n1,v\n,x\n"),
                     _ -> {}));
     String upload = Objects.requireNonNull(overtaken.upload());
-    assertThatThrownBy(() -> nodes.get("c").confirm("d", upload, overtaken.position()))
-        .hasMessageContainingAll("line 4", "lacks: 7\n");
+    assertHolds(nodes.get("c").confirm("d", upload, overtaken.position(), null), 1, "line 4");
+    assertThat(current()).containsEntry("s:7", "x");
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"id,v\n0,v\n,x\n", "id,v\n0,v"})
   void noLimitLetsADamagedDumpRemoveRecords(String text) throws IOException {
     load("s", false, rows(0, 2));
-    assertThatThrownBy(
-            () ->
-                datasets.load("d", caller("x"), SOURCE, Replacement.upTo(100), csv(text), _ -> {}))
-        .hasMessageContaining("lacks: 1\n");
+    assertHolds(
+        datasets.load("d", caller("x"), SOURCE, Replacement.upTo(100), csv(text), _ -> {}),
+        1,
+        "damaged");
   }
 
   private static String sample(String name) {

@@ -65,6 +65,15 @@ abstract class DatasetsFixture {
     cluster.close();
   }
 
+  /** The longest request that shares its file and its log entry with others. */
+  int smallBytes() {
+    return 0;
+  }
+
+  Duration cleanerPause() {
+    return Duration.ofMillis(1);
+  }
+
   static Caller caller(String key) {
     return new Caller(key, null);
   }
@@ -82,7 +91,7 @@ abstract class DatasetsFixture {
   /** Confirms a batch as an older release did. */
   void storeOlder(Function<FileSink, Batch> writer) {
     Upload upload = new Upload(UploadIds.of(datasets.position(), "old"), "d", "old", "a");
-    Batch batch = writer.apply(files.sink(upload.id()));
+    Batch batch = writer.apply(files.sink(upload.id())).withNotes(null, null);
     StagedBatch staged = new StagedBatch(upload, batch, false, 100, 1, 0, List.of());
     BatchInfo info = new BatchInfo(0, List.of(), null, null);
     // In one step, as the leader gives up an upload that no node works on.
@@ -117,7 +126,8 @@ abstract class DatasetsFixture {
         storage,
         scratch,
         MemoryPlan.of(1L << 30, 4).nodeBudget(1),
-        Duration.ofMillis(1));
+        cleanerPause(),
+        smallBytes());
   }
 
   List<FileRef> sound(List<FileRef> some) {
@@ -137,6 +147,13 @@ abstract class DatasetsFixture {
                 name.startsWith("test.") || cluster.read(state -> state.files().isGarbage(name)))
         .forEach(files::lose);
     return files.names().size();
+  }
+
+  /** Asserts that a dump removed nothing, and why it holds so many records. */
+  static void assertHolds(BatchReceipt receipt, long held, String because) {
+    assertThat(receipt.removed()).isZero();
+    assertThat(receipt.held()).isEqualTo(held);
+    assertThat(receipt.heldBecause()).contains(because);
   }
 
   static void eventually(BooleanSupplier condition) {

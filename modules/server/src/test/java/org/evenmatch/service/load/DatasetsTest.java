@@ -111,7 +111,7 @@ class DatasetsTest extends DatasetsFixture {
         }
         collect();
         assertThat(current()).isEqualTo(model);
-        assertThat(datasets.describe("d").live()).isEqualTo(model.size());
+        assertThat(datasets.queries().describe("d").live()).isEqualTo(model.size());
       }
       datasets.drop("d", caller("k" + keys++));
       pinned.forEach(
@@ -145,7 +145,10 @@ class DatasetsTest extends DatasetsFixture {
                 1L,
                 0L,
                 0L,
+                null,
                 1L,
+                null,
+                null,
                 null,
                 receipt.fingerprint(),
                 receipt.digest(),
@@ -232,7 +235,7 @@ class DatasetsTest extends DatasetsFixture {
     assertThatThrownBy(
             () -> datasets.load("d", caller("k"), ReadOptions.DEFAULT, null, input, null))
         .hasMessageContaining("b.csv");
-    assertThat(datasets.list()).isEmpty();
+    assertThat(datasets.queries().list()).isEmpty();
     eventually(() -> collect() == 0);
   }
 
@@ -247,7 +250,7 @@ class DatasetsTest extends DatasetsFixture {
         .cause()
         .isInstanceOfSatisfying(
             Failure.class, failure -> assertThat(failure.kind()).isEqualTo(Failure.Kind.NOT_NOW));
-    assertThat(datasets.list()).isEmpty();
+    assertThat(datasets.queries().list()).isEmpty();
     assertThat(collect()).isZero();
   }
 
@@ -267,8 +270,8 @@ class DatasetsTest extends DatasetsFixture {
     load("x", false, "1,a\n2,b\n");
     load("y", false, "1,a\n1,b\n");
     load("x", true, "3,c\n");
-    ListDatasets.Dataset listed = datasets.describe("d");
-    assertThat(datasets.list()).containsExactly(listed);
+    ListDatasets.Dataset listed = datasets.queries().describe("d");
+    assertThat(datasets.queries().list()).containsExactly(listed);
     assertThat(listed.fields()).containsExactly("v");
     assertThat(listed.counts().records()).isEqualTo(2);
     assertThat(listed.sources()).extracting(ListDatasets.Source::name).containsExactly("x", "y");

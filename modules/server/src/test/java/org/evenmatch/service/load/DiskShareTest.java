@@ -114,17 +114,19 @@ class DiskShareTest extends DatasetsFixture {
   }
 
   @Test
-  @KnownIssue(
-      value = "uploads to two nodes count each other only once saved",
-      failsAt = "the refusal")
   void uploadsToTwoNodesHaveOneShare() {
     DiskShare second = new DiskShare(cluster.add("f", "f:1", network.node("f:1")), () -> disk);
     setFree(3 * MIB);
-    begin(share, "lib", Kind.LOAD).read(4 * MIB);
+    cluster.setFreeBytes("f", 3 * MIB);
+    try (UploadMeter first = begin(share, "lib", Kind.LOAD)) {
+      first.read(4 * MIB);
 
-    assertThat(catchThrowable(() -> begin(second, "lib", Kind.LOAD).read(4 * MIB)))
-        .as("the refusal")
-        .isNotNull();
+      try (UploadMeter rival = begin(second, "lib", Kind.LOAD)) {
+        refused(() -> rival.read(4 * MIB));
+      }
+      begin(second, "other", Kind.LOAD).read(4 * MIB);
+    }
+    begin(second, "lib", Kind.LOAD).read(4 * MIB);
   }
 
   @Test
@@ -212,6 +214,30 @@ class DiskShareTest extends DatasetsFixture {
 
     assertThat(share.heldBeside("lib", "d", false)).isZero();
     assertThat(share.heldBeside("lib", "other", true)).isEqualTo(dump);
+  }
+
+  @Test
+  void theTablesOfRenamingsCountWhileASnapshotKeepsThem() throws IOException {
+    load("lib", true, "1,a\n2,b\n");
+    cluster.read(
+        state -> {
+          state.datasets().pin("d", "published");
+          return true;
+        });
+    swapByDump("x");
+    long table = share.heldBeside("lib", "d", true);
+    assertThat(table).isPositive();
+    swapByDump("y");
+    assertThat(share.heldBeside("lib", "d", true)).isEqualTo(2 * table);
+
+    setFree(1);
+    refused(() -> swapByDump("z"));
+  }
+
+  private void swapByDump(String value) throws IOException {
+    List<Datasets.File> files =
+        List.of(file("t.csv", "old_id,new_id\n1,2\n2,1\n"), file("a.csv", "id,v\n1,a\n2," + value));
+    datasets.load("d", library(), LIB, Replacement.DEFAULT, true, files.iterator(), null);
   }
 
   private void delete(int from, int to) throws IOException {

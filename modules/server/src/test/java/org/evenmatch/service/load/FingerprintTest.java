@@ -7,6 +7,7 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import org.evenmatch.format.ReadOptions;
 import org.evenmatch.metadata.BatchReceipt;
+import org.evenmatch.service.RequestFingerprint;
 import org.junit.jupiter.api.Test;
 
 class FingerprintTest {
@@ -28,7 +29,8 @@ class FingerprintTest {
   void aReceiptWithoutAFingerprintConfirmsNoUpload() throws IOException {
     BatchReceipt old =
         new BatchReceipt(
-            "d", 1, 1, 0, 0, null, 0, null, null, null, null, null, null, null, null, null);
+            "d", 1, 1, 0, 0, null, 0, null, null, null, null, null, null, null, null, null, null,
+            null, null);
     Fingerprint upload = of("a.csv");
 
     assertThatThrownBy(() -> Fingerprint.check(old, upload.value(), upload.digest()))
@@ -36,7 +38,8 @@ class FingerprintTest {
   }
 
   private static Fingerprint of(String name) throws IOException {
-    Fingerprint fingerprint = new Fingerprint(ReadOptions.DEFAULT, Replacement.DEFAULT);
+    Fingerprint fingerprint =
+        new Fingerprint(RequestFingerprint.PLAIN, ReadOptions.DEFAULT, Replacement.DEFAULT);
     fingerprint
         .adding(new Datasets.File(name, new ByteArrayInputStream(new byte[9])))
         .readAllBytes();

@@ -68,7 +68,7 @@ class FullStateTest extends DatasetsFixture {
     datasets.undo("d", "t", caller("undo"));
     assertThat(current()).isEqualTo(Map.of("s:2", "b"));
     datasets.drop("d", caller("drop"));
-    assertThat(datasets.list()).isEmpty();
+    assertThat(datasets.queries().list()).isEmpty();
   }
 
   private BatchReceipt save(String node, Iterator<Datasets.File> input) {

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.evenmatch.base.Failure;
 import org.evenmatch.format.ReadOptions;
 import org.evenmatch.metadata.BatchReceipt;
 import org.jspecify.annotations.Nullable;
@@ -26,11 +27,10 @@ class HarvestsTest extends DatasetsFixture {
   void aHarvestThatLacksAPageRemovesNothing(String evidence) throws IOException {
     load("s", false, rows(0, 4));
     assertThatThrownBy(() -> replace(evidence, 0, 1)).hasMessageContaining("harvest broke off");
-    assertThatThrownBy(() -> replace(evidence, 0, 2))
-        .hasMessageContainingAll("is missing", "lacks: 1, 3\n");
-    assertThatThrownBy(() -> replace(evidence, 1, 2))
-        .hasMessageContainingAll("is missing", "lacks: 0, 3\n");
+    assertHolds(replace(evidence, 0, 2), 2, "is missing");
+    assertHolds(replace(evidence, 1, 2), 2, "is missing");
     assertThat(current()).hasSize(4);
+    load("s", false, rows(0, 4));
     assertThat(replace(evidence, 0, 1, 2).removed()).isOne();
   }
 
@@ -38,14 +38,16 @@ class HarvestsTest extends DatasetsFixture {
   @ValueSource(strings = {"tokens", "cursor", "size"})
   void ofTwoListsEachMustBeWhole(String evidence) throws IOException {
     load("s", false, rows(0, 4));
-    assertThatThrownBy(() -> replace(evidence, 0, 1, 2, 0, 2)).hasMessageContaining("is missing");
+    assertHolds(replace(evidence, 0, 1, 2, 0, 2), 1, "is missing");
     assertThat(replace(evidence, 0, 1, 2, 0, 1, 2).removed()).isOne();
   }
 
   @Test
-  void aChainOfTokensHoldsInAnyOrderAndAgainstAnEstimatedSize() throws IOException {
+  void aChainOfTokensHoldsInAnyOrderButNotAgainstTheServersCount() throws IOException {
     load("s", false, rows(0, 4));
-    assertThat(replace("tokens estimate", 2, 0, 1).removed()).isOne();
+    assertThat(replace("tokens", 2, 0, 1).removed()).isOne();
+    load("s", false, rows(0, 4));
+    assertHolds(replace("tokens estimate", 2, 0, 1), 1, "the server counts 9");
   }
 
   @Test
@@ -68,8 +70,11 @@ class HarvestsTest extends DatasetsFixture {
     String otherSet = last.replace("<request ", "<request set='b'");
     String emptySet = "<OAI-PMH><request set='b'/><error code='noRecordsMatch'/></OAI-PMH>";
     for (String other : new String[] {otherSet, emptySet}) {
-      assertThatThrownBy(() -> harvest(Replacement.DEFAULT, first, other))
-          .hasMessageContaining("next page is missing");
+      assertHolds(
+          harvest(Replacement.DEFAULT, first, other),
+          other.equals(otherSet) ? 2 : 3,
+          "next page is missing");
+      load("s", false, rows(0, 4));
     }
     String sameSet = last.replace("<request ", "<request set='a'");
     assertThat(harvest(Replacement.DEFAULT, first, sameSet, otherSet).removed()).isEqualTo(2);
@@ -79,11 +84,10 @@ class HarvestsTest extends DatasetsFixture {
   void aHarvestThatCannotBeShownWholeRemovesNothing() throws IOException {
     load("s", false, rows(0, 3));
     var pages = List.of(file("1.xml", page("none", 0)), file("3.xml", page("none", 2)));
-    assertThatThrownBy(
-            () ->
-                datasets.load(
-                    "d", caller("x"), OPTIONS, Replacement.DEFAULT, pages.iterator(), null))
-        .hasMessageContainingAll("before 3.xml", "lacks: 1\n");
+    assertHolds(
+        datasets.load("d", caller("x"), OPTIONS, Replacement.DEFAULT, pages.iterator(), null),
+        1,
+        "before 3.xml");
   }
 
   @Test
@@ -96,8 +100,8 @@ class HarvestsTest extends DatasetsFixture {
             page("cursor", n)
                 .replace("cursor='" + n, "cursor='" + (1 + 2 * n))
                 .replaceFirst("(?s)<record>.*</record>", "$0$0"));
-    assertThatThrownBy(() -> harvest(Replacement.DEFAULT, pages[0], pages[2]))
-        .hasMessageContaining("is missing");
+    assertHolds(harvest(Replacement.DEFAULT, pages[0], pages[2]), 2, "is missing");
+    load("s", false, rows(0, 4));
     assertThat(harvest(Replacement.DEFAULT, pages).removed()).isOne();
   }
 
@@ -110,13 +114,18 @@ class HarvestsTest extends DatasetsFixture {
     for (int lacking = 0; lacking < pages.length; lacking++) {
       List<String> others = new ArrayList<>(List.of(pages));
       others.remove(lacking);
-      assertThatThrownBy(() -> search(others.toArray(String[]::new)))
-          .hasMessageContaining("harvest");
+      try {
+        assertHolds(search(others.toArray(String[]::new)), 2, "harvest");
+      } catch (Failure failure) {
+        assertThat(failure).hasMessageContaining("harvest broke off");
+      }
+      load("s", false, rows(0, 4));
     }
     String fault = "<diagnostics><diagnostic><message>Busy</message></diagnostic></diagnostics>";
-    assertThatThrownBy(
-            () -> search(pages[0], pages[1], pages[2].replace("</records>", "</records>" + fault)))
-        .hasMessageContaining("Busy");
+    assertHolds(
+        search(pages[0], pages[1], pages[2].replace("</records>", "</records>" + fault)),
+        1,
+        "Busy");
     assertThat(search(pages).removed()).isOne();
   }
 
@@ -124,11 +133,11 @@ class HarvestsTest extends DatasetsFixture {
   void neitherChangesNorNothingIsAWholeHolding() throws IOException {
     load("s", false, rows(0, 3));
     String changes = page("none", 2).replace("<request ", "<request from='2027-01-08'");
-    assertThatThrownBy(() -> harvest(Replacement.DEFAULT, changes))
-        .hasMessageContaining("only the changes");
-    assertThatThrownBy(
-            () -> harvest(Replacement.DEFAULT, "<OAI-PMH><error code='noRecordsMatch'/></OAI-PMH>"))
-        .hasMessageContaining("without any record");
+    assertHolds(harvest(Replacement.DEFAULT, changes), 2, "only the changes");
+    assertHolds(
+        harvest(Replacement.DEFAULT, "<OAI-PMH><error code='noRecordsMatch'/></OAI-PMH>"),
+        3,
+        "without any record");
     assertThatThrownBy(() -> harvest(Replacement.DEFAULT)).hasMessageContaining("has no file");
   }
 

@@ -3,8 +3,6 @@ package org.evenmatch.service.load;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_16LE;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -37,7 +35,9 @@ class HoledDumpsTest extends NightsFixture {
   private static final String TITLE = "Salt orchards of the north";
 
   private ReadOptions options = ReadOptions.DEFAULT.withSource("s");
-  private Replacement replacement = Replacement.DEFAULT;
+
+  /** Stated to be whole, so that nothing but a sign of damage can keep a record. */
+  private Replacement replacement = new Replacement(10, true, false);
 
   static List<String> names() {
     return List.of("a.csv", "a.tsv", "a.jsonl", "a.json", "a.mrc", "a.xml", "a.marc.json", "a.mrk");
@@ -99,11 +99,13 @@ class HoledDumpsTest extends NightsFixture {
   void theSameFlawEveryNightBlocksNoWithdrawal(String name) throws IOException {
     // A zero breaks the syntax of a whole document.
     String zero = List.of("a.xml", "a.json").contains(name) ? "\u00FF" : "\0";
-    for (String flawed : List.of("G\u00FFft", "G" + zero + "ft", "Gifts" + zero)) {
+    // In binary MARC, a zero that keeps the length is no flaw.
+    String inPlace = name.equals("a.mrc") ? "\u00FF" : zero;
+    for (String flawed : List.of("G\u00FFft", "G" + inPlace + "ft", "Gifts" + zero)) {
       load("s", true, "");
+
       for (int records = RECORDS; records > 1; records--) {
-        BatchReceipt receipt = dump(name, sample(name, records).replaceFirst("Gift", flawed));
-        assertThat(receipt.removed()).isEqualTo(records == RECORDS ? 0 : 1);
+        assertOneDumpLate(records, dump(name, sample(name, records).replaceFirst("Gift", flawed)));
       }
     }
   }
@@ -115,8 +117,9 @@ class HoledDumpsTest extends NightsFixture {
       load("s", false, "1,changed " + i + "\n");
     }
     compact();
-    assertThat(datasets.describe("d").batches()).hasSizeLessThan(4);
-    assertThat(dump("a.csv", "id,v\n1,a\n,no id\n").removed()).isOne();
+    assertThat(datasets.queries().describe("d").batches()).hasSizeLessThan(4);
+    assertHolds(dump("a.csv", "id,v\n1,a\n,no id\n"), 1, "line 3");
+    assertThat(dump("a.csv", "id,v\n1,b\n,no id\n").removed()).isOne();
   }
 
   @ParameterizedTest
@@ -130,26 +133,17 @@ class HoledDumpsTest extends NightsFixture {
             sample(name, records)
                 .replace(stamped, "Day" + records)
                 .replaceFirst(flawed, "\u00FF" + flawed.substring(1));
-        assertThat(dump(name, text).removed()).isEqualTo(records == RECORDS ? 0 : 1);
+        assertOneDumpLate(records, dump(name, text));
       }
     }
   }
 
   @Test
-  void onlyTheCallerKnowsWhatAnOlderReleaseDidNotNote() throws IOException {
+  void anyRecordMayHaveEndedAFileOfAnOlderRelease() throws IOException {
     storeDumpOfAnOlderRelease();
-    for (String value : List.of("\u00FF".repeat(9), "café")) {
-      assertThatThrownBy(() -> dump("a.csv", "id,v\n1,v\n2," + value + "\n"))
-          .hasMessageContainingAll("lacks: 3\n", "--usual-flaws");
-    }
-    replacement = new Replacement(10, true);
-    assertThatThrownBy(() -> dump("a.csv", "id,v\n2,café\n1,v")).hasMessageContaining("cut short");
-    assertThat(dump("a.csv", "id,v\n1,v\n2,café\n").removed()).isOne();
-    assertThatThrownBy(() -> dump("a.csv", "id,v\n4,v\n2,thé\n"))
-        .hasMessageContaining("lacks: 1\n")
-        .hasMessageNotContaining("--usual-flaws");
     replacement = Replacement.DEFAULT;
-    assertThat(dump("a.csv", "id,v\n4,v\n2,café\n").removed()).isOne();
+    assertHolds(dump("a.csv", "id,v\n1,v\n3,v\n"), 1, "unfinished");
+    assertThat(dump("a.csv", "id,v\n3,v\n").removed()).isEqualTo(2);
   }
 
   @ParameterizedTest
@@ -169,7 +163,9 @@ class HoledDumpsTest extends NightsFixture {
     for (int records = 30; records > 0; records--) {
       String sound = sample("a.mrc", records);
       String filled = sound + " ".repeat(Math.floorMod(-sound.length(), 2048));
-      assertThat(dump("a.mrc", filled).live()).isEqualTo(records);
+      BatchReceipt receipt = dump("a.mrc", filled);
+      assertThat(receipt.live() - receipt.held()).isEqualTo(records);
+      assertThat(receipt.held()).isLessThanOrEqualTo(1);
     }
   }
 
@@ -183,8 +179,7 @@ class HoledDumpsTest extends NightsFixture {
     assertThat(sound.length() % 2048).isZero();
     dump("a.mrc", sound);
     int last = sound.length() - blanks - records.length() / RECORDS;
-    assertThatThrownBy(() -> dump("a.mrc", holed(sound, last, sound.length(), "\0")))
-        .hasMessageContaining("lacks: 14\n");
+    assertHolds(dump("a.mrc", holed(sound, last, sound.length(), "\0")), 1, "damaged");
   }
 
   @Test
@@ -192,7 +187,7 @@ class HoledDumpsTest extends NightsFixture {
     String sound = "id,t\n0,A, " + "long ".repeat(400) + "\n1,Emma\n2,Dune\n3,Salt\n";
     dump("a.csv", sound);
     String damaged = holed(sound, 1900, sound.indexOf("ne\n3"), "\u00FF");
-    assertThatThrownBy(() -> dump("a.csv", damaged)).hasMessageContaining("lacks: 1, 2\n");
+    assertHolds(dump("a.csv", damaged), 2, "damaged");
   }
 
   @ParameterizedTest
@@ -200,8 +195,8 @@ class HoledDumpsTest extends NightsFixture {
   void aZeroedTailIsNoEndOfATar(int block) throws IOException {
     String sound = tar(200, block);
     dump("a.tar", sound);
-    assertThatThrownBy(() -> dump("a.tar", holed(sound, 188 << 10, sound.length(), "\0")))
-        .hasMessageContainingAll("zero bytes", "lacks: 188, ");
+    assertHolds(dump("a.tar", holed(sound, 188 << 10, sound.length(), "\0")), 12, "zero bytes");
+    dump("a.tar", sound);
     for (int files = 199; files > 188; files--) {
       assertThat(dump("a.tar", tar(files, block)).removed()).isOne();
     }
@@ -211,8 +206,7 @@ class HoledDumpsTest extends NightsFixture {
   void aTarsLargeBlocksExcuseNoZeroedTail() throws IOException {
     String sound = tar(200, 32 << 10);
     dump("a.tar", sound);
-    assertThatThrownBy(() -> dump("a.tar", holed(sound, 188 << 10, sound.length(), "\0")))
-        .hasMessageContainingAll("gzip", "lacks: 188, ");
+    assertHolds(dump("a.tar", holed(sound, 188 << 10, sound.length(), "\0")), 12, "gzip");
   }
 
   @Test
@@ -237,33 +231,30 @@ class HoledDumpsTest extends NightsFixture {
   }
 
   @Test
-  void norDoesAWriterThatPadsEveryValue() throws IOException {
+  void aWriterThatPadsEveryValueWithdrawsOneDumpLate() throws IOException {
     dump("a.csv", "id,v\n1,a\0\0\0\n2,bb\0\0\n");
+    assertHolds(dump("a.csv", "id,v\n2,bb\0\0\n3,ccc\0\n"), 1, "zero bytes");
     assertThat(dump("a.csv", "id,v\n2,bb\0\0\n3,ccc\0\n4,d\0\0\0\n").removed()).isOne();
   }
 
   @Test
-  void norDoMoreRejectsThanTheClusterKeepsHashesOf() throws IOException {
+  void soDoesOneWithThousandsOfRejects() throws IOException {
     String rejects = lines(10_500, ",no id %d\n");
     dump("a.csv", "id,v\n1,a\n2,b\n3,c\n" + rejects);
-    assertThat(dump("a.csv", "id,v\n" + rejects + "1,a\n2,b\n").removed()).isOne();
-    for (int other = 0; other < 40; other++) {
-      String more = "id,v\n1,a\n" + rejects + ",new " + other + "\n";
-      assertThatThrownBy(() -> dump("a.csv", more)).hasMessageContaining("lacks: 2\n");
-    }
+    assertHolds(dump("a.csv", "id,v\n" + rejects + "1,a\n2,b\n"), 1, "line 2");
+    assertThat(dump("a.csv", "id,v\n1,a\n2,b\n" + rejects).removed()).isOne();
   }
 
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "id,t,y\n1,\"Ahoy,said,1990\n3,On 7\",1980\n",
-        "id,t,y\n1,\"Ahoy, 1990\n3, On 7\", 1980\n",
-        "t,y,id\n\"Ahoy,said,1990,3\nOn,the 7\",1980,1\n"
+        "id,t,y\n1,\"Ahoy,said,1990\n3,On\n7\",1980\n",
+        "id,t,y\n1,a,\"Ahoy, 1990\n3, On 7\"\n",
+        "t,y,id\nA,\"Ahoy,said,3\nOn the 7\",1\n"
       })
   void strayQuotesRemoveNoRowThatTheyEnclose(String table) throws IOException {
     load("s", false, "1,v\n3,v\n4,v\n");
-    assertThatThrownBy(() -> dump("a.csv", table))
-        .hasMessageContainingAll("--format plain-tsv", "lacks: 3\n");
+    assertHolds(dump("a.csv", table), 2, "quotes");
     options = new ReadOptions(Format.QUOTED_CSV, null, "s", null, null, 0);
     assertThat(dump("a.csv", table).removed()).isEqualTo(2);
   }
@@ -271,16 +262,20 @@ class HoledDumpsTest extends NightsFixture {
   @Test
   void anAddressOfSeveralLinesBlocksNoWithdrawal() throws IOException {
     load("s", false, "1,v\n3,v\n");
-    assertThat(dump("a.csv", "id,v\n1,\"3 Quay\nOslo, Norway\"\n").removed()).isOne();
+    assertThat(dump("a.csv", "id,v,w\n1,a,\"3 Quay\nOslo, Norway\"\n").removed()).isOne();
   }
 
   @Test
   void aSoundDumpOfAnOlderReleaseExcusesNoHalfLetter() throws IOException {
     storeDumpOfAnOlderRelease();
 
-    assertThat(catchThrowable(() -> dump("a.csv", "id,v\n1,v\n2,\u00D0v\n")))
-        .as("the refusal")
-        .isNotNull();
+    assertHolds(dump("a.csv", "id,v\n1,v\n2,\u00D0v\n"), 1, "damaged");
+  }
+
+  /** For dumps of which each has one record fewer. */
+  private static void assertOneDumpLate(int records, BatchReceipt receipt) {
+    assertThat(receipt.held()).isEqualTo(records < RECORDS ? 1 : 0);
+    assertThat(receipt.removed()).isEqualTo(records < RECORDS - 1 ? 1 : 0);
   }
 
   private void storeDumpOfAnOlderRelease() throws IOException {

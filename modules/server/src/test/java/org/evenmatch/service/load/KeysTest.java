@@ -2,6 +2,7 @@ package org.evenmatch.service.load;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.evenmatch.service.RequestFingerprint.PLAIN;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -55,13 +56,13 @@ class KeysTest extends DatasetsFixture {
     Cluster node = cluster.add("e");
     RunClient runs = new RunClient(node);
     Jobs jobs = new Jobs(node, runs, files, new CommittedJobs(node.metadata(), runs, files));
-    String job = jobs.submit("k", JOB, false);
+    String job = jobs.submit("k", PLAIN, JOB, false);
     runs.drop(runs.cancel(job).id());
     cluster.setLeader("c");
 
-    assertThatThrownBy(() -> jobs.submit("k", "garbage", false))
+    assertThatThrownBy(() -> jobs.submit("k", PLAIN, "garbage", false))
         .hasMessageContaining("another job file");
-    assertThat(jobs.submit("k", JOB, false)).isEqualTo(job);
+    assertThat(jobs.submit("k", PLAIN, JOB, false)).isEqualTo(job);
   }
 
   @Test
@@ -96,12 +97,12 @@ class KeysTest extends DatasetsFixture {
             .mapToObj(
                 _ -> {
                   try {
-                    replace("dump", 10, "a.csv", rows(0, 95));
+                    replace("dump", 10, "a.csv", rows(5, 100));
                     load("s", false, rows(1000, 1050));
                   } catch (IOException e) {
                     throw new UncheckedIOException(e);
                   }
-                  return file("a.csv", "id,v\n" + rows(0, 95));
+                  return file("a.csv", "id,v\n" + rows(5, 100));
                 })
             .iterator();
 
@@ -136,7 +137,7 @@ class KeysTest extends DatasetsFixture {
                 .receipts())
         .isEmpty();
     assertThat(current()).hasSize(51);
-    assertThat(replace("dump.0", 20, "a.csv", rows(0, 50)).removed()).isOne();
+    assertThat(replace("dump.0", 20, "a.csv", rows(0, 50)).held()).isOne();
   }
 
   @Test
@@ -148,7 +149,7 @@ class KeysTest extends DatasetsFixture {
     Cluster node = cluster.add("e");
     RunClient runs = new RunClient(node);
     Jobs jobs = new Jobs(node, runs, files, new CommittedJobs(node.metadata(), runs, files));
-    runs.drop(runs.cancel(jobs.submit("old", JOB, false)).id());
+    runs.drop(runs.cancel(jobs.submit("old", PLAIN, JOB, false)).id());
     useKeysOfEachKind(50_000);
     load("s", true, "1,new\n");
     cluster.setLeader("c");
@@ -158,7 +159,8 @@ class KeysTest extends DatasetsFixture {
     assertThatThrownBy(() -> datasets.undo("d", "s", caller("old")))
         .hasMessageContaining("long ago");
     assertThatThrownBy(() -> datasets.drop("d", caller("old"))).hasMessageContaining("long ago");
-    assertThatThrownBy(() -> jobs.submit("old", JOB, false)).hasMessageContaining("long ago");
+    assertThatThrownBy(() -> jobs.submit("old", PLAIN, JOB, false))
+        .hasMessageContaining("long ago");
     assertThat(current()).isEqualTo(Map.of("s:1", "new"));
   }
 

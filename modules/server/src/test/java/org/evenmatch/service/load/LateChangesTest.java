@@ -3,6 +3,7 @@ package org.evenmatch.service.load;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
+import static org.evenmatch.service.RequestFingerprint.PLAIN;
 
 import java.io.IOException;
 import java.util.List;
@@ -69,7 +70,7 @@ class LateChangesTest extends DatasetsFixture {
     datasets.drop("d", now());
     assertThatThrownBy(() -> datasets.load("d", late, source("s"), null, csv("id\n1\n"), null))
         .isInstanceOf(Overtaken.class);
-    assertThat(datasets.list()).isEmpty();
+    assertThat(datasets.queries().list()).isEmpty();
   }
 
   @Test
@@ -107,14 +108,14 @@ class LateChangesTest extends DatasetsFixture {
           catchThrowableOfType(
               Overtaken.class,
               () -> datasets.load("d", slow, source("s"), null, List.of(file).iterator(), null));
-      receipt = nodes.get("c").confirm("d", first.upload(), first.position());
+      receipt = nodes.get("c").confirm("d", first.upload(), first.position(), null);
     }
     assertThat(receipt.replaced()).isOne();
     assertThat(current()).isEqualTo(Map.of("s:1", "a"));
 
     Overtaken repeat =
         catchThrowableOfType(
-            Overtaken.class, () -> datasets.confirm("d", first.upload(), first.position()));
+            Overtaken.class, () -> datasets.confirm("d", first.upload(), first.position(), null));
     assertThat(repeat.upload()).isNull();
     assertThat(datasets.load("d", slow, source("s"), null, csv("id,v\n1,a\n"), null))
         .isEqualTo(receipt);
@@ -134,14 +135,15 @@ class LateChangesTest extends DatasetsFixture {
     RunClient runs = new RunClient(node);
     Jobs jobs = new Jobs(node, runs, files, new CommittedJobs(node.metadata(), runs, files));
     String yaml = "{dataset: d, blocking: [[v]]}";
-    assertThatThrownBy(() -> jobs.submit("tonight", yaml, false)).hasMessageContaining("data set");
+    assertThatThrownBy(() -> jobs.submit("tonight", PLAIN, yaml, false))
+        .hasMessageContaining("data set");
     load(null, false, "1,a\n");
     cluster.setLeader("c");
 
-    assertThatThrownBy(() -> jobs.submit("tonight", yaml, false))
+    assertThatThrownBy(() -> jobs.submit("tonight", PLAIN, yaml, false))
         .hasMessageContaining("take a new key");
     assertThat(runs.list()).isEmpty();
-    assertThat(jobs.submit("tomorrow", yaml, false)).isEqualTo(runs.list().getFirst().id());
+    assertThat(jobs.submit("tomorrow", PLAIN, yaml, false)).isEqualTo(runs.list().getFirst().id());
   }
 
   @Test
@@ -150,14 +152,15 @@ class LateChangesTest extends DatasetsFixture {
     RunClient runs = new RunClient(node);
     Jobs jobs = new Jobs(node, runs, files, new CommittedJobs(node.metadata(), runs, files));
     String yaml = "{dataset: d, blocking: [[v]]}";
-    assertThatThrownBy(() -> jobs.submit("tonight", yaml, false)).hasMessageContaining("data set");
+    assertThatThrownBy(() -> jobs.submit("tonight", PLAIN, yaml, false))
+        .hasMessageContaining("data set");
     load(null, false, "1,a\n");
     for (int i = 0; i < 50_000; i++) {
       cluster.read(new RefuseStart("other" + i, 0, "no")::apply);
     }
     cluster.setLeader("c");
 
-    assertThatThrownBy(() -> jobs.submit("tonight", yaml, false))
+    assertThatThrownBy(() -> jobs.submit("tonight", PLAIN, yaml, false))
         .hasMessageContaining("take a new key");
     assertThat(runs.list()).isEmpty();
   }
@@ -170,15 +173,16 @@ class LateChangesTest extends DatasetsFixture {
     Jobs jobs = new Jobs(node, runs, files, new CommittedJobs(node.metadata(), runs, files));
     String yaml =
         "{dataset: d, blocking: [[v]], compare: [{field: v, levels: [{exact: true, weight: 1}], else: 0}]}";
-    String job = jobs.submit("tonight", yaml, false);
+    String job = jobs.submit("tonight", PLAIN, yaml, false);
     runs.cancel(job);
     runs.drop(job);
     cluster.setLeader("c");
 
-    assertThat(jobs.submit("tonight", yaml, false)).isEqualTo(job);
+    assertThat(jobs.submit("tonight", PLAIN, yaml, false)).isEqualTo(job);
     // This repeat had looked for the key, in vain, before the first attempt arrived.
     assertThat(
-            runs.startOnce("tonight", Jobs.MATCH, "d", new byte[0], new Kinship("", "", true)).id())
+            runs.startOnce("tonight", Jobs.MATCH, "d", new byte[0], new Kinship("", "", true), 0)
+                .id())
         .isEqualTo(job);
     assertThat(runs.list()).isEmpty();
   }

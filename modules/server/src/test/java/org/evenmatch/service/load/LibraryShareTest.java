@@ -39,7 +39,7 @@ class LibraryShareTest extends DatasetsFixture {
   @Test
   void soDoBatchesThatWait() throws IOException {
     load("d", "lib1", "id\n1\n");
-    ReadOptions options = ReadOptions.DEFAULT.withSource("lib1");
+    ReadOptions options = ReadOptions.DEFAULT.withSource("lib1").withLaterWins(true);
     String[] tables = IntStream.range(0, 20).mapToObj(n -> table(n, true)).toArray(String[]::new);
     Caller late = Caller.withoutPosition("late");
     assertThatThrownBy(
@@ -66,7 +66,7 @@ class LibraryShareTest extends DatasetsFixture {
       load("d", "lib1", table(0, true));
       load("d", "own", table(batch, true));
     }
-    assertThat(datasets.describe("d").live()).isEqualTo(2);
+    assertThat(datasets.queries().describe("d").live()).isEqualTo(2);
   }
 
   private static String table(int batch, boolean withRecord) {

@@ -11,6 +11,7 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.evenmatch.base.Wire;
 import org.evenmatch.dataset.Snapshot;
+import org.evenmatch.dataset.SnapshotChanges;
 import org.evenmatch.dataset.compact.Compaction;
 import org.evenmatch.dataset.compact.CompactionFlow;
 import org.evenmatch.dataset.compact.CompactionPlanner;
@@ -20,7 +21,6 @@ import org.evenmatch.entity.IncrementalEntityFlow;
 import org.evenmatch.entity.stored.EntitySet;
 import org.evenmatch.files.FileNames;
 import org.evenmatch.files.FileRef;
-import org.evenmatch.job.JobFamily;
 import org.evenmatch.job.JobFile;
 import org.evenmatch.job.JobSpec;
 import org.evenmatch.match.AnalysisReport;
@@ -34,6 +34,7 @@ import org.evenmatch.metadata.Compactions;
 import org.evenmatch.metadata.Kinship;
 import org.evenmatch.metadata.RunFigures;
 import org.evenmatch.metadata.RunInfo;
+import org.evenmatch.metadata.batch.ChangesBetween;
 import org.evenmatch.metadata.batch.ListOverrides;
 import org.evenmatch.metadata.batch.PinnedSnapshot;
 import org.evenmatch.metadata.batch.ReleaseBatches;
@@ -70,7 +71,8 @@ abstract class NightsFixture extends DatasetsFixture {
         .submit(
             new StartOnce(
                 new StartRun("k" + keys++, "job", "d", false, input, 0),
-                new Kinship(JobFamily.of(job).name(), JobFamily.variant(job), builds)))
+                new Kinship(IncrementalFlow.family(job), IncrementalFlow.variant(job), builds),
+                0L))
         .id();
   }
 
@@ -88,11 +90,15 @@ abstract class NightsFixture extends DatasetsFixture {
   MatchResult finishAlone(String job) {
     Flow flow = full(job);
     for (String id : info(job).inputRuns()) {
-      flow = new IncrementalFlow(full(job), asParent(id), limits);
+      flow = buildingOn(id, job, cluster.query(new ChangesBetween(id, job)));
     }
     commit(job, flow);
     tidy();
     return result(job);
+  }
+
+  Flow buildingOn(String parent, String job, SnapshotChanges changes) {
+    return new IncrementalFlow(full(job), asParent(parent).changedBy(changes), limits);
   }
 
   /**
@@ -180,7 +186,7 @@ abstract class NightsFixture extends DatasetsFixture {
 
     EntitySet set = EntitySet.read(files, directory);
     Map<String, String> entities = new TreeMap<>();
-    for (int part = 0; part < set.parts().size(); part++) {
+    for (int part = 0; part < set.parts(); part++) {
       set.readPart(
           files,
           part,
@@ -220,18 +226,21 @@ abstract class NightsFixture extends DatasetsFixture {
     Flow.Commit commit = play(id, flow);
     CommitRun command =
         new CommitRun(
-            id,
-            0,
-            Map.of(),
-            commit.keep().stream().filter(file -> FileNames.owner(file.name()).equals(id)).toList(),
-            commit.keep().stream().map(FileRef::name).toList(),
-            Wire.encode(commit.result()),
-            RunFigures.NONE,
-            0);
+                id,
+                0,
+                Map.of(),
+                commit.keep().stream()
+                    .filter(file -> FileNames.owner(file.name()).equals(id))
+                    .toList(),
+                commit.keep().stream().map(FileRef::name).toList(),
+                Wire.encode(commit.result()),
+                RunFigures.NONE,
+                0)
+            .with(commit.lists());
     cluster.submit(cluster.read(command::abridged));
   }
 
-  private Flow.Commit play(String owner, Flow flow) {
+  Flow.Commit play(String owner, Flow flow) {
     return new LocalRunner(
             new LocalRunner.Limits(workers, 1, 64 << 20),
             files,

@@ -10,6 +10,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.evenmatch.files.FileSource;
 import org.evenmatch.format.ReadOptions;
 import org.evenmatch.metadata.BatchReceipt;
+import org.evenmatch.metadata.batch.DatasetPosition;
 import org.evenmatch.metadata.batch.ListDatasets;
 import org.evenmatch.rpc.Rpc;
 import org.evenmatch.runtime.MemoryPlan;
@@ -24,12 +25,12 @@ class OneMomentTest extends DatasetsFixture {
     load("s", false, "1,a\n");
     load(null, false, "s:2,a\nz,a\n");
 
-    ListDatasets.Dataset listed = racing(1).describe("d");
+    ListDatasets.Dataset listed = racing(1).queries().describe("d");
 
     assertThat(listed.batches()).hasSize(2);
     assertThat(listed.sources().getFirst().live()).isEqualTo(2);
     assertThat(listed.live()).isNull();
-    assertThat(datasets.describe("d").live()).isEqualTo(4);
+    assertThat(datasets.queries().describe("d").live()).isEqualTo(4);
   }
 
   @Test
@@ -44,7 +45,9 @@ class OneMomentTest extends DatasetsFixture {
           catchThrowableOfType(
               Overtaken.class, () -> datasets.delete("d", slow, SOURCE, files("ids", "a\nb\nc\n")));
       load("s", true, "a,v\nb,v\n");
-      receipt = nodes.get("c").confirm("d", first.upload(), datasets.position());
+      // Datasets would ask on another thread, which this lock keeps out.
+      long position = cluster.query(new DatasetPosition());
+      receipt = nodes.get("c").confirm("d", first.upload(), position, null);
     }
     assertThat(receipt.unknownIds()).containsExactly("s:c");
     assertThat(receipt.unknown()).isOne();
@@ -90,6 +93,7 @@ class OneMomentTest extends DatasetsFixture {
         storage,
         scratch,
         MemoryPlan.of(1L << 30, 4).nodeBudget(1),
-        Duration.ofMillis(1));
+        Duration.ofMillis(1),
+        smallBytes());
   }
 }

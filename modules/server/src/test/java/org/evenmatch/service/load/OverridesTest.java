@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -84,13 +85,13 @@ class OverridesTest extends DatasetsFixture {
   @Test
   void aContradictionIsRefusedWithItsChain() {
     change(Action.TOGETHER, 0, 1);
-    change(Action.TOGETHER, 1, 2);
+    change(Action.MOVE, 1, 2);
     change(Action.APART, 2, 3);
     change(Action.TOGETHER, 4, 3);
 
     assertThatThrownBy(() -> change(Action.APART, 0, 2))
         .message()
-        .containsSubsequence("--together x:0 x:1 (ann, ", "--together x:1 x:2")
+        .containsSubsequence("--together x:0 x:1 (ann, ", "--move x:1 x:2")
         .doesNotContain("x:3");
     assertThatThrownBy(() -> change(Action.TOGETHER, 0, 4))
         .message()
@@ -112,6 +113,53 @@ class OverridesTest extends DatasetsFixture {
     assertThat(overrides.list("d")).hasSize(3);
     assertThat(change(Action.FORGET, 2, 3)).isOne();
     assertThat(overrides.list("d")).allMatch(Decision::joins);
+  }
+
+  @Test
+  void aSplitThatListsWhatWasSeenNeedsTheNewestDecisionInItsEntity() {
+    change(Action.SPLIT, 0, 1);
+    change(Action.APART, 0, 4);
+    Instant first = Instant.ofEpochMilli(overrides.list("d").getFirst().note().time());
+
+    assertThatThrownBy(() -> splitAcross(List.of()))
+        .hasMessageContaining("have not seen: --split x:0 x:1 from x:2 x:3");
+    assertThat(overrides.list("d")).hasSize(2);
+    splitAcross(List.of(first));
+    assertThat(overrides.list("d")).hasSize(3);
+  }
+
+  private void splitAcross(List<Instant> seen) {
+    overrides.change(
+        "d",
+        caller("o" + keys++),
+        new Overrides.Request(Action.SPLIT, List.of("x:0", "x:2"), "bo", "other", null, seen));
+  }
+
+  @Test
+  void anEntryFromBeforeFormat8SplitsWhateverItsSenderHadSeen() {
+    change(Action.SPLIT, 0, 1);
+    Decision across =
+        Decision.split(
+            List.of("x:0", "x:2"),
+            List.of("x:0", "x:1", "x:2", "x:3"),
+            new Decision.Note(Decision.Kind.SPLIT, 0, "", ""));
+
+    assertThat(
+            cluster
+                .submit(
+                    new ChangeOverrides(
+                        "d", "k", 0, across, List.of(), null, List.of(), false, null, null))
+                .orThrow())
+        .isZero();
+  }
+
+  @Test
+  void whatWasStoredAsTogetherBeforeFormat8IsAMove() {
+    byte[] old = Wire.encode(Map.of("kind", "TOGETHER", "time", 1, "by", "", "reason", ""));
+    Decision.Note together = new Decision.Note(Decision.Kind.TOGETHER, 1, "", "");
+
+    assertThat(Wire.decode(old, Decision.Note.class).kind()).isEqualTo(Decision.Kind.MOVE);
+    assertThat(Wire.decode(Wire.encode(together), Decision.Note.class)).isEqualTo(together);
   }
 
   @Test

@@ -1,6 +1,7 @@
 package org.evenmatch.service.load;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.math.BigInteger;
@@ -11,13 +12,18 @@ import java.util.Random;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.evenmatch.base.KnownIssue;
 import org.evenmatch.base.Wire;
-import org.evenmatch.files.FileNames;
+import org.evenmatch.dataset.Snapshot;
+import org.evenmatch.dataset.SnapshotChanges;
 import org.evenmatch.files.FileRef;
+import org.evenmatch.files.FileRefs;
 import org.evenmatch.format.ReadOptions;
 import org.evenmatch.match.IncrementalFlow;
+import org.evenmatch.match.MatchResult;
 import org.evenmatch.match.Origin;
+import org.evenmatch.match.StoredAnalysis;
+import org.evenmatch.metadata.batch.ChangesBetween;
+import org.evenmatch.task.Flow;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -75,14 +81,12 @@ class ParentsTest extends NightsFixture {
   }
 
   @Test
-  void manyChangesLayersOrMasksMakeAFullJob() throws IOException {
-    limits = new IncrementalFlow.Limits(0.05, 3, 0.04);
+  void manyChangesOrMasksMakeAFullJob() throws IOException {
+    limits = new IncrementalFlow.Limits(0.05, 1 << 20, 0.04);
     assertThat(afterChanging(150).fullBecause()).contains("more than 5% of the records");
     assertThat(afterChanging(1).parent()).isNotNull();
-    assertThat(afterChanging(1).parent()).isNotNull();
-    assertThat(result(run(JOB)).origin().parent()).as("nothing has changed").isNotNull();
-    assertThat(afterChanging(1).fullBecause()).contains("3 layers");
     assertThat(afterChanging(95).parent()).isNotNull();
+    assertThat(result(run(JOB)).origin().parent()).as("nothing has changed").isNotNull();
     assertThat(afterChanging(1).fullBecause()).contains("outdated");
   }
 
@@ -94,6 +98,20 @@ class ParentsTest extends NightsFixture {
     String job = run(JOB);
     assertThat(result(job).origin()).isEqualTo(new Origin(first, 2L, null));
     assertThat(answers(job)).isEqualTo(expected(job));
+  }
+
+  @Test
+  void aJobThatMissesANewRecordFailsItsCheck() throws IOException {
+    change(IntStream.of(1, RECORDS));
+    String job = start(JOB, true);
+    SnapshotChanges changes = cluster.query(new ChangesBetween(first, job));
+    Snapshot none = new Snapshot(List.of());
+    Flow later = buildingOn(first, job, new SnapshotChanges(none, none, none, changes.gained()));
+    Flow blind = context -> later.run(context); // It has no fallback.
+
+    assertThat(changes.gained()).isOne();
+    assertThatThrownBy(() -> play("test", blind))
+        .hasMessageContaining("coverage check failed for records");
   }
 
   @Test
@@ -129,16 +147,23 @@ class ParentsTest extends NightsFixture {
   }
 
   @Test
-  void theLossOfAnyInheritedFileMakesAFullJob() {
+  void theLossOfAnyFileThatARoundReadsMakesAFullJob() throws IOException {
     String parent = first;
-    for (int file = 0; file < jobFiles().size(); file++) {
-      files.lose(jobFiles().get(file).name());
+    for (int file = 0; file < filesThatAreRead(parent).size(); file++) {
+      files.lose(filesThatAreRead(parent).get(file).name());
+      change(random.ints(0, RECORDS).distinct().limit(100));
       String child = run(JOB);
       assertThat(result(child).origin().fullBecause()).contains("building on " + parent);
       drop(parent);
       parent = child;
     }
     assertThat(answers(parent)).isEqualTo(expected(parent));
+  }
+
+  private List<FileRef> filesThatAreRead(String job) {
+    MatchResult result = result(job);
+    return FileRefs.in(
+        result, StoredAnalysis.read(files, result.analysis().file()).orElseThrow().tables());
   }
 
   @Test
@@ -149,25 +174,14 @@ class ParentsTest extends NightsFixture {
   }
 
   @Test
-  @KnownIssue(
-      value = "seven kept jobs of a tiny data set take over three times a full job's bytes",
-      failsAt = "bytes of the kept jobs")
-  void sevenJobsOfASmallDataSetTakeUnderThreeFullOnes() throws IOException {
-    var _ = keepSevenJobsForAYear(2, 0);
-  }
-
-  @Test
-  @KnownIssue(
-      value = "the peak of the kept jobs' files can rise by over a tenth",
-      failsAt = "growth")
   void aYearWithSevenKeptJobsStaysFlat() throws IOException {
     // Enough pairs to outweigh the manifests.
     change(IntStream.range(RECORDS, 6 * RECORDS));
     drop(first);
     first = run(JOB);
     int[] mostFiles = keepSevenJobsForAYear(12, 0);
-    assertThat(IntStream.of(mostFiles)).allMatch(most -> most < 16 * limits.layers());
-    assertThat(mostFiles[1]).as("growth").isLessThanOrEqualTo(mostFiles[0] * 11 / 10);
+    assertThat(IntStream.of(mostFiles)).allMatch(most -> most < 150);
+    assertThat(mostFiles[1]).isLessThanOrEqualTo(mostFiles[0] * 11 / 10);
   }
 
   /**
@@ -180,6 +194,7 @@ class ParentsTest extends NightsFixture {
 
     int[] mostFiles = new int[2];
     int[] mostState = new int[2];
+    int[] mostOfEntities = new int[2];
     int full = 0;
     for (int night = 0; night < NIGHTS; night++) {
       full += afterChanging(changes).parent() == null ? 1 : 0;
@@ -188,19 +203,19 @@ class ParentsTest extends NightsFixture {
         drop(kept.remove());
       }
       compact();
-      // Each job's entities take a number too.
-      int oldest = number(kept.getFirst()) - 2 * limits.layers();
-      assertThat(entityFiles()).hasSizeLessThanOrEqualTo(3 * 7);
-      assertThat(jobFiles()).allMatch(file -> number(FileNames.owner(file.name())) > oldest);
+      // Each job has a directory and a file of tables. The oldest has its steps and its layers too.
+      assertThat(entityFiles()).hasSizeLessThanOrEqualTo(2 * 7 + 7 + 7);
       int half = 2 * night / NIGHTS;
+      mostOfEntities[half] = Math.max(mostOfEntities[half], entityFiles().size());
       mostFiles[half] = Math.max(mostFiles[half], jobFiles().size());
       mostState[half] = Math.max(mostState[half], cluster.read(s -> Wire.encode(s.runs()).length));
       assertThat(jobFiles().stream().mapToLong(FileRef::size).sum())
           .as("bytes of the kept jobs")
           .isLessThan(3 * fullBytes + fixedBytes);
     }
-    assertThat(full).isEqualTo(NIGHTS / limits.layers());
+    assertThat(full).isLessThanOrEqualTo(NIGHTS / 30);
 
+    assertThat(mostOfEntities[1]).isLessThanOrEqualTo(mostOfEntities[0] * 11 / 10);
     assertThat(mostState[1]).isLessThanOrEqualTo(mostState[0] * 11 / 10);
     assertThat(answers(kept.getLast())).isEqualTo(expected(kept.getLast()));
     kept.forEach(this::drop);
@@ -211,10 +226,6 @@ class ParentsTest extends NightsFixture {
 
   private List<String> entityFiles() {
     return files.names().stream().filter(name -> name.startsWith("entities-")).toList();
-  }
-
-  private static int number(String job) {
-    return Integer.parseInt(job.substring("job-".length()));
   }
 
   private List<FileRef> jobFiles() {

@@ -42,7 +42,7 @@ import org.marc4j.marc.Record;
  */
 class ReloadHistoriesTest extends DatasetsFixture {
   private static final List<String> SOURCES = List.of("s", "t");
-  private static boolean patched;
+  private static boolean hadDelta;
 
   /** A null value is a deletion. An unreadable record has only its id. */
   private record Entry(int id, @Nullable String value, boolean unreadable) {}
@@ -53,6 +53,8 @@ class ReloadHistoriesTest extends DatasetsFixture {
 
   private final Map<String, Map<Integer, String>> model = new HashMap<>();
   private final Map<String, Map<Integer, String>> beforeLatest = new HashMap<>();
+  private final Map<String, Set<Integer>> held = new HashMap<>();
+  private final Map<String, Set<Integer>> heldBeforeLatest = new HashMap<>();
   private final Map<String, Map<String, String>> pinned = new HashMap<>();
   private Random random;
   private Datasets plain;
@@ -61,7 +63,7 @@ class ReloadHistoriesTest extends DatasetsFixture {
 
   @AfterAll
   static void someDumpReusedRowsAndAnIndex() {
-    assertThat(patched).isTrue();
+    assertThat(hadDelta).isTrue();
   }
 
   static IntStream seeds() {
@@ -78,6 +80,7 @@ class ReloadHistoriesTest extends DatasetsFixture {
         seed % 2 == 0 ? List.of("a.csv") : List.of("a.mrc", "a.mrc", "a.mrc", "a.xml", "a.mrk");
     fileName = names.getFirst();
     SOURCES.forEach(source -> model.put(source, new TreeMap<>()));
+    SOURCES.forEach(source -> held.put(source, new TreeSet<>()));
     for (int step = 0; step < 40; step++) {
       fileName = random.nextInt(10) == 0 ? names.get(random.nextInt(names.size())) : fileName;
       String source = SOURCES.get(random.nextInt(4) / 3);
@@ -92,12 +95,12 @@ class ReloadHistoriesTest extends DatasetsFixture {
       eventually(() -> !cluster.read(state -> state.datasets().mayRelease()));
       collect();
       check();
-      patched |=
+      hadDelta |=
           snapshot("d").batches().stream()
               .anyMatch(
                   batch ->
                       batch.omissions() != null
-                          && batch.index().stream().anyMatch(file -> file.patch() != null));
+                          && batch.index().stream().anyMatch(file -> file.delta() != null));
     }
     cluster.read(
         state -> {
@@ -123,7 +126,7 @@ class ReloadHistoriesTest extends DatasetsFixture {
     load(
         source,
         disturbed(entries),
-        random.nextBoolean() ? Replacement.upTo(100) : Replacement.DEFAULT);
+        random.nextBoolean() ? Replacement.upTo(100) : new Replacement(10, true, false));
   }
 
   /**
@@ -170,8 +173,15 @@ class ReloadHistoriesTest extends DatasetsFixture {
                 _ -> {});
     if (both(load)) {
       Map<Integer, String> records = changing(source);
+      Set<Integer> sent = entries.stream().map(Entry::id).collect(Collectors.toSet());
+      boolean bringsBack = held.get(source).removeAll(sent);
       if (replacement != null) {
-        records.keySet().retainAll(entries.stream().map(Entry::id).collect(Collectors.toSet()));
+        Set<Integer> lacking = new TreeSet<>(records.keySet());
+        lacking.removeAll(sent);
+        boolean damaged = entries.stream().anyMatch(Entry::unreadable);
+        lacking.removeIf(id -> !damaged || (held.get(source).contains(id) && !bringsBack));
+        records.keySet().removeIf(id -> !sent.contains(id) && !lacking.contains(id));
+        held.put(source, lacking);
       }
       entries.stream()
           .filter(entry -> !entry.unreadable())
@@ -185,12 +195,14 @@ class ReloadHistoriesTest extends DatasetsFixture {
     if (both(
         (node, dataset) -> node.delete(dataset, caller("k" + keys++), options, csv("id\n" + id)))) {
       changing(source).remove(id);
+      held.get(source).remove(id);
     }
   }
 
   private void undo(String source) throws IOException {
     if (both((node, dataset) -> node.undo(dataset, source, caller("k" + keys++)))) {
       model.put(source, beforeLatest.remove(source));
+      held.put(source, heldBeforeLatest.remove(source));
     }
   }
 
@@ -216,6 +228,7 @@ class ReloadHistoriesTest extends DatasetsFixture {
 
   private Map<Integer, String> changing(String source) {
     beforeLatest.put(source, new TreeMap<>(model.get(source)));
+    heldBeforeLatest.put(source, new TreeSet<>(held.get(source)));
     return model.get(source);
   }
 
@@ -244,7 +257,7 @@ class ReloadHistoriesTest extends DatasetsFixture {
     assertThat(scan(snapshot("d"))).isEqualTo(expected());
     assertThat(lookUp("d")).isEqualTo(lookUp("twin")).hasSameSizeAs(expected());
     assertThat(snapshot("d").fields()).isEqualTo(snapshot("twin").fields());
-    assertThat(datasets.describe("d").live()).isEqualTo(expected().size());
+    assertThat(datasets.queries().describe("d").live()).isEqualTo(expected().size());
     pinned.forEach(
         (name, records) ->
             assertThat(scan(cluster.query(new PinnedSnapshot(name)))).isEqualTo(records));

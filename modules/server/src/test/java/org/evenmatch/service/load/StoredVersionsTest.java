@@ -30,8 +30,7 @@ class StoredVersionsTest extends DatasetsFixture {
     load("s", false, "1,old\n2,old\n3,old\n4,old\n5,old\n");
     datasets.delete("d", caller("gone"), SOURCE, files("ids", "5"));
     String spoiled = "1,new\n2,é\n3,new\n3,é\n5,é\n6,é\n";
-    assertThatThrownBy(() -> dump(spoiled)).hasMessageContaining("lacks: 4\n");
-    dump(spoiled.replace("new", "old") + "4,old\n");
+    assertHolds(dump(spoiled.replace("new", "old")), 1, "line 3");
     BatchReceipt receipt = dump(spoiled);
     assertThat(current()).isEqualTo(Map.of("s:1", "new", "s:2", "old", "s:3", "new"));
     assertThat(List.of(receipt.records(), receipt.rejected())).containsExactly(2L, 4L);
@@ -56,7 +55,7 @@ class StoredVersionsTest extends DatasetsFixture {
             Overtaken.class,
             () -> dump(interrupted(this::change), caller, Replacement.upTo(100), SPOILS_ALL_BUT_0));
     String upload = Objects.requireNonNull(overtaken.upload());
-    BatchReceipt receipt = nodes.get("c").confirm("d", upload, overtaken.position());
+    BatchReceipt receipt = nodes.get("c").confirm("d", upload, overtaken.position(), null);
     collect();
     assertThat(current()).isEqualTo(CHANGED);
 
@@ -84,7 +83,7 @@ class StoredVersionsTest extends DatasetsFixture {
     Map<String, String> before = current();
     dump("0,new\n1,é\n");
     dump("0,new\n1,é\n");
-    assertThat(current()).isEqualTo(Map.of("s:0", "new", "s:1", "sourceless"));
+    assertThat(current()).isEqualTo(Map.of("s:0", "new", "s:1", "sourceless", "s:2", "old"));
     datasets.undo("d", "s", caller("undo"));
     assertThat(current()).isEqualTo(before);
   }

@@ -39,7 +39,7 @@ class UndoTest extends DatasetsFixture {
     assertThat(undo("x").live()).isZero();
 
     assertThat(current()).isEmpty();
-    assertThat(datasets.describe("d").fields()).containsExactly("v");
+    assertThat(datasets.queries().describe("d").fields()).containsExactly("v");
     assertThatThrownBy(() -> undo("x")).hasMessageContaining("already taken back");
     assertThatThrownBy(() -> undo("z")).hasMessageContaining("no source named z");
     assertThat(load("x", false, "1,b\n").live()).isEqualTo(1);
@@ -113,7 +113,7 @@ class UndoTest extends DatasetsFixture {
     load("y", false, "1,a\n");
     undo("x");
     undo("y");
-    assertThat(datasets.describe("d").fields()).containsExactly("v");
+    assertThat(datasets.queries().describe("d").fields()).containsExactly("v");
   }
 
   private UndoAnswer.Receipt undo(String source) {

@@ -1,0 +1,68 @@
+# The rules that the bugs taught
+
+Each file in this folder describes one bug: how it showed, its cause, its fix and its test. Most of them broke one of the rules below.
+New code should go through the class that enforces a rule, and not repeat its check. Each heading links to the entries behind its rules.
+
+## [Tables](lessons/reading-tables.md), [MARC](lessons/reading-marc.md) and [dumps](lessons/dumps.md)
+
+| rule | enforced by |
+| --- | --- |
+| If the same bytes can mean two things, the caller says which. A better guess only moves the mistake. | `QuotedLines` for quotes, `Marc8Detector` for encodings, `LabelColumns` for labels |
+| Records with one id replace each other, so refuse an id that cannot be the intended one. | `RecordIds`, `RoundedIds` |
+| Libraries return part of a damaged file without an error. Check that its structure accounts for all its bytes. | `ZipDirectory`, `ParquetFile` |
+| An input that changes while it is read fails its load. | `WatchedFile` |
+| Text that a reader does not expect is kept, or makes its record unreadable. It is never skipped. | `MarcRecord`, which all four MARC readers build |
+| Damage can hide any record, so a doubtful dump removes nothing by itself. | `DumpSigns`, `LackingRecords` |
+| A name that an id happens to have does not put its record into a source. | `SourcePrefixes` |
+
+## [Changes](lessons/loads.md) and [the catalogue](lessons/catalogue.md)
+
+| rule | enforced by |
+| --- | --- |
+| A late request has the same bytes as a new one, so a change must say which state its sender saw. | `UnlessOvertaken`, `ChangeSender`; `SwapReferences` for publications |
+| A repeat gets the first answer, also a refusal. A key whose answer is forgotten is refused. | `RequestTable` |
+| A key binds the whole request, with any parameter that is added later. | `Fingerprints`, `RequestFingerprint` |
+| "The latest" changes between two steps, so [a read](lessons/feed.md) names its publication and holds it. | `HeldPublications`; `ReadLeases` for jobs |
+| One record or one source must not stop everybody's load or export. | `SourceLoads`, `Overflow` |
+
+## [Jobs](lessons/jobs.md), [defaults](lessons/defaults-that-answer.md) and [the preset](lessons/marc-preset.md)
+
+| rule | enforced by |
+| --- | --- |
+| A result commits only after a count has shown that no work was lost or doubled. | `CoverageCheck`; `MaskCheck` and `NewBaseFlow` for chains of jobs |
+| New code must not recompute what old code stored. Store the revision that made each value. | `Revisions`, `MarcRevisions` |
+| A job builds on another only if every input that it cannot handle is equal, also an unknown one. | `JobInputs` |
+| The bound on a worker's share also holds when it helps others. | `ComparisonQuota` |
+| A fit that has taken look-alikes for duplicates is refused. | `Plausibility`, `LookAlikes` |
+| A fix that parts two look-alikes often parts two copies. Test the opposite case too. | `MarcCase`, with the pairs of `marc-cases.txt` |
+
+## [Membership](lessons/membership.md), [recovery](lessons/recovery-and-identity.md), [disks](lessons/storage.md) and [backups](lessons/confirmations.md)
+
+| rule | enforced by |
+| --- | --- |
+| Each history of a cluster has its own id, and every connection checks it. | `ClusterIds`, `NodeGate` |
+| Only the operator knows whether a folder was moved or copied. | `FolderPlace` |
+| A voter cannot tell whether its own disk is current. | `RestartVerdict`, `KnownAncestry` |
+| A check outside the log races with other changes, so a guard runs inside its command. | `StartDrain`, `SwapReferences` |
+| That a table lacks a file proves nothing once the table can go back in time. | `FileRetention`, `LostHistories` |
+| A copy counts only if its holder confirms it and its disk works. | `ReplicationEnforcer`, `DiskMonitor` |
+| The way out of a full disk needs space itself, so reserve it. | `Ballast`, `SpareInodes` |
+| The lack of an error is no confirmation, and a listing that lacks a file is no proof. | `Visibility`, `BackupPruner` |
+
+## [Memory](lessons/memory.md), [shared nodes](lessons/requests-on-a-shared-node.md) and [commands](lessons/clients.md)
+
+| rule | enforced by |
+| --- | --- |
+| Bound every structure in bytes. The code that allocates states the size, and the request fails, not the node. | `MemoryBudget`, `OversizeAccount` |
+| Every voter holds the whole state, so check its size before a command is logged. | `StateLimit` |
+| Hold nothing for a silent caller while another waits for it. | `RunningRequest`, `RequestBody` |
+| A run that serves a reader ends with that reader. | `StartLeased` |
+| One library gets only its share, and each route states who may call it. | `SourceTurns`, `DiskShare`, `Route` |
+| An output appears only when it is complete, and replaces no pipe, device or log. | `AtomicOutput`, `OpenOutputs` |
+
+## [Tests](lessons/tests.md)
+
+| rule | enforced by |
+| --- | --- |
+| A fault test fails if its fault never had an effect. | `FaultHarness`, with `--require` |
+| A right answer that came from a fallback after an internal error still fails the test. | `HiddenErrors` |

@@ -1,0 +1,60 @@
+package org.evenmatch.client.feed;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.regex.MatchResult;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.evenmatch.base.Failure;
+import org.evenmatch.client.feed.Feed.Kind;
+import org.evenmatch.format.input.NaturalOrder;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A file in one of a source's folders.
+ *
+ * @param stem its name without extensions
+ * @param time the numbers in the stem, or in the part of the name that the source's order picks
+ */
+record FeedFile(Kind kind, Path path, String name, String stem, String time) {
+  private static final int LONGEST_TIME = 64;
+  private static final Pattern NUMBER = Pattern.compile("[0-9]+");
+  private static final Pattern EXTENSIONS = Pattern.compile("(\\.[A-Za-z][A-Za-z0-9]{0,7}){1,3}$");
+
+  static FeedFile of(Kind kind, Path path, @Nullable Pattern order) {
+    String name = String.valueOf(path.getFileName());
+    String stem = EXTENSIONS.matcher(name).replaceFirst("");
+    String dated = stem;
+    if (order != null) {
+      Matcher found = order.matcher(name);
+      dated = found.find() ? found.group(Math.min(1, found.groupCount())) : null;
+      if (dated == null || !NUMBER.matcher(dated).find()) {
+        throw Failure.badInput("the order '%s' finds no number in %s".formatted(order, name));
+      }
+    }
+    List<String> numbers = NUMBER.matcher(dated).results().map(MatchResult::group).toList();
+    String time = String.join("-", numbers);
+    return new FeedFile(
+        kind, path, name, stem, time.substring(0, Math.min(time.length(), LONGEST_TIME)));
+  }
+
+  static int compareTimes(String one, String other) {
+    return NaturalOrder.key(one).compareTo(NaturalOrder.key(other));
+  }
+
+  /** Whether its numbers are lower, as far as both names have numbers of the same lengths. */
+  boolean looksOlderThan(FeedFile other) {
+    String[] own = time.split("-", -1);
+    String[] others = other.time.split("-", -1);
+    for (int i = 0; i < Math.min(own.length, others.length); i++) {
+      if (!own[i].equals(others[i])) {
+        return own[i].length() == others[i].length() && own[i].compareTo(others[i]) < 0;
+      }
+    }
+    return false;
+  }
+
+  String mark() {
+    return kind == Kind.DUMPS ? FeedMarks.HOLDING : FeedMarks.of(kind + " " + name);
+  }
+}

@@ -1,0 +1,241 @@
+package org.evenmatch.match;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.evenmatch.analysis.BigKeys;
+import org.evenmatch.analysis.Checksum;
+import org.evenmatch.analysis.JobTables;
+import org.evenmatch.analysis.KeyWork;
+import org.evenmatch.analysis.RowDictionaryWork;
+import org.evenmatch.analysis.SaveTablesWork;
+import org.evenmatch.dataset.Snapshot;
+import org.evenmatch.dataset.segment.Segment;
+import org.evenmatch.dataset.segment.SnapshotPart;
+import org.evenmatch.job.JobSpec;
+import org.evenmatch.table.HashSpan;
+import org.evenmatch.table.LayerMerge;
+import org.evenmatch.table.LayeredTable;
+import org.evenmatch.table.ShardRange;
+import org.evenmatch.table.SortedTable;
+import org.evenmatch.table.TableLayout;
+import org.evenmatch.task.FlowContext;
+import org.evenmatch.task.Input;
+import org.evenmatch.task.Stage;
+import org.evenmatch.task.Task;
+import org.jspecify.annotations.Nullable;
+
+/** Stores a job's {@link JobTables}: their bases, or one more layer of each. */
+final class TableStages {
+  private static final int POSTINGS_PER_SHARD = 1 << 18;
+  private static final int MOST_SHARDS = 1024;
+  private static final int COPIED_ROWS_PER_TASK = 1 << 16;
+  private static final double NANOS_PER_ROW = 3000;
+  private static final double NANOS_PER_POSTING = 200;
+
+  /** Fewer records do not repay a dictionary. */
+  private static final int LEAST_TRAINED_RECORDS = 1 << 14;
+
+  /** Nor do shorter ones, of which a page has enough to learn from. */
+  private static final int LEAST_TRAINED_BYTES = 200;
+
+  private static final int SAMPLED_SEGMENTS = 16;
+
+  /** A layer of so many rows is never copied again. */
+  private static final int SETTLED_ROWS = 1 << 13;
+
+  private final FlowContext flow;
+  private final PlanResources resources;
+  private final Supplier<JobTables> before;
+  private final List<PassInput.Scan> came;
+  private final long went;
+  private final LayerMerge keys;
+  private final int shards;
+
+  /** {@code postings} may be an estimate. */
+  private TableStages(
+      FlowContext flow,
+      PlanResources resources,
+      Supplier<JobTables> before,
+      List<PassInput.Scan> came,
+      long went,
+      LayerMerge keys,
+      long postings) {
+    this.flow = flow;
+    this.resources = resources;
+    this.before = before;
+    this.came = came;
+    this.went = went;
+    this.keys = keys;
+    shards =
+        Math.clamp(
+            Math.ceilDiv(postings + keys.rows(), POSTINGS_PER_SHARD),
+            1,
+            Math.max(MOST_SHARDS, resources.threads()));
+  }
+
+  /** For a full job. It starts to train the dictionary. */
+  static TableStages first(
+      FlowContext flow,
+      JobSpec job,
+      Snapshot snapshot,
+      List<PassInput.Scan> parts,
+      PlanResources resources) {
+    boolean trains =
+        rowsOf(parts) >= LEAST_TRAINED_RECORDS
+            && snapshot.rawBytes(job.loadedFields()) >= LEAST_TRAINED_BYTES * snapshot.rows();
+    Supplier<TableLayout> format = trains ? trainDictionary(flow, parts) : () -> JobTables.ROWS;
+    LayeredTable noKeys = LayeredTable.empty(JobTables.KEYS);
+    long postings = rowsOf(parts) * (1 + job.blocking().size());
+    return new TableStages(
+        flow,
+        resources,
+        () -> new JobTables(LayeredTable.empty(format.get()), noKeys, 0, BigKeys.NONE),
+        parts,
+        0,
+        LayerMerge.forUpdate(noKeys, postings, Long.MAX_VALUE),
+        postings);
+  }
+
+  /** For a change round, whose versions have so many postings. */
+  static TableStages next(
+      FlowContext flow,
+      JobTables parent,
+      List<PassInput.Scan> came,
+      long went,
+      long postings,
+      long largeRows,
+      PlanResources resources) {
+    LayerMerge keys = LayerMerge.forUpdate(parent.keys(), postings, largeRows);
+    return new TableStages(flow, resources, () -> parent, came, went, keys, postings);
+  }
+
+  /** Those into which the keys stage must cut its postings. */
+  int shards() {
+    return shards;
+  }
+
+  /** Starts the stage. The round's partitions must stay until the tables have been taken. */
+  Supplier<JobTables> save(AnalysisRound round) {
+    JobTables parent = before.get();
+    long added = rowsOf(came);
+    CoverageCheck.requireEqual(
+        "versions that the table of keys gains or loses",
+        added + went,
+        round.summaries().mapToLong(KeyWork.Summary::versions).sum());
+    LayerMerge rows = LayerMerge.forUpdate(parent.rows(), added, SETTLED_ROWS);
+    Checksum sent = Checksum.sum(round.summaries().map(KeyWork.Summary::postings));
+    List<Task<SaveTablesWork.Summary>> tasks = new ArrayList<>(rowTasks(rows));
+    if (tasks.size() == 1 && shards == 1) {
+      SaveTablesWork.RowSpan only = ((SaveTablesWork) tasks.removeFirst().work()).rows();
+      tasks.add(keyTask(round, 0, only, sent.count()));
+    } else {
+      IntStream.range(0, shards)
+          .forEach(shard -> tasks.add(keyTask(round, shard, null, sent.count())));
+    }
+    Stage<SaveTablesWork.Summary> stage =
+        flow.submit(round.name("tables"), SaveTablesWork.Summary.class, tasks);
+    return () -> {
+      List<SaveTablesWork.Summary> saved =
+          stage.await().stream().map(Stage.Accepted::summary).toList();
+      CoverageCheck.requireEqual(
+          "postings", sent, Checksum.sum(saved.stream().map(SaveTablesWork.Summary::postings)));
+      JobTables tables =
+          new JobTables(
+              joinSettled(
+                  apply(rows, parent.rows(), saved.stream().map(SaveTablesWork.Summary::rows))),
+              apply(keys, parent.keys(), saved.stream().map(SaveTablesWork.Summary::keys)),
+              parent.nextNumber() + added,
+              round.layout().changes() == null ? round.layout().big() : parent.numbered());
+      CoverageCheck.requireEqual("stored rows", tables.nextNumber(), tables.rows().storedRows());
+      return tables;
+    };
+  }
+
+  /** New rows follow all older ones, so the first part's task copies the last of those. */
+  private List<Task<SaveTablesWork.Summary>> rowTasks(LayerMerge merge) {
+    List<Task<SaveTablesWork.Summary>> tasks = new ArrayList<>();
+    if (came.isEmpty() && merge.layers().isEmpty()) {
+      return tasks;
+    }
+    List<HashSpan> older = merge.spans(1 + (int) (merge.rows() / COPIED_ROWS_PER_TASK));
+    for (HashSpan span : older.subList(0, older.size() - (came.isEmpty() ? 0 : 1))) {
+      tasks.add(rowTask(merge, span, new SnapshotPart(List.of()), 0, worker(tasks.size())));
+    }
+    long first = older.getLast().first();
+    for (PassInput.Scan scan : came) {
+      long end = scan.firstVersion() + scan.part().rows();
+      HashSpan span = new HashSpan(first, end - 1);
+      tasks.add(rowTask(merge, span, scan.part(), scan.firstVersion(), scan.worker()));
+      first = end;
+    }
+    return tasks;
+  }
+
+  private static Task<SaveTablesWork.Summary> rowTask(
+      LayerMerge merge, HashSpan span, SnapshotPart part, long firstVersion, String worker) {
+    LayerMerge own = merge.within(span);
+    SaveTablesWork work =
+        new SaveTablesWork(new SaveTablesWork.RowSpan(own, span, part, firstVersion), null);
+    return new Task<>(work, List.of(), worker, 0, NANOS_PER_ROW * (part.rows() + own.rows()))
+        .withLocalBytes(part.bytes());
+  }
+
+  private Task<SaveTablesWork.Summary> keyTask(
+      AnalysisRound round, int shard, SaveTablesWork.@Nullable RowSpan rows, long postings) {
+    ShardRange range = round.layout().postings();
+    HashSpan span = range.span(shard);
+    int partition = range.first() + shard;
+    Stage<?> senders = round.stage();
+    return new Task<>(
+        new SaveTablesWork(rows, new SaveTablesWork.KeySpan(keys.within(span), span, partition)),
+        List.of(new Input(senders.name(), 0, senders.size(), partition, partition + 1)),
+        worker((int) ((long) shard * resources.workers().size() / shards)),
+        0,
+        NANOS_PER_POSTING * (postings + keys.rows()) / shards);
+  }
+
+  private String worker(int number) {
+    return resources.workers().get(number % resources.workers().size()).id();
+  }
+
+  private static Supplier<TableLayout> trainDictionary(
+      FlowContext flow, List<PassInput.Scan> parts) {
+    List<SnapshotPart.Piece> pieces =
+        parts.stream().flatMap(scan -> scan.part().pieces().stream()).toList();
+    int count = Math.min(SAMPLED_SEGMENTS, pieces.size());
+    List<Segment> sampled =
+        IntStream.range(0, count)
+            .mapToObj(at -> pieces.get((int) ((long) at * pieces.size() / count)).segment())
+            .toList();
+    Task<TableLayout> task =
+        new Task<>(
+            new RowDictionaryWork(sampled),
+            List.of(),
+            parts.getFirst().worker(),
+            0,
+            NANOS_PER_ROW * LEAST_TRAINED_RECORDS);
+    Stage<TableLayout> stage = flow.submit("row-dictionary", TableLayout.class, List.of(task));
+    return () -> stage.await().getFirst().summary();
+  }
+
+  /** Each layer of rows follows the one before, so large ones become one without being copied. */
+  private static LayeredTable joinSettled(LayeredTable rows) {
+    List<SortedTable> layers = new ArrayList<>(rows.overlays());
+    if (layers.size() > 1 && layers.getLast().rows() >= SETTLED_ROWS) {
+      layers = List.of(SortedTable.concat(layers, rows.format().forLayer()));
+    }
+    return new LayeredTable(rows.base(), layers);
+  }
+
+  private static LayeredTable apply(
+      LayerMerge merge, LayeredTable table, Stream<SortedTable> spans) {
+    return merge.applyTo(table, SortedTable.concat(spans.toList(), merge.format()));
+  }
+
+  private static long rowsOf(List<PassInput.Scan> parts) {
+    return parts.stream().mapToLong(scan -> scan.part().rows()).sum();
+  }
+}

@@ -1,0 +1,96 @@
+package org.evenmatch.match;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.evenmatch.analysis.JobTables;
+import org.evenmatch.files.FileRef;
+import org.evenmatch.files.MemoryFiles;
+import org.evenmatch.match.RoundNights.Shape;
+import org.evenmatch.match.RoundNights.Version;
+import org.evenmatch.runtime.LocalFlows;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** How change rounds use and extend the tables of the job before. */
+class JobTablesTest {
+  private final MemoryFiles files = new MemoryFiles();
+  @TempDir Path scratch;
+
+  @Test
+  void partnersComeFromTheTablesAndNotFromSegments() {
+    RoundNights nights = nights(Shape.PLAIN, new Random(5), 2000);
+    LocalFlows flows = new LocalFlows(3, files);
+    nights.first(flows, _ -> List.of());
+    nights
+        .snapshot()
+        .batches()
+        .getFirst()
+        .segments()
+        .forEach(each -> files.lose(each.file().name()));
+    Map<String, Version> before = nights.live;
+    nights.load(Map.of("a", Optional.of(new Version(Map.of("work", List.of("w0", "w7"))))));
+
+    List<String> pairs = nights.read(nights.next(flows).manifest().sources());
+
+    assertThat(pairs)
+        .isNotEmpty()
+        .isEqualTo(nights.pairsOfOwnVersions(nights.live, before).pairs());
+  }
+
+  @Test
+  void aStoredGiantSparesItsMembersInABlockThatItCovers() {
+    RoundNights nights = nights(Shape.PLAIN, new Random(2), 10);
+    Version twice = new Version(Map.of("work", List.of("giant"), "tags", List.of("same")));
+    nights.load(
+        IntStream.range(0, 2000)
+            .boxed()
+            .collect(Collectors.toMap(id -> "g" + id, _ -> Optional.of(twice))));
+    LocalFlows flows = new LocalFlows(2, files);
+    nights.first(flows, keys -> keys.subList(0, 2));
+    long pairs = nights.last.findings().pairs();
+    nights.load(Map.of("a", Optional.of(twice)));
+
+    assertThat(nights.next(flows).findings().pairs()).isEqualTo(pairs + 2000);
+    // An entry for each member would take more.
+    assertThat(nights.last.findings().bytesToMove()).isLessThan(5 * 2000);
+  }
+
+  @Test
+  void smallRoundsLeaveFewLayersInOneFileEach() {
+    RoundNights nights = nights(Shape.PLAIN, new Random(6), 3000);
+    LocalFlows flows = new LocalFlows(3, files);
+    nights.first(flows, keys -> keys);
+
+    for (int night = 0; night < 40; night++) {
+      List<FileRef> before = nights.last.analysis().tables().files();
+      nights.change(2);
+      JobTables tables = nights.next(flows).analysis().tables();
+
+      assertThat(tables.files()).filteredOn(file -> !before.contains(file)).hasSizeLessThan(2);
+      assertThat(tables.rows().overlays()).hasSizeLessThan(8);
+      assertThat(tables.keys().overlays()).hasSizeLessThan(10);
+    }
+    nights.checkTables();
+  }
+
+  @Test
+  void postingsThatOutgrowATasksMemoryGiveTheSameTable() {
+    RoundNights nights = nights(Shape.PLAIN, new Random(7), 3000);
+
+    // It holds 1,820 postings at most, and the ids alone are more.
+    nights.first(new LocalFlows(1, 128 << 10, files), keys -> keys);
+
+    nights.checkTables();
+  }
+
+  private RoundNights nights(Shape shape, Random random, int size) {
+    return new RoundNights(shape, random, size, files, scratch);
+  }
+}

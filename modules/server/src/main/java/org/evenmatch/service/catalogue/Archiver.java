@@ -1,0 +1,207 @@
+package org.evenmatch.service.catalogue;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.evenmatch.base.Failure;
+import org.evenmatch.base.Wire;
+import org.evenmatch.catalogue.Archive;
+import org.evenmatch.catalogue.Catalogue;
+import org.evenmatch.catalogue.PublicationHistory;
+import org.evenmatch.catalogue.PublicationInfo;
+import org.evenmatch.catalogue.PublishedEntities;
+import org.evenmatch.catalogue.history.ArchiveFlow;
+import org.evenmatch.dataset.Snapshot;
+import org.evenmatch.execution.coordinator.FlowFactory;
+import org.evenmatch.execution.coordinator.RunClient;
+import org.evenmatch.files.FileRef;
+import org.evenmatch.membership.Cluster;
+import org.evenmatch.membership.Leadership;
+import org.evenmatch.membership.Retry;
+import org.evenmatch.membership.Threads;
+import org.evenmatch.metadata.ClusterState;
+import org.evenmatch.metadata.NamedReferences;
+import org.evenmatch.metadata.RunInfo;
+import org.evenmatch.metadata.StandingOrder;
+import org.evenmatch.metadata.order.OwnJobs;
+import org.evenmatch.metadata.reference.CatalogueNames;
+import org.evenmatch.service.CommittedJobs;
+import org.evenmatch.store.FileStore;
+import org.evenmatch.task.Flow;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The leader's duty to keep catalogues small: it folds their publications into their archives, and
+ * lets go of what is too old.
+ */
+public final class Archiver {
+  /** The kind of the runs that {@link #flow} drives. */
+  public static final String KIND = OwnJobs.ARCHIVE;
+
+  private static final Logger LOG = LoggerFactory.getLogger(Archiver.class);
+  private static final Duration PAUSE = Duration.ofMillis(500);
+
+  /**
+   * A catalogue that does not change is looked at so often, or if it is followed ten times as
+   * often.
+   */
+  private static final Duration IDLE = Duration.ofSeconds(30);
+
+  /** After so many failures in a row, a fold does without the files that it may lack. */
+  private static final int TRIES = 3;
+
+  private record Request(Catalogue catalogue, boolean plain) {}
+
+  /** The work on one data set. */
+  private static final class Watched {
+    Thread thread = new Thread();
+    long seen = -1;
+    long expiredAt = System.nanoTime() - IDLE.toNanos();
+    @Nullable Archive tidy;
+    int failures;
+  }
+
+  private final FileStore store;
+  private final RunClient runs;
+  private final CatalogueLog log;
+
+  private Archiver(Cluster cluster, FileStore store, RunClient runs) {
+    this.store = store;
+    this.runs = runs;
+    log = new CatalogueLog(cluster, store);
+  }
+
+  public static void start(Cluster cluster, FileStore store, RunClient runs) {
+    cluster.whileLeading("archives", new Archiver(cluster, store, runs)::lead);
+  }
+
+  public static Flow flow(RunInfo run, FlowFactory.Pinned pinned) {
+    Request request = Wire.decode(run.input(), Request.class);
+    return new ArchiveFlow(
+        request.catalogue,
+        (edition, sources) -> {
+          String pin = StoredCatalogue.pin(run.dataset(), edition);
+          return new Snapshot(
+              pinned.snapshotOf(pin).batches().stream()
+                  .filter(
+                      batch ->
+                          sources == null
+                              || batch.source() == null
+                              || sources.contains(batch.source()))
+                  .toList());
+        },
+        request.plain,
+        ArchiveFlow.Limits.DEFAULT);
+  }
+
+  private void lead(Leadership term) {
+    Map<String, Watched> watched = new HashMap<>();
+    try {
+      Retry.repeat(
+          "archives", PAUSE, () -> term.read(state -> due(state, watched)).forEach(Runnable::run));
+    } finally {
+      watched.values().forEach(each -> each.thread.interrupt());
+    }
+  }
+
+  private List<Runnable> due(ClusterState state, Map<String, Watched> watched) {
+    NamedReferences named = state.files().named();
+    List<Runnable> starts = new ArrayList<>();
+    // Until then, no file of the log that a recovery has superseded may go.
+    for (String name :
+        state.recoveryMayBeUndone() ? List.<String>of() : named.names(CatalogueNames.PREFIX)) {
+      String dataset = CatalogueNames.datasetOf(name);
+      Watched own = watched.computeIfAbsent(dataset, _ -> new Watched());
+      if (name.equals(CatalogueNames.head(dataset)) && !own.thread.isAlive()) {
+        Double keepDays =
+            state
+                .orders()
+                .find(dataset)
+                .map(order -> order.rules)
+                .map(StandingOrder.Rules::keepDays)
+                .orElse(null);
+        boolean expires =
+            Threads.passed(keepDays == null ? IDLE : IDLE.dividedBy(10), own.expiredAt);
+        if (expires || named.changedAfter(name, own.seen)) {
+          own.seen = named.position();
+          own.expiredAt = expires ? System.nanoTime() : own.expiredAt;
+          own.thread = Thread.ofVirtual().unstarted(() -> tidy(dataset, own, expires, keepDays));
+          starts.add(own.thread::start);
+        }
+      }
+    }
+    return starts;
+  }
+
+  private void tidy(String dataset, Watched own, boolean expires, @Nullable Double keepDays) {
+    try {
+      if (expires) {
+        log.tidy(dataset, now -> new StoredCatalogue.Next(expire(now, keepDays)));
+      }
+      Catalogue catalogue = log.read(dataset).catalogue();
+      if (isDue(catalogue, own)) {
+        fold(catalogue, own);
+      }
+    } catch (Failure failure) {
+      LOG.info("the publications of {} were not archived: {}", dataset, failure.getMessage());
+    }
+  }
+
+  private Catalogue expire(Catalogue catalogue, @Nullable Double keepDays) {
+    if (!catalogue.hasPublications()) {
+      return catalogue;
+    }
+    long now = System.currentTimeMillis();
+    PublicationHistory history = catalogue.history(store);
+    Catalogue kept = catalogue.keepingRecordsFrom(history.numberAt(now - Catalogue.DAY_MILLIS));
+    if (keepDays == null) {
+      return kept;
+    }
+    // The latest two stay, so that a revert has one to go back to.
+    long oldest = history.numberAt(now - (long) (keepDays * Catalogue.DAY_MILLIS));
+    List<PublicationInfo> recent = catalogue.publications();
+    return kept.trimBefore(
+        Math.min(oldest, recent.get(Math.max(0, recent.size() - 2)).number()), store);
+  }
+
+  private boolean isDue(Catalogue catalogue, Watched own) {
+    ArchiveFlow.Limits limits = ArchiveFlow.Limits.DEFAULT;
+    if (catalogue.publications().size() <= limits.recent()
+        && catalogue.archive().equals(own.tidy)) {
+      return false;
+    }
+    // Finding the last members of an edition before format 7 takes all its recent publications.
+    boolean due =
+        ArchiveFlow.isDue(catalogue, limits, store)
+            && PublishedEntities.open(store, catalogue.editions().getFirst()).hasLastMembers();
+    own.tidy = due ? null : catalogue.archive();
+    return due;
+  }
+
+  private void fold(Catalogue catalogue, Watched own) {
+    String key = KIND + " " + UUID.randomUUID();
+    try {
+      // Only a trim or a drop frees what it reads, and then the fold would not fit anyway.
+      RunInfo run =
+          runs.runOnReferences(
+              key,
+              KIND,
+              catalogue.dataset(),
+              StoredCatalogue.references(catalogue).subList(0, 1),
+              Wire.compress(new Request(catalogue, own.failures >= TRIES)));
+      own.failures = run.result() == null ? own.failures + 1 : 0;
+      Archive.Fold fold = Wire.decode(CommittedJobs.result(run), Archive.Fold.class);
+      Map<FileRef, List<FileRef>> files = fold.files(store);
+      log.tidy(
+          catalogue.dataset(),
+          now -> new StoredCatalogue.Next(now.folded(fold).orElse(now), files));
+    } finally {
+      runs.discard(key);
+    }
+  }
+}

@@ -1,0 +1,199 @@
+package org.evenmatch.service.load;
+
+import java.nio.file.Path;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.evenmatch.base.Failure;
+import org.evenmatch.dataset.Batch;
+import org.evenmatch.dataset.Snapshot;
+import org.evenmatch.dataset.dump.HeldRecords;
+import org.evenmatch.dataset.dump.LackingRecords;
+import org.evenmatch.dataset.index.IdHash;
+import org.evenmatch.dataset.rename.RenamedSource;
+import org.evenmatch.dataset.rename.Renaming;
+import org.evenmatch.dataset.write.ChunkSlots;
+import org.evenmatch.dataset.write.EffectCounter;
+import org.evenmatch.files.FileRef;
+import org.evenmatch.files.FileSink;
+import org.evenmatch.io.FormerIds;
+import org.evenmatch.metadata.Metadata;
+import org.evenmatch.metadata.RenamingChange;
+import org.evenmatch.metadata.StagedBatch;
+import org.evenmatch.metadata.batch.IsLatestDump;
+import org.evenmatch.metadata.batch.OverriddenIds;
+import org.evenmatch.metadata.batch.UndoableRenamings;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Works out the renamings of loads and undos, for the log to apply. See journal/renamed-records.md.
+ */
+final class Renamer {
+  /** If more records that ended files get new ids, any record counts as one until the next dump. */
+  private static final int MOST_ENDS = 1000;
+
+  private final Metadata metadata;
+  private final Datasets.Storage storage;
+  private final Path scratch;
+  private final ChunkSlots slots;
+
+  Renamer(Metadata metadata, Datasets.Storage storage, Path scratch, ChunkSlots slots) {
+    this.metadata = metadata;
+    this.storage = storage;
+    this.scratch = scratch;
+    this.slots = slots;
+  }
+
+  /** Notes a dump's new rows, and passes all else on. */
+  static final class NewRows implements EffectCounter.Watcher {
+    private final EffectCounter.Watcher next;
+    private final BitSet rows = new BitSet();
+
+    NewRows(EffectCounter.Watcher next) {
+      this.next = next;
+    }
+
+    @Override
+    public void lacked(int batch, int row, IdHash id) {
+      next.lacked(batch, row, id);
+    }
+
+    @Override
+    public void met(int batch, int row, boolean byRecord) {
+      next.met(batch, row, byRecord);
+    }
+
+    @Override
+    public synchronized void added(int row) {
+      rows.set(row);
+    }
+  }
+
+  /** Whether its records may name {@link FormerIds}. */
+  static boolean mayNameFormerIds(Batch batch) {
+    return batch.replaces() && batch.marcReader() != Batch.NO_MARC;
+  }
+
+  /** The source after the table that came with a batch, or null without one. */
+  @Nullable RenamedSource byTable(StagedBatch staged, @Nullable Snapshot before) {
+    Renaming table = staged.renamed();
+    if (table == null) {
+      return null;
+    }
+    RenamedSource source = open(staged, Objects.requireNonNull(before));
+    if (!repeatsDump(staged)) {
+      source.rename(table);
+    }
+    return source;
+  }
+
+  /**
+   * The source after the renaming that a dump's new rows imply, or null if they imply none.
+   *
+   * @param renamed the answer of {@link #byTable}
+   * @param dump with the stored versions of its rejects
+   * @param alone false in a bundle, which can store nothing more, so that any renaming throws
+   */
+  @Nullable RenamedSource byFormerIds(
+      StagedBatch staged,
+      Snapshot before,
+      @Nullable RenamedSource renamed,
+      Batch dump,
+      NewRows added,
+      boolean alone) {
+    FileSink sink =
+        alone
+            ? storage.sink(staged.upload().id())
+            : (_, _) -> {
+              throw Failure.notNow("a dump that renames records is loaded alone");
+            };
+    Renaming table =
+        FormerIds.find(
+            workspace(sink), renamed == null ? before : renamed.batches(), dump, added.rows);
+    if (table.rows() == 0) {
+      return null;
+    }
+    RenamedSource source = renamed == null ? open(staged, before) : renamed;
+    source.rename(table);
+    return source;
+  }
+
+  /**
+   * What the log needs to confirm a batch with its renamings, or null if nothing is renamed.
+   *
+   * @param live makes sure that the copies of some files are on live nodes
+   */
+  @Nullable RenamingChange change(
+      StagedBatch staged,
+      @Nullable RenamedSource source,
+      Function<Stream<FileRef>, Function<FileRef, FileRef>> live) {
+    if (source == null || source.steps().isEmpty()) {
+      return null;
+    }
+    Function<FileRef, FileRef> located =
+        live.apply(source.steps().stream().flatMap(step -> step.files().stream()));
+    List<Long> ends = staged.batch().replaces() ? List.of() : source.newEnds();
+    return change(
+        staged.upload().dataset(),
+        source.steps().stream().map(step -> step.withFiles(located)).toList(),
+        ends.size() > MOST_ENDS ? null : ends);
+  }
+
+  /** The same for an undo. */
+  @Nullable RenamingChange undoing(String dataset, String source) {
+    List<Renaming> steps = inverses(dataset, source);
+    try {
+      return steps.isEmpty() ? null : change(dataset, steps, List.of());
+    } catch (Failure failure) {
+      // Nothing pins the tables, so a later batch may have freed them.
+      throw inverses(dataset, source).equals(steps)
+          ? failure
+          : Failure.notNow(source + " changed while it was read");
+    }
+  }
+
+  private List<Renaming> inverses(String dataset, String source) {
+    return Stream.of(metadata.query(new UndoableRenamings(dataset, source)))
+        .map(step -> step.renaming().inverse())
+        .toList()
+        .reversed();
+  }
+
+  private RenamingChange change(String dataset, List<Renaming> steps, @Nullable List<Long> ends) {
+    OverriddenIds.Answer named =
+        metadata.query(new OverriddenIds(dataset, steps.getFirst().source()));
+    Map<String, String> ids = Renaming.follow(steps, named.ids(), storage.files());
+    Renaming.follow(
+            steps.reversed().stream().map(Renaming::inverse).toList(),
+            named.ids().stream().filter(id -> !ids.containsKey(id)).toList(),
+            storage.files())
+        .forEach((resting, _) -> ids.put(resting, resting));
+    return new RenamingChange(steps, ids, named.position(), ends);
+  }
+
+  /** A dump that comes again must not swap its ids back. */
+  private boolean repeatsDump(StagedBatch staged) {
+    String source = staged.batch().source();
+    return source != null
+        && staged.batch().replaces()
+        && metadata.query(
+            new IsLatestDump(
+                staged.upload().dataset(), source, Objects.requireNonNull(staged.digest())));
+  }
+
+  private RenamedSource open(StagedBatch staged, Snapshot before) {
+    return new RenamedSource(
+        workspace(storage.sink(staged.upload().id())),
+        before,
+        staged.batch(),
+        HeldRecords.rowsOf(before),
+        LackingRecords.endsOf(before, storage.files()).toSet());
+  }
+
+  private RenamedSource.Workspace workspace(FileSink sink) {
+    return new RenamedSource.Workspace(storage.files(), sink, scratch, slots);
+  }
+}

@@ -1,0 +1,205 @@
+package org.evenmatch.histories;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * What renamings must do to records, overrides and lasting ids. Both twins would share a fault
+ * there, so this follows the records by itself.
+ */
+final class RenamingModel {
+  private record Renamed(Map<String, String> table, Map<String, String> recordsBefore) {}
+
+  private final PlayedDataset dataset;
+
+  /** The sources whose latest batches renamed records. */
+  private final Map<String, Renamed> undoable = new HashMap<>();
+
+  /** The latest two publications, under the ids that their records have now. */
+  private final List<Map<String, String>> publications = new ArrayList<>();
+
+  /** Their lasting ids that have lost a member, as another record took its id. */
+  private final Set<String> displaced = new HashSet<>();
+
+  RenamingModel(PlayedDataset dataset) {
+    this.dataset = dataset;
+  }
+
+  /** A table as {@link Step#query} has it. */
+  static String rows(Map<String, String> table) {
+    return table.entrySet().stream()
+        .map(row -> (row.getKey() + "," + row.getValue()).replaceAll("\\w+:", "") + "\n")
+        .collect(Collectors.joining());
+  }
+
+  /** Looks at the data set before a change, and returns the check of that change's answer. */
+  Consumer<Optional<JsonNode>> before(Step step) {
+    String source = step.query().getOrDefault("source", "");
+    if (step.query().containsKey("renamed")) {
+      return beforeRenaming(step, source);
+    }
+    if (step.target().equals("undo") && undoable.containsKey(source)) {
+      return beforeUndo(source);
+    }
+    return answer -> answer.ifPresent(_ -> undoable.remove(source));
+  }
+
+  private Consumer<Optional<JsonNode>> beforeRenaming(Step step, String source) {
+    Map<String, String> before = records(source);
+    Map<String, String> table = new HashMap<>();
+    step.query()
+        .get("renamed")
+        .lines()
+        .map(row -> row.split(","))
+        .forEach(ids -> table.put(source + ":" + ids[0], source + ":" + ids[1]));
+    table
+        .entrySet()
+        .removeIf(row -> !before.containsKey(row.getKey()) || row.getKey().equals(row.getValue()));
+    Map<String, String> renamed = new TreeMap<>();
+    before.forEach((id, fields) -> renamed.put(table.getOrDefault(id, id), fields));
+    boolean clash = renamed.size() < before.size();
+    List<List<String>> decisions = decisions();
+    Set<String> resting = new HashSet<>(table.values());
+    resting.removeIf(
+        id -> before.containsKey(id) || decisions.stream().noneMatch(each -> each.contains(id)));
+    return answer -> {
+      if (clash || resting.isEmpty()) {
+        assertThat(answer.isEmpty()).as("refused").isEqualTo(clash);
+      }
+      if (answer.isEmpty()) {
+        assertThat(records(source)).isEqualTo(before);
+        assertThat(decisions()).isEqualTo(decisions);
+        return;
+      }
+      assertThat(answer.get().get("renamed").asInt()).as("renamed").isEqualTo(table.size());
+      Map<String, String> kept = records(source);
+      if (step.query().containsKey("replace")) {
+        renamed.keySet().retainAll(kept.keySet());
+      }
+      step.body()
+          .lines()
+          .filter(line -> line.endsWith("}"))
+          .map(line -> source + ":" + JsonMapper.shared().readTree(line).get("id").asString())
+          .forEach(
+              brought -> {
+                assertThat(kept.remove(brought)).as(brought).isNotNull();
+                renamed.remove(brought);
+              });
+      assertThat(kept).as("the records that the load did not bring").isEqualTo(renamed);
+      checkDecisions(decisions, table);
+      follow(table);
+      undoable.put(source, new Renamed(table, before));
+    };
+  }
+
+  private Consumer<Optional<JsonNode>> beforeUndo(String source) {
+    Renamed latest = undoable.get(source);
+    Map<String, String> back = new HashMap<>();
+    latest.table.forEach((id, next) -> back.put(next, id));
+    List<List<String>> decisions = decisions();
+    // A decision on an id that no renamed record has now may stand against one that comes back.
+    Set<String> unsure = new HashSet<>(back.values());
+    unsure.removeIf(
+        id -> back.containsKey(id) || decisions.stream().noneMatch(each -> each.contains(id)));
+    return answer -> {
+      if (answer.isEmpty()) {
+        assertThat(unsure).as("the cause of a refused undo").isNotEmpty();
+        return;
+      }
+      assertThat(records(source)).as("the records after an undo").isEqualTo(latest.recordsBefore);
+      checkDecisions(decisions, back);
+      follow(back);
+      undoable.remove(source);
+    };
+  }
+
+  private void checkDecisions(List<List<String>> before, Map<String, String> table) {
+    Set<List<String>> now = new HashSet<>();
+    decisions().forEach(each -> now.add(each.stream().sorted().toList()));
+    Set<List<String>> expected = new HashSet<>();
+    for (List<String> each : before) {
+      List<String> ids = new ArrayList<>(each);
+      if (each.contains("split")) {
+        // If a member gets the id of one that has gone, the split names that id once.
+        List<String> given = each.stream().filter(table::containsKey).map(table::get).toList();
+        ids.removeIf(id -> given.contains(id) && !table.containsKey(id));
+      }
+      expected.add(ids.stream().map(id -> table.getOrDefault(id, id)).sorted().toList());
+    }
+    assertThat(now).as("the overrides").isEqualTo(expected);
+  }
+
+  private void follow(Map<String, String> table) {
+    for (Map<String, String> published : publications) {
+      Map<String, String> moved = new HashMap<>();
+      table.forEach(
+          (id, next) ->
+              Optional.ofNullable(published.remove(id))
+                  .ifPresent(entity -> moved.put(next, entity)));
+      moved.forEach(
+          (id, entity) -> Optional.ofNullable(published.put(id, entity)).ifPresent(displaced::add));
+    }
+  }
+
+  /** An entity with the same records as one of the publication before has that one's id. */
+  void published(Map<String, String> table) {
+    if (!publications.isEmpty()) {
+      Map<Set<String>, String> old = byMembers(publications.getLast());
+      Map<Set<String>, String> now = byMembers(table);
+      old.values().removeAll(displaced);
+      old.keySet().retainAll(now.keySet());
+      old.forEach(
+          (members, id) -> assertThat(now.get(members)).as("id of %s", members).isEqualTo(id));
+    }
+    publications.add(new HashMap<>(table));
+    if (publications.size() > 2) {
+      publications.removeFirst();
+    }
+  }
+
+  void reverted() {
+    Collections.reverse(publications);
+  }
+
+  private static Map<Set<String>, String> byMembers(Map<String, String> table) {
+    Map<Set<String>, String> ids = new HashMap<>();
+    table.keySet().stream()
+        .collect(Collectors.groupingBy(table::get, Collectors.toSet()))
+        .forEach((id, members) -> ids.put(members, id));
+    return ids;
+  }
+
+  /** The fields of a source's live records. */
+  private Map<String, String> records(String source) {
+    Map<String, String> records = new TreeMap<>();
+    dataset
+        .objects(dataset.get("records"))
+        .forEach(row -> records.put(row.remove("id").asString(), row.toString()));
+    records.keySet().removeIf(id -> !RandomHistory.sourceOf(id).equals(source));
+    return records;
+  }
+
+  /** The kind of each decision, and the ids that it names. */
+  private List<List<String>> decisions() {
+    return dataset.rows(dataset.get("overrides")).stream()
+        .map(
+            row ->
+                List.of(row.split("[\\[\\]\",]+")).stream()
+                    .filter(cell -> !cell.matches("\\d{4}-.*Z"))
+                    .toList())
+        .toList();
+  }
+}
