@@ -6,10 +6,13 @@ import java.io.InputStream;
 import org.apache.commons.compress.compressors.lz4.BlockLZ4CompressorInputStream;
 import org.apache.commons.io.input.BoundedInputStream;
 
-/** Parquet's deprecated LZ4 codec: blocks, each behind its unpacked and its packed length. */
+/**
+ * Parquet's deprecated LZ4 codec. A block is its unpacked length and one or more chunks, each
+ * behind its packed length. Hardwood misreads some such pages, and refuses others.
+ */
 final class HadoopLz4Stream extends InputStream {
   private final DataInputStream raw;
-  private InputStream block = InputStream.nullInputStream();
+  private InputStream chunk = InputStream.nullInputStream();
   private int pageLeft;
   private int blockLeft;
 
@@ -27,6 +30,22 @@ final class HadoopLz4Stream extends InputStream {
     return first >= 0x10 ? new BlockLZ4CompressorInputStream(raw) : new HadoopLz4Stream(raw, size);
   }
 
+  /** All the bytes of a page. */
+  static byte[] unpack(ParquetPage page) throws IOException {
+    DataInputStream raw = page.open();
+    byte[] bytes = new byte[page.unpackedBytes()];
+    int plain = page.plainBytes();
+    raw.readFully(bytes, 0, plain);
+    int rest = bytes.length - plain;
+    if (rest > 0) {
+      InputStream in = open(raw, rest);
+      if (in.readNBytes(bytes, plain, rest) < rest || in.read() >= 0) {
+        throw new IOException("an LZ4 page does not have its stated length");
+      }
+    }
+    return bytes;
+  }
+
   @Override
   public int read() throws IOException {
     byte[] one = new byte[1];
@@ -40,16 +59,21 @@ final class HadoopLz4Stream extends InputStream {
     }
     if (blockLeft == 0) {
       blockLeft = raw.readInt();
-      int packed = raw.readInt();
-      if (blockLeft <= 0 || blockLeft > pageLeft || packed <= 0) {
+      if (blockLeft <= 0 || blockLeft > pageLeft) {
         throw new IOException("an LZ4 block has an impossible length");
       }
-      InputStream stored =
-          BoundedInputStream.builder().setInputStream(raw).setMaxCount(packed).get();
-      block = new BlockLZ4CompressorInputStream(stored);
     }
-    int count = block.read(bytes, start, Math.min(length, blockLeft));
-    if (count < 0 || (count == blockLeft && block.read() >= 0)) {
+    int count;
+    while ((count = chunk.read(bytes, start, Math.min(length, blockLeft))) < 0) {
+      int packed = raw.readInt();
+      if (packed <= 0) {
+        throw new IOException("an LZ4 chunk has an impossible length");
+      }
+      chunk =
+          new BlockLZ4CompressorInputStream(
+              BoundedInputStream.builder().setInputStream(raw).setMaxCount(packed).get());
+    }
+    if (count == blockLeft && chunk.read() >= 0) {
       throw new IOException("an LZ4 block does not have its stated length");
     }
     blockLeft -= count;

@@ -21,6 +21,7 @@ import dev.hardwood.internal.reader.memory.WorkingSet;
 import dev.hardwood.internal.thrift.PageHeaderReader;
 import dev.hardwood.internal.thrift.ThriftCompactReader;
 import dev.hardwood.metadata.ColumnMetaData;
+import dev.hardwood.metadata.CompressionCodec;
 import dev.hardwood.metadata.Encoding;
 import dev.hardwood.metadata.PageType;
 import dev.hardwood.metadata.PhysicalType;
@@ -30,6 +31,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import org.apache.commons.io.function.Uncheck;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -110,10 +112,48 @@ final class HardwoodInternals {
       MemorySegment bytes,
       ParquetTexts texts) {
     HardwoodContextImpl library = HardwoodContextImpl.of(context);
+    boolean framed = chunk.codec() == CompressionCodec.LZ4;
     library.runInPlace(
-        buffers ->
-            forEachStored(
-                chunk, bytes, new ChunkDecoder(library, buffers, column, chunk, texts)::read));
+        buffers -> {
+          var decoder =
+              new ChunkDecoder(library, buffers, column, framed ? unpacked(chunk) : chunk, texts);
+          forEachStored(chunk, bytes, page -> decoder.read(framed ? unpacked(page) : page));
+        });
+  }
+
+  private static ColumnMetaData unpacked(ColumnMetaData chunk) {
+    return new ColumnMetaData(
+        chunk.type(),
+        chunk.encodings(),
+        chunk.pathInSchema(),
+        CompressionCodec.UNCOMPRESSED,
+        chunk.numValues(),
+        chunk.totalUncompressedSize(),
+        chunk.totalUncompressedSize(),
+        chunk.keyValueMetadata(),
+        chunk.dataPageOffset(),
+        chunk.dictionaryPageOffset(),
+        chunk.statistics(),
+        chunk.geospatialStatistics(),
+        chunk.bloomFilterOffset(),
+        chunk.bloomFilterLength(),
+        chunk.encodingStats(),
+        chunk.sizeStatistics());
+  }
+
+  private static DataPage unpacked(DataPage framed) {
+    byte[] body = Uncheck.get(() -> HadoopLz4Stream.unpack(described(framed)));
+    PageHeader stored = framed.header();
+    PageHeader header =
+        new PageHeader(
+            stored.type(),
+            body.length,
+            body.length,
+            stored.dataPageHeader(),
+            stored.dataPageHeaderV2(),
+            stored.dictionaryPageHeader(),
+            null);
+    return new DataPage(header, 0, ByteBuffer.wrap(body));
   }
 
   /** Where a footer's list of row groups starts if the file has no rows, or else -1. */

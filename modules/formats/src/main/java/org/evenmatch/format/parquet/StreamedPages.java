@@ -13,7 +13,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Path;
-import java.util.zip.CRC32;
 import org.apache.commons.compress.compressors.lz4.BlockLZ4CompressorInputStream;
 import org.apache.commons.compress.compressors.snappy.SnappyCompressorInputStream;
 import org.apache.commons.io.function.IORunnable;
@@ -23,7 +22,6 @@ import org.evenmatch.format.BadRecord;
 import org.evenmatch.format.input.Packing;
 import org.evenmatch.format.parquet.HardwoodInternals.Runs;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.databind.util.ByteBufferBackedInputStream;
 
 /**
  * Decodes the pages of a column chunk a value at a time, for pages that are too large for the heap.
@@ -63,15 +61,7 @@ final class StreamedPages implements Closeable {
 
   /** Takes the chunk's next page. */
   void read(ParquetPage page) throws IOException {
-    if (page.crc() != null) {
-      CRC32 sum = new CRC32();
-      sum.update(page.body().duplicate());
-      if ((int) sum.getValue() != page.crc()) {
-        throw new IOException("wrong checksum of a page");
-      }
-    }
-    DataInputStream raw =
-        new DataInputStream(new BufferedInputStream(new ByteBufferBackedInputStream(page.body())));
+    DataInputStream raw = page.open();
     int size = page.unpackedBytes();
     pageBytes = 0;
     if (page.type() == PageType.DICTIONARY_PAGE) {

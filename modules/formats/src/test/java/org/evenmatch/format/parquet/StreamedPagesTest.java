@@ -22,11 +22,14 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.commons.compress.compressors.lz4.BlockLZ4CompressorOutputStream;
 import org.evenmatch.format.BadRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -127,6 +130,26 @@ class StreamedPagesTest {
     String all = String.join("", blocks);
     DataInputStream raw = new DataInputStream(new ByteArrayInputStream(page.toByteArray()));
     assertThat(HadoopLz4Stream.open(raw, all.length())).hasBinaryContent(all.getBytes(ISO_8859_1));
+  }
+
+  /** The files' pages are from pyarrow, and were then framed in chunks of 100 bytes. */
+  @ParameterizedTest
+  @CsvSource({"1,0", "2,0", "1,1000000", "2,1000000"})
+  void anLz4BlockMayHaveSeveralChunks(int version, long heap) throws IOException {
+    Stream<String> words =
+        IntStream.range(0, 100).filter(i -> i % 7 > 0).mapToObj(i -> "word " + i % 40);
+    Stream<String> squares = IntStream.range(0, 100).mapToObj(i -> "" + i * i);
+
+    assertThat(cells(resource("hadoop-lz4-chunks-v" + version), heap))
+        .filteredOn(cell -> !cell.equals("row"))
+        .isEqualTo(Stream.concat(words, squares).toList());
+  }
+
+  @Test
+  void anLz4ChunkThatHasNotShrunkIsUnpackedToo() throws IOException {
+    assertThat(cells(resource("hadoop-lz4-equal-sizes"), Long.MAX_VALUE))
+        .filteredOn(cell -> !cell.equals("row"))
+        .containsExactly("668073557097", "420931315522", "891259400729", "532", "469033987729");
   }
 
   private List<String> cells(byte[] bytes, long heap) throws IOException {
