@@ -171,6 +171,32 @@ class MarcXmlTest {
     return loaded.rejects;
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"1.0", "1.1"})
+  void cdataMayEndInBrackets(String version) throws IOException {
+    List<String> titles = List.of("[1999]", "[[a]]", "b]]]", "]>c", "d");
+    StringBuilder plain = new StringBuilder("<all>");
+    StringBuilder cdata = new StringBuilder("<?xml version='" + version + "'?><all>");
+    for (int id = 0; id < titles.size(); id++) {
+      plain.append(record("" + id, titles.get(id)));
+      cdata.append(record("" + id, "<![CDATA[" + titles.get(id) + "]]>"));
+    }
+
+    assertThat(read((cdata + "</all>").getBytes(UTF_8), Integer.MAX_VALUE))
+        .hasSameSizeAs(titles)
+        .isEqualTo(read((plain + "</all>").getBytes(UTF_8), Integer.MAX_VALUE));
+  }
+
+  @Test
+  void everyParserOfAFileKnowsTheCharactersOfXml11() throws IOException {
+    String records = record("1", "A&#1;B") + "\n" + record("2", "C&#1;D");
+    String xml = "<?xml version='1.1'?><all>" + records + "</all>";
+
+    assertThat(read(xml.replace('\n', '\u0085').getBytes(UTF_8), 0))
+        .hasSize(2)
+        .isEqualTo(read(xml.getBytes(UTF_8), Integer.MAX_VALUE));
+  }
+
   @Test
   void namesThatWereMetLongAgoAreForgotten() throws IOException, SAXException {
     String xml =
