@@ -25,6 +25,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -89,7 +90,7 @@ public final class BucketFiles extends FileSystemProvider {
     Optional<ObjectStore.Entry> named = url.isFolder() ? Optional.empty() : store.find(url.key());
     List<ObjectStore.Entry> found = new ArrayList<>(named.stream().toList());
     if (named.filter(object -> object.size() > 0).isEmpty()) {
-      found.addAll(store.list(url.asFolder()));
+      found.addAll(store.listWithMarkers(url.asFolder()));
     }
     found.forEach(object -> files.objects.put(url.bucket() + "/" + object.key(), object));
     for (ObjectStore.Entry object : found) {
@@ -136,6 +137,10 @@ public final class BucketFiles extends FileSystemProvider {
     String own = ((BucketPath) folder).text();
     Set<Path> children = new LinkedHashSet<>();
     for (String name : inside(own)) {
+      if (name.equals(own + "/")
+          && BucketStore.marksFolder(Objects.requireNonNull(objects.get(name)))) {
+        continue;
+      }
       int slash = name.indexOf('/', own.length() + 1);
       Path child = new BucketPath(system, slash < 0 ? name : name.substring(0, slash), true);
       if (filter.accept(child)) {

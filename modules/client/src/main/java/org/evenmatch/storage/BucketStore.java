@@ -80,6 +80,15 @@ public final class BucketStore implements ObjectStore {
 
   @Override
   public List<Entry> list(String folder) throws IOException {
+    return listWithMarkers(folder).stream().filter(object -> !marksFolder(object)).toList();
+  }
+
+  /** Whether this is the empty object by which some writers show that a folder exists. */
+  static boolean marksFolder(Entry object) {
+    return object.size() == 0 && (object.key().isEmpty() || object.key().endsWith("/"));
+  }
+
+  List<Entry> listWithMarkers(String folder) throws IOException {
     List<Entry> found = new ArrayList<>();
     ListObjectsV2Request.Builder request =
         ListObjectsV2Request.builder()
@@ -90,8 +99,7 @@ public final class BucketStore implements ObjectStore {
     while (true) {
       ListObjectsV2Response page = call(folder, () -> s3.listObjectsV2(request.build()));
       for (S3Object object : page.contents()) {
-        boolean marksFolder = object.key().endsWith("/") && object.size() == 0;
-        if (!marksFolder && object.key().startsWith(prefix + folder)) {
+        if (object.key().startsWith(prefix + folder)) {
           found.add(
               new Entry(
                   object.key().substring(prefix.length()), object.size(), tag(object.eTag())));

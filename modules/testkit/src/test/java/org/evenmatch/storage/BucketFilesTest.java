@@ -81,6 +81,23 @@ final class BucketFilesTest {
         .hasMessage("s3://bucket/dum: no such file");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "_temporary/0/",
+        "year=1/_temporary/",
+        "_temporary_$folder$",
+        "__magic_job-1/",
+        ".spark-staging-1/"
+      })
+  void theMarkerOfAnEmptyFolderShowsThatAWriterHasNotFinished(String marker) {
+    bucket.put("dump/part-0.csv", "id\n1\n");
+    bucket.put("dump/" + marker, "");
+
+    assertThatThrownBy(() -> InputFolders.files(open("dump")))
+        .hasMessageContaining("its writer has not finished");
+  }
+
   @Test
   void goesOnAfterBreaks() throws IOException {
     bucket.breaksAfter = 2_000;

@@ -22,6 +22,13 @@ import tools.jackson.core.ObjectReadContext;
 final class WriterMarks {
   private static final Set<String> TABLE_LOGS = Set.of("_delta_log", ".hoodie");
 
+  /**
+   * Where Hadoop's and Spark's committers keep a running job's output. EMR marks a folder in a
+   * bucket by a file beside it.
+   */
+  private static final Pattern STAGING =
+      Pattern.compile("(_temporary|__magic(_job-.+)?|\\.spark-staging-.+)(_\\$folder\\$)?");
+
   /** Databricks marks the start and the commit of each write. */
   private static final Pattern WRITE = Pattern.compile("(?s)(.*/)?_(started|committed)_(\\w+)");
 
@@ -45,8 +52,10 @@ final class WriterMarks {
           folder
               + " is a Delta Lake or Hudi table, whose files also hold deleted rows; export it as plain Parquet");
     }
-    if (names.contains("_temporary")) {
-      throw Failure.badInput(folder + " holds _temporary, so its writer has not finished");
+    for (String name : names) {
+      if (STAGING.matcher(name).matches()) {
+        throw Failure.badInput(folder + " holds " + name + ", so its writer has not finished");
+      }
     }
     Matcher write = WRITE.matcher(relativePath);
     if (write.matches()) {
