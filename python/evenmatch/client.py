@@ -4,7 +4,7 @@ import json
 import os
 import uuid
 import warnings
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Iterable, Mapping, MappingView, Sequence, Set
 from pathlib import Path
 from typing import Any, Self
 from urllib.parse import unquote
@@ -80,6 +80,10 @@ class Client:
     def delete(self, dataset: str, ids: Any, *, source: str | None = None) -> dict[str, Any]:
         """Deletes some ids, or those in a table's column `id`, and returns the counts."""
         is_table = isinstance(ids, Mapping) or hasattr(ids, "columns")
+        if not is_table and (
+            "id" in getattr(ids, "_fields", ()) or "id" in getattr(ids, "keys", list)()
+        ):
+            raise TypeError("expected ids, not a row; give its id")
         table = ids if is_table else {"id": _texts(ids) or pa.array([], pa.string())}
         query = {"format": "parquet", "source": source}
         return self._batch(dataset, "deletions", query, to_parquet(table, only="id"))
@@ -257,9 +261,19 @@ def _texts(texts: Iterable[str | int]) -> list[str | int]:
     return [texts] if isinstance(texts, str) else list(texts)
 
 
+def to_arrow(table: Any) -> pa.Table:
+    """Refuses columns of which pyarrow would take the letters, the keys or a random order."""
+    for name, column in table.items() if isinstance(table, Mapping) else ():
+        if isinstance(column, str | bytes | bytearray | memoryview | Mapping) or (
+            isinstance(column, Set) and not isinstance(column, MappingView) and len(table) > 1
+        ):
+            raise TypeError(f"the column {name!r} is a {type(column).__name__}; give a list")
+    return pa.table(table)
+
+
 def to_parquet(table: Any, *, only: str | None = None) -> bytes:
     """`only` names the column that will be read, if no other is."""
-    arrow = pa.table(table)
+    arrow = to_arrow(table)
     if isinstance(table, pa.Table | pa.RecordBatch | pa.RecordBatchReader):
         arrow = _without_ranges(arrow, only)
     buffer = pa.BufferOutputStream()

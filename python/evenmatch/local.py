@@ -17,7 +17,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.csv
 
-from .client import JobFile, job_text, to_parquet
+from .client import JobFile, job_text, to_arrow, to_parquet
 from .connection import EvenmatchError
 
 # The program gets the rows' numbers as ids, so that an id of any type comes back as it was.
@@ -78,7 +78,7 @@ def dedupe(
 def _with_ids(table: Any, id: str | None) -> tuple[pa.Table, str]:
     # Only pandas has an index. Arrow keeps it as a column or as metadata, depending on its values.
     index = table.index if hasattr(table, "reset_index") else None
-    rows = pa.table(table) if index is None else _from_pandas(table)
+    rows = to_arrow(table) if index is None else _from_pandas(table)
     hidden = [name for name in rows.column_names if name.startswith("__index_level_")]
     rows = rows.drop_columns(hidden).replace_schema_metadata()
     if id is None:

@@ -5,6 +5,7 @@ import os
 import pickle
 import random
 import socket
+from collections import namedtuple
 from pathlib import Path
 
 import httpx
@@ -209,6 +210,26 @@ def test_a_table_of_ids_is_not_taken_for_its_column_names(client, ids):
 def test_bytes_are_not_taken_for_numbers(client):
     with pytest.raises(TypeError):
         client.delete("tables", b"12")
+
+
+@pytest.mark.parametrize("column", ["123", b"123", {1: "123", 2: "123", 3: "123"}])
+def test_one_value_is_not_taken_for_a_column(client, column):
+    client.load("digits", {"id": ["1", "2", "3", "123"]})
+    with pytest.raises(TypeError, match="give a list"):
+        client.delete("digits", {"id": column})
+    with pytest.raises(TypeError, match="give a list"):
+        client.load("digits", {"id": column})
+    assert client.records("digits").num_rows == 4
+
+
+def test_columns_without_an_order_are_refused(client):
+    with pytest.raises(TypeError, match="give a list"):
+        client.load("digits", {"id": {"1", "2"}, "title": ["a", "b"]})
+
+
+def test_a_row_is_not_taken_for_ids(client):
+    with pytest.raises(TypeError, match="not a row"):
+        client.delete("digits", namedtuple("Row", "id year")("1", "2"))
 
 
 def test_an_arrow_table_has_no_ids_but_its_columns(client):
