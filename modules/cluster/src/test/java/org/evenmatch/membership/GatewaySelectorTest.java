@@ -16,7 +16,8 @@ import org.junit.jupiter.api.Test;
 final class GatewaySelectorTest {
   @Test
   void smallClusterCallsItsLeaderDirectly() {
-    assertThat(GatewaySelector.of("id50", peers(199, Set.of()))).isEmpty();
+    assertThat(GatewaySelector.of("id150", peers(199, Set.of()))).isEmpty();
+    assertThat(GatewaySelector.among(peers(199, Set.of()))).isEmpty();
   }
 
   @Test
@@ -32,7 +33,7 @@ final class GatewaySelectorTest {
       assertThat(choices).hasSize(direct ? 0 : 3);
       choices.stream().limit(1).forEach(first -> callers.merge(first, 1, Integer::sum));
     }
-    assertThat(callers.values()).hasSize(10).allMatch(count -> count < 135);
+    assertThat(callers.values()).hasSize(10).allMatch(count -> count < 125);
   }
 
   @Test

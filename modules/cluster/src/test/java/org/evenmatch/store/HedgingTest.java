@@ -93,11 +93,14 @@ final class HedgingTest {
         fixture.beforeSync.put(
             node,
             () -> {
-              if (left.getAndDecrement() > 0) {
+              synchronized (victims) {
+                if (left.getAndDecrement() <= 0) {
+                  return;
+                }
                 victims.add(node);
                 fixture.cluster.setUp(node, false);
-                over.join();
               }
+              over.join();
             });
       }
       try {

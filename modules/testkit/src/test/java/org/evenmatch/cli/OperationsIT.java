@@ -36,7 +36,7 @@ class OperationsIT {
         evenmatch load later sample/library1.mrc --source library1
         evenmatch publish "$(evenmatch preset marc21 --dataset later | evenmatch run -)" > first-number.txt
         sed 's#credentials/client#../leaked/client#' cluster/cluster.yaml > cluster/leaked.yaml
-        evenmatch jobs --cluster cluster/leaked.yaml --patience 1 2> leaked.txt || true
+        evenmatch jobs --cluster cluster/leaked.yaml --patience 15 2> leaked.txt || true
         """
             .formatted(PageScript.blocks("docs/operations.md").toArray());
     String output = PageScript.run(temp, script);

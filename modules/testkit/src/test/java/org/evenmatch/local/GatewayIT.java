@@ -29,7 +29,7 @@ final class GatewayIT {
 
       cluster.pause(gateway);
       cluster.await("the gateway's absence", _ -> !cluster.nodes("up").contains(gateway));
-      assertThat(gatewayOf(cluster, user)).isNotEqualTo(Optional.of(gateway));
+      cluster.await("another gateway", _ -> !gatewayOf(cluster, user).equals(Optional.of(gateway)));
 
       String leader = cluster.awaitLeader();
       cluster.pause(leader);

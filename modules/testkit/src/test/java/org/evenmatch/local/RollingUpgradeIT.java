@@ -161,8 +161,9 @@ final class RollingUpgradeIT {
             assertThat(tried).isFalse();
             tried = true;
             out.write("id\nfirst\n".getBytes(StandardCharsets.UTF_8));
+            // More than the sockets can hold, so the node has begun to read.
+            out.write("\n".repeat(32 << 20).getBytes(StandardCharsets.UTF_8));
             out.flush();
-            Threads.sleep(Duration.ofSeconds(1));
             processes.get(0).destroy();
             await("it to turn unready", () -> probe(0, "/ready") == 503);
             Threads.sleep(Duration.ofSeconds(1));

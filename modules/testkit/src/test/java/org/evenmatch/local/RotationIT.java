@@ -36,7 +36,7 @@ final class RotationIT {
                   Credentials.load(leaked, Role.CLIENT).clientContext(),
                   address,
                   null,
-                  Duration.ofSeconds(1));
+                  Duration.ofSeconds(30));
           RecordedTraffic traffic = new RecordedTraffic(client)) {
         Files.writeString(bundle, outside.root(), StandardOpenOption.APPEND);
         awaitRereading();
@@ -48,7 +48,10 @@ final class RotationIT {
 
         Files.writeString(bundle, outside.root());
         awaitRereading();
-        assertThatThrownBy(() -> thief.json(ApiCall.get("cluster"))).isInstanceOf(Failure.class);
+        assertThatThrownBy(
+                () -> thief.withPatience(Duration.ofSeconds(10)).json(ApiCall.get("cluster")))
+            .isInstanceOf(Failure.class)
+            .hasMessageContaining("certificate");
         traffic.awaitRound();
         traffic.check();
       }

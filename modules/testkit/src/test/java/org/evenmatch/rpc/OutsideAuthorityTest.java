@@ -52,7 +52,7 @@ final class OutsideAuthorityTest {
         .hasMessageContainingAll("read-only.pem", "expired at");
 
     // A node's certificate expires while it runs.
-    outside.issue(Role.NODE, folder, Duration.ofSeconds(5));
+    outside.issue(Role.NODE, folder, Duration.ofSeconds(20));
     try (TlsRpc node =
             new TlsRpc(Credentials.load(folder, Role.NODE), "127.0.0.1", 0, "127.0.0.1");
         Client client =
@@ -62,7 +62,7 @@ final class OutsideAuthorityTest {
                 null,
                 Duration.ofSeconds(30))) {
       node.mount(new StartupApi("n", () -> ""));
-      Thread.sleep(Duration.ofSeconds(5));
+      Thread.sleep(Duration.ofSeconds(21));
       assertThatThrownBy(() -> client.json(ApiCall.get("cluster")))
           .hasMessageContainingAll(node.address(), "expired at");
     }

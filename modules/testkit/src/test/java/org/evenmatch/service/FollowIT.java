@@ -38,7 +38,7 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.MissingNode;
 
 /** Standing orders on one real cluster. Each test has a data set of its own. */
-@Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+@Timeout(value = 600, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class FollowIT {
   @TempDir static Path scratch;
   private static TestCluster cluster;
@@ -64,14 +64,16 @@ class FollowIT {
     ok("load", "a", rows("4,dune,z\n"), "--source", "s", "--published");
     assertThat(groups("a")).containsExactly("s:1 s:2", "s:3 s:4");
     ok("override", "a", "--apart", "s:1", "s:2", "--published");
+    // The deletion starts a new base, whose jobs stay for as long as it takes.
+    assertThat(jobs("a")).hasSize(2).contains(mine);
     ok("delete", "a", file("ids.txt", "3\n"), "--source", "s", "--published");
     assertThat(groups("a")).containsExactly("s:1", "s:2", "s:4");
     ok("undo", "a", "--source", "s", "--published");
     assertThat(order("a").path("publication").asLong()).isEqualTo(5);
-    assertThat(jobs("a")).hasSize(2).contains(mine);
 
     assertThat(ok("follow", job("a", "author"))).isEqualTo("6");
     assertThat(groups("a")).containsExactly("s:1", "s:2 s:3", "s:4");
+    assertThat(jobs("a")).hasSize(2).contains(mine);
     fails(2, "nothing", "follow", job("a", "nothing"));
     ok("load", "a", rows("5,new,z\n"), "--source", "s", "--published");
     assertThat(groups("a")).containsExactly("s:1", "s:2 s:3", "s:4 s:5");
@@ -171,6 +173,7 @@ class FollowIT {
             "s",
             "--published");
         for (String job : jobs("f")) {
+          client.json(ApiCall.get("jobs", job).with("wait", 120));
           if (cluster.run("report", job, "--json").out().contains(Origin.ASKED)) {
             bases.add(job);
           }

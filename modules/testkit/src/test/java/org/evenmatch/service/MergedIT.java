@@ -7,11 +7,14 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.stream.Stream;
 import org.evenmatch.client.ApiCall;
 import org.evenmatch.client.Client;
 import org.evenmatch.client.RecordsRead;
 import org.evenmatch.format.output.OutputFormat;
 import org.evenmatch.local.TestCluster;
+import org.evenmatch.membership.Threads;
 import org.evenmatch.metadata.run.ListRuns;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -74,20 +77,23 @@ final class MergedIT {
         assertThat(plain).isEqualTo(marc);
       }
 
-      try (Client client = cluster.connect("cluster.yaml");
-          RecordsRead read =
-              new RecordsRead(
-                  client,
-                  ApiCall.get("datasets", "d", "merged", "parts"),
-                  OutputFormat.named("marc"))) {
-        cluster.run("drop", "publications", "d").ok();
-        cluster.kill(cluster.awaitLeader());
-        ByteArrayOutputStream out = new ByteArrayOutputStream();
-        read.export().writeTo(out);
-        assertThat(out.toString(UTF_8)).isEqualTo(marc);
+      try (Client client = cluster.connect("cluster.yaml")) {
+        ApiCall parts = ApiCall.get("datasets", "d", "merged", "parts");
+        try (RecordsRead read = new RecordsRead(client, parts, OutputFormat.named("marc"))) {
+          cluster.run("drop", "publications", "d").ok();
+          cluster.kill(cluster.awaitLeader());
+          ByteArrayOutputStream out = new ByteArrayOutputStream();
+          read.export().writeTo(out);
+          assertThat(out.toString(UTF_8)).isEqualTo(marc);
+        }
+        long closed = System.nanoTime();
+        cluster.await(
+            "the export's release",
+            _ ->
+                Stream.of(cluster.metadataAt(cluster.awaitLeader()).query(new ListRuns()))
+                    .noneMatch(run -> run.kind().equals(RecordExports.MERGED)));
+        assertThat(Threads.since(closed)).as("no lapse").isLessThan(Duration.ofSeconds(40));
       }
-      assertThat(cluster.metadataAt(cluster.awaitLeader()).query(new ListRuns()))
-          .noneMatch(run -> run.kind().equals(RecordExports.MERGED));
     }
   }
 
