@@ -58,7 +58,7 @@ final class XmlDocument {
       String message = String.valueOf(e.getMessage()).lines().findFirst().orElse("");
       throw new SAXParseException(message, null, null, line(), -1);
     } catch (SAXException e) {
-      throw new IllegalStateException(e);
+      throw new SAXParseException(e.getMessage(), null, null, line(), -1);
     }
   }
 
