@@ -52,6 +52,11 @@ final class OaiPass {
   private long listSize = -1;
   private boolean mayHaveShifted;
 
+  /** The size on the first page, and the records that were certainly among those that it counts. */
+  private long firstSize = -1;
+
+  private long counted;
+
   /** Throws if the server fails, or answers with an error that another pass would meet too. */
   void run(OaiServer server, String query, boolean seconds, @Nullable OaiPass before, Path folder)
       throws IOException {
@@ -63,6 +68,7 @@ final class OaiPass {
     startNextAt(response.outline.responseDate(), seconds);
     for (OaiPage page = pageOf(response); page != null; page = pageOf(response)) {
       int known = identifiers.size();
+      firstSize = firstSize < 0 ? page.listSize() : firstSize;
       listSize = Math.max(listSize, page.listSize());
       add(response, before);
       String token = page.next();
@@ -89,7 +95,7 @@ final class OaiPass {
 
   /** Whether a record may have slipped between two pages, as when the list changed meanwhile. */
   boolean isDoubtful() {
-    return listSize >= 0 ? isShort() : mayHaveShifted;
+    return listSize >= 0 ? isShort() || counted < firstSize : mayHaveShifted;
   }
 
   boolean isShort() {
@@ -132,6 +138,8 @@ final class OaiPass {
         mayHaveShifted = true;
         continue;
       }
+      // A record that was added meanwhile must not make up for one that has slipped.
+      counted += pages.isEmpty() || !comesAgain(item) ? 1 : 0;
       content += item.content();
       overlap += comesAgain(item) ? item.content() : 0;
       foundMissed |=

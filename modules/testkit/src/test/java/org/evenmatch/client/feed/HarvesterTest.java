@@ -107,6 +107,17 @@ class HarvesterTest {
   }
 
   @Test
+  void aNewRecordDoesNotMakeUpForOneThatSlips() throws IOException {
+    server.alter(
+        (_, page) -> {
+          server.forget(1);
+          server.put(9, "New");
+          return page;
+        });
+    assertThat(harvest()).containsExactly(2, 3, 4, 5, 6, 7, 8, 9);
+  }
+
+  @Test
   void afterAShortListTheNextHarvestCoversItsTime() throws IOException {
     server.alter((_, page) -> page.replace(">6 <", "><"));
     assertThat(harvest()).hasSize(6);
