@@ -36,7 +36,7 @@ Requiring `order` of every source with two folders was weighed, but one month's 
 
 A late dump undoes newer changes, and those whose files had gone were lost. Each mark now has its file's time, so such a dump is refused until the files are back.
 Keeping the newer changes' records through the dump would need no files, but the cluster would have to know which batches they were, after compaction too.
-A change's mark also names the *load* of the dump under which it came, and not the dump. Otherwise a dump that became the last again would find its changes marked as loaded.
+Each mark also has its file's turn among the source's loads. A file is due again while an older one has a later turn, so a break between the two loses nothing. See [the bug](bugs/late-change-undoes-newer-files.md) for the designs that lost.
 
 ## Harvests
 

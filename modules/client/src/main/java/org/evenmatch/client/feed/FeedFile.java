@@ -13,10 +13,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * A file in one of a source's folders.
  *
- * @param stem its name without extensions
- * @param time the numbers in the stem, or in the part of the name that the source's order picks
+ * @param series a short hash of its name without numbers and extensions
+ * @param time the numbers before its extensions, or in the part of the name that the source's order
+ *     picks
  */
-record FeedFile(Kind kind, Path path, String name, String stem, String time) {
+record FeedFile(Kind kind, Path path, String name, String series, String time) {
   private static final int LONGEST_TIME = 64;
   private static final Pattern NUMBER = Pattern.compile("[0-9]+");
   private static final Pattern EXTENSIONS = Pattern.compile("(\\.[A-Za-z][A-Za-z0-9]{0,7}){1,3}$");
@@ -34,8 +35,9 @@ record FeedFile(Kind kind, Path path, String name, String stem, String time) {
     }
     List<String> numbers = NUMBER.matcher(dated).results().map(MatchResult::group).toList();
     String time = String.join("-", numbers);
+    String series = FeedMarks.text(FeedMarks.hash(NaturalOrder.series(stem)) >>> Integer.SIZE);
     return new FeedFile(
-        kind, path, name, stem, time.substring(0, Math.min(time.length(), LONGEST_TIME)));
+        kind, path, name, series, time.substring(0, Math.min(time.length(), LONGEST_TIME)));
   }
 
   static int compareTimes(String one, String other) {
@@ -43,9 +45,9 @@ record FeedFile(Kind kind, Path path, String name, String stem, String time) {
   }
 
   /** Whether its numbers are lower, as far as both names have numbers of the same lengths. */
-  boolean looksOlderThan(FeedFile other) {
+  boolean looksOlderThan(String otherTime) {
     String[] own = time.split("-", -1);
-    String[] others = other.time.split("-", -1);
+    String[] others = otherTime.split("-", -1);
     for (int i = 0; i < Math.min(own.length, others.length); i++) {
       if (!own[i].equals(others[i])) {
         return own[i].length() == others[i].length() && own[i].compareTo(others[i]) < 0;

@@ -5,6 +5,7 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -27,6 +28,9 @@ import org.evenmatch.format.input.WatchedFile;
  * <p>The files are <em>dated</em> if the source states their order, or if their names differ only
  * in numbers. Those of all folders then go by their times. Otherwise the dump comes first and
  * deletions last, and what would need their times is refused.
+ *
+ * <p>A file may undo any that was loaded before it. So a dated file is loaded again if an older one
+ * has had a later turn.
  */
 public final class FeedFiles {
   /** The marks of so many files that have gone stay, in case the files come back. */
@@ -44,21 +48,18 @@ public final class FeedFiles {
   /**
    * What the cluster keeps of a file.
    *
-   * @param era names the load of the dump that came last before it, or of itself if it is a dump
+   * @param turn counts the source's loads, and is 0 for a file that has had none
    */
-  private record Mark(String content, String time, String era) {
+  private record Mark(String content, String time, String series, long turn) {
     static Mark of(Map<String, String> marks, String name) {
       String[] parts = marks.getOrDefault(name, "").split("\\.", -1);
-      return parts.length == 3 ? new Mark(parts[0], parts[1], parts[2]) : new Mark("", "", "");
+      return parts.length == 4 && parts[3].matches("[0-9]{1,9}")
+          ? new Mark(parts[0], parts[1], parts[2], Long.parseLong(parts[3]))
+          : new Mark("", "", "", 0);
     }
 
     String text() {
-      return String.join(".", content, time, era);
-    }
-
-    /** A change of a dump's own time follows it. */
-    boolean follows(Mark dump) {
-      return FeedFile.compareTimes(time, dump.time) >= 0;
+      return String.join(".", content, time, series, Long.toString(turn));
     }
   }
 
@@ -68,6 +69,11 @@ public final class FeedFiles {
   private Set<String> present = Set.of();
   private boolean dated;
   private int place;
+
+  /** The latest turn of the files before that place, and of all files when they were listed. */
+  private long turnBefore;
+
+  private long listedAtTurn;
 
   public FeedFiles(Feed feed) {
     this.feed = feed;
@@ -82,13 +88,14 @@ public final class FeedFiles {
     }
     dated =
         feed.order() != null
-            || (files.stream().map(file -> NaturalOrder.series(file.stem())).distinct().count() == 1
+            || (files.stream().map(FeedFile::series).distinct().count() == 1
                 && !files.getFirst().time().isEmpty());
     if (dated) {
       files = sorted(files.stream(), file -> NaturalOrder.key(file.time()));
     }
     present = files.stream().map(FeedFile::mark).collect(Collectors.toSet());
     place = 0;
+    turnBefore = 0;
     return this;
   }
 
@@ -129,29 +136,71 @@ public final class FeedFiles {
 
   /** The next file that these marks lack. The marks have the oldest first. */
   public Optional<Due> next(Map<String, String> marks) throws IOException {
-    Mark holding = Mark.of(marks, FeedMarks.HOLDING);
+    Map<String, Mark> loaded = new HashMap<>();
+    marks.keySet().forEach(name -> loaded.put(name, Mark.of(marks, name)));
+    long lastTurn = loaded.values().stream().mapToLong(Mark::turn).max().orElse(0);
+    if (place == 0) {
+      listedAtTurn = lastTurn;
+      place = placeOfLoadedDump(marks);
+    }
+    List<Mark> all = List.copyOf(loaded.values());
+    loaded.keySet().removeAll(present);
     while (place < files.size()) {
       FeedFile file = files.get(place++);
-      Hashed bytes = hashed(file.path());
       Mark saved = Mark.of(marks, file.mark());
-      Mark mark = new Mark(bytes.hash, file.time(), holding.era);
-      if (file.kind() == Kind.DUMPS) {
-        String content = FeedMarks.of(file.name() + bytes.hash);
-        mark = new Mark(content, file.time(), FeedMarks.of(holding.era + content));
+      if (content(file).equals(saved.content) && !isOvertaken(file, saved, loaded)) {
+        turnBefore = Math.max(turnBefore, saved.turn);
+        continue;
       }
-      // A dump that was loaded after a change, but is older, has undone it.
-      boolean wiped =
-          !saved.era.equals(holding.era) && !holding.era.isEmpty() && mark.follows(holding);
-      if (wiped || !mark.content.equals(saved.content)) {
-        requireItsTurn(file, marks);
-        if (file.kind() == Kind.DUMPS && feed.folders().size() > 1) {
-          requireNewerChanges(file, mark, marks);
-        }
-        return Optional.of(
-            new Due(file.kind(), file.path(), bytes.watched, step(file, mark, marks)));
+      requireItsTurn(file, marks);
+      if (file.kind() != Kind.DUMPS) {
+        requireNewerFiles(file, saved, all, loaded.values());
+      } else if (feed.folders().size() > 1) {
+        requireNewerChanges(file, marks);
       }
+      turnBefore = lastTurn + 1;
+      Mark mark = new Mark(content(file), file.time(), file.series(), turnBefore);
+      return Optional.of(
+          new Due(file.kind(), file.path(), hashed(file.path()).watched, step(file, mark, marks)));
     }
     return Optional.empty();
+  }
+
+  /** The files before a dump that is loaded have nothing to add to it. */
+  private int placeOfLoadedDump(Map<String, String> marks) throws IOException {
+    for (int at = 0; at < files.size(); at++) {
+      FeedFile file = files.get(at);
+      if (file.kind() == Kind.DUMPS && content(file).equals(Mark.of(marks, file.mark()).content)) {
+        return at;
+      }
+    }
+    return 0;
+  }
+
+  private String content(FeedFile file) throws IOException {
+    String hash = hashed(file.path()).hash;
+    return file.kind() == Kind.DUMPS ? FeedMarks.of(file.name() + hash) : hash;
+  }
+
+  /** Whether an older file, which may have gone since, was loaded after this one. */
+  private boolean isOvertaken(FeedFile file, Mark saved, Map<String, Mark> gone) {
+    if (!dated || saved.turn < turnBefore) {
+      return dated;
+    }
+    for (Map.Entry<String, Mark> each : gone.entrySet()) {
+      Mark other = each.getValue();
+      if (other.turn > saved.turn && isComparable(file, other)) {
+        int order = FeedFile.compareTimes(other.time, file.time());
+        if (order < 0 || (order == 0 && each.getKey().equals(FeedMarks.HOLDING))) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  private boolean isComparable(FeedFile file, Mark other) {
+    return feed.order() != null || other.series.equals(file.series());
   }
 
   /** Whether the source's records are MARC, by its format or the names of its files of records. */
@@ -174,7 +223,7 @@ public final class FeedFiles {
   private void requireItsTurn(FeedFile file, Map<String, String> marks) {
     for (FeedFile later : dated ? List.<FeedFile>of() : files.subList(place, files.size())) {
       if (later.kind() != file.kind()
-          && later.looksOlderThan(file)
+          && later.looksOlderThan(file.time())
           && !marks.containsKey(later.mark())) {
         throw Failure.badInput(
             "the names do not tell whether %s comes before %s%s"
@@ -183,8 +232,39 @@ public final class FeedFiles {
     }
   }
 
+  /** A mended or late file undoes newer ones, so it is refused unless they can follow again. */
+  private void requireNewerFiles(FeedFile file, Mark saved, List<Mark> all, Collection<Mark> gone) {
+    for (Mark other : dated ? gone : all) {
+      if (other.turn == 0 || other.turn > listedAtTurn || other.equals(saved)) {
+        continue;
+      }
+      if (!isComparable(file, other)) {
+        if (file.looksOlderThan(other.time)) {
+          throw notKnownToBeLast(file, other);
+        }
+        continue;
+      }
+      int order = FeedFile.compareTimes(file.time(), other.time);
+      boolean mended = saved.turn > 0 && saved.turn < other.turn;
+      if (order < 0 || (order == 0 && mended && dated)) {
+        throw dated
+            ? Failure.badInput(
+                ("%s would undo a newer file that has left its folder (that of %s); put that back,"
+                        + " or give this one a later name if it is the newest")
+                    .formatted(file.name(), other.time))
+            : notKnownToBeLast(file, other);
+      }
+    }
+  }
+
+  private static Failure notKnownToBeLast(FeedFile file, Mark other) {
+    return Failure.badInput(
+        "the names do not tell whether %s comes before the loaded file of %s%s"
+            .formatted(file.name(), other.time, STATE_THE_ORDER));
+  }
+
   /** A dump undoes the changes that were loaded before it, so the newer ones must follow again. */
-  private void requireNewerChanges(FeedFile dump, Mark mark, Map<String, String> marks) {
+  private void requireNewerChanges(FeedFile dump, Map<String, String> marks) {
     List<String> loaded = changes(marks).toList();
     if (!dated && !loaded.isEmpty()) {
       throw Failure.badInput(
@@ -195,7 +275,8 @@ public final class FeedFiles {
         loaded.stream()
             .filter(name -> !present.contains(name))
             .map(name -> Mark.of(marks, name))
-            .filter(change -> change.follows(mark))
+            // A change of a dump's own time follows it.
+            .filter(change -> FeedFile.compareTimes(change.time, dump.time()) >= 0)
             .toList();
     if (!gone.isEmpty()) {
       throw Failure.badInput(

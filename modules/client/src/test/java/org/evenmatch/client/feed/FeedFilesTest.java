@@ -32,7 +32,68 @@ class FeedFilesTest {
     assertThat(due()).isEmpty();
     put(Kind.CHANGES, "x", "c1.csv", "c10.csv");
     put(Kind.CHANGES, "mended", "c9.csv");
-    assertThat(due()).containsExactly("c1.csv", "c9.csv");
+    assertThat(due()).containsExactly("c1.csv", "c9.csv", "c10.csv");
+    assertThat(due()).isEmpty();
+  }
+
+  @Test
+  void newerFilesFollowALateOneEvenAfterABreak() throws IOException {
+    put(Kind.CHANGES, "x", "3.csv");
+    put(Kind.DELETIONS, "x", "4.txt");
+    assertThat(due()).hasSize(2);
+    put(Kind.CHANGES, "x", "2.csv");
+    marks.putAll(list().next(marks).orElseThrow().marks());
+    Files.delete(temp.resolve("CHANGES/2.csv"));
+    assertThat(due()).containsExactly("3.csv", "4.txt");
+    assertThat(due()).isEmpty();
+  }
+
+  @Test
+  void aChangeNeverUndoesNewerOnesThatHaveLeftTheirFolder() throws IOException {
+    put(Kind.CHANGES, "x", "9.csv", "10.csv");
+    put(Kind.DELETIONS, "x", "9.txt");
+    assertThat(due()).hasSize(3);
+    Files.delete(temp.resolve("CHANGES/10.csv"));
+    put(Kind.CHANGES, "mended", "9.csv");
+    assertThatThrownBy(this::due).hasMessageContainingAll("9.csv would undo", "that of 10");
+    put(Kind.CHANGES, "x", "10.csv");
+    Files.delete(temp.resolve("DELETIONS/9.txt"));
+    assertThatThrownBy(this::due).hasMessageContainingAll("9.csv would undo", "that of 9");
+    put(Kind.DELETIONS, "x", "9.txt");
+    assertThat(due()).containsExactly("9.csv", "9.txt", "10.csv");
+  }
+
+  @Test
+  void aChangeFromBeforeTheLoadedDumpWaitsUntilAnEarlierDumpIsTheLast() throws IOException {
+    put(Kind.DUMPS, "x", "1.csv", "3.csv");
+    assertThat(due()).containsExactly("3.csv");
+    put(Kind.CHANGES, "x", "2.csv");
+    assertThat(due()).isEmpty();
+    Files.delete(temp.resolve("DUMPS/3.csv"));
+    assertThat(due()).containsExactly("1.csv", "2.csv");
+  }
+
+  @Test
+  void aLateFileAmongOtherNamesNeedsAnOrder() throws IOException {
+    put(Kind.CHANGES, "x", "changed_02.csv");
+    put(Kind.DELETIONS, "x", "gone_02.txt");
+    assertThat(due()).hasSize(2);
+    put(Kind.CHANGES, "x", "changed_03.csv");
+    assertThat(due()).containsExactly("changed_03.csv");
+    put(Kind.CHANGES, "x", "new_01.csv");
+    assertThatThrownBy(this::due).hasMessageContaining("whether new_01.csv comes before");
+    order = Pattern.compile("[0-9]+");
+    assertThat(due())
+        .containsExactly("new_01.csv", "changed_02.csv", "gone_02.txt", "changed_03.csv");
+  }
+
+  @Test
+  void aFileWithoutNumbersIsNewWhenItsBytesAre() throws IOException {
+    put(Kind.CHANGES, "x", "changes.csv");
+    put(Kind.DELETIONS, "x", "gone.txt");
+    assertThat(due()).hasSize(2);
+    put(Kind.CHANGES, "y", "changes.csv");
+    assertThat(due()).containsExactly("changes.csv");
   }
 
   @Test
