@@ -2,11 +2,13 @@ package org.evenmatch.catalogue;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.Spliterator;
 import java.util.Spliterators;
 import java.util.TreeMap;
@@ -226,7 +228,9 @@ public final class PublishedEntities {
    * members, and the publication lacks them.
    */
   public Optional<Entity> entity(LastingId id) {
-    for (LastingId current = id; current != null; ) {
+    // After a revert, ids whose members have all gone can lead to each other.
+    Set<LastingId> passed = new HashSet<>();
+    for (LastingId current = id; current != null && passed.add(current); ) {
       Iterator<ByteSlice> rest = entities().find(files, current.key()).iterator();
       if (!rest.hasNext()) {
         requireLastMembers(id);

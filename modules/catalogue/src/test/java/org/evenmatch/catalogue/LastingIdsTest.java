@@ -15,6 +15,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.evenmatch.catalogue.export.MergeFlow;
@@ -30,6 +31,7 @@ import org.evenmatch.table.KeyedRow;
 import org.evenmatch.table.SortedTableWriter;
 import org.evenmatch.table.TableLayout;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -195,6 +197,23 @@ class LastingIdsTest {
     real.load("a", List.of(new TestSnapshots.Row("a:1", null)));
     real.publish(100);
     assertThat(real.latest().entity(reverted)).as("a night later").isEmpty();
+  }
+
+  @Test
+  @Timeout(value = 2, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void idsThatLeadToEachOtherAfterARevertHaveNoSuccessor() {
+    TestCatalogue real = new TestCatalogue(scratch, 1 << 20);
+    real.load("a", IntStream.range(0, 3).mapToObj(i -> TestCatalogue.row("a:" + i, i, 0)).toList());
+    real.publish(100);
+    LastingId gone = real.latest().entityOf("a:0").orElseThrow();
+    real.load("a", List.of(new TestSnapshots.Row("a:0", null), new TestSnapshots.Row("a:1", null)));
+    real.publish(100);
+    real.become(real.catalogue.revert(real.catalogue.lastNumber(), null, 0));
+    real.load("a", List.of(TestCatalogue.row("a:0", 0, 0), TestCatalogue.row("a:1", 0, 0)));
+    real.publish(100);
+    real.revertTo(2);
+
+    assertThat(real.latest().entity(gone)).isEmpty();
   }
 
   @Test
