@@ -92,6 +92,10 @@ public final class BucketFiles extends FileSystemProvider {
     if (named.filter(object -> object.size() > 0).isEmpty()) {
       found.addAll(store.listWithMarkers(url.asFolder()));
     }
+    if (url.isFolder() && found.isEmpty()) {
+      // A bucket has no trace of a folder whose files have all gone.
+      found.add(new ObjectStore.Entry(url.key(), 0, ""));
+    }
     found.forEach(object -> files.objects.put(url.bucket() + "/" + object.key(), object));
     for (ObjectStore.Entry object : found) {
       String name = url.bucket() + "/" + object.key();

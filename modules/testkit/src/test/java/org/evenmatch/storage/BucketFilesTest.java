@@ -17,6 +17,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.commons.io.function.Uncheck;
 import org.evenmatch.base.Failure;
 import org.evenmatch.format.input.InputFolders;
@@ -96,6 +97,15 @@ final class BucketFilesTest {
 
     assertThatThrownBy(() -> InputFolders.files(open("dump")))
         .hasMessageContaining("its writer has not finished");
+  }
+
+  @Test
+  void aFolderWithoutObjectsIsEmpty() throws IOException {
+    try (Stream<Path> inside = Files.list(open("gone/"))) {
+      assertThat(inside).isEmpty();
+    }
+    assertThatThrownBy(() -> InputFolders.files(open("gone/")))
+        .hasMessage("s3://bucket/gone is a folder without files of records");
   }
 
   @Test
