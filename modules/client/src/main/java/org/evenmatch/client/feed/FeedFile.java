@@ -1,6 +1,7 @@
 package org.evenmatch.client.feed;
 
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
@@ -20,7 +21,10 @@ import org.jspecify.annotations.Nullable;
 record FeedFile(Kind kind, Path path, String name, String series, String time) {
   private static final int LONGEST_TIME = 64;
   private static final Pattern NUMBER = Pattern.compile("[0-9]+");
-  private static final Pattern EXTENSIONS = Pattern.compile("(\\.[A-Za-z][A-Za-z0-9]{0,7}){1,3}$");
+
+  /** Any other part with digits may tell the time, as in lib1.D260105.csv. */
+  private static final Pattern EXTENSIONS =
+      Pattern.compile("(?i)(\\.([a-z]{1,8}|bz2|mrk8|utf8|marc8|marc21)){1,3}$");
 
   static FeedFile of(Kind kind, Path path, @Nullable Pattern order) {
     String name = String.valueOf(path.getFileName());
@@ -42,6 +46,21 @@ record FeedFile(Kind kind, Path path, String name, String series, String time) {
 
   static int compareTimes(String one, String other) {
     return NaturalOrder.key(one).compareTo(NaturalOrder.key(other));
+  }
+
+  /**
+   * Whether the first numbers that differ may be dates of two forms, such as a month and a day. A
+   * counter grows by one digit, and a time of day may follow a whole date.
+   */
+  boolean mayDifferInForm(FeedFile other) {
+    String[] own = time.split("-", -1);
+    String[] others = other.time.split("-", -1);
+    int at = Arrays.mismatch(own, others);
+    if (at < 0 || at >= Math.min(own.length, others.length)) {
+      return false;
+    }
+    int shorter = Math.min(own[at].length(), others[at].length());
+    return shorter >= 4 && shorter < 8 && Math.abs(own[at].length() - others[at].length()) > 1;
   }
 
   /** Whether its numbers are lower, as far as both names have numbers of the same lengths. */

@@ -92,11 +92,23 @@ public final class FeedFiles {
                 && !files.getFirst().time().isEmpty());
     if (dated) {
       files = sorted(files.stream(), file -> NaturalOrder.key(file.time()));
+      requireOneForm();
     }
     present = files.stream().map(FeedFile::mark).collect(Collectors.toSet());
     place = 0;
     turnBefore = 0;
     return this;
+  }
+
+  private void requireOneForm() {
+    for (int at = 1; at < files.size(); at++) {
+      if (files.get(at - 1).mayDifferInForm(files.get(at))) {
+        throw Failure.badInput(
+            ("the times of %s and %s have different lengths; say which digits they share, as in"
+                    + " order: '[0-9]{6}', or rename them")
+                .formatted(files.get(at - 1).name(), files.get(at).name()));
+      }
+    }
   }
 
   private List<FeedFile> files(Kind kind, Function<String, Path> opener) throws IOException {

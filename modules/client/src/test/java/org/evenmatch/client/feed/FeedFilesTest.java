@@ -88,6 +88,23 @@ class FeedFilesTest {
   }
 
   @Test
+  void aDateBetweenDotsIsNoExtension() throws IOException {
+    put(Kind.CHANGES, "x", "lib1.D260101.csv", "lib1.D260103.csv.bz2");
+    put(Kind.DELETIONS, "x", "lib1.D260102.txt");
+    assertThat(due())
+        .containsExactly("lib1.D260101.csv", "lib1.D260102.txt", "lib1.D260103.csv.bz2");
+  }
+
+  @Test
+  void monthsBesideDaysNeedAnOrder() throws IOException {
+    put(Kind.DUMPS, "x", "c_202602.csv");
+    put(Kind.CHANGES, "x", "c_20260102.csv", "c_20260202.csv");
+    assertThatThrownBy(this::due).hasMessageContaining("have different lengths");
+    order = Pattern.compile("[0-9]{6}");
+    assertThat(due()).containsExactly("c_20260102.csv", "c_202602.csv", "c_20260202.csv");
+  }
+
+  @Test
   void aFileWithoutNumbersIsNewWhenItsBytesAre() throws IOException {
     put(Kind.CHANGES, "x", "changes.csv");
     put(Kind.DELETIONS, "x", "gone.txt");
