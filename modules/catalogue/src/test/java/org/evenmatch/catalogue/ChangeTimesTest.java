@@ -3,6 +3,9 @@ package org.evenmatch.catalogue;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.evenmatch.catalogue.TestCatalogue.row;
 
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -12,9 +15,12 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.evenmatch.catalogue.export.MergeFlow;
+import org.evenmatch.catalogue.export.MergedExport;
 import org.evenmatch.catalogue.read.EntityListing;
 import org.evenmatch.dataset.TestSnapshots;
 import org.evenmatch.files.FileRef;
+import org.evenmatch.format.output.TableFormat;
 import org.evenmatch.table.ByteSlice;
 import org.evenmatch.table.HashSpan;
 import org.evenmatch.table.KeyedRow;
@@ -128,6 +134,51 @@ class ChangeTimesTest {
         .hasSize(2)
         .anyMatch(item -> item.id().equals(left) && item.members() == 0);
     assertThat(test.catalogue.history(test.files).shapeOf(1)).isEqualTo(edition.shape());
+  }
+
+  @Test
+  void allRecordsFollowAPublicationWhoseShapeIsNotKnown() throws IOException {
+    TestCatalogue test = new TestCatalogue(scratch, 1 << 20);
+    test.load("a", List.of(row("a:1", 1, 0), row("a:2", 2, 0)));
+    test.publish(100);
+    test.load("a", List.of(row("a:1", 1, 1)));
+    test.publish(100);
+    assertThat(mergedSince(test, 1)).hasLineCount(1);
+
+    PublicationInfo next = test.catalogue.latest();
+    CatalogueFile.Changes changes = next.readChanges(test.files);
+    PublicationInfo older =
+        new PublicationInfo(
+            next.number(),
+            next.time(),
+            next.job(),
+            null,
+            next.records(),
+            next.entities(),
+            next.counts(),
+            new CatalogueFile.Changes(changes.rows(), changes.sources(), null).save(test.files),
+            false,
+            next.total());
+    List<PublicationInfo> both = List.of(test.catalogue.publications().getFirst(), older);
+    test.catalogue = new Catalogue("d", 1, both, test.catalogue.editions(), Archive.NONE);
+
+    assertThat(mergedSince(test, 1)).hasLineCount(2);
+  }
+
+  private static String mergedSince(TestCatalogue test, long since) throws IOException {
+    MergedExport.Stored stored =
+        (MergedExport.Stored)
+            test.run(
+                MergeFlow.ofPublished(
+                    test.catalogue,
+                    test.publishedSnapshot(),
+                    since,
+                    null,
+                    List.of(),
+                    TableFormat.JSONL));
+    ByteArrayOutputStream out = new ByteArrayOutputStream();
+    new MergedExport(test.files, stored, TableFormat.JSONL).write(0, stored.parts(), out);
+    return out.toString(StandardCharsets.UTF_8);
   }
 
   private static List<TestSnapshots.Row> randomRows(int count, SplittableRandom random) {

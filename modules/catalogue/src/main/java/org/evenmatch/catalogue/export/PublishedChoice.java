@@ -15,6 +15,7 @@ import org.evenmatch.catalogue.publish.PublishStages;
 import org.evenmatch.files.FileSource;
 import org.evenmatch.job.JobFile;
 import org.evenmatch.job.JobSpec;
+import org.evenmatch.job.Placeholders;
 import org.evenmatch.table.ShardRange;
 import org.evenmatch.task.FlowContext;
 import org.evenmatch.task.Stage;
@@ -137,7 +138,19 @@ final class PublishedChoice extends EntityChoice {
       return catalogue.changeTimes(files).floor() > catalogue.history(files).get(earlier).time();
     }
     TableShape shape = catalogue.history(files).shapeOf(earlier);
-    return shape != null && !plan.placeholders().equals(shape.placeholders());
+    return shape == null
+        ? mayHaveHadPlaceholders(files)
+        : !plan.placeholders().equals(shape.placeholders());
+  }
+
+  /** Releases that stored no shapes let no value give way, so only this one's exports can have. */
+  private boolean mayHaveHadPlaceholders(FileSource files) {
+    return catalogue.editions().stream()
+        .map(edition -> PublishedEntities.open(files, edition))
+        .anyMatch(
+            edition ->
+                edition.shape() != null
+                    || !Placeholders.rules(JobFile.parse(edition.jobFile())).isEmpty());
   }
 
   /** Why changes in Parquet with these lists would not fit the reader's table, or null. */
