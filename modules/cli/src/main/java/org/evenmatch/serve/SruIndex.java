@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.regex.Pattern;
+import org.evenmatch.record.Text;
 
 /** What SRU can search. Each index reads fields that come from no private note. */
 enum SruIndex {
@@ -22,6 +23,9 @@ enum SruIndex {
   KEYWORDS("Title, names or a number", "title names", "cql.serverChoice cql.keywords cql.anywhere");
 
   private static final Pattern NUMBER_LIKE = Pattern.compile("[A-Za-z]{0,3}[0-9][0-9Xx-]{5,}");
+
+  /** A sign between letters, which the index takes for a break between words. */
+  private static final Pattern JOINED = Pattern.compile("\\p{L}[^\\p{L}\\p{M}\\p{N}'’]+\\p{L}");
 
   final String title;
   private final String fields;
@@ -59,10 +63,10 @@ enum SruIndex {
         Set.of("=", "scr").contains(plain)
             || (!ofWords && Set.of("==", "exact", "adj").contains(plain));
     // The index knows no order of words, which one word does not need.
-    List<String> words = Pattern.compile("\\s+").splitAsStream(term).filter(this::isWord).toList();
+    List<String> words = Text.words(term).filter(this::isWord).toList();
     if (!whole
         && !Set.of("all", "any").contains(plain)
-        && !(plain.equals("adj") && words.size() == 1)) {
+        && !(plain.equals("adj") && words.size() == 1 && !JOINED.matcher(term).find())) {
       throw new SruDiagnostic(19, "Unsupported relation", relation);
     }
     if (words.isEmpty()) {

@@ -43,6 +43,7 @@ class SruSearchTest {
     "query=notes=a, 16",
     "query=title<a, 19",
     "query=title adj %22a b%22, 19",
+    "query=title adj dog-bites, 19",
     "query=title=/stem a, 20",
     "query=title=%22%22, 27",
     "query=a*, 28",
@@ -60,6 +61,12 @@ class SruSearchTest {
   })
   void aRequestGetsItsDiagnostic(String query, int number) {
     assertThat(XmlAnswer.of(sru, query).text("uri")).isEqualTo("info:srw/diagnostic/1/" + number);
+  }
+
+  @Test
+  void anyWhiteSpacePartsTheWordsOfATerm() {
+    XmlAnswer.of(sru, "query=" + URLEncoder.encode("title any \"こころ\u3000雪国\"", UTF_8));
+    assertThat(catalogue.lastQuery).containsExactly("title=こころ", "title=雪国", "or");
   }
 
   @Test
