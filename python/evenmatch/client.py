@@ -17,7 +17,7 @@ from .connection import Connection, EvenmatchError, Form
 _WAIT_SECONDS = 20
 
 # Its text, or a dictionary.
-JobFile = str | Mapping[str, Any]
+JobFile = str | bytes | Mapping[str, Any]
 
 
 class Client:
@@ -251,6 +251,8 @@ def _warn(answer: Mapping[str, Any], stacklevel: int) -> None:
 
 
 def job_text(job: JobFile) -> bytes:
+    if isinstance(job, bytes):
+        return job
     return (job if isinstance(job, str) else json.dumps(dict(job), ensure_ascii=False)).encode()
 
 

@@ -64,6 +64,8 @@ def dedupe(
         return names.append_column("entity_id", labels)
 
     records = rows.drop_columns(names.column_names).append_column(_ROW, _numbers(len(rows)))
+    if job is not None and not any(name.strip().lower() == "id" for name in records.column_names):
+        records = records.append_column("id", _as_text(names[id]))
     lists = [records]
     if sources is not None:
         lists = [records.filter(pc.equal(sources, each)) for each in pc.unique(sources)]

@@ -38,6 +38,17 @@ def test_rows_without_ids_are_numbered_and_warnings_are_shown():
     assert found.to_pydict() == {"id": [0, 1, 2], "entity_id": [0, 1, 0]}
 
 
+def test_a_job_reads_the_tables_ids():
+    job = {
+        "dataset": "d",
+        "fields": {"number": {"from": "id", "normalize": [{"prefix": 4}]}},
+        "blocking": [["number"]],
+        "compare": [{"field": "number", "levels": [{"exact": True, "weight": 3}]}],
+    }
+    found = dedupe({"id": ["4711-a", "4712-a", "4711-b"], "name": ["a", "b", "c"]}, job=job)
+    assert found["entity_id"].to_pylist() == ["4711-a", "4712-a", "4711-a"]
+
+
 @pytest.mark.parametrize("rows", [0, 1])
 def test_a_table_without_a_pair_of_rows_has_no_duplicates(rows):
     assert dedupe(PEOPLE.slice(0, rows)).to_pydict() == {"id": IDS[:rows], "entity_id": IDS[:rows]}
