@@ -1,7 +1,6 @@
 package org.evenmatch.cli;
 
 import java.io.IOException;
-import java.io.OutputStream;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -123,19 +122,19 @@ final class DedupeCommand implements Callable<Integer> {
     String given = jobText(formats);
     sources = naming.of(files);
     merged.check(List.copyOf(sources.keySet()));
-    try (ResultFolder folder = new ResultFolder(out);
+    try (ResultFolder folder = ResultFolder.of(out);
         Engine engine = Engine.open()) {
       // Its tasks would go on writing files until the process ends.
       Runtime.getRuntime().addShutdownHook(new Thread(() -> Uncheck.run(engine::close)));
       if (overrides != null) {
         OverrideTables.read(overrides, engine::addOverride);
       }
-      checkAndLoad(given, engine, folder.path().resolve("rejects.csv"));
+      checkAndLoad(given, engine, folder);
       warnOfAbsent(engine.absentFromOverrides());
       String yaml = given != null ? given : withoutJob(engine, formats);
-      Files.writeString(folder.path().resolve("job.yaml"), yaml);
+      folder.write("job.yaml", yaml);
       JobResult result = run(engine, yaml);
-      save(result, folder.path());
+      save(result, folder);
       merged.writeAndPublish(result, tableFormat(), folder);
       Report report = result.report();
       report.warnings().forEach(Display::warn);
@@ -214,10 +213,10 @@ final class DedupeCommand implements Callable<Integer> {
   }
 
   /** Reads the job file beside the records, so that its faults are refused at once. */
-  private void checkAndLoad(@Nullable String yaml, Engine engine, Path rejectsFile) {
+  private void checkAndLoad(@Nullable String yaml, Engine engine, ResultFolder folder) {
     try (ExecutorService thread = ComputeThreads.executor()) {
       try {
-        Future<?> loaded = thread.submit(() -> Uncheck.run(() -> load(engine, rejectsFile)));
+        Future<?> loaded = thread.submit(() -> Uncheck.run(() -> load(engine, folder)));
         if (yaml != null) {
           JobFile.parse(yaml).model().requireWeights();
         }
@@ -228,7 +227,7 @@ final class DedupeCommand implements Callable<Integer> {
     }
   }
 
-  private void load(Engine engine, Path rejectsFile) throws IOException {
+  private void load(Engine engine, ResultFolder folder) throws IOException {
     List<Reject> rejects = new ArrayList<>();
     engine.loadAll(
         naming.inputs(sources, input, skipUnreadable),
@@ -246,11 +245,11 @@ final class DedupeCommand implements Callable<Integer> {
           rejects.addAll(loaded.rejects());
         });
     if (skipUnreadable) {
-      try (SideTable list = new SideTable(rejectsFile, List.of(), tableFormat())) {
-        list.publish(
-            LoadCommand.REJECT_COLUMNS,
-            rejects.stream().map(r -> List.of(r.file(), r.position(), r.cause())).toList());
-      }
+      List<List<String>> rows =
+          rejects.stream().map(r -> List.of(r.file(), r.position(), r.cause())).toList();
+      folder.write(
+          "rejects.csv",
+          out -> SideTable.write(tableFormat(), LoadCommand.REJECT_COLUMNS, rows, out));
     }
   }
 
@@ -270,18 +269,24 @@ final class DedupeCommand implements Callable<Integer> {
     return spreadsheet ? TableFormat.SPREADSHEET : TableFormat.CSV;
   }
 
-  private void save(JobResult result, Path folder) throws IOException {
+  private void save(JobResult result, ResultFolder folder) throws IOException {
     TableFormat format = tableFormat();
-    try (OutputStream matches = Files.newOutputStream(folder.resolve("matches.csv"));
-        OutputStream entities = Files.newOutputStream(folder.resolve("entities.csv"))) {
-      // One thread writes the pairs, and would leave the other cores idle.
-      List<Runnable> tables =
-          List.of(
-              () -> result.writePairs(result.threshold(), format, matches),
-              () -> result.writeEntities(result.threshold(), format, entities));
-      Parallel.run(
-          tables, MemoryPlan.streamsAtOnce(Runtime.getRuntime().maxMemory(), tables.size()));
-    }
-    Files.writeString(folder.resolve("report.json"), Json.pretty(result.report()));
+    // One thread writes the pairs, and would leave the other cores idle.
+    List<Runnable> tables =
+        List.of(
+            () ->
+                Uncheck.run(
+                    () ->
+                        folder.write(
+                            "matches.csv",
+                            out -> result.writePairs(result.threshold(), format, out))),
+            () ->
+                Uncheck.run(
+                    () ->
+                        folder.write(
+                            "entities.csv",
+                            out -> result.writeEntities(result.threshold(), format, out))));
+    Parallel.run(tables, MemoryPlan.streamsAtOnce(Runtime.getRuntime().maxMemory(), tables.size()));
+    folder.write("report.json", Json.pretty(result.report()));
   }
 }

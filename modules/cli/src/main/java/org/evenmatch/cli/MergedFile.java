@@ -1,9 +1,6 @@
 package org.evenmatch.cli;
 
 import java.io.IOException;
-import java.io.OutputStream;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.evenmatch.base.Failure;
@@ -57,22 +54,25 @@ final class MergedFile {
       folder.publish();
       return;
     }
-    OutputFormat chosen =
+    OutputFormat named =
         format != null
             ? OutputFormat.named(format)
             : result.hasOriginals() ? new OutputFormat.Marc(MarcFormat.MARC) : usual;
-    chosen = chosen == TableFormat.CSV ? usual : chosen;
-    Path file = folder.path().resolve("merged" + chosen.extension());
+    OutputFormat chosen = named == TableFormat.CSV ? usual : named;
+    String file = "merged" + chosen.extension();
     String refusal = null;
-    try (OutputStream out = Files.newOutputStream(file)) {
+    try {
       // Adapting an original loses nothing, unlike a brief record in place of a table's row.
-      result.writeMerged(result.threshold(), prefer, result.hasOriginals(), chosen, out);
+      folder.write(
+          file,
+          out ->
+              result.writeMerged(result.threshold(), prefer, result.hasOriginals(), chosen, out));
     } catch (Failure failure) {
       if (failure.kind() != Failure.Kind.BAD_INPUT) {
         throw failure;
       }
-      Files.delete(file);
-      refusal = file.getFileName() + " is left out: " + failure.getMessage();
+
+      refusal = file + " is left out: " + failure.getMessage();
     }
     folder.publish();
     if (refusal != null && asked) {

@@ -1,6 +1,7 @@
 package org.evenmatch.cli;
 
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -19,19 +20,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class SideTable implements AutoCloseable {
   private final Path name;
-  private final TableFormat csv;
 
   /** Null for one of the {@link OpenOutputs}, which is written directly. */
   private final @Nullable AtomicOutput output;
 
   /** Refuses a name that cannot be written, or that is an input's, before the work is done. */
   SideTable(Path name, List<Path> inputs) throws IOException {
-    this(name, inputs, TableFormat.CSV);
-  }
-
-  /** The same, with another form of CSV. */
-  SideTable(Path name, List<Path> inputs, TableFormat csv) throws IOException {
-    this.csv = csv;
     if (Files.isRegularFile(name)) {
       for (Path input : inputs.stream().flatMap(SideTable::filesOf).toList()) {
         if (OpenOutputs.isSame(name, input)) {
@@ -55,22 +49,24 @@ final class SideTable implements AutoCloseable {
   }
 
   void publish(List<String> columns, List<List<String>> rows) throws IOException {
-    TableFormat format =
-        TableFormat.find(name.toString()).filter(named -> named != TableFormat.CSV).orElse(csv);
+    TableFormat format = TableFormat.find(name.toString()).orElse(TableFormat.CSV);
     TableOutput.writeFile(
-        out -> {
-          RowWriter writer = format.open(columns, null, out);
-          for (List<String> row : rows) {
-            row.forEach(writer::text);
-            writer.endRow();
-          }
-          writer.finish();
-        },
+        out -> write(format, columns, rows, out),
         output == null ? OpenOutputs.open(name) : Files.newOutputStream(output.path()),
         name);
     if (output != null) {
       output.publish();
     }
+  }
+
+  static void write(
+      TableFormat format, List<String> columns, List<List<String>> rows, OutputStream out) {
+    RowWriter writer = format.open(columns, null, out);
+    for (List<String> row : rows) {
+      row.forEach(writer::text);
+      writer.endRow();
+    }
+    writer.finish();
   }
 
   @Override

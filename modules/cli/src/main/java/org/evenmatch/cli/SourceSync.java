@@ -2,7 +2,6 @@ package org.evenmatch.cli;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -11,6 +10,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import org.apache.commons.io.function.IOSupplier;
 import org.evenmatch.base.Failure;
+import org.evenmatch.base.TemporaryFile;
 import org.evenmatch.cli.output.Display;
 import org.evenmatch.client.ApiCall;
 import org.evenmatch.client.ChangeSender;
@@ -19,7 +19,6 @@ import org.evenmatch.client.UploadBody;
 import org.evenmatch.client.feed.Feed;
 import org.evenmatch.client.feed.FeedFiles;
 import org.evenmatch.client.feed.Harvester;
-import org.evenmatch.embedded.TemporaryFolder;
 import org.evenmatch.format.Format;
 import org.evenmatch.format.ReadOptions;
 import org.jspecify.annotations.Nullable;
@@ -130,16 +129,13 @@ final class SourceSync {
     Map<String, String> parameters = new HashMap<>(feed.options().toParameters());
     parameters.remove("encoding");
     parameters.put("format", Format.MARCXML.label());
-    Harvester harvester = new Harvester(repository, feed, FIRST_PAUSE);
-    try (TemporaryFolder folder =
-        new TemporaryFolder(Path.of(System.getProperty("java.io.tmpdir")))) {
-      Harvester.Pages pages = fromFeed(() -> harvester.harvest(marks, full, folder.path()));
+    try (Harvester harvester = new Harvester(repository, feed, FIRST_PAUSE)) {
+      Harvester.Pages pages = fromFeed(() -> harvester.harvest(marks, full));
       if (!pages.files().isEmpty()) {
         ApiCall call =
             batch(ReadOptions.fromParameters(parameters::get), pages.dump())
                 .with("unfinished", pages.dump() && pages.mayLack() ? "true" : null);
-        JsonNode receipt =
-            send(call, pages.marks(), new UploadBody(pages.files()).withoutFolders());
+        JsonNode receipt = send(call, pages.marks(), UploadBody.of(pages.files()));
         report(pages.dump() ? "whole harvest" : "harvest", LoadCommand.summary(receipt), receipt);
       }
       pages.warnings().forEach(warning -> Display.warn(feed.source() + ": " + warning));
@@ -175,6 +171,8 @@ final class SourceSync {
   private static <T> T fromFeed(IOSupplier<T> read) {
     try {
       return read.get();
+    } catch (TemporaryFile.Fault fault) {
+      throw fault;
     } catch (Failure failure) {
       throw Failure.badInput(failure.getMessage());
     } catch (IOException | UncheckedIOException e) {

@@ -2,12 +2,9 @@ package org.evenmatch.client;
 
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
-import java.nio.file.StandardOpenOption;
 import java.util.function.Supplier;
 import org.evenmatch.base.Failure;
+import org.evenmatch.base.TemporaryFile;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +16,7 @@ final class ReplayableInput implements AutoCloseable {
 
   private final Supplier<InputStream> opener;
   private @Nullable InputStream pipe;
-  private volatile @Nullable FileChannel copy;
+  private final TemporaryFile copy = TemporaryFile.ofClient(0);
   private volatile boolean whole = true;
   private volatile long taken;
 
@@ -51,13 +48,13 @@ final class ReplayableInput implements AutoCloseable {
     };
   }
 
-  private int readKept(long position, byte[] bytes, int from, int length) throws IOException {
-    FileChannel kept = copy;
-    if (!whole || kept == null) {
+  private int readKept(long position, byte[] bytes, int from, int length) {
+    if (!whole) {
       throw Failure.notNow("the upload broke off, and the pipe is too long to send again");
     }
-    return kept.read(
-        ByteBuffer.wrap(bytes, from, (int) Math.min(length, taken - position)), position);
+    int count = (int) Math.min(length, taken - position);
+    copy.read(position, bytes, from, count);
+    return count;
   }
 
   private synchronized int readAt(long position, byte[] bytes, int from, int length)
@@ -70,7 +67,7 @@ final class ReplayableInput implements AutoCloseable {
     }
     int count = pipe.read(bytes, from, length);
     if (count > 0) {
-      whole = whole && taken + count <= MOST_BYTES && keep(ByteBuffer.wrap(bytes, from, count));
+      whole = whole && taken + count <= MOST_BYTES && keep(bytes, from, count);
       taken += count;
       if (!whole) {
         close();
@@ -79,33 +76,18 @@ final class ReplayableInput implements AutoCloseable {
     return count;
   }
 
-  private boolean keep(ByteBuffer bytes) {
+  private boolean keep(byte[] bytes, int from, int length) {
     try {
-      FileChannel kept = copy;
-      if (kept == null) {
-        kept =
-            FileChannel.open(
-                Files.createTempFile("evenmatch-", ".spool"),
-                StandardOpenOption.READ,
-                StandardOpenOption.WRITE,
-                StandardOpenOption.DELETE_ON_CLOSE);
-        copy = kept;
-      }
-      while (bytes.hasRemaining()) {
-        kept.write(bytes);
-      }
+      copy.append(bytes, from, length);
       return true;
-    } catch (IOException _) {
+    } catch (TemporaryFile.Fault _) {
       return false;
     }
   }
 
   /** Takes no lock, as a sender may still be blocked on the pipe. */
   @Override
-  public void close() throws IOException {
-    FileChannel kept = copy;
-    if (kept != null) {
-      kept.close();
-    }
+  public void close() {
+    copy.close();
   }
 }

@@ -36,10 +36,14 @@ public final class UploadBody implements ApiCall.Body, AutoCloseable {
 
   private static final Duration NAP = Duration.ofMillis(10);
 
-  private record Part(Path file, Supplier<InputStream> bytes, @Nullable ReplayableInput spool) {
+  /** Bytes that are no file of their own. They can be opened any number of times. */
+  public record Held(String name, long size, Supplier<InputStream> bytes) {}
+
+  private record Part(
+      Path file, long size, Supplier<InputStream> bytes, @Nullable ReplayableInput spool) {
     static Part spooled(Path file, Supplier<InputStream> pipe) {
       ReplayableInput spool = new ReplayableInput(pipe);
-      return new Part(file, spool::replay, spool);
+      return new Part(file, 0, spool::replay, spool);
     }
   }
 
@@ -47,7 +51,7 @@ public final class UploadBody implements ApiCall.Body, AutoCloseable {
   private final List<Part> parts = new ArrayList<>();
   private List<String> names = List.of();
   private byte[] footer = new byte[0];
-  private boolean withFolders = true;
+  private boolean ofFiles = true;
   private volatile boolean sentWhole;
 
   /** Refuses a file that cannot be read, before anything is sent. A folder gives its files. */
@@ -69,7 +73,10 @@ public final class UploadBody implements ApiCall.Body, AutoCloseable {
                 && !file.startsWith("/dev/fd")
                 && !file.startsWith("/dev/stdin");
         WatchedFile input = watcher.apply(file);
-        parts.add(again ? new Part(file, input::open, null) : Part.spooled(file, input::open));
+        parts.add(
+            again
+                ? new Part(file, InputFolders.size(file), input::open, null)
+                : Part.spooled(file, input::open));
       }
     }
   }
@@ -81,24 +88,18 @@ public final class UploadBody implements ApiCall.Body, AutoCloseable {
     return upload;
   }
 
-  /** Sends the files' names without their folders, which mean nothing if they are temporary. */
-  public UploadBody withoutFolders() {
-    withFolders = false;
-    return this;
-  }
-
-  private String nameOf(Part part) {
-    return String.valueOf(withFolders ? part.file() : part.file().getFileName());
+  /** Such bytes, as files of their names. */
+  public static UploadBody of(List<Held> files) {
+    UploadBody upload = new UploadBody(List.of());
+    upload.ofFiles = false;
+    files.forEach(
+        file -> upload.parts.add(new Part(Path.of(file.name), file.size, file.bytes, null)));
+    return upload;
   }
 
   /** Whether a node would cut these files into many pieces, and send those to others. */
   boolean isLarge() {
-    return names.isEmpty()
-        && parts.stream()
-                .filter(part -> part.spool() == null)
-                .mapToLong(part -> InputFolders.size(part.file()))
-                .sum()
-            >= LARGE_BYTES;
+    return names.isEmpty() && parts.stream().mapToLong(Part::size).sum() >= LARGE_BYTES;
   }
 
   private boolean isBare() {
@@ -110,16 +111,14 @@ public final class UploadBody implements ApiCall.Body, AutoCloseable {
    * node need not wait for its end.
    */
   public ApiCall in(ApiCall call) {
-    if (isBare()
-        && parts.getFirst().spool() == null
-        && InputFolders.size(parts.getFirst().file()) >= LARGE_BYTES) {
+    if (isBare() && ofFiles && parts.getFirst().size() >= LARGE_BYTES) {
       try {
         footer = ParquetFooter.of(parts.getFirst().file());
       } catch (IOException e) {
         throw Failure.badInput("cannot read " + e.getMessage());
       }
     }
-    return call.with("file", isBare() ? nameOf(parts.getFirst()) : null)
+    return call.with("file", isBare() ? parts.getFirst().file().toString() : null)
         .with("footer_bytes", footer.length == 0 ? null : footer.length)
         .sending(this);
   }
@@ -161,7 +160,7 @@ public final class UploadBody implements ApiCall.Body, AutoCloseable {
               .formatted(
                   boundary,
                   ApiCall.escape(names.isEmpty() ? "file" : names.get(i)),
-                  ApiCall.escape(nameOf(part))));
+                  ApiCall.escape(part.file().toString())));
       copy(part, out);
       write(out, "\r\n");
     }

@@ -11,6 +11,7 @@ import java.util.function.Supplier;
 import org.apache.commons.io.function.Uncheck;
 import org.apache.commons.io.input.ProxyInputStream;
 import org.evenmatch.base.Failure;
+import org.evenmatch.base.TemporaryFile;
 import org.evenmatch.base.Waits;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.exception.SdkException;
@@ -28,12 +29,13 @@ final class BucketUpload extends OutputStream {
   static final int PART_BYTES = 84 << 20;
 
   private static final int MOST_PARTS = 10_000;
+  private static final int HEAP_BYTES = 8 << 20;
 
   private final S3Client s3;
   private final BucketUrl url;
   private final Duration stall;
   private final List<CompletedPart> parts = new ArrayList<>();
-  private final PartBuffer part = new PartBuffer();
+  private final TemporaryFile part = TemporaryFile.ofClient(HEAP_BYTES);
   private final int partBytes;
   private long size;
   private volatile long lastProgress;
@@ -64,11 +66,11 @@ final class BucketUpload extends OutputStream {
   @Override
   public void write(byte[] bytes, int from, int length) throws IOException {
     for (int done = 0; done < length; ) {
-      int count = Math.min(length - done, partBytes - part.size());
+      int count = (int) Math.min(length - done, partBytes - part.size());
       if (count == 0) {
         sendPart();
       }
-      part.write(bytes, from + done, count);
+      part.append(bytes, from + done, count);
       done += count;
     }
     size += length;
@@ -153,7 +155,7 @@ final class BucketUpload extends OutputStream {
   }
 
   private InputStream content() {
-    return new ProxyInputStream(Uncheck.get(part::read)) {
+    return new ProxyInputStream(part.open()) {
       @Override
       protected void afterRead(int count) {
         lastProgress = System.nanoTime();

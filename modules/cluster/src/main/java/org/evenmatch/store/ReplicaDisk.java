@@ -1,10 +1,10 @@
 package org.evenmatch.store;
 
+import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.Channels;
 import java.nio.channels.ClosedByInterruptException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -19,11 +19,10 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
-import org.apache.commons.io.IOUtils;
 import org.evenmatch.base.DiskSpace;
 import org.evenmatch.base.Failure;
-import org.evenmatch.base.NamelessFile;
 import org.evenmatch.base.SyncedFiles;
+import org.evenmatch.base.TemporaryFile;
 import org.evenmatch.files.FileNames;
 import org.evenmatch.membership.RecentTimes;
 import org.jspecify.annotations.Nullable;
@@ -233,13 +232,17 @@ final class ReplicaDisk {
     } catch (Failure _) {
       return source;
     }
-    FileChannel file = null;
+    TemporaryFile file = TemporaryFile.in(incoming, 0);
     try (source) {
-      file = NamelessFile.in(incoming);
-      source.transferTo(Channels.newOutputStream(file));
-      return Channels.newInputStream(file.position(0));
+      file.appendAll(source);
+      return new FilterInputStream(file.open()) {
+        @Override
+        public void close() {
+          file.close();
+        }
+      };
     } catch (IOException | Failure e) {
-      IOUtils.closeQuietly(file);
+      file.close();
       throw new Failure(Failure.Kind.NOT_NOW, "cannot take in a stream: " + e.getMessage(), e);
     }
   }

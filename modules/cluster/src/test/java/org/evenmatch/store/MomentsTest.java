@@ -1,6 +1,7 @@
 package org.evenmatch.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -9,6 +10,8 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.evenmatch.base.Failure;
+import org.evenmatch.base.OpenFiles;
 import org.evenmatch.base.Wire;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.membership.FakeCluster;
@@ -27,15 +30,19 @@ import org.evenmatch.security.Role;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 final class MomentsTest {
+  private Path disks;
   private StoreFixture fixture;
   private List<FileRef> files;
 
   /** Enough for several parts and lists. */
   @BeforeEach
   void fill(@TempDir Path dir) {
+    disks = dir;
     fixture = new StoreFixture(dir, 3, false);
     files =
         new Random(1)
@@ -87,6 +94,16 @@ final class MomentsTest {
   @Test
   void aLargeMomentArrivesWhole() throws IOException {
     assertArrives(fixture.store("n1").moments(), files.size());
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void aStateThatTheDiskHasChangedIsNotPassedOn() throws IOException {
+    try (Moments.Arriving moment = fixture.store("n1").moments().take("b")) {
+      OpenFiles.flip(disks, 100);
+      assertThatThrownBy(() -> moment.in().readNBytes(moment.head().stateBytes()))
+          .hasFieldOrPropertyWithValue("kind", Failure.Kind.NOT_NOW);
+    }
   }
 
   @Test

@@ -1,10 +1,9 @@
 package org.evenmatch.io;
 
 import com.dynatrace.hash4j.hashing.HashValue128;
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import org.evenmatch.base.CheckedTable;
 import org.evenmatch.dataset.index.RunSpool;
 import org.evenmatch.dataset.index.StrongHash;
 import org.evenmatch.format.OaiHeader;
@@ -34,8 +33,8 @@ final class RecordVersions implements AutoCloseable {
 
   private final Path scratch;
   private RunSpool spool;
-  private MemorySegment table = MemorySegment.NULL;
-  private long slots;
+  private CheckedTable table;
+  private long slots = FIRST_SLOTS;
   private long size;
   private long list = 1;
   private long repeatsInList;
@@ -45,6 +44,7 @@ final class RecordVersions implements AutoCloseable {
   RecordVersions(Path scratch) {
     this.scratch = scratch;
     spool = new RunSpool(scratch);
+    table = spool.allocate(slots * WORDS * Long.BYTES);
   }
 
   /** Notes a version, and returns false if a newer one has come. Of equals, the later one wins. */
@@ -110,30 +110,28 @@ final class RecordVersions implements AutoCloseable {
 
   private void grow() {
     try (RunSpool _ = spool) {
-      MemorySegment old = table;
+      CheckedTable old = table;
+      long end = slots * WORDS;
       spool = new RunSpool(scratch);
-      slots = Math.max(FIRST_SLOTS, 2 * slots);
+      slots *= 2;
       table = spool.allocate(slots * WORDS * Long.BYTES);
-      for (long at = 0; at < old.byteSize() / Long.BYTES; at += WORDS) {
-        if (word(old, at + SEEN) != 0) {
-          long slot = find(word(old, at + HASH), word(old, at + CHECK));
-          MemorySegment.copy(
-              old, at * Long.BYTES, table, slot * WORDS * Long.BYTES, WORDS * Long.BYTES);
+      for (long at = 0; at < end; at += WORDS) {
+        if (old.getLong(at + SEEN) != 0) {
+          long slot = find(old.getLong(at + HASH), old.getLong(at + CHECK));
+          for (int word = 0; word < WORDS; word++) {
+            set(slot, word, old.getLong(at + word));
+          }
         }
       }
     }
   }
 
   private long get(long slot, int word) {
-    return word(table, slot * WORDS + word);
+    return table.getLong(slot * WORDS + word);
   }
 
   private void set(long slot, int word, long value) {
-    table.setAtIndex(ValueLayout.JAVA_LONG_UNALIGNED, slot * WORDS + word, value);
-  }
-
-  private static long word(MemorySegment words, long index) {
-    return words.getAtIndex(ValueLayout.JAVA_LONG_UNALIGNED, index);
+    table.setLong(slot * WORDS + word, value);
   }
 
   @Override

@@ -1,25 +1,17 @@
 package org.evenmatch.api;
 
-import java.io.ByteArrayInputStream;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.channels.Channels;
-import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Supplier;
 import org.apache.commons.io.IOUtils;
-import org.apache.commons.io.input.BoundedInputStream;
-import org.evenmatch.base.DiskSpace;
 import org.evenmatch.base.Failure;
-import org.evenmatch.base.NamelessFile;
-import org.evenmatch.base.SyncedFiles;
+import org.evenmatch.base.TemporaryFile;
 import org.evenmatch.service.load.Datasets;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The files of a request, which can be read any number of times. Unless they are small, they lie in
@@ -37,15 +29,15 @@ final class CopiedFiles implements Closeable {
   record Entry(String name, long start, long length) {}
 
   private final List<Entry> entries = new ArrayList<>();
-  private final Path scratch;
+
   private final Runnable admission;
-  private byte[] small = {};
-  private @Nullable FileChannel copy;
+  private final TemporaryFile copy;
+  private boolean small = true;
 
   /** The admission may wait, and comes before the disk is used. */
   CopiedFiles(Path scratch, Runnable admission) {
     this.admission = admission;
-    this.scratch = scratch;
+    copy = TemporaryFile.in(scratch, SMALL_BYTES);
   }
 
   void addAll(Iterator<Datasets.File> files, long mostBytes, Supplier<Failure> tooLong)
@@ -53,15 +45,13 @@ final class CopiedFiles implements Closeable {
     long names = 0;
     while (files.hasNext()) {
       Datasets.File file = files.next();
-      long start = copy == null ? small.length : copy.position();
+      long start = copy.size();
       long length = append(file.bytes(), mostBytes - start + 1);
       if (start + length > mostBytes) {
         throw tooLong.get();
       }
       names += ENTRY_BYTES + file.name().length();
-      if (names > SMALL_BYTES && copy == null) {
-        copy = spill();
-      }
+      admitBeyondSmall(names);
       if (names > MOST_NAME_BYTES) {
         throw Failure.badInput(
             "the names of the request's files are over the limit of %d MiB; send an archive"
@@ -72,57 +62,38 @@ final class CopiedFiles implements Closeable {
   }
 
   private long append(InputStream bytes, long most) throws IOException {
-    try {
-      int first = 0;
-      if (copy == null) {
-        byte[] head = bytes.readNBytes((int) Math.min(most, SMALL_BYTES + 1 - small.length));
-        first = head.length;
-        small = Arrays.copyOf(small, small.length + first);
-        System.arraycopy(head, 0, small, small.length - first, first);
-        if (small.length <= SMALL_BYTES) {
-          return first;
-        }
-        copy = spill();
-      }
-      return first + IOUtils.copyLarge(bytes, Channels.newOutputStream(copy), 0, most - first);
-    } catch (IOException e) {
-      if (DiskSpace.ranOut(e)) {
-        throw new Failure(
-            Failure.Kind.DISK_FULL, "the disk has no room for the request's files", e);
-      }
-      throw e;
+    byte[] head =
+        bytes.readNBytes(
+            Math.clamp(SMALL_BYTES + 1 - copy.size(), 0, (int) Math.min(most, SMALL_BYTES + 1)));
+    admitBeyondSmall(copy.size() + head.length);
+    copy.append(head, 0, head.length);
+    if (copy.size() <= SMALL_BYTES) {
+      return head.length;
+    }
+    return head.length + IOUtils.copyLarge(bytes, copy.output(), 0, most - head.length);
+  }
+
+  private void admitBeyondSmall(long bytes) {
+    if (small && bytes > SMALL_BYTES) {
+      admission.run();
+      small = false;
     }
   }
 
-  private FileChannel spill() throws IOException {
-    admission.run();
-    copy = NamelessFile.in(SyncedFiles.restoreFolder(scratch));
-    Channels.newOutputStream(copy).write(small);
-    return copy;
-  }
-
   boolean areSmall() {
-    return copy == null;
+    return small;
   }
 
   List<Entry> entries() {
     return entries;
   }
 
-  /** Reads a file from its start. Only one may be read at a time. */
-  InputStream open(Entry file) throws IOException {
-    if (copy == null) {
-      return new ByteArrayInputStream(small, (int) file.start(), (int) file.length());
-    }
-    return BoundedInputStream.builder()
-        .setInputStream(Channels.newInputStream(copy.position(file.start())))
-        .setMaxCount(file.length())
-        .setPropagateClose(false)
-        .get();
+  InputStream open(Entry file) {
+    return copy.open(file.start(), file.length());
   }
 
   @Override
-  public void close() throws IOException {
-    IOUtils.close(copy);
+  public void close() {
+    copy.close();
   }
 }

@@ -2,12 +2,10 @@ package org.evenmatch.api;
 
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import org.apache.commons.io.IOUtils;
 import org.apache.commons.io.input.BrokenInputStream;
 import org.evenmatch.base.Failure;
-import org.evenmatch.format.input.SpooledFile;
+import org.evenmatch.base.TemporaryFile;
 
 /** A request's body, each wait for which is a transfer of its {@link RunningRequest}. */
 final class RequestBody extends InputStream {
@@ -64,12 +62,11 @@ final class RequestBody extends InputStream {
     if (!arriving) {
       return;
     }
+    TemporaryFile rest = TemporaryFile.aboveReserve(folder);
+    running.atEnd(rest::close);
     try {
-      SpooledFile rest = new SpooledFile(this, folder);
-      running.atEnd(() -> IOUtils.closeQuietly(rest));
-      InputStream copy = Files.newInputStream(rest.whole());
-      running.atEnd(() -> IOUtils.closeQuietly(copy));
-      in = copy;
+      rest.appendAll(this);
+      in = rest.open();
     } catch (IOException | Failure e) {
       in = new BrokenInputStream(() -> new IOException(e));
     }

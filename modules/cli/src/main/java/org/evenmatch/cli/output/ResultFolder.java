@@ -1,60 +1,77 @@
 package org.evenmatch.cli.output;
 
+import java.io.Closeable;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
-import java.util.UUID;
 import org.evenmatch.storage.BucketFolder;
 import org.evenmatch.storage.BucketStore;
 import org.evenmatch.storage.BucketUrl;
-import org.jspecify.annotations.Nullable;
+import org.evenmatch.storage.ObjectStore;
 
-/**
- * A folder of results that is filled on this machine, and then gets its name or goes to a bucket.
- */
-public final class ResultFolder implements AutoCloseable {
-  private final AtomicOutput local;
-  private final @Nullable BucketFolder remote;
-
+/** A folder of results, on this machine or in a bucket, that counts only once it is published. */
+public sealed interface ResultFolder extends Closeable {
   /** Refuses a target that is not new or empty, before the work is done. */
-  public ResultFolder(String target) throws IOException {
-    boolean inBucket = BucketUrl.isOne(target);
-    Path path =
-        inBucket
-            ? Path.of(System.getProperty("java.io.tmpdir"), "evenmatch-" + UUID.randomUUID())
-            : Path.of(target);
+  static ResultFolder of(String target) throws IOException {
+    if (BucketUrl.isOne(target)) {
+      return new Remote(
+          new BucketFolder(new BucketStore(BucketUrl.parse(target), System.getenv())));
+    }
+    Path path = Path.of(target);
     Files.createDirectories(path.toAbsolutePath().resolve("..").normalize());
-    local = AtomicOutput.folder(path);
-    if (inBucket) {
-      Files.setPosixFilePermissions(local.path(), PosixFilePermissions.fromString("rwx------"));
-    }
-    remote =
-        inBucket
-            ? new BucketFolder(new BucketStore(BucketUrl.parse(target), System.getenv()))
-            : null;
+    return new Local(AtomicOutput.folder(path));
   }
 
-  public Path path() {
-    return local.path();
+  /** Adds a file, unless its content throws. Several threads may write at once. */
+  void write(String name, ObjectStore.Content content) throws IOException;
+
+  default void write(String name, String text) throws IOException {
+    write(name, out -> out.write(text.getBytes(StandardCharsets.UTF_8)));
   }
 
-  public void publish() throws IOException {
-    if (remote == null) {
-      local.publish();
-      return;
+  void publish() throws IOException;
+
+  /** On this machine. */
+  record Local(AtomicOutput folder) implements ResultFolder {
+    @Override
+    public void write(String name, ObjectStore.Content content) throws IOException {
+      Path file = folder.path().resolve(name);
+      try (OutputStream out = Files.newOutputStream(file)) {
+        content.writeTo(out);
+      } catch (IOException | RuntimeException e) {
+        Files.deleteIfExists(file);
+        throw e;
+      }
     }
-    for (Path file : AtomicOutput.children(path())) {
-      remote.write(String.valueOf(file.getFileName()), out -> Files.copy(file, out));
+
+    @Override
+    public void publish() throws IOException {
+      folder.publish();
     }
-    remote.publish();
+
+    @Override
+    public void close() {
+      folder.close();
+    }
   }
 
-  @Override
-  public void close() throws IOException {
-    local.close();
-    if (remote != null) {
-      remote.close();
+  /** In a bucket, with no copy on this machine. */
+  record Remote(BucketFolder folder) implements ResultFolder {
+    @Override
+    public void write(String name, ObjectStore.Content content) throws IOException {
+      folder.write(name, content);
+    }
+
+    @Override
+    public void publish() throws IOException {
+      folder.publish();
+    }
+
+    @Override
+    public void close() throws IOException {
+      folder.close();
     }
   }
 }

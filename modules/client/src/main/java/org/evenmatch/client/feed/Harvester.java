@@ -2,15 +2,12 @@ package org.evenmatch.client.feed;
 
 import java.io.IOException;
 import java.nio.charset.Charset;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import org.apache.commons.io.file.PathUtils;
 import org.evenmatch.base.Failure;
+import org.evenmatch.client.UploadBody;
 import org.evenmatch.format.ReadOptions;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * mark of a harvest is LIST.FROM.CONTENT.OVERLAP: a hash of what was asked for, the start of the
  * next harvest or nothing for a dump, and the two sums of {@link OaiPass}.
  */
-public final class Harvester {
+public final class Harvester implements AutoCloseable {
   private static final int PASSES = 4;
 
   /**
@@ -29,7 +26,7 @@ public final class Harvester {
    * @param mayLack whether records may have slipped through, so that none may be removed
    */
   public record Pages(
-      List<Path> files,
+      List<UploadBody.Held> files,
       boolean dump,
       boolean mayLack,
       Map<String, String> marks,
@@ -39,6 +36,7 @@ public final class Harvester {
   private final @Nullable Charset encoding;
   private final Duration firstPause;
   private final String list;
+  private final List<OaiPass> passes = new ArrayList<>();
 
   /** The caller's word that a list is whole although its server counts more. */
   private final boolean countsTooMany;
@@ -60,14 +58,14 @@ public final class Harvester {
                 options.suppressed()));
   }
 
-  /** Saves the pages under a folder. */
-  public Pages harvest(Map<String, String> marks, boolean full, Path folder) throws IOException {
+  /** The pages last until the harvester is closed. */
+  public Pages harvest(Map<String, String> marks, boolean full) throws IOException {
     List<String> last = List.of(marks.getOrDefault(FeedMarks.HOLDING, "").split("\\.", -1));
     boolean continues = last.size() == 4 && last.getFirst().equals(list);
     String from = continues ? last.get(1) : "";
     boolean dump = full || from.isEmpty();
     List<String> warnings = new ArrayList<>();
-    OaiPass pass = settled(dump ? query() : query() + "&from=" + OaiPass.escape(from), folder);
+    OaiPass pass = settled(dump ? query() : query() + "&from=" + OaiPass.escape(from));
     String next = pass.nextFrom;
     if (next == null || pass.mayLack) {
       warnings.add(
@@ -94,18 +92,18 @@ public final class Harvester {
   }
 
   /** Goes through the list until a pass leaves no doubt, or a further one finds nothing more. */
-  private OaiPass settled(String query, Path folder) throws IOException {
+  private OaiPass settled(String query) throws IOException {
     try (OaiServer server = new OaiServer(repository.address(), encoding, firstPause)) {
       boolean seconds = hasSeconds(server);
       OaiPass doubted = null;
       String breakOff = null;
       for (int number = 1; number <= PASSES; number++) {
         OaiPass pass = new OaiPass();
-        Path own = Files.createTempDirectory(folder, "");
-        pass.run(server, query, seconds, doubted, own);
+        passes.add(pass);
+        pass.run(server, query, seconds, doubted);
         breakOff = pass.breakOff;
         if (breakOff != null) {
-          PathUtils.deleteDirectory(own);
+          pass.close();
         } else if (!pass.isDoubtful()) {
           pass.mayLack = false;
           return pass;
@@ -114,7 +112,7 @@ public final class Harvester {
           return doubted;
         } else {
           if (doubted != null) {
-            PathUtils.deleteDirectory(Objects.requireNonNull(doubted.pages.getFirst().getParent()));
+            doubted.close();
           }
           doubted = pass;
         }
@@ -124,6 +122,11 @@ public final class Harvester {
       }
       return doubted;
     }
+  }
+
+  @Override
+  public void close() {
+    passes.forEach(OaiPass::close);
   }
 
   private String query() {

@@ -5,28 +5,28 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.evenmatch.base.Failure;
+import org.evenmatch.base.TemporaryFile;
+import org.evenmatch.client.UploadBody;
 import org.evenmatch.format.OaiHeader;
 import org.evenmatch.format.OaiPage;
 import org.evenmatch.format.marc.OaiOutline;
 import org.jspecify.annotations.Nullable;
 
 /** One pass through a list of an OAI-PMH server, which saves its pages. */
-final class OaiPass {
+final class OaiPass implements AutoCloseable {
   /** The pages in a row that may bring no new record: under a new token, and under an old one. */
   private static final int IDLE_PAGES = 10_000;
 
   private static final int CIRCLING_PAGES = 5;
   private static final int MOST_PAGES = 200_000;
 
-  final List<Path> pages = new ArrayList<>();
+  final List<UploadBody.Held> pages = new ArrayList<>();
   final LongSet identifiers = new LongOpenHashSet();
 
   /** Where the next harvest starts, or null if the server tells no time. */
@@ -47,13 +47,14 @@ final class OaiPass {
   /** Until the harvester has settled its doubts. */
   boolean mayLack = true;
 
+  private final TemporaryFile file = TemporaryFile.ofClient(0);
   private final LongSet tokens = new LongOpenHashSet();
   private long nextStart = Long.MAX_VALUE;
   private long listSize = -1;
   private boolean mayHaveShifted;
 
   /** Throws if the server fails, or answers with an error that another pass would meet too. */
-  void run(OaiServer server, String query, boolean seconds, @Nullable OaiPass before, Path folder)
+  void run(OaiServer server, String query, boolean seconds, @Nullable OaiPass before)
       throws IOException {
     int repeats = server.repeats();
     boolean tokensRepeat = false;
@@ -76,7 +77,7 @@ final class OaiPass {
         return;
       }
       if (gained || !repeated) {
-        save(response, folder);
+        save(response.xml);
       }
       if (token.isEmpty()) {
         // A server that keeps the place itself has moved on, even if its answer was lost.
@@ -145,11 +146,16 @@ final class OaiPass {
     return item.datestamp() >= nextStart;
   }
 
-  private void save(OaiResponse page, Path folder) throws IOException {
+  private void save(String xml) {
     if (pages.size() == MOST_PAGES) {
       throw Failure.badInput("the harvest is over the limit of " + MOST_PAGES + " pages");
     }
-    pages.add(Files.writeString(folder.resolve("page-" + (pages.size() + 1) + ".xml"), page.xml));
+    byte[] bytes = xml.getBytes(StandardCharsets.UTF_8);
+    int length = bytes.length;
+    long start = file.append(bytes, 0, length);
+    pages.add(
+        new UploadBody.Held(
+            "page-" + (pages.size() + 1) + ".xml", length, () -> file.open(start, length)));
   }
 
   /** A list that never ends is whole only if it has given all that the server has counted. */
@@ -157,8 +163,14 @@ final class OaiPass {
     if (listSize < 0 || isShort()) {
       breakOff = "the server's resumption tokens go on, but lead to no further records";
     } else {
-      Path last = pages.getLast();
-      Files.writeString(last, OaiResponse.withoutToken(Files.readString(last)));
+      byte[] last = pages.removeLast().bytes().get().readAllBytes();
+      save(OaiResponse.withoutToken(new String(last, StandardCharsets.UTF_8)));
     }
+  }
+
+  /** Discards the pages. */
+  @Override
+  public void close() {
+    file.close();
   }
 }

@@ -1,11 +1,10 @@
 package org.evenmatch.dataset.dump;
 
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import org.evenmatch.base.CheckedTable;
 import org.evenmatch.base.Waits;
 import org.evenmatch.dataset.Batch;
 import org.evenmatch.dataset.Snapshot;
@@ -29,21 +28,23 @@ final class LackedRows implements AutoCloseable {
   private final List<Batch> batches;
   private final RunSpool spool;
 
-  /** A byte for each row of each batch. */
-  private final List<MemorySegment> marks = new ArrayList<>();
+  /** A bit for each row of each batch. */
+  private final List<CheckedTable> marks = new ArrayList<>();
 
   /** Runs a counter that was made for these batches. */
   LackedRows(EffectCounter counter, Snapshot before, Choice choice, Path scratch) {
     batches = before.batches();
     spool = new RunSpool(scratch);
     try {
-      batches.forEach(batch -> marks.add(spool.allocate(batch.nextRow())));
+      batches.forEach(batch -> marks.add(spool.allocate(Math.ceilDiv(batch.nextRow(), Byte.SIZE))));
       counter.count(
           _ -> {},
           new EffectCounter.Watcher() {
             @Override
             public void lacked(int batch, int row, IdHash id) {
-              marks.get(batch).set(ValueLayout.JAVA_BOOLEAN, row, choice.picks(batch, row));
+              if (choice.picks(batch, row)) {
+                marks.get(batch).setBit(row);
+              }
             }
           });
     } catch (RuntimeException | Error e) {
@@ -60,12 +61,7 @@ final class LackedRows implements AutoCloseable {
       for (int i = 0; i < starts.length; i++) {
         Waits.checkInterrupt();
         Segment segment = batch.segments().get(i);
-        BitSet rows = new BitSet();
-        for (int row = 0; row < segment.rows(); row++) {
-          if (marks.get(place).get(ValueLayout.JAVA_BOOLEAN, (long) starts[i] + row)) {
-            rows.set(row);
-          }
-        }
+        BitSet rows = marks.get(place).bits(starts[i], segment.rows());
         if (!rows.isEmpty()) {
           visitor.accept(batch, segment, rows);
         }

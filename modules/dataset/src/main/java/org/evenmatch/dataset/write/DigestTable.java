@@ -1,8 +1,7 @@
 package org.evenmatch.dataset.write;
 
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 import java.util.concurrent.ThreadLocalRandom;
+import org.evenmatch.base.CheckedTable;
 import org.evenmatch.dataset.index.RunSpool;
 
 /**
@@ -14,13 +13,10 @@ import org.evenmatch.dataset.index.RunSpool;
 final class DigestTable {
   static final int ABSENT = -1;
 
-  /** The bits of a second half that count when a whole digest is sought. */
-  private static final long WHOLE = -1;
-
-  private final MemorySegment digests;
+  private final CheckedTable digests;
 
   /** Open addressing. A slot is 0, or its row plus one beneath some bits of that row's digest. */
-  private final MemorySegment slots;
+  private final CheckedTable slots;
 
   private final int rows;
   private final int rowMask;
@@ -39,20 +35,16 @@ final class DigestTable {
 
   /** Adds consecutive rows, each as two halves. Both are 0 for a row that is not to be found. */
   synchronized void add(int firstRow, long[] halves) {
-    MemorySegment.copy(
-        halves,
-        0,
-        digests,
-        ValueLayout.JAVA_LONG_UNALIGNED,
-        2L * Long.BYTES * firstRow,
-        halves.length);
+    for (int i = 0; i < halves.length; i++) {
+      digests.setLong(2L * firstRow + i, halves[i]);
+    }
     for (int i = 0; i < halves.length; i += 2) {
       if ((halves[i] | halves[i + 1]) != 0) {
         int entry = ((int) halves[i] & ~rowMask) | (firstRow + i / 2 + 1);
-        long slot = slotOf(halves[i], halves[i + 1], WHOLE);
+        long slot = slotOf(halves[i], halves[i + 1], true);
         // Of equal rows the later one is probably the live one.
         if ((entryAt(slot) & rowMask) < (entry & rowMask)) {
-          slots.setAtIndex(ValueLayout.JAVA_INT_UNALIGNED, slot, entry);
+          slots.setInt(slot, entry);
         }
       }
     }
@@ -60,31 +52,30 @@ final class DigestTable {
 
   /** A row with this digest, or {@link #ABSENT}. It tries {@code guess} first. */
   int find(long high, long low, int guess) {
-    return find(high, low, WHOLE, guess);
+    return find(high, low, true, guess);
   }
 
   /** The same by the first half alone. */
   int find(long high, int guess) {
-    return find(high, 0, 0, guess);
+    return find(high, 0, false, guess);
   }
 
   long lowOf(int row) {
-    return digests.getAtIndex(ValueLayout.JAVA_LONG_UNALIGNED, 2L * row + 1);
+    return digests.getLong(2L * row + 1);
   }
 
-  private int find(long high, long low, long lowBits, int guess) {
-    return guess < rows && has(guess, high, low, lowBits)
+  private int find(long high, long low, boolean whole, int guess) {
+    return guess < rows && has(guess, high, low, whole)
         ? guess
-        : (entryAt(slotOf(high, low, lowBits)) & rowMask) - 1;
+        : (entryAt(slotOf(high, low, whole)) & rowMask) - 1;
   }
 
   /** The slot that has the digest, or else the empty one that would take it. */
-  private long slotOf(long high, long low, long lowBits) {
+  private long slotOf(long high, long low, boolean whole) {
 
     long slot = Math.unsignedMultiplyHigh(high * scatter, slotCount);
     for (int entry; (entry = entryAt(slot)) != 0; slot = slot + 1 == slotCount ? 0 : slot + 1) {
-      if (((entry ^ (int) high) & ~rowMask) == 0
-          && has((entry & rowMask) - 1, high, low, lowBits)) {
+      if (((entry ^ (int) high) & ~rowMask) == 0 && has((entry & rowMask) - 1, high, low, whole)) {
         break;
       }
     }
@@ -92,11 +83,10 @@ final class DigestTable {
   }
 
   private int entryAt(long slot) {
-    return slots.getAtIndex(ValueLayout.JAVA_INT_UNALIGNED, slot);
+    return slots.getInt(slot);
   }
 
-  private boolean has(int row, long high, long low, long lowBits) {
-    return digests.getAtIndex(ValueLayout.JAVA_LONG_UNALIGNED, 2L * row) == high
-        && (lowOf(row) & lowBits) == low;
+  private boolean has(int row, long high, long low, boolean whole) {
+    return digests.getLong(2L * row) == high && (!whole || lowOf(row) == low);
   }
 }

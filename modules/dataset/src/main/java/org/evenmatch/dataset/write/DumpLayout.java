@@ -1,12 +1,11 @@
 package org.evenmatch.dataset.write;
 
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
+import org.evenmatch.base.CheckedTable;
 import org.evenmatch.dataset.Batch;
 import org.evenmatch.dataset.Omissions;
 import org.evenmatch.dataset.index.HashRange;
@@ -49,13 +48,14 @@ final class DumpLayout {
   private final RunSpool spool;
   private final ChunkSlots slots;
 
-  /** A byte for each reusable and each new row, which is 1 if a winner names it. */
-  private final MemorySegment oldWinners;
+  /** A bit for each reusable and each new row, which is set if a winner names it. */
+  private final CheckedTable oldWinners;
 
-  private final MemorySegment newWinners;
+  private final CheckedTable newWinners;
+  private final long newRows;
 
   /** For each offer that is copied, a table of the new rows that its rows have become. */
-  private final @Nullable MemorySegment[] copies;
+  private final @Nullable CheckedTable[] copies;
 
   private final List<Integer> listed = new ArrayList<>();
   private final List<Segment> fresh = new ArrayList<>();
@@ -81,18 +81,19 @@ final class DumpLayout {
     offers = reusable.offers();
     starts = reusable.starts();
     wholeRows = whole.stream().mapToInt(Segment::rows).sum();
-    oldWinners = spool.allocate(reusable.rows());
-    newWinners = spool.allocate((long) wholeRows + pool.rows());
-    copies = new MemorySegment[offers.size()];
+    newRows = (long) wholeRows + pool.rows();
+    oldWinners = spool.allocate(Math.ceilDiv(reusable.rows(), Byte.SIZE));
+    newWinners = spool.allocate(Math.ceilDiv(newRows, Byte.SIZE));
+    copies = new CheckedTable[offers.size()];
     placed = new int[offers.size()];
   }
 
   /** Notes a winner. Any thread may call it. */
   void keep(int position) {
     if (position < 0) {
-      oldWinners.set(ValueLayout.JAVA_BOOLEAN, ~position, true);
+      oldWinners.setBit(~position);
     } else if (IndexFile.holdsRow(position)) {
-      newWinners.set(ValueLayout.JAVA_BOOLEAN, IndexFile.row(position), true);
+      newWinners.setBit(IndexFile.row(position));
     }
   }
 
@@ -127,7 +128,7 @@ final class DumpLayout {
             i ->
                 i < listed.size()
                     ? omitted(listed.get(i))
-                    : losers(newWinners, freshStarts[i - listed.size()], segments.get(i).rows()),
+                    : newLosers(freshStarts[i - listed.size()], segments.get(i).rows()),
             sink);
     return new Stored(segments, index, omissions);
   }
@@ -139,14 +140,14 @@ final class DumpLayout {
     Arrays.setAll(kept, i -> offered.get(i).rows() - omitted(i).cardinality());
     BitSet renewed = SegmentRenewal.choose(offered, kept, rowBytes);
     // Omitted rows take up numbers, which must not run out.
-    boolean crowded = oldWinners.byteSize() + newWinners.byteSize() > Batch.MAX_ROWS;
+    boolean crowded = reusable.rows() + newRows > Batch.MAX_ROWS;
     List<Integer> copied = new ArrayList<>();
     for (int i = 0; i < kept.length; i++) {
       if (kept[i] > 0) {
         (renewed.get(i) || (crowded && kept[i] < offered.get(i).rows()) ? copied : listed).add(i);
       }
     }
-    List<MemorySegment> tables = slots.compute(copied.size(), i -> copy(copied.get(i)));
+    List<CheckedTable> tables = slots.compute(copied.size(), i -> copy(copied.get(i)));
     for (int i = 0; i < tables.size(); i++) {
       copies[copied.get(i)] = tables.get(i);
     }
@@ -154,16 +155,16 @@ final class DumpLayout {
     fresh.addAll(pool.finish());
   }
 
-  private MemorySegment copy(int offer) {
+  private CheckedTable copy(int offer) {
     Segment segment = offers.get(offer).segment();
     BitSet omitted = omitted(offer);
     int next =
         wholeRows + pool.add(Chunks.without(segment.read(reusable.files(), _ -> true), omitted));
-    MemorySegment table = spool.allocate((long) Integer.BYTES * segment.rows());
+    CheckedTable table = spool.allocate((long) Integer.BYTES * segment.rows());
     for (int row = omitted.nextClearBit(0);
         row < segment.rows();
         row = omitted.nextClearBit(row + 1)) {
-      table.setAtIndex(ValueLayout.JAVA_INT_UNALIGNED, row, next++);
+      table.setInt(row, next++);
     }
     return table;
   }
@@ -229,11 +230,9 @@ final class DumpLayout {
     }
     int offer = Batch.segmentOf(starts, ~position);
     int row = ~position - starts[offer];
-    MemorySegment copy = copies[offer];
+    CheckedTable copy = copies[offer];
     return IndexFile.rowPosition(
-        copy == null
-            ? placed[offer] + row
-            : firstNewRow + copy.getAtIndex(ValueLayout.JAVA_INT_UNALIGNED, row));
+        copy == null ? placed[offer] + row : firstNewRow + copy.getInt(row));
   }
 
   private BitSet omitted(int offer) {
@@ -241,13 +240,13 @@ final class DumpLayout {
   }
 
   /** Rows beyond the marks are copies, of which none is omitted. */
-  private static BitSet losers(MemorySegment marks, int first, int rows) {
-    BitSet losers = new BitSet();
-    for (int row = 0; row < rows && first + row < marks.byteSize(); row++) {
-      if (!marks.get(ValueLayout.JAVA_BOOLEAN, (long) first + row)) {
-        losers.set(row);
-      }
-    }
+  private BitSet newLosers(int first, int rows) {
+    return losers(newWinners, first, Math.clamp(newRows - first, 0, rows));
+  }
+
+  private static BitSet losers(CheckedTable marks, int first, int rows) {
+    BitSet losers = marks.bits(first, rows);
+    losers.flip(0, rows);
     return losers;
   }
 }

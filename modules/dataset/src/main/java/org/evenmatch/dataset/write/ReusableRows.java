@@ -1,7 +1,5 @@
 package org.evenmatch.dataset.write;
 
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -15,6 +13,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import org.evenmatch.base.ByteReader;
 import org.evenmatch.base.ByteWriter;
+import org.evenmatch.base.CheckedTable;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.Waits;
 import org.evenmatch.dataset.Batch;
@@ -55,7 +54,7 @@ public final class ReusableRows implements KnownRecords, AutoCloseable {
   private final DigestTable table;
 
   /** For each segment with readers' digests, where each id starts, and then the ids. */
-  private final MemorySegment[] ids;
+  private final CheckedTable[] ids;
 
   private final Map<String, Double> meanBytes = new HashMap<>();
 
@@ -75,7 +74,7 @@ public final class ReusableRows implements KnownRecords, AutoCloseable {
     this.index = index;
     starts = Batch.startsOf(offers.stream().map(Offer::segment).toList());
     table = new DigestTable(rows(), spool);
-    ids = new MemorySegment[offers.size()];
+    ids = new CheckedTable[offers.size()];
   }
 
   /**
@@ -150,9 +149,9 @@ public final class ReusableRows implements KnownRecords, AutoCloseable {
   private byte[] idAt(int row) {
     int segment = Batch.segmentOf(starts, row);
     long text = Integer.BYTES * (offers.get(segment).segment().rows() + 1L);
-    int start = ids[segment].getAtIndex(ValueLayout.JAVA_INT_UNALIGNED, row - starts[segment]);
-    int end = ids[segment].getAtIndex(ValueLayout.JAVA_INT_UNALIGNED, row - starts[segment] + 1L);
-    return ids[segment].asSlice(text + start, end - start).toArray(ValueLayout.JAVA_BYTE);
+    int start = ids[segment].getInt(row - starts[segment]);
+    int end = ids[segment].getInt(row - starts[segment] + 1L);
+    return ids[segment].read(text + start, end - start);
   }
 
   /** Whether the latest chunk had enough stored rows to be worth reading where they are known. */
@@ -276,15 +275,11 @@ public final class ReusableRows implements KnownRecords, AutoCloseable {
       Column column = chunk.ids();
       long text = Integer.BYTES * (column.rows() + 1L);
       ids[offer] = spool.allocate(text + column.byteSize());
-      MemorySegment.copy(
-          column.valueStarts(),
-          0,
-          ids[offer],
-          ValueLayout.JAVA_INT_UNALIGNED,
-          0,
-          column.rows() + 1);
-      MemorySegment.copy(
-          column.bytes(), 0, ids[offer], ValueLayout.JAVA_BYTE, text, column.byteSize());
+      int[] valueStarts = column.valueStarts();
+      for (int row = 0; row <= column.rows(); row++) {
+        ids[offer].setInt(row, valueStarts[row]);
+      }
+      ids[offer].write(text, column.bytes(), 0, column.byteSize());
     }
     table.add(starts[offer], halves);
     return true;

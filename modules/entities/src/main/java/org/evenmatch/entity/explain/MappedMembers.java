@@ -1,17 +1,14 @@
 package org.evenmatch.entity.explain;
 
-import static java.lang.foreign.ValueLayout.JAVA_BYTE;
-import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
-import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
-
-import java.lang.foreign.MemorySegment;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.evenmatch.base.CheckedTable;
 import org.evenmatch.dataset.index.RunSpool;
 import org.evenmatch.entity.rows.IdView;
 import org.evenmatch.entity.stored.EntitySet;
@@ -23,12 +20,13 @@ final class MappedMembers {
   /** The most members that are on the heap together. */
   static final int PAGE_MEMBERS = 100_000;
 
-  private final MemorySegment text;
-  private final MemorySegment starts;
+  private final CheckedTable text;
+  private final CheckedTable starts;
 
   /** An open-addressing table of each member's number plus one. */
-  private final MemorySegment slots;
+  private final CheckedTable slots;
 
+  private final long slotCount;
   private int size;
 
   /** {@code members} runs twice, and gives the same distinct ids each time. */
@@ -37,16 +35,17 @@ final class MappedMembers {
     members.accept(id -> lengths.accept(id.length));
     text = spool.allocate(lengths.getSum());
     starts = spool.allocate((lengths.getCount() + 1) * Long.BYTES);
-    slots = spool.allocate((2 * lengths.getCount() + 1) * Integer.BYTES);
+    slotCount = 2 * lengths.getCount() + 1;
+    slots = spool.allocate(slotCount * Integer.BYTES);
     members.accept(this::add);
   }
 
   private void add(IdView id) {
     long start = start(size);
-    MemorySegment.copy(id.bytes, id.start, text, JAVA_BYTE, start, id.length);
+    text.write(start, id.bytes, id.start, id.length);
     size = Math.incrementExact(size);
-    starts.setAtIndex(JAVA_LONG_UNALIGNED, size, start + id.length);
-    slots.setAtIndex(JAVA_INT_UNALIGNED, slotOf(id), size);
+    starts.setLong(size, start + id.length);
+    slots.setInt(slotOf(id), size);
   }
 
   int size() {
@@ -54,7 +53,7 @@ final class MappedMembers {
   }
 
   String id(int number) {
-    return new String(bytes(number).toArray(JAVA_BYTE), StandardCharsets.UTF_8);
+    return new String(bytes(number), StandardCharsets.UTF_8);
   }
 
   /** The member's number, or {@link #ABSENT}. */
@@ -82,7 +81,7 @@ final class MappedMembers {
         String id = id(next);
         if (!id.equals(first)) {
           page.add(id);
-          bytes += EntitySet.MEMBER_BYTES + bytes(next).byteSize();
+          bytes += EntitySet.MEMBER_BYTES + start(next + 1) - start(next);
         }
       }
       found = search.apply(page);
@@ -92,24 +91,25 @@ final class MappedMembers {
 
   /** The slot that has the id, or else the free one where it belongs. */
   private long slotOf(IdView id) {
-    MemorySegment wanted = MemorySegment.ofArray(id.bytes).asSlice(id.start, id.length);
-    long count = slots.byteSize() / Integer.BYTES;
-    long slot = Long.remainderUnsigned(id.hash(), count);
-    while (numberIn(slot) != ABSENT && bytes(numberIn(slot)).mismatch(wanted) >= 0) {
-      slot = (slot + 1) % count;
+    byte[] wanted = Arrays.copyOfRange(id.bytes, id.start, id.start + id.length);
+    long slot = Long.remainderUnsigned(id.hash(), slotCount);
+    for (int number;
+        (number = numberIn(slot)) != ABSENT && !Arrays.equals(bytes(number), wanted); ) {
+      slot = (slot + 1) % slotCount;
     }
     return slot;
   }
 
   private int numberIn(long slot) {
-    return slots.getAtIndex(JAVA_INT_UNALIGNED, slot) - 1;
+    return slots.getInt(slot) - 1;
   }
 
-  private MemorySegment bytes(int number) {
-    return text.asSlice(start(number), start(number + 1) - start(number));
+  private byte[] bytes(int number) {
+    long start = start(number);
+    return text.read(start, (int) (start(number + 1) - start));
   }
 
   private long start(int number) {
-    return starts.getAtIndex(JAVA_LONG_UNALIGNED, number);
+    return starts.getLong(number);
   }
 }

@@ -1,7 +1,5 @@
 package org.evenmatch.entity.explain;
 
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -16,6 +14,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.evenmatch.base.CheckedTable;
 import org.evenmatch.base.Waits;
 import org.evenmatch.dataset.index.RunSpool;
 import org.evenmatch.entity.explain.EntityExplanation.Match;
@@ -67,7 +66,7 @@ final class MatchChains {
    */
   Iterable<Match> any(MappedMembers members, String from, String to) {
     MatchForest forest = new MatchForest(spool, members);
-    MemorySegment done = spool.allocate(members.size());
+    CheckedTable done = spool.allocate(Math.ceilDiv(members.size(), Byte.SIZE));
     int start = members.number(from);
     int goal = members.number(to);
     int next = 0;
@@ -77,8 +76,8 @@ final class MatchChains {
       Waits.checkInterrupt();
       List<String> ids = new ArrayList<>();
       for (int passed = 0; passed < members.size() && ids.size() < most; passed++) {
-        if (!done.get(ValueLayout.JAVA_BOOLEAN, next) && !forest.isInLargestTree(next)) {
-          done.set(ValueLayout.JAVA_BOOLEAN, next, true);
+        if (!done.getBit(next) && !forest.isInLargestTree(next)) {
+          done.setBit(next);
           ids.add(members.id(next));
         }
         next = (next + 1) % members.size();

@@ -1,11 +1,8 @@
 package org.evenmatch.entity.explain;
 
-import static java.lang.foreign.ValueLayout.JAVA_DOUBLE_UNALIGNED;
-import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
-
-import java.lang.foreign.MemorySegment;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.evenmatch.base.CheckedTable;
 import org.evenmatch.dataset.index.RunSpool;
 import org.evenmatch.entity.explain.EntityExplanation.Match;
 
@@ -16,20 +13,24 @@ final class MatchForest {
   private final MappedMembers members;
 
   /** A union-find of the trees, in which a leader has its tree's negated size. */
-  private final MemorySegment leaders;
+  private final CheckedTable leaders;
 
   /** Each member's neighbour towards the root of its tree, and the score of the two. */
-  private final MemorySegment parents;
+  private final CheckedTable parents;
 
-  private final MemorySegment scores;
+  private final CheckedTable scores;
   private int ofLargest;
 
   MatchForest(RunSpool spool, MappedMembers members) {
     this.members = members;
     long count = members.size();
-    leaders = spool.allocate(count * Integer.BYTES).fill((byte) NONE);
-    parents = spool.allocate(count * Integer.BYTES).fill((byte) NONE);
+    leaders = spool.allocate(count * Integer.BYTES);
+    parents = spool.allocate(count * Integer.BYTES);
     scores = spool.allocate(count * Double.BYTES);
+    for (int member = 0; member < count; member++) {
+      leaders.setInt(member, NONE);
+      parents.setInt(member, NONE);
+    }
   }
 
   /** Hangs the smaller of two trees from the larger. */
@@ -41,8 +42,8 @@ final class MatchForest {
     int upper = lower == one ? other : one;
     hang(lower, upper, score);
     int size = treeSize(lower) + treeSize(upper);
-    leaders.setAtIndex(JAVA_INT_UNALIGNED, leader(lower), leader(upper));
-    leaders.setAtIndex(JAVA_INT_UNALIGNED, leader(upper), -size);
+    leaders.setInt(leader(lower), leader(upper));
+    leaders.setInt(leader(upper), -size);
     ofLargest = size > treeSize(ofLargest) ? upper : ofLargest;
   }
 
@@ -73,8 +74,8 @@ final class MatchForest {
     for (int at = member; at != NONE; ) {
       int next = parent(at);
       double toNext = score(at);
-      parents.setAtIndex(JAVA_INT_UNALIGNED, at, above);
-      scores.setAtIndex(JAVA_DOUBLE_UNALIGNED, at, between);
+      parents.setInt(at, above);
+      scores.setLong(at, Double.doubleToRawLongBits(between));
       above = at;
       between = toNext;
       at = next;
@@ -83,21 +84,21 @@ final class MatchForest {
 
   private int leader(int member) {
     int at = member;
-    for (int next = member; next >= 0; next = leaders.getAtIndex(JAVA_INT_UNALIGNED, at)) {
+    for (int next = member; next >= 0; next = leaders.getInt(at)) {
       at = next;
     }
     return at;
   }
 
   private int treeSize(int member) {
-    return -leaders.getAtIndex(JAVA_INT_UNALIGNED, leader(member));
+    return -leaders.getInt(leader(member));
   }
 
   private int parent(int member) {
-    return parents.getAtIndex(JAVA_INT_UNALIGNED, member);
+    return parents.getInt(member);
   }
 
   private double score(int member) {
-    return scores.getAtIndex(JAVA_DOUBLE_UNALIGNED, member);
+    return Double.longBitsToDouble(scores.getLong(member));
   }
 }

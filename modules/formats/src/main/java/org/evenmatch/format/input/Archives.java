@@ -3,7 +3,6 @@ package org.evenmatch.format.input;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.Set;
 import java.util.concurrent.Callable;
@@ -15,6 +14,7 @@ import org.apache.commons.compress.archivers.tar.TarArchiveInputStream;
 import org.apache.commons.io.function.IOConsumer;
 import org.apache.commons.io.input.BoundedInputStream;
 import org.evenmatch.base.Failure;
+import org.evenmatch.base.TemporaryFile;
 import org.evenmatch.format.InputLimits;
 import org.evenmatch.format.RecordSink;
 import org.evenmatch.format.Reject;
@@ -68,7 +68,7 @@ public final class Archives {
       throws IOException {
     Archives members = new Archives(archive, reader);
     if (isZip(archive.head())) {
-      archive.asFile(tempDir, members::readZip);
+      members.readZip(tempDir);
     } else {
       members.readTar(sink);
     }
@@ -82,8 +82,9 @@ public final class Archives {
     return head.startsWith("PK\3\4") || head.startsWith("PK\5\6");
   }
 
-  private void readZip(Path path) throws IOException {
-    try (FileChannel file = FileChannel.open(path)) {
+  private void readZip(Path tempDir) throws IOException {
+    try (TemporaryFile file = TemporaryFile.aboveReserve(tempDir)) {
+      file.appendAll(archive.bytes());
       forEachEntry(
           unpack("zip", () -> new ZipDirectory(file)),
           entry -> {

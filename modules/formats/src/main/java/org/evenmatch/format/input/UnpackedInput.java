@@ -9,10 +9,8 @@ import java.io.InputStreamReader;
 import java.io.OutputStream;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Path;
 import org.apache.commons.io.ByteOrderMark;
 import org.apache.commons.io.IOUtils;
-import org.apache.commons.io.function.IOConsumer;
 import org.apache.commons.io.function.IORunnable;
 import org.apache.commons.io.input.BOMInputStream;
 import org.apache.commons.io.input.ProxyInputStream;
@@ -108,13 +106,6 @@ public final class UnpackedInput implements Closeable {
     return piece.offset() == 0 ? text(in, charset) : decoded(in, charset);
   }
 
-  /** Reads the bytes as a temporary file. */
-  void asFile(Path tempDir, IOConsumer<Path> reader) throws IOException {
-    try (SpooledFile file = new SpooledFile(bytes, tempDir)) {
-      reader.accept(file.whole());
-    }
-  }
-
   public BufferedReader text(Charset fallback) throws IOException {
     return text(bytes, fallback);
   }
@@ -183,8 +174,9 @@ public final class UnpackedInput implements Closeable {
     return new Unpacked(in, packing, grows);
   }
 
-  /** Notes that the file does not unpack. */
+  /** Notes that the file does not unpack, unless the cause lies elsewhere. */
   Failure damage(String packing, Exception cause) {
+    Blame.requireInput(cause);
     String detail = cause.getMessage() == null ? "" : " (" + cause.getMessage() + ")";
     if (damaged == null) {
       damaged =

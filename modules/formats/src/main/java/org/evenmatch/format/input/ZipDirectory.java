@@ -1,18 +1,16 @@
 package org.evenmatch.format.input;
 
-import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.util.Set;
 import java.util.zip.Inflater;
 import java.util.zip.InflaterInputStream;
 import java.util.zip.ZipException;
 import org.apache.commons.compress.compressors.deflate64.Deflate64CompressorInputStream;
-import org.apache.commons.compress.utils.BoundedSeekableByteChannelInputStream;
+import org.evenmatch.base.TemporaryFile;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,14 +50,14 @@ final class ZipDirectory {
 
   private static final long IN_EXTRA_FIELD = 0xFFFFFFFFL;
 
-  private final FileChannel file;
+  private final TemporaryFile file;
   private final long start;
   private final long end;
   private final long entries;
   private long at;
   private long seen;
 
-  ZipDirectory(FileChannel file) throws IOException {
+  ZipDirectory(TemporaryFile file) throws IOException {
     this.file = file;
     long endRecord = findEnd();
     ByteBuffer last = read(endRecord, END_BYTES);
@@ -160,9 +158,7 @@ final class ZipDirectory {
 
   /** The bytes of a readable entry, unpacked. */
   InputStream open(Entry entry) throws IOException {
-    InputStream in =
-        new BufferedInputStream(
-            new BoundedSeekableByteChannelInputStream(entry.start, entry.length, file));
+    InputStream in = file.open(entry.start, entry.length);
     return switch (entry.length == 0 ? STORED : entry.method) {
       case STORED -> in;
       case DEFLATE ->
@@ -180,12 +176,8 @@ final class ZipDirectory {
   }
 
   private ByteBuffer read(long place, int length) throws IOException {
-    require(place >= 0);
-    ByteBuffer bytes = ByteBuffer.allocate(length).order(ByteOrder.LITTLE_ENDIAN);
-    while (bytes.hasRemaining()) {
-      require(file.read(bytes, place + bytes.position()) >= 0);
-    }
-    return bytes.flip();
+    require(place >= 0 && place <= file.size() - length);
+    return ByteBuffer.wrap(file.read(place, length)).order(ByteOrder.LITTLE_ENDIAN);
   }
 
   private static String name(ByteBuffer bytes, int start, int length) {

@@ -1,9 +1,5 @@
 package org.evenmatch.format.parquet;
 
-import java.io.Closeable;
-import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -13,9 +9,7 @@ import java.util.List;
 import java.util.Objects;
 import org.evenmatch.base.ByteReader;
 import org.evenmatch.base.ByteWriter;
-import org.evenmatch.base.DiskSpace;
-import org.evenmatch.base.Failure;
-import org.evenmatch.base.NamelessFile;
+import org.evenmatch.base.TemporaryFile;
 import org.evenmatch.format.BadRecord;
 import org.evenmatch.format.InputLimits;
 import org.evenmatch.format.chunk.ChunkBuilder;
@@ -26,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * A temporary file that is written column by column and read row by row, so that memory holds one
  * small block of each column. A block is a run of marks, each followed by the bytes that it counts.
  */
-final class ColumnSpool implements Closeable {
+final class ColumnSpool implements AutoCloseable {
   private static final int END_OF_ROW = 0;
   private static final int SPOILED = 1;
 
@@ -44,13 +38,6 @@ final class ColumnSpool implements Closeable {
 
   private static final int BYTES_OF_ALL_BLOCKS = 1 << 20;
 
-  /** The temporary folder failed, which says nothing about the input. */
-  static final class DiskFault extends RuntimeException {
-    DiskFault(Exception cause) {
-      super(cause.getMessage(), cause);
-    }
-  }
-
   /** A row group is past its limit. */
   static final class TooLarge extends RuntimeException {
     TooLarge() {
@@ -63,9 +50,9 @@ final class ColumnSpool implements Closeable {
 
   private record Block(long position, int length) {}
 
-  private final FileChannel file;
+  private final TemporaryFile file;
   private final List<Field> fields;
-  private final Path folder;
+
   private final long limit;
   private final int blockBytes;
   private final List<List<Block>> columns = new ArrayList<>();
@@ -77,18 +64,19 @@ final class ColumnSpool implements Closeable {
    * @param fields the field of each column
    * @param limit the most bytes that it takes, beside the marks of repeats
    */
-  ColumnSpool(Path folder, List<Field> fields, long limit) throws IOException {
-    this.folder = folder;
+  ColumnSpool(Path folder, List<Field> fields, long limit) {
+
     this.fields = fields;
     this.limit = limit;
     blockBytes = Math.clamp(BYTES_OF_ALL_BLOCKS / fields.size(), 1 << 10, 1 << 16);
-    file = NamelessFile.in(folder);
+    file = TemporaryFile.aboveReserve(folder);
   }
 
   /** Starts again, with columns of so many rows. */
   Writer writer(long rows) {
     this.rows = rows;
     columns.clear();
+    file.clear();
     return new Writer();
   }
 
@@ -97,7 +85,7 @@ final class ColumnSpool implements Closeable {
   }
 
   @Override
-  public void close() throws IOException {
+  public void close() {
     file.close();
   }
 
@@ -106,7 +94,7 @@ final class ColumnSpool implements Closeable {
     private final ByteWriter block = new ByteWriter(2 * blockBytes);
 
     private List<Block> blocks = new ArrayList<>();
-    private long size;
+
     private long started;
     private long repeatedBytes;
     private int lastStart;
@@ -166,21 +154,12 @@ final class ColumnSpool implements Closeable {
 
     private void flush() {
       long marks = Math.min(3 * Math.min(rows, FREE_MARK_BYTES) * fields.size(), FREE_MARK_BYTES);
-      if (size + block.size() > limit + marks
+      if (file.size() + block.size() > limit + marks
           || (repeatedBytes - limit) / REPEATED_BYTES_PER_ROW > rows) {
         throw new TooLarge();
       }
       lastLength = -1;
-      blocks.add(new Block(size, block.size()));
-      try {
-        DiskSpace.of(folder).require(block.size());
-        for (ByteBuffer bytes = ByteBuffer.wrap(block.array(), 0, block.size());
-            bytes.hasRemaining(); ) {
-          size += file.write(bytes, size);
-        }
-      } catch (IOException | Failure e) {
-        throw new DiskFault(e);
-      }
+      blocks.add(new Block(file.append(block.array(), 0, block.size()), block.size()));
       block.truncate(0);
     }
   }
@@ -200,7 +179,7 @@ final class ColumnSpool implements Closeable {
     }
 
     /** Stages a row's values. It passes the whole row even if one is bad. */
-    void addNext(ChunkBuilder records) throws IOException {
+    void addNext(ChunkBuilder records) {
       left--;
       fault = null;
       for (Cursor cursor : cursors) {
@@ -230,7 +209,7 @@ final class ColumnSpool implements Closeable {
       this.blocks = blocks;
     }
 
-    int mark() throws IOException {
+    int mark() {
       if (!in.hasMore()) {
         in = read(blocks.next());
       }
@@ -249,17 +228,13 @@ final class ColumnSpool implements Closeable {
       records.add(field, in.array(), start, length);
     }
 
-    private ByteReader read(Block block) throws IOException {
-      ByteBuffer bytes =
+    private ByteReader read(Block block) {
+      byte[] bytes =
           block.length() <= in.array().length && in.array().length <= 2 * blockBytes
-              ? ByteBuffer.wrap(in.array(), 0, block.length())
-              : ByteBuffer.allocate(block.length());
-      while (bytes.hasRemaining()) {
-        if (file.read(bytes, block.position() + bytes.position()) < 0) {
-          throw new IOException("a temporary file is cut short");
-        }
-      }
-      return new ByteReader(bytes.array(), 0, block.length());
+              ? in.array()
+              : new byte[block.length()];
+      file.read(block.position(), bytes, 0, block.length());
+      return new ByteReader(bytes, 0, block.length());
     }
   }
 }

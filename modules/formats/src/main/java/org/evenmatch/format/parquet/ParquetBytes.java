@@ -1,30 +1,32 @@
 package org.evenmatch.format.parquet;
 
-import java.io.Closeable;
-import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
-import java.nio.channels.FileChannel;
-import java.nio.channels.FileChannel.MapMode;
-import java.nio.file.Files;
-import java.nio.file.Path;
+import org.evenmatch.base.TemporaryFile;
 
 /**
  * The bytes of a Parquet file: in an array, or on the disk and mapped only while they are in use.
  */
-sealed interface ParquetBytes extends Closeable {
+sealed interface ParquetBytes {
+  /** What came from these views counts only once they have been closed without a failure. */
+  interface Views extends AutoCloseable {
+    MemorySegment of(long offset, long length);
+
+    @Override
+    default void close() {}
+  }
+
   long size();
 
-  /** A view that lasts as long as the arena. */
-  MemorySegment view(long offset, long length, Arena arena) throws IOException;
+  /** Views that last as long as the arena. */
+  Views views(Arena arena);
 
   static ParquetBytes of(byte[] bytes) {
     return new InHeap(MemorySegment.ofArray(bytes));
   }
 
-  static ParquetBytes of(Path file) throws IOException {
-    long size = Files.size(file);
-    return new OnDisk(FileChannel.open(file), size);
+  static ParquetBytes of(TemporaryFile file) {
+    return new OnDisk(file);
   }
 
   record InHeap(MemorySegment all) implements ParquetBytes {
@@ -34,23 +36,31 @@ sealed interface ParquetBytes extends Closeable {
     }
 
     @Override
-    public MemorySegment view(long offset, long length, Arena arena) {
-      return all.asSlice(offset, length);
+    public Views views(Arena arena) {
+      return all::asSlice;
     }
-
-    @Override
-    public void close() {}
   }
 
-  record OnDisk(FileChannel channel, long size) implements ParquetBytes {
+  record OnDisk(TemporaryFile file) implements ParquetBytes {
     @Override
-    public MemorySegment view(long offset, long length, Arena arena) throws IOException {
-      return channel.map(MapMode.READ_ONLY, offset, length, arena);
+    public long size() {
+      return file.size();
     }
 
     @Override
-    public void close() throws IOException {
-      channel.close();
+    public Views views(Arena arena) {
+      TemporaryFile.Mappings mappings = file.mappings(arena);
+      return new Views() {
+        @Override
+        public MemorySegment of(long offset, long length) {
+          return mappings.view(offset, length);
+        }
+
+        @Override
+        public void close() {
+          mappings.close();
+        }
+      };
     }
   }
 }

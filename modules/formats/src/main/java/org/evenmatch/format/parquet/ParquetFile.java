@@ -28,6 +28,7 @@ import java.util.stream.Collectors;
 import org.evenmatch.base.WorkingMemory;
 import org.evenmatch.format.HexIds;
 import org.evenmatch.format.InputLimits;
+import org.evenmatch.format.parquet.ParquetBytes.Views;
 
 /** The schema and the row groups of a Parquet file. */
 final class ParquetFile implements Closeable {
@@ -75,35 +76,37 @@ final class ParquetFile implements Closeable {
     this.content = content;
     size = content.size();
     Layout known = latest.get();
-    layout = known != null && Arrays.equals(known.footer, footer) ? known : readLayout(footer);
+    if (known == null || !Arrays.equals(known.footer, footer)) {
+      known = readLayout(footer);
+      if (footer.length > 0) {
+        latest = new WeakReference<>(known);
+      }
+    }
+    layout = known;
     groups = layout.groups;
   }
 
   private Layout readLayout(byte[] footer) throws IOException {
     try (Arena arena = Arena.ofShared();
-        ParquetFileReader reader = ParquetFileReader.open(reserved(arena), pages.context())) {
+        Views views = content.views(arena);
+        ParquetFileReader reader = ParquetFileReader.open(reserved(views), pages.context())) {
       FileSchema schema = reader.getFileSchema();
       List<RowGroup> filled =
           reader.getFileMetaData().rowGroups().stream()
               .filter(group -> group.numRows() != 0)
               .toList();
       Map<String, String> metadata = reader.getFileMetaData().keyValueMetadata();
-      Layout read =
-          new Layout(
-              footer,
-              schema,
-              filled,
-              filled.stream()
-                  .flatMap(group -> group.columns().stream())
-                  .filter(chunk -> chunk.metaData() != null)
-                  .map(ColumnChunk::chunkStartOffset)
-                  .collect(Collectors.toCollection(TreeSet::new)),
-              hints(metadata, schema.getColumnCount()),
-              PandasFrame.of(metadata, reader.getFileMetaData().numRows()));
-      if (footer.length > 0) {
-        latest = new WeakReference<>(read);
-      }
-      return read;
+      return new Layout(
+          footer,
+          schema,
+          filled,
+          filled.stream()
+              .flatMap(group -> group.columns().stream())
+              .filter(chunk -> chunk.metaData() != null)
+              .map(ColumnChunk::chunkStartOffset)
+              .collect(Collectors.toCollection(TreeSet::new)),
+          hints(metadata, schema.getColumnCount()),
+          PandasFrame.of(metadata, reader.getFileMetaData().numRows()));
     } catch (IOException | RuntimeException e) {
       close();
       throw e;
@@ -116,13 +119,13 @@ final class ParquetFile implements Closeable {
   }
 
   /** The footer, once there is room to decode it. A damaged one is left to the library. */
-  private Footer reserved(Arena arena) throws IOException {
+  private Footer reserved(Views views) throws IOException {
     if (size >= ParquetFooter.TRAILER
-        && content.view(size - Integer.BYTES, Integer.BYTES, arena).get(WORD, 0) == MAGIC
-        && startOfFooter(arena) >= 0) {
-      memory.need(HEAP_PER_FOOTER_BYTE * (size - startOfFooter(arena)));
+        && views.of(size - Integer.BYTES, Integer.BYTES).get(WORD, 0) == MAGIC
+        && startOfFooter(views) >= 0) {
+      memory.need(HEAP_PER_FOOTER_BYTE * (size - startOfFooter(views)));
     }
-    return new Footer(arena);
+    return new Footer(views);
   }
 
   GroupNode schema() {
@@ -174,8 +177,9 @@ final class ParquetFile implements Closeable {
     for (RowGroup group : groups.subList(first, end)) {
       for (int column = 0; column < group.columns().size(); column++) {
         ColumnChunk chunk = group.columns().get(column);
-        try (Arena arena = Arena.ofConfined()) {
-          MemorySegment bytes = map(chunk, arena);
+        try (Arena arena = Arena.ofConfined();
+            Views views = content.views(arena)) {
+          MemorySegment bytes = map(chunk, views);
           most =
               Math.max(
                   most, pages.memory(layout.schema.getColumn(column), chunk.metaData(), bytes));
@@ -193,11 +197,12 @@ final class ParquetFile implements Closeable {
   void unpack(int group, int column, boolean isId, ParquetCells out) throws IOException {
     ColumnSchema leaf = layout.schema.getColumn(column);
     ColumnChunk chunk = groups.get(group).columns().get(column);
-    try (Arena arena = Arena.ofConfined()) {
+    try (Arena arena = Arena.ofConfined();
+        Views views = content.views(arena)) {
       pages.decode(
           leaf,
           chunk.metaData(),
-          map(chunk, arena),
+          map(chunk, views),
           new ParquetTexts(leaf, layout.hints.get(column), isId ? hexIds : null, out));
     }
   }
@@ -212,14 +217,15 @@ final class ParquetFile implements Closeable {
    * last of them, and would read the first one's pages if they lie alike.
    */
   boolean isJoined() throws IOException {
-    try (Arena arena = Arena.ofConfined()) {
+    try (Arena arena = Arena.ofConfined();
+        Views views = content.views(arena)) {
       // The footer's statistics and the page indexes quote values.
-      long footer = startOfFooter(arena);
+      long footer = startOfFooter(views);
       if (hasIndexThatEndsAt(footer)) {
         return false;
       }
-      long from = endOfPages(arena);
-      MemorySegment tail = content.view(from, size - from, arena);
+      long from = endOfPages(views);
+      MemorySegment tail = views.of(from, size - from);
       boolean ended = false;
       for (long at = 1; at <= footer - from - Integer.BYTES; at++) {
         if (tail.get(WORD, at) == MAGIC) {
@@ -234,9 +240,9 @@ final class ParquetFile implements Closeable {
     }
   }
 
-  private long startOfFooter(Arena arena) throws IOException {
+  private long startOfFooter(Views views) throws IOException {
     long trailer = size - ParquetFooter.TRAILER;
-    int length = Integer.reverseBytes(content.view(trailer, Integer.BYTES, arena).get(WORD, 0));
+    int length = Integer.reverseBytes(views.of(trailer, Integer.BYTES).get(WORD, 0));
     return trailer - Integer.toUnsignedLong(length);
   }
 
@@ -250,7 +256,7 @@ final class ParquetFile implements Closeable {
   }
 
   /** Where the values end, which may spell anything. */
-  private long endOfPages(Arena arena) throws IOException {
+  private long endOfPages(Views views) throws IOException {
     ColumnChunk last =
         groups.stream()
             .flatMap(group -> group.columns().stream())
@@ -261,47 +267,45 @@ final class ParquetFile implements Closeable {
         ? 0
         : last.chunkStartOffset()
             - lacking
-            + HardwoodPages.length(last.metaData(), map(last, arena));
+            + HardwoodPages.length(last.metaData(), map(last, views));
   }
 
   int columns() {
     return layout.schema.getColumnCount();
   }
 
-  private MemorySegment map(ColumnChunk chunk, Arena arena) throws IOException {
+  private MemorySegment map(ColumnChunk chunk, Views views) throws IOException {
     if (!chunk.filePath().isEmpty()) {
       throw new IOException("a column has its values in another file");
     }
     long start = chunk.chunkStartOffset() - lacking;
     // A damaged page must not lead into the next chunk, whose values would pass for this one's.
     Long next = layout.starts.higher(chunk.chunkStartOffset());
-    return content.view(
-        start, (next == null ? size : Math.min(size, next - lacking)) - start, arena);
+    return views.of(start, (next == null ? size : Math.min(size, next - lacking)) - start);
   }
 
   @Override
   public void close() throws IOException {
     memory.close();
     pages.close();
-    content.close();
   }
 
   /** The library's own mapping would hold the file's disk space until a garbage collection. */
   private final class Footer implements InputFile {
-    private final Arena arena;
+    private final Views views;
 
-    Footer(Arena arena) {
-      this.arena = arena;
+    Footer(Views views) {
+      this.views = views;
     }
 
     @Override
     public ByteBuffer readRange(long offset, int length) throws IOException {
-      ByteBuffer bytes = content.view(offset, length, arena).asByteBuffer();
-      long start = size < ParquetFooter.TRAILER ? -1 : startOfFooter(arena);
+      ByteBuffer bytes = views.of(offset, length).asByteBuffer();
+      long start = size < ParquetFooter.TRAILER ? -1 : startOfFooter(views);
       if (start < 0 || size - start > Integer.MAX_VALUE) {
         return bytes;
       }
-      ByteBuffer footer = content.view(start, size - start, arena).asByteBuffer();
+      ByteBuffer footer = views.of(start, size - start).asByteBuffer();
       return ParquetFooter.withTypedGroups(bytes, footer, start - offset);
     }
 

@@ -7,6 +7,8 @@ import java.nio.channels.SeekableByteChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.apache.commons.io.IOUtils;
+import org.apache.commons.io.function.IOFunction;
+import org.evenmatch.base.TemporaryFile;
 
 /** The end of a Parquet file, which says where its row groups are. */
 public final class ParquetFooter {
@@ -27,15 +29,23 @@ public final class ParquetFooter {
   /** The footer with its trailer; or no bytes if the file has none, or too large a one. */
   public static byte[] of(Path file) throws IOException {
     try (SeekableByteChannel channel = Files.newByteChannel(file)) {
-      if (channel.size() < TRAILER) {
-        return new byte[0];
-      }
-      ByteBuffer trailer = last(channel, TRAILER).order(ByteOrder.LITTLE_ENDIAN);
-      long length = Integer.toUnsignedLong(trailer.getInt()) + TRAILER;
-      return trailer.equals(ByteBuffer.wrap(MAGIC)) && length <= Math.min(MAX_BYTES, channel.size())
-          ? last(channel, (int) length).array()
-          : new byte[0];
+      return of(channel.size(), length -> last(channel, length));
     }
+  }
+
+  static byte[] of(TemporaryFile file) throws IOException {
+    return of(file.size(), length -> file.read(file.size() - length, length));
+  }
+
+  private static byte[] of(long size, IOFunction<Integer, byte[]> last) throws IOException {
+    if (size < TRAILER) {
+      return new byte[0];
+    }
+    ByteBuffer trailer = ByteBuffer.wrap(last.apply(TRAILER)).order(ByteOrder.LITTLE_ENDIAN);
+    long length = Integer.toUnsignedLong(trailer.getInt()) + TRAILER;
+    return trailer.equals(ByteBuffer.wrap(MAGIC)) && length <= Math.min(MAX_BYTES, size)
+        ? last.apply((int) length)
+        : new byte[0];
   }
 
   /**
@@ -53,9 +63,9 @@ public final class ParquetFooter {
     return ByteBuffer.allocate(bytes.remaining()).put(bytes).put((int) at, STRUCT).flip();
   }
 
-  private static ByteBuffer last(SeekableByteChannel file, int length) throws IOException {
+  private static byte[] last(SeekableByteChannel file, int length) throws IOException {
     ByteBuffer bytes = ByteBuffer.allocate(length);
     IOUtils.readFully(file.position(file.size() - length), bytes);
-    return bytes.flip();
+    return bytes.array();
   }
 }

@@ -22,6 +22,7 @@ import org.evenmatch.format.InputLimits;
 import org.evenmatch.format.ReaderState;
 import org.evenmatch.format.chunk.ChunkBuilder;
 import org.evenmatch.format.chunk.ChunkBuilder.Field;
+import org.evenmatch.format.input.Blame;
 import org.evenmatch.record.Column;
 import org.evenmatch.record.RecordChunk;
 import org.jspecify.annotations.Nullable;
@@ -197,9 +198,7 @@ final class ParquetReader {
         throw Failure.notNow("interrupted");
       }
       Throwable cause = e instanceof ExecutionException && e.getCause() != null ? e.getCause() : e;
-      if (cause instanceof ColumnSpool.DiskFault disk) {
-        throw new IOException(disk.getMessage(), disk);
-      }
+      Blame.requireInput(cause);
       throw records.unreadable(
           fields.isEmpty() ? "footer" : "after row " + rowsRead,
           cause instanceof BadRecord || cause instanceof ColumnSpool.TooLarge

@@ -2,12 +2,10 @@ package org.evenmatch.format.parquet;
 
 import java.io.ByteArrayInputStream;
 import java.io.EOFException;
-import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.SequenceInputStream;
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -16,6 +14,7 @@ import java.util.List;
 import java.util.Set;
 import org.apache.commons.io.input.CloseShieldInputStream;
 import org.evenmatch.base.Failure;
+import org.evenmatch.base.TemporaryFile;
 import org.evenmatch.format.HexIds;
 import org.evenmatch.format.Piece;
 import org.evenmatch.format.PieceQueue;
@@ -23,7 +22,6 @@ import org.evenmatch.format.PieceReaders;
 import org.evenmatch.format.ReaderState;
 import org.evenmatch.format.RecordSink;
 import org.evenmatch.format.chunk.ChunkBuilder;
-import org.evenmatch.format.input.SpooledFile;
 import org.evenmatch.record.RecordChunk;
 
 /**
@@ -71,20 +69,18 @@ public final class ParquetSplitter {
     PieceReaders readers = sink.readers();
     InputStream rest = readers != null && announced.length > 0 ? split(in, announced, readers) : in;
     long lacking = bytesRead;
-    try (SpooledFile spool = new SpooledFile(rest, tempDir)) {
-      Path path = spool.whole();
-      if (announced.length > 0 && !Arrays.equals(announced, ParquetFooter.of(path))) {
+    try (TemporaryFile spool = TemporaryFile.aboveReserve(tempDir)) {
+      spool.appendAll(rest);
+      if (announced.length > 0 && !Arrays.equals(announced, ParquetFooter.of(spool))) {
         throw Failure.badInput(
             file.file() + " does not end in the footer that was sent first; did it change?");
       }
-      if (announced.length == 0 && readers != null && Files.size(path) >= readers.pieceBytes()) {
-        try (InputStream again = new FileInputStream(path.toFile())) {
-          var _ = split(again, ParquetFooter.of(path), readers);
-        }
+      if (announced.length == 0 && readers != null && spool.size() >= readers.pieceBytes()) {
+        var _ = split(spool.open(), ParquetFooter.of(spool), readers);
       }
       ReaderState end =
           readGroups(
-              ParquetBytes.of(path),
+              ParquetBytes.of(spool),
               file.at(state, 0, null),
               lacking,
               groupsRead,
@@ -106,30 +102,24 @@ public final class ParquetSplitter {
       ParquetBytes bytes = inHeap(in, groups.bytes(), groups.footer());
       return readGroups(bytes, file, lacking, groups.first(), groups.end());
     }
-    try (SpooledFile spool =
-        new SpooledFile(
-            joined(
-                List.of(
-                    new ByteArrayInputStream(MAGIC),
-                    in,
-                    new ByteArrayInputStream(groups.footer()))),
-            tempDir)) {
-      return readGroups(
-          ParquetBytes.of(spool.whole()), file, lacking, groups.first(), groups.end());
+    try (TemporaryFile spool = TemporaryFile.aboveReserve(tempDir)) {
+      spool.append(MAGIC, 0, MAGIC.length);
+      spool.appendAll(in);
+      spool.append(groups.footer(), 0, groups.footer().length);
+      return readGroups(ParquetBytes.of(spool), file, lacking, groups.first(), groups.end());
     }
   }
 
   private ReaderState readGroups(ParquetBytes bytes, Piece piece, long lacking, int first, int end)
       throws IOException {
-    try (bytes) {
-      ChunkBuilder records = ChunkBuilder.of(piece, sink);
-      ParquetReader reader = new ParquetReader(records, piece.state().count(), sink.budget());
-      byte[] footer = piece.groups() == null ? new byte[0] : piece.groups().footer();
-      try (ParquetFile parquet = reader.open(bytes, lacking, footer, tempDir)) {
-        ReaderState reached = reader.read(parquet, first, Math.min(end, parquet.groups()), tempDir);
-        records.finish();
-        return reached;
-      }
+
+    ChunkBuilder records = ChunkBuilder.of(piece, sink);
+    ParquetReader reader = new ParquetReader(records, piece.state().count(), sink.budget());
+    byte[] footer = piece.groups() == null ? new byte[0] : piece.groups().footer();
+    try (ParquetFile parquet = reader.open(bytes, lacking, footer, tempDir)) {
+      ReaderState reached = reader.read(parquet, first, Math.min(end, parquet.groups()), tempDir);
+      records.finish();
+      return reached;
     }
   }
 

@@ -7,40 +7,32 @@ import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.file.Path;
-import org.apache.commons.io.IOUtils;
-import org.apache.commons.io.input.UncheckedFilterInputStream;
-import org.evenmatch.base.Failure;
-import org.evenmatch.format.input.SpooledFile;
-import org.jspecify.annotations.Nullable;
+import org.evenmatch.base.TemporaryFile;
 
 /** The dictionary of a Parquet column chunk, in a temporary file that is mapped. */
 final class SpooledDictionary implements Closeable {
-  private final Path folder;
+
   private final Arena arena = Arena.ofConfined();
-  private @Nullable SpooledFile file;
+  private final TemporaryFile file;
+  private final TemporaryFile.Mappings mappings;
+  private boolean filled;
   private ByteBuffer bytes = ByteBuffer.allocate(0);
   private int[] ends = new int[0];
   private int lengthBytes;
 
   SpooledDictionary(Path folder) {
-    this.folder = folder;
+    file = TemporaryFile.aboveReserve(folder);
+    mappings = file.mappings(arena);
   }
 
   /** Takes an unpacked page. A negative width means that each entry starts with its length. */
   void fill(InputStream page, int entries, int width) throws IOException {
-    if (file != null) {
+    if (filled) {
       throw new IOException("a column has two dictionaries");
     }
-    InputStream in = UncheckedFilterInputStream.builder().setInputStream(page).get();
-    try {
-      file = new SpooledFile(in, folder);
-      try (ParquetBytes spooled = ParquetBytes.of(file.whole())) {
-        bytes =
-            spooled.view(0, spooled.size(), arena).asByteBuffer().order(ByteOrder.LITTLE_ENDIAN);
-      }
-    } catch (IOException | Failure e) {
-      throw new ColumnSpool.DiskFault(e);
-    }
+    filled = true;
+    file.appendAll(page);
+    bytes = mappings.view(0, file.size()).asByteBuffer().order(ByteOrder.LITTLE_ENDIAN);
     lengthBytes = width < 0 ? Integer.BYTES : 0;
     ends = new int[entries];
     for (int i = 0; i < entries; i++) {
@@ -55,8 +47,10 @@ final class SpooledDictionary implements Closeable {
   }
 
   @Override
-  public void close() throws IOException {
-    arena.close();
-    IOUtils.close(file);
+  public void close() {
+    try (file;
+        arena) {
+      mappings.close();
+    }
   }
 }

@@ -5,8 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -16,17 +14,16 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.regex.Pattern;
+import org.evenmatch.client.UploadBody;
 import org.evenmatch.format.ReadOptions;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 /** A harvest skips no record, whatever its server does. */
 class HarvesterTest {
   private static final List<Integer> ALL = List.of(1, 2, 3, 4, 5, 6, 7, 8);
   private static final String SIZE = " completeListSize=\"8\"";
 
-  @TempDir private Path temp;
   private final FakeRepository server = new FakeRepository(ALL.size());
   private final Map<String, String> marks = new HashMap<>();
   private final StringBuilder text = new StringBuilder();
@@ -138,13 +135,15 @@ class HarvesterTest {
     Feed.Repository list = new Feed.Repository(server.address(), "marc21", set);
     Feed feed =
         new Feed("s", Map.of(), null, list, ReadOptions.DEFAULT, Map.of(), null, null, null);
-    Harvester.Pages pages = new Harvester(list, feed, Duration.ZERO).harvest(marks, false, temp);
-    text.setLength(0);
-    for (Path page : pages.files()) {
-      text.append(Files.readString(page));
-      marks.putAll(pages.marks());
+    try (Harvester harvester = new Harvester(list, feed, Duration.ZERO)) {
+      Harvester.Pages pages = harvester.harvest(marks, false);
+      text.setLength(0);
+      for (UploadBody.Held page : pages.files()) {
+        text.append(new String(page.bytes().get().readAllBytes(), StandardCharsets.UTF_8));
+        marks.putAll(pages.marks());
+      }
+      dump = pages.dump();
     }
-    dump = pages.dump();
     List<Integer> ids = new ArrayList<>();
     Pattern.compile("oai:x:(\\d+)")
         .matcher(text)
