@@ -60,6 +60,7 @@ final class BackupCommand implements Callable<Integer> {
                     Display.count(done.repaired().size(), "missing or damaged file"),
                     done.repaired().getFirst()));
       }
+      done.warnings().forEach(Display::warn);
       options.report(done.manifest(), "is in " + target, done.copiedFiles(), done.copiedBytes());
     }
     return 0;

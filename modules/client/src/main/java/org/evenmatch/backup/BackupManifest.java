@@ -8,7 +8,9 @@ import java.util.List;
 import java.util.Optional;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
+import org.evenmatch.base.Compression;
 import org.evenmatch.base.Failure;
+import org.evenmatch.base.FrameParts;
 import org.evenmatch.base.Json;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -21,7 +23,7 @@ import tools.jackson.databind.json.JsonMapper;
  * @param number rises with the moments of one cluster
  * @param format the version of {@code state}, which only nodes read
  * @param earlier the numbers of the backups that its writer found in the place; null before 0.7.0
- * @param keep how many backups the place keeps; null before 0.7.0
+ * @param keep how many backups the place keeps; null before 0.7.0, or if that was not known
  * @param epoch tells its moment from another of the same number; null before 0.7.0
  */
 public record BackupManifest(
@@ -51,6 +53,21 @@ public record BackupManifest(
   /** Whether its writer knew of another backup, and so leaves it whole or deletes it whole. */
   boolean knows(long other) {
     return earlier != null && earlier.contains(other);
+  }
+
+  /** The leader packs a state with a checksum, so this finds damage on all of its way. */
+  static boolean isSound(byte[] state) {
+    Compression.load();
+    try (InputStream plain = new FrameParts(List.of(state)).open()) {
+      return plain.transferTo(OutputStream.nullOutputStream()) > 0;
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  BackupManifest withoutState() {
+    return new BackupManifest(
+        version, cluster, number, time, format, new byte[0], files, earlier, keep, epoch);
   }
 
   void writeTo(OutputStream out) throws IOException {

@@ -23,14 +23,23 @@ import org.evenmatch.storage.ObjectStore;
 record BackupPlace(ObjectStore store) {
   static final String MANIFESTS = "manifests/";
 
-  private static final Pattern MANIFEST =
-      Pattern.compile(MANIFESTS + "([0-9]{1,18})-([^/]+)\\.json\\.gz");
+  private static final String MANIFEST = ".json.gz";
+  private static final String CLAIM = ".claim";
 
-  /** A manifest as its key describes it. */
+  /** A manifest or a claim as its key describes it. */
   record Listed(long number, String cluster, ObjectStore.Entry object) {}
 
   static String manifestKey(String cluster, long number) {
-    return String.format(Locale.ROOT, "%s%08d-%s.json.gz", MANIFESTS, number, cluster);
+    return key(cluster, number, MANIFEST);
+  }
+
+  /** A claim names the files of a manifest that is about to be written. */
+  static String claimKey(String cluster, long number) {
+    return key(cluster, number, CLAIM);
+  }
+
+  private static String key(String cluster, long number, String ending) {
+    return String.format(Locale.ROOT, "%s%08d-%s%s", MANIFESTS, number, cluster, ending);
   }
 
   static String filesOf(String cluster) {
@@ -44,9 +53,18 @@ record BackupPlace(ObjectStore store) {
 
   /** The same, from a listing that has these keys. */
   List<Listed> manifestsWith(List<String> keys) throws IOException {
+    return list(MANIFEST, keys);
+  }
+
+  List<Listed> claims() throws IOException {
+    return list(CLAIM, List.of());
+  }
+
+  private List<Listed> list(String ending, List<String> keys) throws IOException {
+    Pattern pattern = Pattern.compile(MANIFESTS + "([0-9]{1,18})-([^/]+)" + Pattern.quote(ending));
     List<Listed> found = new ArrayList<>();
     for (ObjectStore.Entry object : store.listWith(MANIFESTS, keys)) {
-      Matcher key = MANIFEST.matcher(object.key());
+      Matcher key = pattern.matcher(object.key());
       if (key.matches()) {
         found.add(new Listed(Long.parseLong(key.group(1)), key.group(2), object));
       }
@@ -62,6 +80,23 @@ record BackupPlace(ObjectStore store) {
     } catch (NoSuchFileException _) {
       return Optional.empty();
     }
+  }
+
+  /** The same, and empty if its state is damaged. */
+  Optional<BackupManifest> readSound(Listed manifest) throws IOException {
+    return read(manifest).filter(found -> BackupManifest.isSound(found.state()));
+  }
+
+  /** Whether it has not been deleted since it was listed. */
+  boolean has(Listed manifest) throws IOException {
+    return store.find(manifest.object().key()).isPresent();
+  }
+
+  /** Whether an object is that file. Unless it must be read, an unchanged tag suffices. */
+  boolean holds(ObjectStore.Entry object, BackupManifest.File file, boolean read) {
+    return object.size() == file.size()
+        && ((!read && file.tag() != null && file.tag().equals(object.tag()))
+            || store.hasChecksum(object, file.crc32c()));
   }
 
   /** Fails unless a restore would find all files of a backup. */

@@ -54,7 +54,7 @@ public final class BackupReader {
                         "%s has no backup %d, but only %s".formatted(store, number, numbers)));
     manifest =
         place
-            .read(chosen)
+            .readSound(chosen)
             .orElseThrow(
                 () ->
                     Failure.damaged(

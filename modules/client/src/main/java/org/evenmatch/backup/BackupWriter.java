@@ -1,6 +1,7 @@
 package org.evenmatch.backup;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -33,6 +34,8 @@ import org.jspecify.annotations.Nullable;
  * lacks it, all later moments do too. Only a writer with an earlier moment can thus lose a file.
  * That writer then finds a later manifest, which has all that its own caller asked for, and
  * withdraws, unless the later writer knew of its manifest from the start.
+ *
+ * <p>So the latest manifest is final, and any writer may report it.
  */
 public final class BackupWriter {
   /**
@@ -41,9 +44,14 @@ public final class BackupWriter {
    * @param manifest the latest backup at the place, which may be that of a later writer
    * @param repaired the files of earlier backups that were missing or damaged, and were copied
    *     again
+   * @param warnings about the earlier backups
    */
   public record Outcome(
-      BackupManifest manifest, long copiedFiles, long copiedBytes, List<String> repaired) {}
+      BackupManifest manifest,
+      long copiedFiles,
+      long copiedBytes,
+      List<String> repaired,
+      List<String> warnings) {}
 
   /**
    * How to make a backup.
@@ -75,6 +83,7 @@ public final class BackupWriter {
   private final String cluster;
   private final Map<String, BackupManifest.File> checked = new HashMap<>();
   private final Set<String> repaired = ConcurrentHashMap.newKeySet();
+  private final List<String> warnings = new ArrayList<>();
   private final AtomicLong copiedFiles = new AtomicLong();
   private final AtomicLong copiedBytes = new AtomicLong();
 
@@ -95,6 +104,7 @@ public final class BackupWriter {
     List<BackupPlace.Listed> earlier = place.manifests();
     requireOwn(earlier);
     Integer stated = null;
+    boolean isKeepLost = false;
     BackupManifest latest = null;
     for (BackupPlace.Listed listed : earlier) {
       BackupManifest old = place.read(listed).orElse(null);
@@ -102,19 +112,25 @@ public final class BackupWriter {
         old.files().forEach(file -> checked.putIfAbsent(file.name(), file));
         latest = latest == null ? old : latest;
         stated = stated == null ? old.keep() : stated;
+      } else {
+        isKeepLost |= stated == null && place.has(listed);
       }
     }
     int usual = Math.max(USUALLY_KEPT, Objects.requireNonNullElse(stated, earlier.size()));
-    int keep = Objects.requireNonNullElse(settings.keep(), usual);
+    Integer keep = settings.keep();
+    if (keep == null && isKeepLost) {
+      warnings.add(
+          "a damaged manifest in %s said how many backups to keep, so none is deleted until --keep is given"
+              .formatted(store));
+    } else if (keep == null) {
+      keep = usual;
+    }
     Map<String, ObjectStore.Entry> present = place.files(cluster);
     List<IORunnable> leftovers =
         new ArrayList<>(store.unfinishedWrites(BackupPlace.filesOf(cluster)));
     leftovers.addAll(store.unfinishedWrites(BackupPlace.MANIFESTS));
 
-    Moment moment =
-        client.call(
-            momentAfter(latest),
-            answer -> BackupManifest.MAPPER.readValue(answer.body().readAllBytes(), Moment.class));
+    Moment moment = client.call(momentAfter(latest), answer -> soundMoment(answer.body()));
     String key = BackupPlace.manifestKey(cluster, moment.number());
     BackupManifest manifest;
     try (var _ = new ReadHold(client, "backups", moment.backup())) {
@@ -130,8 +146,7 @@ public final class BackupWriter {
         }
         manifest = copyAll(moment, present, earlier, keep);
         place.requireFiles(manifest);
-        store.write(key, manifest::writeTo);
-        withdrawUnlessHeld(moment, key);
+        commit(moment, manifest, key);
       } catch (IOException | UncheckedIOException | Failure e) {
         Optional<BackupManifest> later = laterThan(moment, place.manifests());
         if (later.isEmpty()) {
@@ -150,9 +165,17 @@ public final class BackupWriter {
     if (all.getFirst().number() > moment.number()) {
       return outcome(laterThan(moment, place.manifests()).orElseThrow(place::unreadable));
     }
-    new BackupPruner(place, settings).prune(all, present);
+    warnings.addAll(new BackupPruner(place, settings).prune(all, present));
     leftovers.forEach(Uncheck::run);
     return outcome(manifest);
+  }
+
+  private static Moment soundMoment(InputStream answer) throws IOException {
+    Moment moment = BackupManifest.MAPPER.readValue(answer.readAllBytes(), Moment.class);
+    if (!BackupManifest.isSound(moment.state())) {
+      throw Failure.notNow("the cluster's metadata was damaged on its way; run the backup again");
+    }
+    return moment;
   }
 
   /** The condition goes in a form, as nodes that await their upgrade refuse it in a query. */
@@ -175,23 +198,42 @@ public final class BackupWriter {
         : place.manifestsWith(List.of(key));
   }
 
-  /** Once the hold has lapsed, another writer may take this one's files for those of a failure. */
-  private void withdrawUnlessHeld(Moment moment, String key) throws IOException {
+  /**
+   * Writes the manifest only once nothing but a later one can take it back. After the hold has
+   * lapsed, another writer may take this one's files for those of a failure. So they are claimed in
+   * the place, and the hold must have lasted until then.
+   */
+  private void commit(Moment moment, BackupManifest manifest, String key) throws IOException {
+    String claim = BackupPlace.claimKey(cluster, moment.number());
+    store.write(claim, manifest.withoutState()::writeTo);
+    try {
+      requireOwn(place.claims());
+      requireOwn(place.manifests());
+      requireHeld(moment);
+      store.write(key, manifest::writeTo);
+    } finally {
+      store.delete(claim);
+    }
+  }
+
+  private void requireHeld(Moment moment) {
     try {
       client.json(ApiCall.post("backups", moment.backup()));
     } catch (Failure failure) {
-      store.delete(key);
       throw new Failure(
           Failure.Kind.NOT_NOW, failure.getMessage() + "; run the backup again", failure);
     }
   }
 
+  /** A damaged manifest is no reason to give up a sound one. */
   private boolean isKnownToAllLater(Moment moment, List<BackupPlace.Listed> all)
       throws IOException {
     for (BackupPlace.Listed listed : all) {
-      if (listed.number() > moment.number()
-          && place.read(listed).filter(later -> later.knows(moment.number())).isEmpty()) {
-        return false;
+      if (listed.number() > moment.number()) {
+        BackupManifest later = place.read(listed).orElse(null);
+        if (later == null ? !place.has(listed) : !later.knows(moment.number())) {
+          return false;
+        }
       }
     }
     return true;
@@ -222,18 +264,23 @@ public final class BackupWriter {
 
   private Optional<BackupManifest> laterThan(Moment moment, List<BackupPlace.Listed> manifests)
       throws IOException {
-    return !manifests.isEmpty()
-            && isOwn(manifests.getFirst())
-            && manifests.getFirst().number() > moment.number()
-        ? place.read(manifests.getFirst())
-        : Optional.empty();
+    Optional<BackupManifest> later =
+        !manifests.isEmpty()
+                && isOwn(manifests.getFirst())
+                && manifests.getFirst().number() > moment.number()
+            ? place.readSound(manifests.getFirst())
+            : Optional.empty();
+    if (later.isPresent()) {
+      place.requireFiles(later.get());
+    }
+    return later;
   }
 
   private BackupManifest copyAll(
       Moment moment,
       Map<String, ObjectStore.Entry> present,
       List<BackupPlace.Listed> earlier,
-      int keep) {
+      @Nullable Integer keep) {
     try {
       List<BackupManifest.File> files =
           Parallel.compute(
@@ -263,18 +310,16 @@ public final class BackupWriter {
       throws IOException {
     BackupManifest.File known = checked.get(file.name());
     if (there != null && there.size() == file.size()) {
-      if (known != null
-          && known.tag() != null
-          && known.tag().equals(there.tag())
-          && !settings.verify()) {
-        return known;
-      }
       // An interrupted backup's files are in no manifest.
       long expected =
           known != null
               ? known.crc32c()
               : client.json(about(moment, file, "checksum")).required("crc32c").asLong();
-      if (store.hasChecksum(there, expected)) {
+      String tag = known == null ? null : known.tag();
+      if (place.holds(
+          there,
+          new BackupManifest.File(file.name(), file.size(), expected, tag),
+          settings.verify())) {
         return new BackupManifest.File(file.name(), file.size(), expected, there.tag());
       }
     }
@@ -299,6 +344,12 @@ public final class BackupWriter {
           "file %s has %d bytes at %s, and should have %d"
               .formatted(file.name(), written.size(), store, file.size()));
     }
+    // A store that gives tags has compared the bytes with their MD5.
+    if (written.tag() == null && !store.hasChecksum(written, checksum.getValue())) {
+      throw Failure.notNow(
+          "file %s cannot be read back from %s; run the backup again"
+              .formatted(file.name(), store));
+    }
     copiedFiles.incrementAndGet();
     copiedBytes.addAndGet(file.size());
     return new BackupManifest.File(file.name(), file.size(), checksum.getValue(), written.tag());
@@ -310,6 +361,10 @@ public final class BackupWriter {
 
   private Outcome outcome(BackupManifest manifest) {
     return new Outcome(
-        manifest, copiedFiles.get(), copiedBytes.get(), repaired.stream().sorted().toList());
+        manifest,
+        copiedFiles.get(),
+        copiedBytes.get(),
+        repaired.stream().sorted().toList(),
+        warnings);
   }
 }

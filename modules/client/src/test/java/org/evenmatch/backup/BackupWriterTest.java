@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
+import org.evenmatch.base.Wire;
 import org.evenmatch.client.ApiCall;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -23,5 +26,20 @@ final class BackupWriterTest {
     ByteArrayOutputStream body = new ByteArrayOutputStream();
     call.body().writeTo(body);
     assertThat(body.toString(UTF_8)).isEqualTo(form);
+  }
+
+  @Test
+  void aStateIsSoundOnlyIfItUnpacksToWhatTheLeaderPacked() {
+    String value = "the state of a cluster, ".repeat(20);
+    byte[] state = Wire.compress(value);
+    assertThat(BackupManifest.isSound(state)).isTrue();
+    for (int bit = 0; bit < Byte.SIZE * state.length; bit++) {
+      byte[] flipped = state.clone();
+      flipped[bit / Byte.SIZE] ^= (byte) (1 << (bit % Byte.SIZE));
+      if (BackupManifest.isSound(flipped)) {
+        assertThat(Wire.decode(flipped, String.class)).isEqualTo(value);
+      }
+      assertThat(BackupManifest.isSound(Arrays.copyOf(state, bit / Byte.SIZE))).isFalse();
+    }
   }
 }
