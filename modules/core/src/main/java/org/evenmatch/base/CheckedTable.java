@@ -143,6 +143,6 @@ public final class CheckedTable {
   }
 
   private static int term(long word, int place) {
-    return Integer.rotateLeft((int) (word * SCATTER >>> Integer.SIZE), place);
+    return Integer.rotateLeft((int) ((word * SCATTER) >>> Integer.SIZE), place);
   }
 }

@@ -75,6 +75,11 @@ final class ParquetFile implements Closeable {
     this.lacking = lacking;
     this.content = content;
     size = content.size();
+    layout = layoutOf(footer);
+    groups = layout.groups;
+  }
+
+  private Layout layoutOf(byte[] footer) throws IOException {
     Layout known = latest.get();
     if (known == null || !Arrays.equals(known.footer, footer)) {
       known = readLayout(footer);
@@ -82,8 +87,7 @@ final class ParquetFile implements Closeable {
         latest = new WeakReference<>(known);
       }
     }
-    layout = known;
-    groups = layout.groups;
+    return known;
   }
 
   private Layout readLayout(byte[] footer) throws IOException {
