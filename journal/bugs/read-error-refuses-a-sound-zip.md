@@ -6,7 +6,7 @@
 
 **Cause.** The readers of archives and of Parquet take any exception of their libraries for damage. The disk's errors were an `IOException` like the libraries' own. The client did the same with its copy of a pipe, and `sync` with its saved pages.
 
-**Fix.** `TemporaryFile` throws no `IOException`, but a failure of the kind "not now". Before a reader blames its input, `Blame` looks for such a failure among the causes. The embedded engine no longer takes a failed read for a damaged file.
+**Fix.** `TemporaryFile` throws no `IOException`, but a failure of the kind "not now". Before a reader blames its input, `Blame` looks for such a failure among the causes.
 
 **Test.** `TemporaryFilesTest.aFaultOfTheCopyOfAZipIsNotBlamedOnTheZip`.
 

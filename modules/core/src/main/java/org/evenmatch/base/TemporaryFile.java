@@ -38,7 +38,7 @@ public final class TemporaryFile implements AutoCloseable {
 
   /** A call failed, or gave other bytes than were written. */
   public static final class Fault extends Failure {
-    public Fault(Path folder, IOException cause) {
+    Fault(Path folder, IOException cause) {
       super(
           DiskSpace.ranOut(cause) ? Kind.DISK_FULL : Kind.NOT_NOW,
           "cannot use a temporary file in %s: %s"

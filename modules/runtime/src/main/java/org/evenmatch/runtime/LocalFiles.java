@@ -1,6 +1,5 @@
 package org.evenmatch.runtime;
 
-import java.io.EOFException;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -18,7 +17,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.zip.CRC32C;
 import org.evenmatch.base.DiskSpace;
-import org.evenmatch.base.TemporaryFile;
 import org.evenmatch.files.DamagedFile;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.files.FileSink;
@@ -54,7 +52,7 @@ public final class LocalFiles implements FileSource {
       try (OutputStream out = new FileOutputStream(folder.resolve(name).toFile())) {
         out.write(content, 0, length);
       } catch (IOException e) {
-        throw new TemporaryFile.Fault(folder, e);
+        throw new UncheckedIOException(e);
       }
       checksums.put(name, checksums(content, length));
       return new FileRef(name, length, HOLDERS);
@@ -93,10 +91,7 @@ public final class LocalFiles implements FileSource {
       in.seek(start);
       in.readFully(blocks);
     } catch (IOException e) {
-      if (e instanceof EOFException || Files.notExists(path)) {
-        throw new DamagedFile(file.name(), "cannot read the temporary file " + path + ": " + e);
-      }
-      throw new TemporaryFile.Fault(folder, e);
+      throw new DamagedFile(file.name(), "cannot read the temporary file " + path + ": " + e);
     }
     int[] expected = Objects.requireNonNull(checksums.get(file.name()));
     int[] found = checksums(blocks, blocks.length);
