@@ -8,6 +8,10 @@
 
 **Fix.** `OaiPass` also compares the first page's size with the records that it must have counted: those on that page, and those that have not changed since. If they are fewer, the list is read again.
 
-**Test.** `HarvesterTest.aNewRecordDoesNotMakeUpForOneThatSlips`.
+The same tester found that a dump could be the first of two passes, although only the second had seen an edited record. That record was removed until the next harvest, and lost its lasting id. A dump is now a pass that has all identifiers of the other.
+
+**Open.** `load --replace` of saved pages still counts only different identifiers. That was read, and not tried.
+
+**Test.** `HarvesterTest.aNewRecordDoesNotMakeUpForOneThatSlips` and `aDumpHasTheEditedRecordThatOnlyItsSecondPassSaw`.
 
 **Cost.** A list of several pages is read twice if a record changed during it, or in the second or day before it.

@@ -65,7 +65,7 @@ public final class Harvester implements AutoCloseable {
     String from = continues ? last.get(1) : "";
     boolean dump = full || from.isEmpty();
     List<String> warnings = new ArrayList<>();
-    OaiPass pass = settled(dump ? query() : query() + "&from=" + OaiPass.escape(from));
+    OaiPass pass = settled(dump ? query() : query() + "&from=" + OaiPass.escape(from), dump);
     String next = pass.nextFrom;
     if (next == null || pass.mayLack) {
       warnings.add(
@@ -92,7 +92,7 @@ public final class Harvester implements AutoCloseable {
   }
 
   /** Goes through the list until a pass leaves no doubt, or a further one finds nothing more. */
-  private OaiPass settled(String query) throws IOException {
+  private OaiPass settled(String query, boolean dump) throws IOException {
     try (OaiServer server = new OaiServer(repository.address(), encoding, firstPause)) {
       boolean seconds = hasSeconds(server);
       OaiPass doubted = null;
@@ -107,9 +107,13 @@ public final class Harvester implements AutoCloseable {
         } else if (!pass.isDoubtful()) {
           pass.mayLack = false;
           return pass;
-        } else if (doubted != null && !pass.foundMissed) {
-          doubted.mayLack = doubted.isShort() && !countsTooMany;
-          return doubted;
+        } else if (doubted != null
+            && !pass.foundMissed
+            && (!dump || doubted.hasAllOf(pass) || pass.hasAllOf(doubted))) {
+          // A dump removes what it lacks, even if the next harvest would bring that.
+          OaiPass best = dump && !doubted.hasAllOf(pass) ? pass : doubted;
+          best.mayLack = best.isShort() && !countsTooMany;
+          return best;
         } else {
           if (doubted != null) {
             doubted.close();

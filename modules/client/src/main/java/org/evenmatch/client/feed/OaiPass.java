@@ -99,6 +99,10 @@ final class OaiPass implements AutoCloseable {
     return listSize >= 0 ? isShort() || counted < firstSize : mayHaveShifted;
   }
 
+  boolean hasAllOf(OaiPass other) {
+    return identifiers.containsAll(other.identifiers);
+  }
+
   boolean isShort() {
     return identifiers.size() < listSize;
   }

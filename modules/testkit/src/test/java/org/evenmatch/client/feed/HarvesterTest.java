@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Pattern;
 import org.evenmatch.client.UploadBody;
 import org.evenmatch.format.ReadOptions;
@@ -112,6 +113,26 @@ class HarvesterTest {
           return page;
         });
     assertThat(harvest()).containsExactly(2, 3, 4, 5, 6, 7, 8, 9);
+  }
+
+  @Test
+  void aDumpHasTheEditedRecordThatOnlyItsSecondPassSaw() throws IOException {
+    server.put(5, "Edited");
+    AtomicInteger passes = new AtomicInteger();
+    server.alter(
+        (offset, page) -> {
+          int pass = offset == 0 ? passes.incrementAndGet() : passes.get();
+          // Each pass has one identifier twice, in the place of an edited record.
+          return page.replaceAll(" completeListSize=.10.", "")
+              .replace(pass == 1 ? "x:5<" : "x:9<", "x:1<");
+        });
+    server.put(9, "Edited");
+    server.put(10, "Edited");
+
+    harvest();
+
+    assertThat(passes).hasValueGreaterThan(2);
+    assertThat(text).contains("x:5<");
   }
 
   @Test
