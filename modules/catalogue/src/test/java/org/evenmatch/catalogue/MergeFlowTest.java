@@ -3,6 +3,7 @@ package org.evenmatch.catalogue;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.evenmatch.catalogue.TestCatalogue.row;
 
 import java.io.ByteArrayOutputStream;
@@ -20,6 +21,7 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.evenmatch.base.KnownIssue;
 import org.evenmatch.catalogue.export.MergeFlow;
 import org.evenmatch.catalogue.export.MergedExport;
 import org.evenmatch.dataset.TestSnapshots;
@@ -161,6 +163,18 @@ class MergeFlowTest {
         .hasMessageEndingWith("no source x");
     assertThatThrownBy(() -> merged(test, null, null, List.of("a", "y")))
         .hasMessageEndingWith("no source y");
+  }
+
+  @Test
+  @KnownIssue(value = "a batch of several sources has all names between", failsAt = "the refusal")
+  void soIsOneWhoseNameLiesBetweenThoseOfABatch() {
+    TestCatalogue test = new TestCatalogue(scratch, 128 << 10);
+    test.load(null, List.of(row("a:1", 1, 1), row("c:1", 2, 1)));
+    test.publish(100);
+
+    assertThat(catchThrowable(() -> merged(test, null, "b", List.of())))
+        .as("the refusal")
+        .isNotNull();
   }
 
   private static List<TestSnapshots.Row> randomRows(

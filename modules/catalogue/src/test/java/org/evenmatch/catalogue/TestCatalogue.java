@@ -95,7 +95,7 @@ final class TestCatalogue {
   }
 
   /** The ids start with the source. A row without a value is a deletion. */
-  void load(String source, List<TestSnapshots.Row> rows) {
+  void load(@Nullable String source, List<TestSnapshots.Row> rows) {
     batches.add(TestSnapshots.batch(files, scratch, source, false, rows, 10_000));
     rows.forEach(row -> live.compute(row.id(), (_, _) -> row.value()));
   }

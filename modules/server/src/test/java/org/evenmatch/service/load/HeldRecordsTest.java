@@ -20,6 +20,7 @@ import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.evenmatch.base.KnownIssue;
 import org.evenmatch.dataset.Batch;
 import org.evenmatch.dataset.export.LiveRecords;
 import org.evenmatch.dataset.export.LiveRecordsFlow;
@@ -51,6 +52,15 @@ class HeldRecordsTest extends NightsFixture {
         .containsExactly(950L, 950L, 1000L);
     assertThat(current()).hasSize(1000).containsEntry("s:949", "new").containsEntry("s:950", "old");
     assertThat(send(Replacement.DEFAULT, rows(0, 1000, "new")).held()).isZero();
+  }
+
+  @Test
+  @KnownIssue(value = "only the previous dump's ends show a cut", failsAt = "removed")
+  void soDoesOneThatIsCutAmongTheRecordsOfLaterLoads() throws IOException {
+    send(Replacement.DEFAULT, rows(0, 1000, "v"));
+    send(null, rows(1000, 1090, "v"));
+
+    assertThat(send(Replacement.DEFAULT, rows(0, 1010, "v")).removed()).as("removed").isZero();
   }
 
   @Test
