@@ -9,19 +9,18 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import org.evenmatch.base.DiskSpace;
 import org.evenmatch.base.Failure;
+import org.evenmatch.base.FileLookups;
 import org.evenmatch.base.FormatVersion;
 import org.evenmatch.base.FrameParts;
 import org.evenmatch.base.SyncedFiles;
@@ -60,8 +59,17 @@ final class RaftNodeManager implements AutoCloseable {
   /** Give up logs that the leader has no more use for. */
   record Discard(Hello hello, Ancestry ancestry, List<LogName> logs) {}
 
+  /** Like {@link #SEAL}, it fails with NOT_NOW while one of the node's logs cannot be read. */
   static final Operation<Hello, RaftNodeReport> INSPECT =
       new Operation<>("seat.inspect", Hello.class, RaftNodeReport.class);
+
+  /**
+   * For a leader, which needs only the names of stopped logs. It and the operations after {@link
+   * #SEAL} read none, so a voter gets a new log even if its old one can never be read again.
+   */
+  static final Operation<Hello, RaftNodeReport> STATUS =
+      new Operation<>("seat.status", Hello.class, RaftNodeReport.class);
+
   static final Operation<Seal, RaftNodeReport> SEAL =
       new Operation<>("seat.seal", Seal.class, RaftNodeReport.class);
   static final Operation<Bootstrap, RaftNodeReport> BOOTSTRAP =
@@ -71,11 +79,10 @@ final class RaftNodeManager implements AutoCloseable {
   static final Operation<Discard, RaftNodeReport> DISCARD =
       new Operation<>("seat.discard", Discard.class, RaftNodeReport.class);
 
-  /** For every operation but INSPECT: starting or stopping a server can take seconds. */
+  /** For the operations that change something: starting or stopping a server can take seconds. */
   static final Duration TIMEOUT = Duration.ofSeconds(30);
 
   private static final Logger LOG = LoggerFactory.getLogger(RaftNodeManager.class);
-  private static final Duration STOP_WAIT = Duration.ofSeconds(20);
   private static final Duration WATCH_PERIOD = Duration.ofSeconds(1);
 
   /** A disk with less room takes neither a snapshot nor a new segment of the log. */
@@ -100,10 +107,10 @@ final class RaftNodeManager implements AutoCloseable {
   private final Map<LogName, LogSummary> summaries = new HashMap<>();
   private final Ballast ballast;
   private final IntPredicate hasRoom;
+  private final ServerStop stopping;
   private final Thread watcher;
   private long promised;
   private boolean closed;
-  private Future<?> stopped = CompletableFuture.completedFuture(true);
   private volatile @Nullable RaftReplica replica;
 
   /** Kept until a server starts, or else slow starts could outbid each other for ever. */
@@ -120,6 +127,7 @@ final class RaftNodeManager implements AutoCloseable {
     this.folder = folder;
     this.root = folder.path().resolve(LOGS);
     this.led = led;
+    stopping = new ServerStop(setup.name());
     this.onRoleChange = onRoleChange;
     for (String file : files(root)) {
       LogName.parse(file).ifPresent(logs::add);
@@ -138,7 +146,8 @@ final class RaftNodeManager implements AutoCloseable {
 
   void serve(Rpc rpc) {
     rpc.serve(INSPECT, this::inspect);
-    rpc.serve(SEAL, seal -> change(seal.hello(), () -> seal(seal)));
+    rpc.serve(STATUS, caller -> change(caller, () -> {}));
+    rpc.serve(SEAL, seal -> change(seal.hello(), () -> seal(seal), this::summary));
     rpc.serve(RECRUIT, recruit -> change(recruit.hello(), () -> recruit(recruit)));
     rpc.serve(DISCARD, discard -> change(discard.hello(), () -> discard(discard)));
     rpc.serveUpload(
@@ -152,7 +161,7 @@ final class RaftNodeManager implements AutoCloseable {
   }
 
   RaftNodeReport inspect(Hello caller) {
-    return change(caller, () -> {});
+    return change(caller, () -> {}, this::summary);
   }
 
   Ancestry.Position logEnd() {
@@ -186,7 +195,11 @@ final class RaftNodeManager implements AutoCloseable {
   }
 
   private static List<String> files(Path root) {
-    return List.of(Objects.requireNonNullElse(root.toFile().list(), new String[0]));
+    try {
+      return FileLookups.names(root);
+    } catch (IOException e) {
+      throw new Failure(Failure.Kind.NOT_NOW, "cannot list " + root + ": " + e, e);
+    }
   }
 
   Optional<RaftReplica> replica() {
@@ -245,7 +258,7 @@ final class RaftNodeManager implements AutoCloseable {
       return earlier.state();
     }
     LockedState state = new LockedState();
-    LogSummary bootstrap = StoredLog.read(root, expected.name(), state);
+    LogSummary bootstrap = read(expected.name(), state);
     if (!bootstrap.equals(expected)) {
       correct(bootstrap);
       throw Failure.notNow("the log " + expected.name().folder() + " has changed");
@@ -261,32 +274,47 @@ final class RaftNodeManager implements AutoCloseable {
     }
   }
 
-  /** Makes one change at a time, on a thread that no caller can interrupt in mid-write. */
+  private LogSummary summary(LogName stopped) {
+    return summaries.computeIfAbsent(stopped, _ -> read(stopped, null));
+  }
+
+  /** The files of a folder that is unmounted just now are not lost. */
+  private LogSummary read(LogName stopped, @Nullable LockedState state) {
+    try {
+      folder.requirePresent();
+      LogSummary summary = StoredLog.read(root, stopped, state);
+      folder.requirePresent();
+      return summary;
+    } catch (IOException e) {
+      throw new Failure(Failure.Kind.NOT_NOW, setup.name() + " cannot read its Raft log: " + e, e);
+    }
+  }
+
   private RaftNodeReport change(Hello caller, Change change) {
+    return change(caller, change, LogSummary::unreadable);
+  }
+
+  /** Makes one change at a time, on a thread that no caller can interrupt in mid-write. */
+  private RaftNodeReport change(Hello caller, Change change, Function<LogName, LogSummary> stored) {
     folder.check(caller, CALLER);
-    var done = new FutureTask<>(() -> changeNow(change));
+    var done = new FutureTask<>(() -> changeNow(change, stored));
     Thread.ofPlatform().daemon().name("raft-node").start(done);
     return Threads.get(done);
   }
 
-  private synchronized RaftNodeReport changeNow(Change change) throws IOException {
+  private synchronized RaftNodeReport changeNow(Change change, Function<LogName, LogSummary> stored)
+      throws IOException {
     if (closed) {
       throw Failure.notNow("this node is stopping");
     }
-    requireStopped();
+    stopping.requireDone();
     stopIfItCannotWrite();
     change.make();
-    return report();
-  }
-
-  private RaftNodeReport report() {
     RaftReplica running = replica;
     List<LogSummary> all = new ArrayList<>();
     for (LogName log : logs) {
       all.add(
-          running != null && running.name().equals(log)
-              ? running.summary()
-              : summaries.computeIfAbsent(log, _ -> StoredLog.read(root, log, null)));
+          running != null && running.name().equals(log) ? running.summary() : stored.apply(log));
     }
     return new RaftNodeReport(
         folder.hello(),
@@ -307,6 +335,8 @@ final class RaftNodeManager implements AutoCloseable {
       throw Failure.notNow(setup.name() + " has promised itself to a later start");
     }
     promise(seal.generation());
+    // A start passes over a log only for damage that it has just seen.
+    summaries.values().removeIf(log -> log.health() != LogSummary.Health.WHOLE);
     stop();
   }
 
@@ -355,13 +385,13 @@ final class RaftNodeManager implements AutoCloseable {
         if (replica().filter(running -> running.name().equals(log)).isPresent()) {
           stop();
         }
+        summaries.remove(log);
         if (log.generation() < request.ancestry().forced()) {
           setAside(log);
         } else {
           StoredLog.delete(root.resolve(log.folder()));
         }
         logs.remove(log);
-        summaries.remove(log);
       }
     }
   }
@@ -369,8 +399,11 @@ final class RaftNodeManager implements AutoCloseable {
   /** The log may have entries that the forced start lacks, so the operator can still use it. */
   private void setAside(LogName log) throws IOException {
     Path kept = Files.createDirectories(root.resolve(SUPERSEDED)).resolve(log.folder());
-    StoredLog.delete(kept);
-    SyncedFiles.rename(root.resolve(log.folder()), kept);
+    // An earlier try may have failed only in its sync.
+    if (FileLookups.exists(root.resolve(log.folder()))) {
+      StoredLog.delete(kept);
+      SyncedFiles.rename(root.resolve(log.folder()), kept);
+    }
     LOG.warn("a recovery has superseded a log, which is kept in {}", kept);
   }
 
@@ -412,30 +445,11 @@ final class RaftNodeManager implements AutoCloseable {
     LOG.info("stopping as the voter {}", running.name().id());
     replica = null;
     onRoleChange.run();
-    stopped =
-        CompletableFuture.runAsync(
-            () -> {
-              running.close();
-              running.state().release();
-            },
-            // Virtual threads queue up behind the calls of a large cluster.
-            Thread.ofPlatform().daemon().name("raft-stop")::start);
-    Threads.await(stopped, STOP_WAIT);
-    requireStopped();
-  }
-
-  /** A server that is stopping may still write to its log, acknowledge entries or hold the port. */
-  private void requireStopped() {
-    if (!stopped.isDone()) {
-      throw Failure.notNow(
-          "the Raft server of %s is still stopping; restart the node if that lasts"
-              .formatted(setup.name()));
-    }
-    if (stopped.state() != Future.State.SUCCESS) {
-      throw Failure.notNow(
-          "the Raft server of %s failed to stop: %s; restart the node"
-              .formatted(setup.name(), stopped.exceptionNow()));
-    }
+    stopping.begin(
+        () -> {
+          running.close();
+          running.state().release();
+        });
   }
 
   @Override

@@ -1,6 +1,8 @@
 package org.evenmatch.consensus;
 
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.apache.ratis.thirdparty.io.netty.channel.Channel;
@@ -18,10 +20,8 @@ import org.evenmatch.security.PeerCheck;
 
 /** Puts the connections of the Raft port under {@link Handshakes}. */
 final class RaftPortGuard extends ChannelInboundHandlerAdapter {
-  /** gRPC takes a listener only together with threads. Like its own, all servers share these. */
-  static final EventLoopGroup ACCEPTOR = threads(1, "raft-acceptor");
-
-  static final EventLoopGroup WORKERS = threads(0, "raft-network");
+  /** No static initializer makes them, as one that finds no free descriptor never runs again. */
+  private static final Map<String, EventLoopGroup> THREADS = new ConcurrentHashMap<>();
 
   private final Handshakes handshakes = new Handshakes();
 
@@ -31,8 +31,18 @@ final class RaftPortGuard extends ChannelInboundHandlerAdapter {
     this.credentials = credentials;
   }
 
+  /** gRPC takes a listener only together with threads. Like its own, all servers share these. */
+  static EventLoopGroup acceptor() {
+    return threads(1, "raft-acceptor");
+  }
+
+  static EventLoopGroup workers() {
+    return threads(0, "raft-network");
+  }
+
   private static EventLoopGroup threads(int count, String name) {
-    return new NioEventLoopGroup(count, new DefaultThreadFactory(name, true));
+    return THREADS.computeIfAbsent(
+        name, _ -> new NioEventLoopGroup(count, new DefaultThreadFactory(name, true)));
   }
 
   static ServerChannel listener(Credentials credentials) {

@@ -345,6 +345,9 @@ final class RaftReplica {
   void close() {
     try {
       server.close();
+      // After a close that failed midway, Ratis skips the rest in a second one.
+      division.close();
+      server.getServerRpc().close();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

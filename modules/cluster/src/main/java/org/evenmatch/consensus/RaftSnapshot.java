@@ -6,7 +6,11 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Supplier;
+import org.apache.commons.io.input.ProxyInputStream;
+import org.apache.ratis.io.CorruptedFileException;
 import org.evenmatch.base.FormatVersion;
 import org.evenmatch.base.FrameParts;
 import org.evenmatch.base.Wire;
@@ -28,16 +32,35 @@ record RaftSnapshot(
     this(FormatVersion.current(), voters, state);
   }
 
+  /** Throws {@link CorruptedFileException} only if every read succeeded and the bytes are bad. */
   static RaftSnapshot read(Path file) throws IOException {
-    try (InputStream frame = Files.newInputStream(file)) {
-      RaftSnapshot snapshot = Wire.decompress(frame, RaftSnapshot.class);
-      if (!Hello.reads(snapshot.format)) {
-        throw new IOException(file + " has the unknown format version " + snapshot.format);
+    List<IOException> failedReads = new ArrayList<>();
+    RaftSnapshot snapshot;
+    try (InputStream frame = noting(failedReads, Files.newInputStream(file))) {
+      try {
+        snapshot = Wire.decompress(frame, RaftSnapshot.class);
+      } catch (IOException | UncheckedIOException | JacksonException e) {
+        throw failedReads.isEmpty()
+            ? new CorruptedFileException(file.toFile(), e.toString())
+            : failedReads.getFirst();
       }
-      return snapshot;
-    } catch (JacksonException e) {
-      throw new IOException(file + " cannot be read: " + e.getOriginalMessage(), e);
     }
+    if (!Hello.reads(snapshot.format)) {
+      throw new CorruptedFileException(
+          file.toFile(), "it has the unknown format version " + snapshot.format);
+    }
+    return snapshot;
+  }
+
+  /** The decoders wrap a failed read like a fault of their own. */
+  private static InputStream noting(List<IOException> failures, InputStream in) {
+    return new ProxyInputStream(in) {
+      @Override
+      protected void handleIOException(IOException e) throws IOException {
+        failures.add(e);
+        throw e;
+      }
+    };
   }
 
   /** The file's bytes. The state is garbage before they are joined, unless the caller keeps it. */

@@ -107,8 +107,8 @@ final class RatisSettings {
             server
                 .intercept(new AddresseeCheck(id))
                 .channelFactory(() -> RaftPortGuard.listener(credentials))
-                .bossEventLoopGroup(RaftPortGuard.ACCEPTOR)
-                .workerEventLoopGroup(RaftPortGuard.WORKERS));
+                .bossEventLoopGroup(RaftPortGuard.acceptor())
+                .workerEventLoopGroup(RaftPortGuard.workers()));
     return parameters;
   }
 

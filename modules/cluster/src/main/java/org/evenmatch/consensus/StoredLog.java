@@ -1,22 +1,19 @@
 package org.evenmatch.consensus;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
-import java.util.List;
-import java.util.Objects;
-import java.util.stream.Stream;
+import org.apache.ratis.io.CorruptedFileException;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.RaftServerConfigKeys.Log.CorruptionPolicy;
 import org.apache.ratis.server.protocol.TermIndex;
-import org.apache.ratis.server.raftlog.segmented.LogSegment;
-import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
 import org.apache.ratis.util.FileUtils;
 import org.apache.ratis.util.MD5FileUtil;
 import org.apache.ratis.util.SizeInBytes;
+import org.evenmatch.base.Failure;
+import org.evenmatch.base.FileLookups;
 import org.evenmatch.base.FrameParts;
 import org.evenmatch.base.SyncedFiles;
 import org.evenmatch.consensus.LogSummary.Health;
@@ -34,35 +31,51 @@ final class StoredLog {
   private long index = -1;
   private Health health = Health.WHOLE;
 
-  private StoredLog(@Nullable LockedState state) {
+  /** The exception of a failed read names no file. */
+  private Path reading;
+
+  private StoredLog(Path root, @Nullable LockedState state) {
+    reading = root;
     this.state = state;
   }
 
   /**
-   * Reads as far as the files allow.
+   * Reads as far as the bytes allow. Throws NOT_NOW if the disk fails a call, which proves nothing.
    *
    * @param state if given, it is brought to the end of the log, uncommitted entries included
    */
   static LogSummary read(Path parent, LogName name, @Nullable LockedState state) {
-    StoredLog log = new StoredLog(state);
     Path root = parent.resolve(name.folder());
+    StoredLog log = new StoredLog(root, state);
     try {
-      // The group is named after the cluster that wrote the log, which may be a former one.
-      Path group =
-          list(root).stream()
-              .filter(it -> Files.isDirectory(it.resolve("sm")))
-              .findAny()
-              .orElseThrow(() -> new IOException("it has no snapshot"));
+      Path group = group(root);
       log.readSnapshot(group.resolve("sm"));
       log.readEntries(group.resolve("current"));
+      log.reading = root;
       if (log.index < ConfirmedIndex.read(root)) {
-        throw new IOException("later entries were confirmed");
+        throw new CorruptedFileException(root.toFile(), "later entries were confirmed");
       }
-    } catch (IOException | RuntimeException e) {
-      LOG.warn("the log in {} cannot be read past entry {}: {}", root, log.index, e.toString());
+    } catch (CorruptedFileException | RuntimeException e) {
+      LOG.warn("the log in {} is damaged after entry {}: {}", root, log.index, e.toString());
       log.health = Health.DAMAGED;
+    } catch (IOException e) {
+      throw new Failure(
+          Failure.Kind.NOT_NOW,
+          "the Raft log " + log.reading + " cannot be read just now: " + e,
+          e);
     }
     return new LogSummary(name, log.term, log.index, log.voters, log.health);
+  }
+
+  /** The group is named after the cluster that wrote the log, which may be a former one. */
+  private static Path group(Path root) throws IOException {
+    for (String name : FileLookups.names(root)) {
+      Path group = root.resolve(name);
+      if (FileLookups.isFolder(group) && FileLookups.isFolder(group.resolve("sm"))) {
+        return group;
+      }
+    }
+    throw new CorruptedFileException(root.toFile(), "it has no snapshot");
   }
 
   /** Makes the first log of a generation, which is one snapshot, whole or not at all. */
@@ -101,14 +114,12 @@ final class StoredLog {
 
   private void readSnapshot(Path folder) throws IOException {
     Path newest =
-        list(folder).stream()
-            .filter(
-                f ->
-                    SimpleStateMachineStorage.SNAPSHOT_REGEX
-                        .matcher(f.toFile().getName())
-                        .matches())
+        FileLookups.names(folder).stream()
+            .filter(SimpleStateMachineStorage.SNAPSHOT_REGEX.asMatchPredicate())
+            .map(folder::resolve)
             .max(Comparator.comparing(StoredLog::position))
-            .orElseThrow(() -> new IOException("it has no snapshot"));
+            .orElseThrow(() -> new CorruptedFileException(folder.toFile(), "it has no snapshot"));
+    reading = newest;
     RaftSnapshot snapshot = RaftSnapshot.read(newest);
     if (state != null) {
       state.restore(snapshot.state());
@@ -119,51 +130,19 @@ final class StoredLog {
   }
 
   private void readEntries(Path folder) throws IOException {
-    List<LogSegmentPath> segments =
-        list(folder).stream()
-            // Ratis would delete an open segment that is still empty.
-            .filter(file -> !isOpen(file) || file.toFile().length() > 0)
-            .map(LogSegmentPath::matchLogSegment)
-            .filter(Objects::nonNull)
-            .sorted(Comparator.comparing(LogSegmentPath::getStartEnd))
-            .toList();
-    for (LogSegmentPath segment : segments) {
-      // The names of closed files end in the index of their last entry.
-      String name = segment.getPath().toFile().getName();
-      boolean open = isOpen(segment.getPath());
-      long end = open ? Long.MAX_VALUE : Long.parseLong(name.substring(name.indexOf('-') + 1));
-      if (end > index) {
-        readSegment(segment, open);
-        if (!open && index < end) {
-          throw new IOException(name + " is cut short");
+    reading = folder;
+    for (StoredSegment.Name segment : StoredSegment.list(folder)) {
+      if (segment.last() > index) {
+        reading = segment.file();
+        Health end = StoredSegment.read(segment, this::accept);
+        if (end == Health.DAMAGED) {
+          throw new CorruptedFileException(segment.file().toFile(), "an entry is bad or missing");
+        }
+        if (end == Health.TORN) {
+          LOG.warn("{} ends badly after entry {}", segment.file(), index);
+          health = Health.TORN;
         }
       }
-    }
-  }
-
-  private static boolean isOpen(Path segment) {
-    return segment.toFile().getName().contains("inprogress");
-  }
-
-  private void readSegment(LogSegmentPath segment, boolean open) throws IOException {
-    try {
-      LogSegment.readSegmentFile(
-          segment.getPath().toFile(),
-          segment.getStartEnd(),
-          RatisSettings.ENTRY_LIMIT,
-          CorruptionPolicy.EXCEPTION,
-          null,
-          this::accept);
-    } catch (IOException e) {
-      if (!open) {
-        throw e;
-      }
-      LOG.warn("{} ends badly after entry {}: {}", segment.getPath(), index, e.toString());
-      health = Health.TORN;
-    }
-    // Ratis also stops in silence, as at a length that reaches past the end of the file.
-    if (open && SegmentDamage.isIn(Files.readAllBytes(segment.getPath()), index)) {
-      throw new IOException(segment.getPath() + " has a damaged entry");
     }
   }
 
@@ -185,14 +164,5 @@ final class StoredLog {
 
   private static TermIndex position(Path snapshot) {
     return SimpleStateMachineStorage.getTermIndexFromSnapshotFile(snapshot.toFile());
-  }
-
-  private static List<Path> list(Path folder) throws IOException {
-    if (Files.notExists(folder)) {
-      return List.of();
-    }
-    try (Stream<Path> files = Files.list(folder)) {
-      return files.toList();
-    }
   }
 }

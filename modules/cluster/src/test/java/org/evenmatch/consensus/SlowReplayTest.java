@@ -13,7 +13,9 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.evenmatch.base.Compression;
+import org.evenmatch.base.Failure;
 import org.evenmatch.base.FrameParts;
 import org.evenmatch.base.Wire;
 import org.evenmatch.consensus.Voters.Voter;
@@ -33,8 +35,10 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** A log whose entries take long to apply must not keep a cluster from starting. */
+/** A log that is slow to apply, or cannot be read for a time, must not spoil a cluster's start. */
 @Timeout(60)
 final class SlowReplayTest {
   private static final Hello HELLO = Hello.of("cluster");
@@ -45,6 +49,7 @@ final class SlowReplayTest {
   private Rpc rpc;
   private ReplicaGroup ports;
   private DataFolder folder;
+  private RaftNodeManager.Setup setup;
   private RaftNodeManager raftNode;
   private RaftReplica leader;
 
@@ -56,7 +61,7 @@ final class SlowReplayTest {
     address = voter.address();
     rpc = new LoopbackRpc.Network().node(address);
     folder = DataFolder.open(dir.resolve("only"));
-    var setup =
+    setup =
         new RaftNodeManager.Setup(
             voter.name(), voter.address(), Address.parse(voter.address()), keys);
     raftNode = new RaftNodeManager(setup, folder, _ -> true, () -> false, () -> {});
@@ -71,6 +76,7 @@ final class SlowReplayTest {
         ByteBuffer.wrap(snapshot),
         RaftNodeManager.TIMEOUT);
     leader = raftNode.replica().orElseThrow();
+    leader.standFirst();
     ReplicaGroup.await(() -> leader.leadingTerm().isPresent());
   }
 
@@ -159,6 +165,84 @@ final class SlowReplayTest {
     var first = raftNode.replica().orElseThrow().division().getStateMachine().getLatestSnapshot();
     byte[] file = Files.readAllBytes(first.getFiles().getFirst().getPath());
     assertThat(Compression.isFrame((byte[]) Wire.decode(file, Map.class).get("state"))).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"snapshot.1_1", "log_inprogress", "confirmed", "sm", "current"})
+  void aFailedReadIsNoVerdict(String prefix, @TempDir Path aside) throws IOException {
+    write(() -> {});
+    LogSummary whole = leader.summary();
+    raftNode.close();
+    raftNode = new RaftNodeManager(setup, folder, _ -> true, () -> false, () -> {});
+    rpc = new LoopbackRpc.Network().node(address);
+    raftNode.serve(rpc);
+    Path file = logFile(prefix);
+    Path kept = Files.move(file, aside.resolve("kept"));
+    // The first gives EIO when it is read, and the second fails every call.
+    Files.createSymbolicLink(file, Files.isRegularFile(kept) ? Path.of("/proc/self/mem") : file);
+
+    assertThatThrownBy(() -> raftNode.inspect(HELLO))
+        .hasFieldOrPropertyWithValue("kind", Failure.Kind.NOT_NOW);
+    assertThatThrownBy(this::promise).hasMessageContaining("cannot be read just now");
+    assertThatThrownBy(() -> raftNode.replay(whole)).hasMessageContaining("cannot be read");
+    assertThat(rpc.call(address, RaftNodeManager.STATUS, HELLO, RaftNodeManager.TIMEOUT).logs())
+        .map(LogSummary::name)
+        .containsExactly(whole.name());
+
+    Files.delete(file);
+    Files.move(kept, file);
+    assertThat(raftNode.inspect(HELLO).logs()).containsExactly(whole);
+  }
+
+  @Test
+  void aStartLooksAgainAtADamagedLog() throws IOException {
+    LogSummary whole = seal();
+    Path snapshot = logFile("snapshot.1_1");
+    byte[] good = Files.readAllBytes(snapshot);
+    Files.write(snapshot, new byte[good.length]);
+    assertThatThrownBy(() -> raftNode.replay(whole)).hasMessageContaining("has changed");
+    assertThat(raftNode.inspect(HELLO).bestLog()).isEmpty();
+
+    Files.write(snapshot, good);
+
+    assertThat(seal()).isEqualTo(whole);
+  }
+
+  @Test
+  void aFailedListingIsNotTakenForNoLog(@TempDir Path other) throws IOException {
+    try (DataFolder failing = DataFolder.open(other)) {
+      Files.createSymbolicLink(other.resolve("raft"), other.resolve("raft"));
+
+      assertThatThrownBy(() -> RaftNodeManager.newestLog(failing))
+          .hasFieldOrPropertyWithValue("kind", Failure.Kind.NOT_NOW);
+    }
+  }
+
+  @Test
+  void aStopThatFailedIsTriedAgain() {
+    ServerStop stop = new ServerStop("only");
+    Runnable close =
+        () -> {
+          if (applied.incrementAndGet() < 3) {
+            throw new IllegalStateException("no descriptor");
+          }
+        };
+
+    assertThatThrownBy(() -> stop.begin(close)).hasMessageContaining("no descriptor");
+    assertThatThrownBy(stop::requireDone).hasMessageContaining("no descriptor");
+    stop.requireDone();
+    stop.requireDone();
+    assertThat(applied).hasValue(3);
+  }
+
+  private Path logFile(String prefix) throws IOException {
+    try (Stream<Path> files = Files.walk(folder.path().resolve("raft"))) {
+      return files
+          .filter(f -> f.toFile().getName().startsWith(prefix))
+          .sorted()
+          .toList()
+          .getFirst();
+    }
   }
 
   private void write(Runnable work) {
