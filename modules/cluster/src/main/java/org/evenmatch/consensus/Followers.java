@@ -39,7 +39,8 @@ final class Followers {
     return holding(index);
   }
 
-  private List<Voter> holding(long index) {
+  /** Those that answer, and hold this entry. */
+  List<Voter> holding(long index) {
     // Ratis lists the followers in the same order in both.
     List<ServerRpcProto> answers = info.getRoleInfoProto().getLeaderInfo().getFollowerInfoList();
     long[] matched = Objects.requireNonNullElse(info.getFollowerMatchIndices(), new long[0]);

@@ -47,6 +47,9 @@ final class VoterReconciler {
   /** Far longer than a voter takes to learn of a change. */
   static final Duration STALE_AFTER = Duration.ofSeconds(20);
 
+  /** A follower that lags for so long may be waiting for a file that the leader cannot send. */
+  private static final Duration SCRUB_AFTER = Duration.ofSeconds(5);
+
   /** Between inspections, while all voters answer and no member changes. */
   private static final Duration CALM = Duration.ofSeconds(2);
 
@@ -57,6 +60,7 @@ final class VoterReconciler {
   private final RaftReplica replica;
   private final LeaderSession session;
   private final MembershipTracker membership;
+  private final LogScrubber scrubber;
   private final Map<String, Long> seenAt = new HashMap<>();
   private final Map<String, Long> failedAt = new HashMap<>();
   private final Map<Voter, Long> staleSince = new HashMap<>();
@@ -77,6 +81,7 @@ final class VoterReconciler {
     this.replica = replica;
     this.session = session;
     this.membership = membership;
+    scrubber = new LogScrubber(replica, SCRUB_AFTER);
   }
 
   void step() {
@@ -93,6 +98,9 @@ final class VoterReconciler {
     calmView = MemberView.EMPTY;
     inspectedAt = System.nanoTime();
     Map<String, RaftNodeReport> reports = inspect(voters, peers);
+    if (scrubber.step(followers(voters, reports))) {
+      return;
+    }
     tidy(voters, reports.values());
     Set<String> unfit = unfit(voters, peers, reports);
     List<String> names = voters.all().map(Voter::name).toList();
@@ -188,8 +196,7 @@ final class VoterReconciler {
     }
     Map<String, RaftNodeReport> reports = new HashMap<>();
     Threads.askAll(
-            addresses.values(),
-            address -> rpc.call(address, RaftNodeManager.INSPECT, hello, ANSWER))
+            addresses.values(), address -> rpc.call(address, RaftNodeManager.STATUS, hello, ANSWER))
         .values()
         .forEach(report -> reports.put(report.name(), report));
     return reports;
