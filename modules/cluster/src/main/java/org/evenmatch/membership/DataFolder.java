@@ -6,6 +6,8 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -18,9 +20,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
-import org.evenmatch.base.DiskSpace;
 import org.evenmatch.base.Failure;
+import org.evenmatch.base.FileLookups;
 import org.evenmatch.base.FormatVersion;
 import org.evenmatch.base.SyncedFiles;
 import org.evenmatch.files.FileNames;
@@ -34,8 +35,8 @@ import org.slf4j.LoggerFactory;
  * <p>The file {@code identity} has the lines {@code format=}, {@code scoring=}, {@code cluster=}
  * and {@code node=}. The cluster's id is empty until the node first joins. A restore adds the line
  * {@code restored=}, with the former id and the generation of the folder's newest log. Logs up to
- * that generation may start on other addresses. A compute node's file ends with the line {@code
- * role=compute}.
+ * that generation may start on other addresses. A compute node's file has the line {@code
+ * role=compute}. From format 8 on, it is a {@link StateFile}.
  */
 public final class DataFolder implements AutoCloseable {
   /**
@@ -54,9 +55,17 @@ public final class DataFolder implements AutoCloseable {
           "format=(\\d{1,9})\nscoring=(\\d{1,9})\ncluster=(\\p{XDigit}*)\nnode=(\\p{XDigit}+)\n"
               + "(?:restored=(\\p{XDigit}+) (\\d{1,18})\n)?(role=compute\n)?");
 
+  /** The first format whose {@code identity} has a checksum. */
+  private static final int CHECKED = 8;
+
   /** Java has no types for these. */
-  private static final List<String> DISK_FAULTS =
-      List.of("Read-only file system", "Input/output error");
+  private static final List<String> WRONG_PATHS =
+      List.of(
+          "Not a directory",
+          "Is a directory",
+          "File name too long",
+          "Too many levels of symbolic links",
+          "Operation not permitted");
 
   private final Path path;
   private final FileChannel lock;
@@ -101,27 +110,48 @@ public final class DataFolder implements AutoCloseable {
         throw e;
       }
     } catch (IOException e) {
-      // A supervisor starts the node again after any exit but that for bad input.
-      boolean mayPass =
-          DiskSpace.ranOut(e) || DISK_FAULTS.stream().anyMatch(e.toString()::contains);
-      throw new Failure(
-          mayPass ? Failure.Kind.NOT_NOW : Failure.Kind.BAD_INPUT,
-          "cannot use the data folder " + path + ": " + e,
-          e);
+      throw unusable(path, e);
+    }
+  }
+
+  /** A supervisor starts the node again after any exit but that for bad input. */
+  private static Failure unusable(Path path, IOException e) {
+    boolean wrongPath =
+        e instanceof AccessDeniedException
+            || e instanceof NoSuchFileException
+            || (e instanceof FileAlreadyExistsException other && isNoFolder(other.getFile()))
+            || WRONG_PATHS.stream().anyMatch(e.toString()::contains);
+    return new Failure(
+        wrongPath ? Failure.Kind.BAD_INPUT : Failure.Kind.NOT_NOW,
+        "cannot use the data folder " + path + ": " + e,
+        e);
+  }
+
+  private static boolean isNoFolder(String file) {
+    try {
+      return !FileLookups.isFolder(Path.of(file));
+    } catch (IOException _) {
+      return false;
     }
   }
 
   /** Whether a node has ever used the folder. */
   public static boolean exists(Path path) {
-    return Files.exists(path.resolve("identity"));
+    try {
+      return FileLookups.isFolder(path) && FileLookups.exists(path.resolve("identity"));
+    } catch (IOException e) {
+      throw unusable(path, e);
+    }
   }
 
   /** Whether another process has the folder open. A node that opens it just now may be refused. */
   public static boolean isInUse(Path path) {
     try (FileChannel lock = FileChannel.open(path.resolve("lock"), StandardOpenOption.READ)) {
       return lock.tryLock(0, Long.MAX_VALUE, true) == null;
-    } catch (IOException _) {
+    } catch (NoSuchFileException _) {
       return false;
+    } catch (IOException e) {
+      throw unusable(path, e);
     }
   }
 
@@ -141,8 +171,14 @@ public final class DataFolder implements AutoCloseable {
 
   /** The names of the stored files, also while the node has not joined. */
   public List<String> storedFiles() {
-    String[] names = path.resolve("store/files").toFile().list();
-    return names == null ? List.of() : Stream.of(names).filter(FileNames::isValid).toList();
+    try {
+      requirePresent();
+      return FileLookups.names(path.resolve("store/files")).stream()
+          .filter(FileNames::isValid)
+          .toList();
+    } catch (IOException e) {
+      throw new Failure(Failure.Kind.NOT_NOW, "cannot list the files in " + path + ": " + e, e);
+    }
   }
 
   public DiskMonitor disk() {
@@ -211,14 +247,20 @@ public final class DataFolder implements AutoCloseable {
       throw Failure.notNow("another node is using the data folder " + path);
     }
     hideOlderFiles();
-    if (Files.notExists(file())) {
+    byte[] content;
+    try {
+      content = StateFile.read(file(), DataFolder::isUncheckedIdentity).orElse(null);
+    } catch (StateFile.DamagedException _) {
+      throw damaged();
+    }
+    if (content == null) {
       save(cluster, node, restored);
       return;
     }
-    Matcher stored = IDENTITY.matcher(Files.readString(file(), StandardCharsets.ISO_8859_1));
+    Matcher stored = parse(content);
+    // A later format may have further lines.
     if (!stored.lookingAt()) {
-      throw Failure.damaged(
-          file() + " is damaged; empty the data folder, and the node will join anew");
+      throw damaged();
     }
     format = Integer.parseInt(stored.group(1));
     new Hello("", Hello.reads(format) ? Hello.FORMAT : format, Integer.parseInt(stored.group(2)))
@@ -233,6 +275,25 @@ public final class DataFolder implements AutoCloseable {
     ancestry.load();
   }
 
+  private static Matcher parse(byte[] identity) {
+    return IDENTITY.matcher(new String(identity, StandardCharsets.ISO_8859_1));
+  }
+
+  /** A format that this release does not read is refused under its number. */
+  private static boolean isUncheckedIdentity(byte[] bytes) {
+    Matcher stored = parse(bytes);
+    if (!stored.matches()) {
+      return false;
+    }
+    int version = Integer.parseInt(stored.group(1));
+    return version < CHECKED || !Hello.reads(version);
+  }
+
+  private Failure damaged() {
+    return Failure.damaged(
+        file() + " is damaged; empty the data folder, and the node will join anew");
+  }
+
   /**
    * Notes a version that the cluster has reached. Releases that lack it refuse the folder from now
    * on, so this comes before anything of that version is written here.
@@ -245,26 +306,21 @@ public final class DataFolder implements AutoCloseable {
     FormatVersion.reached(version);
   }
 
-  /**
-   * A full disk has no room for a new file, but one digit changes in place, whole or not at all.
-   */
+  /** A full disk has no room for a new file, but one sector changes in place. */
   private synchronized void saveFormat(int version) {
-    int before = format;
+    int raised = Math.max(format, version);
     try {
-      save(Math.max(before, version), cluster, node, restored);
-    } catch (Failure noRoom) {
-      byte[] digits =
-          Integer.toString(Math.max(before, version)).getBytes(StandardCharsets.US_ASCII);
-      if (digits.length != Integer.toString(before).length()) {
-        throw noRoom;
-      }
-      try (FileChannel identity = FileChannel.open(file(), StandardOpenOption.WRITE)) {
-        identity.write(ByteBuffer.wrap(digits), "format=".length());
-        identity.force(false);
+      save(raised, cluster, node, restored);
+    } catch (Failure _) {
+      try {
+        requirePresent();
+        // The file grows first, so that a loss of power leaves no new format without its check.
+        StateFile.overwrite(file(), identity(format, cluster, node, restored));
+        StateFile.overwrite(file(), identity(raised, cluster, node, restored));
       } catch (IOException e) {
-        throw new Failure(Failure.Kind.BAD_INPUT, "cannot write " + file() + ": " + e, e);
+        throw new Failure(Failure.Kind.NOT_NOW, "cannot write " + file() + ": " + e, e);
       }
-      format = Math.max(before, version);
+      format = raised;
     }
   }
 
@@ -385,7 +441,7 @@ public final class DataFolder implements AutoCloseable {
     save(format, newCluster, newNode, origin);
   }
 
-  private void save(int version, String newCluster, String newNode, Restored origin) {
+  private byte[] identity(int version, String newCluster, String newNode, Restored origin) {
     String text =
         String.join(
             "\n",
@@ -399,8 +455,18 @@ public final class DataFolder implements AutoCloseable {
     if (!stores) {
       text += "role=compute\n";
     }
+    return text.getBytes(StandardCharsets.US_ASCII);
+  }
+
+  private void save(int version, String newCluster, String newNode, Restored origin) {
+    byte[] content = identity(version, newCluster, newNode, origin);
     try {
-      SyncedFiles.write(file(), text.getBytes(StandardCharsets.US_ASCII));
+      if (version < CHECKED) {
+        // Its own release may open it again, and changes the first line in place.
+        SyncedFiles.write(file(), content);
+      } else {
+        StateFile.write(file(), content);
+      }
       SyncedFiles.sync(path.resolve(".."));
     } catch (IOException e) {
       throw new Failure(Failure.Kind.NOT_NOW, "cannot write " + file() + ": " + e, e);

@@ -5,16 +5,16 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.evenmatch.base.Failure;
-import org.evenmatch.base.SyncedFiles;
 import org.evenmatch.base.Wire;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Where a data folder last ran, as CBOR in its file {@code place}.
+ * Where a data folder last ran, as CBOR in its {@link StateFile} {@code place}.
  *
  * <p>A copy of a folder still belongs to the original cluster. With its old settings it is a disk
  * that was put back. With another address, or without one of its seeds, it may as well be part of a
@@ -60,7 +60,7 @@ public record FolderPlace(
 
   private void save(DataFolder folder) {
     try {
-      SyncedFiles.write(file(folder), Wire.encode(this));
+      StateFile.write(file(folder), Wire.encode(this));
     } catch (IOException e) {
       // A full disk must not keep the node from starting.
       LOG.warn("cannot write {}: {}", file(folder), e.toString());
@@ -84,14 +84,23 @@ public record FolderPlace(
     }
   }
 
-  /** Folders up to format 6 have none. */
+  /**
+   * Folders up to format 6 have none. A damaged file counts as none, but a failed read does not.
+   */
   private static Optional<FolderPlace> read(DataFolder folder) {
     try {
-      return Optional.of(Wire.decode(Files.readAllBytes(file(folder)), FolderPlace.class));
-    } catch (IOException | RuntimeException e) {
-      LOG.debug("no readable place: {}", e.toString());
+      return StateFile.read(file(folder), FolderPlace::isOfFormat7)
+          .map(bytes -> Wire.decode(bytes, FolderPlace.class));
+    } catch (StateFile.DamagedException | RuntimeException e) {
+      LOG.warn("{} is damaged, so the folder may run anywhere this time", file(folder));
       return Optional.empty();
+    } catch (IOException e) {
+      throw new Failure(Failure.Kind.NOT_NOW, "cannot read " + file(folder) + ": " + e, e);
     }
+  }
+
+  private static boolean isOfFormat7(byte[] bytes) {
+    return Wire.decode(bytes, Map.class).containsKey("lock");
   }
 
   private static Path file(DataFolder folder) {

@@ -2,12 +2,10 @@ package org.evenmatch.membership;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import org.evenmatch.base.Failure;
-import org.evenmatch.base.SyncedFiles;
 import org.evenmatch.base.Wire;
 import org.evenmatch.metadata.Ancestry;
 import org.slf4j.Logger;
@@ -40,27 +38,36 @@ public final class KnownAncestry {
   private final Path file;
   private final AtomicReference<Ancestry> known = new AtomicReference<>(Ancestry.NONE);
   private volatile long outlasted;
+  private boolean unsaved;
   private Ancestry.Position saved = Ancestry.NONE.last();
 
   KnownAncestry(Path file) {
     this.file = file;
   }
 
-  /** A damaged file counts as none, like that of a wiped node. */
+  /** A damaged file counts as none, like that of a wiped node. A failed read throws. */
   void load() {
     try {
-      if (Files.exists(file)) {
-        Stored stored = Wire.decode(Files.readAllBytes(file), Stored.class);
-        if (!stored.equals(new Stored(stored.ancestry()))) {
-          throw new IOException("its checksum is wrong");
-        }
+      Stored stored = StateFile.read(file, _ -> true).map(KnownAncestry::decode).orElse(null);
+      if (stored != null) {
         known.set(new Ancestry(stored.ancestry().path(), stored.ancestry().forced()));
         NumberFile.read(seenFile(), 2).ifPresent(it -> reach(new Ancestry.Position(it[0], it[1])));
         saved = known.get().last();
       }
-    } catch (IOException | RuntimeException e) {
-      LOG.warn("cannot read {}: {}", file, e.toString());
+    } catch (RuntimeException e) {
+      LOG.warn("{} is damaged: {}", file, e.toString());
+    } catch (IOException e) {
+      throw new Failure(
+          Failure.Kind.NOT_NOW, "cannot read %s or %s: %s".formatted(file, seenFile(), e), e);
     }
+  }
+
+  private static Stored decode(byte[] bytes) {
+    Stored stored = Wire.decode(bytes, Stored.class);
+    if (!stored.equals(new Stored(stored.ancestry()))) {
+      throw new IllegalArgumentException("its checksum is wrong");
+    }
+    return stored;
   }
 
   public Ancestry get() {
@@ -108,8 +115,11 @@ public final class KnownAncestry {
                 : mine);
   }
 
-  /** Stores what {@link #reach} has noted. */
+  /** Stores what {@link #reach} has noted, and an ancestry whose write has failed. */
   synchronized void saveSeen() {
+    if (unsaved) {
+      save();
+    }
     Ancestry.Position last = known.get().last();
     if (last.equals(saved)) {
       return;
@@ -142,9 +152,13 @@ public final class KnownAncestry {
   private synchronized void save() {
     try {
       Ancestry now = known.get();
-      SyncedFiles.write(file, Wire.encode(new Stored(new Entry(now.path(), now.forced(), 0))));
+      StateFile.write(file, Wire.encode(new Stored(new Entry(now.path(), now.forced(), 0))));
+      unsaved = false;
     } catch (IOException e) {
-      LOG.warn("cannot write {}: {}", file, e.toString());
+      if (!unsaved) {
+        LOG.warn("cannot write {}: {}", file, e.toString());
+      }
+      unsaved = true;
     }
   }
 }

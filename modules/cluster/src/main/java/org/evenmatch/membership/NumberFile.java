@@ -2,13 +2,13 @@ package org.evenmatch.membership;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
-import org.evenmatch.base.SyncedFiles;
 
-/** A file of a few numbers that change often. Each is followed by its complement, big-endian. */
+/**
+ * A {@link StateFile} of a few numbers that change often. Each is followed by its complement,
+ * big-endian, which was the only check up to format 7.
+ */
 public final class NumberFile {
   private static final int BYTES_EACH = 2 * Long.BYTES;
 
@@ -20,18 +20,12 @@ public final class NumberFile {
     for (long number : numbers) {
       bytes.putLong(number).putLong(~number);
     }
-    try (FileChannel file = SyncedFiles.openPrivate(path)) {
-      file.write(bytes.flip(), 0);
-      file.force(false);
-    }
+    StateFile.overwrite(path, bytes.array());
   }
 
   /** Empty if the file is missing or damaged. */
   public static Optional<long[]> read(Path path, int count) throws IOException {
-    if (Files.notExists(path)) {
-      return Optional.empty();
-    }
-    ByteBuffer stored = ByteBuffer.wrap(Files.readAllBytes(path));
+    ByteBuffer stored = ByteBuffer.wrap(StateFile.read(path, _ -> true).orElse(new byte[0]));
     long[] numbers = new long[count];
     boolean whole = stored.limit() == count * BYTES_EACH;
     for (int i = 0; whole && i < count; i++) {

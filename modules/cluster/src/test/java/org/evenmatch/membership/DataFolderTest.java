@@ -7,11 +7,16 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Arrays;
 import java.util.List;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.SyncedFiles;
+import org.evenmatch.metadata.Ancestry;
+import org.evenmatch.metadata.Member;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class DataFolderTest {
   @TempDir private Path dir;
@@ -75,7 +80,9 @@ final class DataFolderTest {
       folder.raiseFormat(Hello.FORMAT);
     }
     assertThat(dir.resolve("identity"))
-        .hasContent("format=" + Hello.FORMAT + "\nscoring=1\ncluster=abc\nnode=def\n");
+        .content()
+        .matches("format=" + Hello.FORMAT + "\nscoring=1\ncluster=abc\nnode=def\ncheck=.{8}\n");
+    DataFolder.open(dir).close();
   }
 
   @Test
@@ -86,7 +93,9 @@ final class DataFolderTest {
       folder.raiseFormat(Hello.FORMAT);
     }
     assertThat(dir.resolve("identity"))
-        .hasContent("format=" + Hello.FORMAT + "\nscoring=1\ncluster=abc\nnode=def\n");
+        .content()
+        .matches("format=" + Hello.FORMAT + "\nscoring=1\ncluster=abc\nnode=def\ncheck=.{8}\n");
+    DataFolder.open(dir).close();
   }
 
   @Test
@@ -96,6 +105,63 @@ final class DataFolderTest {
 
     Files.writeString(dir.resolve("identity"), "format=1\nscor");
     assertThatThrownBy(() -> DataFolder.open(dir)).hasMessageContaining("is damaged");
+  }
+
+  @Test
+  void everyFlippedBitAndEveryCutInTheIdentityIsRefused() throws IOException {
+    try (DataFolder folder = DataFolder.open(dir)) {
+      folder.assume(Member.Role.COMPUTE);
+      folder.restore("abc", "def", 7);
+    }
+    Path identity = dir.resolve("identity");
+    byte[] whole = Files.readAllBytes(identity);
+    for (int bit = 0; bit < Byte.SIZE * whole.length; bit++) {
+      byte[] flipped = whole.clone();
+      flipped[bit / Byte.SIZE] ^= (byte) (1 << bit % Byte.SIZE);
+      for (byte[] damaged : List.of(flipped, Arrays.copyOf(whole, bit / Byte.SIZE))) {
+        Files.write(identity, damaged);
+        assertThatThrownBy(() -> DataFolder.open(dir)).hasMessageContaining("identity is damaged");
+      }
+    }
+  }
+
+  @Test
+  void aDamagedLastLineOfAnOlderIdentityIsRefused() throws IOException {
+    Files.writeString(
+        dir.resolve("identity"), "format=7\nscoring=1\ncluster=abc\nnode=def\nrole=compuue\n");
+
+    assertThatThrownBy(() -> DataFolder.open(dir)).hasMessageContaining("is damaged");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"ancestry", "seen", "place"})
+  void aFileThatCannotBeReadIsNotTakenForNone(String name) throws IOException {
+    try (DataFolder folder = DataFolder.open(dir)) {
+      folder.ancestry().follow(Ancestry.NONE.reaching(new Ancestry.Position(1, 50)));
+    }
+    Files.deleteIfExists(dir.resolve(name));
+    Files.createSymbolicLink(dir.resolve(name), Path.of("/proc/self/mem"));
+
+    assertThatThrownBy(
+            () -> {
+              try (DataFolder folder = DataFolder.open(dir)) {
+                FolderPlace.take(folder, "a", List.of("a"), false);
+              }
+            })
+        .hasFieldOrPropertyWithValue("kind", Failure.Kind.NOT_NOW)
+        .hasMessageContaining(name);
+  }
+
+  @Test
+  void aFailedListingIsNotTakenForNoFiles() throws IOException {
+    try (DataFolder folder = DataFolder.open(dir)) {
+      Path files = folder.part("store").resolve("files");
+      assertThat(folder.storedFiles()).isEmpty();
+      Files.createSymbolicLink(files, files);
+
+      assertThatThrownBy(folder::storedFiles)
+          .hasFieldOrPropertyWithValue("kind", Failure.Kind.NOT_NOW);
+    }
   }
 
   @Test

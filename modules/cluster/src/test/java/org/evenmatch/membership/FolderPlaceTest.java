@@ -55,6 +55,18 @@ final class FolderPlaceTest {
   }
 
   @Test
+  void aDamagedNoteIsNotTakenForAnotherPlace() throws IOException {
+    Path place = dir.resolve("original/place");
+    byte[] whole = Files.readAllBytes(place);
+    for (int at = 0; at < whole.length; at++) {
+      byte[] damaged = whole.clone();
+      damaged[at] ^= 1;
+      Files.write(place, damaged);
+      assertThatCode(() -> start("original", "a", "a b c", false)).doesNotThrowAnyException();
+    }
+  }
+
+  @Test
   void aMoveIsStatedOnce() {
     start("copy", "x", "x y", true);
 
@@ -122,8 +134,8 @@ final class FolderPlaceTest {
 
       folder.raiseFormat(Hello.FORMAT);
 
-      assertThat(Wire.decode(Files.readAllBytes(place), FolderPlace.class).cluster())
-          .isEqualTo("abc");
+      byte[] note = StateFile.read(place, _ -> false).orElseThrow();
+      assertThat(Wire.decode(note, FolderPlace.class).cluster()).isEqualTo("abc");
     }
   }
 }

@@ -109,6 +109,19 @@ final class KnownAncestryTest {
     assertThat(restarted().get().last()).isEqualTo(new Position(2, 0));
   }
 
+  @Test
+  void aFailedWriteIsMadeUpFor() throws IOException {
+    KnownAncestry running = restarted();
+    Ancestry child = FIRST.child(SEEN, 2, false);
+    Path obstacle = Files.createDirectories(dir.resolve("partial-ancestry/in-the-way"));
+    running.follow(child);
+    Files.delete(obstacle);
+
+    running.saveSeen();
+
+    assertThat(restarted().get()).isEqualTo(child);
+  }
+
   private KnownAncestry restarted() {
     KnownAncestry known = new KnownAncestry(dir.resolve("ancestry"));
     known.load();
