@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
 
 /**
  * A generation, and those from whose logs it descends. Empty where nothing is known, as in the
@@ -35,15 +36,29 @@ public record Ancestry(List<Position> path, long forced) {
 
   static final int KEPT = 64;
 
-  /** A forced generation is a multiple of this, which leaves room for the restarts between two. */
+  /** A forced generation begins a step of this size, which leaves room for later restarts. */
   public static final long FORCED_STEP = 100_000_000;
 
+  /** A cluster's id has 32 bits for the step. */
+  private static final long STEPS = 1L << 32;
+
+  /** Above every generation that was not forced, as those count milliseconds. */
+  private static final long FIRST_STEP = 100_000_000;
+
+  private static final long LAST_SECOND = 3_000_000_000L;
+
   /**
-   * The number of a forced generation. It is above all that the histories which it replaces can
-   * reach by themselves, and the clock puts it above forced ones that nobody here has heard of.
+   * Draws the number of a forced generation. Whatever the clock says, it is far above all that the
+   * histories which it replaces can reach by themselves, and {@link IdGaps} relies on that
+   * distance. The clock only decides which of two recoveries that know nothing of each other counts
+   * as later.
    */
   public static long forcedAfter(long generation, long epochSeconds) {
-    return Math.max(generation / FORCED_STEP + 1, epochSeconds) * FORCED_STEP;
+    long last = generation / FORCED_STEP;
+    // About a million steps, and fewer as they run out.
+    long next = last + 1 + (STEPS - last) / 2048;
+    long step = Math.max(next, FIRST_STEP + Math.clamp(epochSeconds, 0, LAST_SECOND));
+    return step * FORCED_STEP + ThreadLocalRandom.current().nextLong(FORCED_STEP / 10);
   }
 
   public Position last() {

@@ -88,17 +88,18 @@ public final class ClusterState {
    * so it gives up the ids and positions that users may remember. After a forced one, nodes may
    * remember more.
    */
-  public void resume(Ancestry ancestry, long epochSecond) {
+  public void resume(Ancestry ancestry) {
     boolean forced = ancestry.forced() != members().ancestry().forced();
     // Older formats noted no more of a forced start than this.
     boolean cutsOff = forced || Objects.equals(runs().recoveredAt, datasets().sequence());
     boolean undoable = cutsOff || recoveryMayBeUndone();
     if (forced) {
       noteGoingBack();
-      runs().skipTo(ancestry.forced() / Ancestry.FORCED_STEP);
+      skipTo(numbers().forced(ancestry.forced()));
+      runs().leaveLostRuns(ancestry.forced() / Ancestry.FORCED_STEP);
+    } else {
+      skipTo(numbers().skipped());
     }
-    runs().skipNumbersTo(epochSecond);
-    datasets().skipPositionsTo(epochSecond);
     if (cutsOff) {
       members()
           .lostHistories()
@@ -108,6 +109,11 @@ public final class ClusterState {
     runs().recoveredAt = null;
     members().lostHistories().undoable = undoable;
     begin(ancestry);
+  }
+
+  /** The same. The clock plays no part. */
+  public void resume(Ancestry ancestry, long unused) {
+    resume(ancestry);
   }
 
   /** Goes on with a backup's tables, but for those that describe this cluster itself. */
@@ -122,6 +128,7 @@ public final class ClusterState {
             withCredentials ? backup.credentials() : credentials(),
             backups(),
             new OrderTable());
+    files().named().noteRestore();
     keepRecovery();
   }
 
@@ -133,18 +140,14 @@ public final class ClusterState {
     List.copyOf(orders().all().keySet()).forEach(orders()::end);
   }
 
-  /** Gives up the ids and positions that any history may have used before a second. */
-  public void skipTo(long epochSecond) {
-    runs().skipNumbersTo(epochSecond);
-    datasets().skipPositionsTo(epochSecond);
+  public IdGaps.Numbers numbers() {
+    return new IdGaps.Numbers(runs().nextNumber() - 1, datasets().sequence());
   }
 
-  /** A second whose ids and positions are above all of this state's, whatever the clocks said. */
-  public long unusedSecond() {
-    return 1
-        + Math.max(
-            runs().nextNumber() / RunTable.RUNS_PER_SECOND,
-            datasets().sequence() / DatasetTable.CHANGES_PER_SECOND);
+  /** Gives up the ids and positions up to these. */
+  public void skipTo(IdGaps.Numbers numbers) {
+    runs().skipNumbersTo(numbers.run());
+    datasets().skipPositionsTo(numbers.position());
   }
 
   /**

@@ -2,7 +2,6 @@ package org.evenmatch.metadata;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -35,10 +34,7 @@ public final class DatasetTable extends OldKeyHistories.OfDatasets {
   /** An upload must open within so many changes after its id was made. */
   static final long OPENING_CHANGES = 50_000;
 
-  /** More than any history keeps up on average. */
-  static final long CHANGES_PER_SECOND = 10_000;
-
-  private static final int GAPS_KEPT = 100;
+  private static final int GAPS_KEPT = 1000;
 
   /** A load or delete in progress. Its id owns its files. */
   public record Upload(String id, String dataset, String key, String node) {}
@@ -55,7 +51,7 @@ public final class DatasetTable extends OldKeyHistories.OfDatasets {
    */
   @JsonProperty private long skipped;
 
-  /** The widest ranges of those numbers, each from its first to the one after its last. */
+  /** The ranges of those numbers, each from its first to the one after its last. */
   @JsonProperty private final TreeMap<Long, Long> gaps = new TreeMap<>();
 
   @JsonProperty private final TreeMap<String, BatchList> entries = new TreeMap<>();
@@ -213,17 +209,16 @@ public final class DatasetTable extends OldKeyHistories.OfDatasets {
     return sequence;
   }
 
-  /** Moves on to positions that no history gave to a client before this second. */
-  void skipPositionsTo(long second) {
-    long gap = Math.max(0, second * CHANGES_PER_SECOND - sequence);
+  void skipPositionsTo(long position) {
+    long gap = Math.max(0, position - sequence);
     if (gap > 0) {
       // Before format 6 no gaps were kept, and no client holds a position of that time.
       gaps.put(gaps.isEmpty() && skipped > 0 ? 0 : sequence + 1, sequence + gap);
     }
     if (gaps.size() > GAPS_KEPT) {
-      Comparator<Map.Entry<Long, Long>> width =
-          Comparator.comparingLong(e -> e.getValue() - e.getKey());
-      gaps.remove(Collections.min(gaps.entrySet(), width).getKey());
+      // The positions between the two oldest are refused from now on, which is safe.
+      long first = gaps.pollFirstEntry().getKey();
+      gaps.put(first, gaps.pollFirstEntry().getValue());
     }
     skipped += gap;
     sequence += gap;

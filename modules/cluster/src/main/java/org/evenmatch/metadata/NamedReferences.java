@@ -23,6 +23,9 @@ public final class NamedReferences {
   /** No swap may state an earlier time. */
   @JsonProperty private long sealed;
 
+  /** The swaps up to this position came with a backup. */
+  @JsonProperty private long restoredUpTo;
+
   @JsonProperty private final TreeMap<String, Entry> entries = new TreeMap<>();
 
   public long position() {
@@ -62,6 +65,15 @@ public final class NamedReferences {
   public boolean changedAfter(String name, long seen) {
     Entry entry = entries.get(name);
     return (entry == null ? lastRemoval : entry.position()) > seen;
+  }
+
+  void noteRestore() {
+    restoredUpTo = position;
+  }
+
+  /** Whether a reference is still as a backup had it. */
+  public boolean isRestored(String name) {
+    return !changedAfter(name, restoredUpTo);
   }
 
   public void swap(String key, List<Reference> puts, List<String> removals) {

@@ -14,9 +14,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs, with their decisions, accepted attempts and results. A run's id owns its files. */
 public final class RunTable extends OldKeyHistories.OfRuns {
-  /** More than a cluster starts in the long run. */
-  static final long RUNS_PER_SECOND = 100;
-
   /** What the request key of a run begins with, if the run lasts only while a reader holds it. */
   public static final String LEASED = "leased ";
 
@@ -137,18 +134,16 @@ public final class RunTable extends OldKeyHistories.OfRuns {
     return skipped;
   }
 
-  /** Moves on to numbers and epochs that no history used before this second of a forced start. */
-  void skipTo(long second) {
-    skipNumbersTo(second);
+  /** After a forced start has skipped numbers, moves compactions and epochs past the lost ones. */
+  void leaveLostRuns(long forcedStep) {
     skipped = started;
     for (String id : unfinished) {
-      get(id).epoch = (int) (second % (Integer.MAX_VALUE / Run.EPOCHS - 1) + 1) * Run.EPOCHS;
+      get(id).epoch = (int) (forcedStep % (Integer.MAX_VALUE / Run.EPOCHS - 1) + 1) * Run.EPOCHS;
     }
   }
 
-  /** Moves on to numbers that no history gave to users' runs before this second. */
-  void skipNumbersTo(long second) {
-    started = Math.max(started, second * RUNS_PER_SECOND);
+  void skipNumbersTo(long number) {
+    started = Math.max(started, number);
   }
 
   public void add(Run run) {

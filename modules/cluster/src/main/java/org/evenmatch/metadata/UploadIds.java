@@ -9,6 +9,9 @@ public final class UploadIds {
 
   private static final int DIGITS = 12;
 
+  /** Sorts after every digit, and marks a position that needs more digits. */
+  private static final String WIDE = "x";
+
   private UploadIds() {}
 
   public static String of(long position, String random) {
@@ -17,6 +20,8 @@ public final class UploadIds {
 
   /** Sorts after the ids of earlier positions, and before all others. */
   static String before(long position) {
-    return LEAST + HexFormat.of().toHexDigits(position, DIGITS);
+    return position >>> 4 * DIGITS == 0
+        ? LEAST + HexFormat.of().toHexDigits(position, DIGITS)
+        : LEAST + WIDE + HexFormat.of().toHexDigits(position);
   }
 }

@@ -10,6 +10,7 @@ import org.evenmatch.base.Wire;
 import org.evenmatch.dataset.Batch;
 import org.evenmatch.dataset.TestSnapshots.Row;
 import org.evenmatch.files.FileRef;
+import org.evenmatch.membership.ClusterIds;
 import org.evenmatch.metadata.Ancestry.Position;
 import org.evenmatch.metadata.DatasetTable.Upload;
 import org.evenmatch.metadata.batch.BeginUpload;
@@ -27,6 +28,8 @@ import org.evenmatch.metadata.run.StartCompaction;
 import org.evenmatch.metadata.run.StartRun;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Histories that go on from one state must not share a name for any run. */
 final class ForcedStartTest {
@@ -69,7 +72,7 @@ final class ForcedStartTest {
   void restartByItselfKeepsUnfinishedWork() {
     String id = startCompaction(lost);
     long compactions = new CountCompactions().read(lost);
-    lost.resume(Ancestry.NONE.child(END, 2, false), SECOND);
+    lost.resume(Ancestry.NONE.child(END, 2, false));
 
     assertThat(lost.runs().get(id).epoch()).isZero();
     assertThat(new CountCompactions().read(lost)).isEqualTo(compactions);
@@ -78,8 +81,8 @@ final class ForcedStartTest {
   @Test
   void restoredBackupGivesNoIdTwice() {
     ClusterState restored = Wire.decode(Wire.encode(lost), ClusterState.class);
-    lost.resume(Ancestry.NONE.child(END, 2, false), SECOND);
-    restored.resume(Ancestry.NONE.child(END, 3, false), SECOND + 1);
+    lost.resume(Ancestry.NONE.child(END, 2, false));
+    restored.resume(Ancestry.NONE.child(END, 3, false));
 
     assertThat(restored.runs().nextId("job")).isNotEqualTo(lost.runs().nextId("job"));
   }
@@ -88,9 +91,9 @@ final class ForcedStartTest {
   void aPositionOfALostHistoryIsOlderThanEveryChangeAfterTheRestore() {
     load(lost, "first");
     ClusterState restored = Wire.decode(Wire.encode(lost), ClusterState.class);
-    lost.resume(Ancestry.NONE.child(END, 2, false), SECOND);
+    lost.resume(Ancestry.NONE.child(END, 2, false));
     load(lost, "lost");
-    restored.resume(Ancestry.NONE.child(END, 3, false), SECOND + 1);
+    restored.resume(Ancestry.NONE.child(END, 3, false));
 
     assertThat(load(restored, "newer").batch()).isEqualTo(2);
     assertThat(restored.datasets().overtaken("d", null, lost.datasets().sequence())).isTrue();
@@ -108,7 +111,7 @@ final class ForcedStartTest {
       held.add(lost.datasets().sequence());
       load(lost, "key" + start);
       held.add(lost.datasets().sequence());
-      lost.resume(Ancestry.NONE.child(END, 2, false), SECOND + start);
+      lost.resume(Ancestry.NONE.child(END, 2, false));
     }
     DatasetTable table = Wire.decode(Wire.encode(lost), ClusterState.class).datasets();
 
@@ -118,12 +121,65 @@ final class ForcedStartTest {
   }
 
   @Test
-  void numbersNeverFallWithTheClock() {
-    lost.resume(Ancestry.NONE.child(END, 2, false), SECOND);
-    long next = lost.runs().nextNumber();
-    lost.resume(Ancestry.NONE.child(END, 3, false), 0);
+  void noTwoStartsFromOneStateShareANumber() {
+    lost.resume(Ancestry.NONE.child(END, 2, false));
+    List<ClusterState> histories = new ArrayList<>(List.of(lost));
+    for (int restore = 0; restore < 3; restore++) {
+      ClusterState restored = Wire.decode(Wire.encode(lost), ClusterState.class);
+      restored.resume(Ancestry.NONE.child(END, 3, false));
+      histories.addAll(List.of(restored, forced(SECOND)));
+    }
 
-    assertThat(lost.runs().nextNumber()).isEqualTo(next);
+    assertThat(histories).map(state -> state.numbers().run()).doesNotHaveDuplicates();
+    assertThat(histories).map(state -> state.numbers().position()).doesNotHaveDuplicates();
+    assertThat(histories)
+        .allMatch(it -> it == lost || it.numbers().run() >= lost.numbers().run() + 1e11);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {-1, 0, SECOND, 200 * SECOND})
+  void aRecoveryHoldsTheFilesOfAllThatItKnowsWhateverTheClock(long second) {
+    lost.resume(Ancestry.NONE.child(END, SECOND * 1000, false));
+    ClusterState first = forced(second);
+    long known = first.members().ancestry().forced();
+    ClusterState again = Wire.decode(Wire.encode(lost), ClusterState.class);
+    again.resume(Ancestry.NONE.child(END, Ancestry.forcedAfter(known, 0), true));
+
+    assertThat(known).isGreaterThan(10 * SECOND * 1000);
+    assertThat(filesAfterRestarts(lost)).allMatch(first.members().lostHistories()::mayOwn);
+    assertThat(filesAfterRestarts(first)).allMatch(again.members().lostHistories()::mayOwn);
+  }
+
+  private static List<String> filesAfterRestarts(ClusterState state) {
+    for (int start = 0; start < 90; start++) {
+      state.resume(state.members().ancestry());
+    }
+    return List.of(
+        state.runs().nextId("job") + ".a", UploadIds.of(state.datasets().sequence(), "x") + ".a");
+  }
+
+  @Test
+  void numbersFitTheirFormatsAfterManyStartsOnAFastClock() {
+    long generation = 1;
+    for (int recovery = 0; recovery < 1000; recovery++) {
+      generation = Ancestry.forcedAfter(generation, 200 * SECOND);
+      lost.resume(Ancestry.NONE.child(END, generation, true));
+      new LostHistories.Discard().apply(lost);
+      filesAfterRestarts(lost);
+    }
+
+    assertThat(generation - ClusterIds.since(ClusterIds.recovered("c1", generation)))
+        .isBetween(0L, Ancestry.FORCED_STEP - 1);
+    assertThat(lost.runs().nextId("job")).matches("job-[0-9]{1,18}");
+    assertThat(lost.datasets().sequence()).isLessThan(1L << 53);
+    assertThat(lost.datasets().hadPosition(lost.datasets().sequence() / 2)).isFalse();
+  }
+
+  @Test
+  void uploadsSortByPositionsOfAnyWidth() {
+    assertThat(List.of(0L, (1L << 48) - 1, 1L << 48, 1L << 52))
+        .map(position -> UploadIds.of(position, "f"))
+        .isSorted();
   }
 
   @Test
@@ -140,7 +196,7 @@ final class ForcedStartTest {
             new DropRun("job-1"),
             new DropDatasetOnce("d", "drop"))) {
       ClusterState state = forced(SECOND);
-      state.resume(state.members().ancestry(), SECOND + 1);
+      state.resume(state.members().ancestry());
       new AbortRun("preview-2", null, RunFigures.NONE, 0).apply(state);
       new DropRun("preview-2").apply(state);
       assertThat(find.read(state).deletable()).isFalse();
@@ -178,7 +234,7 @@ final class ForcedStartTest {
     state.files().closeUploadsBefore(state.datasets().sequence());
     String job = new StartRun("new", "job", "d", false, new byte[0], 0).apply(state).id();
     new AbortRun(job, null, RunFigures.NONE, 0).apply(state);
-    state.resume(state.members().ancestry(), SECOND + 1);
+    state.resume(state.members().ancestry());
 
     assertThat(new FindFiles(theirs).read(state).held()).isEqualTo(theirs);
     assertThat(new FindFiles(List.of(job + ".a")).read(state).held()).isEmpty();
@@ -215,11 +271,11 @@ final class ForcedStartTest {
 
   @Test
   void aRecoveryOfFormat6ThatNobodyHasBuiltOnKeepsItsLostFiles() {
-    lost.runs().skipTo(SECOND);
-    lost.skipTo(SECOND);
+    lost.skipTo(new IdGaps.Numbers(100 * SECOND, 10_000 * SECOND));
+    lost.runs().leaveLostRuns(SECOND);
     lost.runs().recoveredAt = lost.datasets().sequence();
 
-    lost.resume(lost.members().ancestry(), SECOND + 1);
+    lost.resume(lost.members().ancestry());
     load(lost, "key");
 
     assertThat(new FindFiles(List.of(UploadIds.of(7, "lost") + ".a")).read(lost).unneeded())
@@ -245,7 +301,7 @@ final class ForcedStartTest {
     assertThat(new CredentialTable.Find(null, null).read(state)).hasSize(1);
 
     new CredentialTable.Resume().apply(state);
-    state.resume(state.members().ancestry(), SECOND + 1);
+    state.resume(state.members().ancestry());
     assertThat(caller.read(state)).hasSize(1);
   }
 
@@ -302,7 +358,7 @@ final class ForcedStartTest {
 
   private ClusterState forced(long second) {
     ClusterState state = Wire.decode(Wire.encode(lost), ClusterState.class);
-    state.resume(Ancestry.NONE.child(END, Ancestry.forcedAfter(1, second), true), second);
+    state.resume(Ancestry.NONE.child(END, Ancestry.forcedAfter(1, second), true));
     return Wire.decode(Wire.encode(state), ClusterState.class);
   }
 

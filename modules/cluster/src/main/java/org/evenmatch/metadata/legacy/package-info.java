@@ -100,6 +100,7 @@
  *   <li>the decision {@code JOIN}, while the stored {@code TOGETHER} is a move;
  *   <li>small loads in groups, the changes that a merged batch stands for, and dated keys;
  *   <li>to a job's result, its inputs, and to the catalogue's receipts, a fingerprint;
+ *   <li>to a restore, the numbers that ids skip to, and the last reference that came with it;
  *   <li>to publications, their times of change, shapes, counts and renamed ids.
  * </ul>
  */

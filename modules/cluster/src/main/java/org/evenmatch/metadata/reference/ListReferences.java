@@ -15,16 +15,19 @@ public record ListReferences(String prefix, boolean withFiles)
    *
    * @param position what a {@link SwapReferences} that builds on this answer has seen
    * @param sealed the earliest time that it may state
+   * @param restored whether any of them is still as a backup had it
    */
-  public record Answer(long position, long sealed, List<Reference> references) {}
+  public record Answer(long position, long sealed, List<Reference> references, boolean restored) {}
 
   @Override
   public Answer read(ClusterState state) {
     NamedReferences named = state.files().named();
+    List<String> names = named.names(prefix);
     return new Answer(
         named.position(),
         named.sealed(),
-        named.names(prefix).stream().map(name -> describe(state, name)).toList());
+        names.stream().map(name -> describe(state, name)).toList(),
+        names.stream().anyMatch(named::isRestored));
   }
 
   private Reference describe(ClusterState state, String name) {

@@ -4,6 +4,7 @@ import com.dynatrace.hash4j.hashing.HashValue128;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Gatherers;
 import org.evenmatch.base.Failure;
@@ -17,6 +18,7 @@ import org.evenmatch.metadata.Compactions;
 import org.evenmatch.metadata.DatasetTable;
 import org.evenmatch.metadata.FileOwners;
 import org.evenmatch.metadata.FileTable;
+import org.evenmatch.metadata.IdGaps.Numbers;
 import org.evenmatch.metadata.PendingRestore;
 import org.evenmatch.metadata.Query;
 import org.evenmatch.metadata.RunFigures;
@@ -39,6 +41,8 @@ import org.jspecify.annotations.Nullable;
  * no garbage is deleted but what {@link Abandon} names.
  */
 public final class Restoration {
+  private static final long RUNS_PER_SECOND = 100;
+  private static final long CHANGES_PER_SECOND = 10_000;
 
   private Restoration() {}
 
@@ -53,7 +57,7 @@ public final class Restoration {
   public record Plan(
       String id, List<Command<Boolean>> commands, List<String> files, int credentials) {
     /** Ends the work that was under way in a backup's state, which it changes. */
-    public static Plan of(ClusterState backup, long epochSecond) {
+    public static Plan of(ClusterState backup) {
       settle(backup);
       FileTable files = backup.files();
       List<byte[]> parts = FrameParts.of(backup).parts();
@@ -64,9 +68,7 @@ public final class Restoration {
           "%016x%016x".formatted(hash.getMostSignificantBits(), hash.getLeastSignificantBits());
       int count = parts.size();
       List<Command<Boolean>> commands = new ArrayList<>();
-      commands.add(
-          new Begin(
-              id, count, files.snapshotOwners(), Math.max(epochSecond, backup.unusedSecond())));
+      commands.add(new Begin(id, count, files.snapshotOwners(), backup.numbers().skipped(), null));
       for (int part = 0; part < count; part++) {
         commands.add(new AddPart(id, part, parts.get(part)));
       }
@@ -75,6 +77,11 @@ public final class Restoration {
           commands,
           files.locations().namesWhere(_ -> true),
           backup.credentials().find(null, null).size());
+    }
+
+    /** The same. The clock plays no part. */
+    public static Plan of(ClusterState backup, long unused) {
+      return of(backup);
     }
 
     /** The commands that free those of an earlier attempt's files which this backup lacks. */
@@ -122,15 +129,21 @@ public final class Restoration {
     }
   }
 
-  /** Takes the place of any other restore. The cluster's own ids skip past those of the backup. */
-  record Begin(String id, int parts, FileOwners owners, long epochSecond)
+  /**
+   * Takes the place of any other restore.
+   *
+   * @param unused the cluster's own ids skip to these, which are past the backup's
+   * @param epochSecond gave those ids up to format 7
+   */
+  record Begin(
+      String id, int parts, FileOwners owners, @Nullable Numbers unused, @Nullable Long epochSecond)
       implements Command<Boolean> {
     @Override
     public Boolean apply(ClusterState state) {
       PendingRestore.begin(state, id, parts);
       finishCompaction(state);
       ReleaseBatches.release(List.of(), state);
-      state.skipTo(epochSecond);
+      state.skipTo(unused != null ? unused : ofSecond(Objects.requireNonNull(epochSecond)));
       state.files().snapshotOwners().closeThoseOf(owners);
       return true;
     }
@@ -243,12 +256,19 @@ public final class Restoration {
    * Makes the backup's state the cluster's, if all its files have their copies.
    *
    * @param credentials whether the backup's credentials of sources are registered
+   * @param epochSecond gave the next ids up to format 7
    * @param merges null in format 6, where they replaced the cluster's own
    */
-  public record Finish(String id, boolean credentials, long epochSecond, @Nullable Boolean merges)
+  public record Finish(
+      String id, boolean credentials, @Nullable Long epochSecond, @Nullable Boolean merges)
       implements Command<Boolean> {
-    public Finish(String id, boolean credentials, long epochSecond) {
-      this(id, credentials, epochSecond, true);
+    public Finish(String id, boolean credentials) {
+      this(id, credentials, null, true);
+    }
+
+    /** The same. The clock plays no part. */
+    public Finish(String id, boolean credentials, long unused) {
+      this(id, credentials);
     }
 
     @Override
@@ -257,8 +277,11 @@ public final class Restoration {
         return true;
       }
       ClusterState backup = PendingRestore.current(state, id).decode();
-
-      backup.skipTo(Math.max(epochSecond, state.unusedSecond()));
+      Numbers own = state.numbers();
+      backup.skipTo(
+          epochSecond == null
+              ? new Numbers(own.run() + 1, own.position() + 1)
+              : ofSecond(Math.max(epochSecond, secondAfter(own))));
       state.takeOver(backup, credentials && merges == null);
       if (credentials) {
         state.credentials().addAll(backup.credentials());
@@ -273,6 +296,15 @@ public final class Restoration {
     public Class<Boolean> answerType() {
       return Boolean.class;
     }
+  }
+
+  /** Up to format 7, ids came from a clock, and the logs of those formats must replay alike. */
+  private static Numbers ofSecond(long second) {
+    return new Numbers(second * RUNS_PER_SECOND, second * CHANGES_PER_SECOND);
+  }
+
+  private static long secondAfter(Numbers used) {
+    return 1 + Math.max((used.run() + 1) / RUNS_PER_SECOND, used.position() / CHANGES_PER_SECOND);
   }
 
   /** The open compaction is known by the latest number, which another history may raise. */

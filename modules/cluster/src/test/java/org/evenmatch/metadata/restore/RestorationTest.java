@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.evenmatch.base.Wire;
@@ -15,12 +16,16 @@ import org.evenmatch.metadata.Command;
 import org.evenmatch.metadata.CompactionFixture;
 import org.evenmatch.metadata.CredentialTable;
 import org.evenmatch.metadata.FileTable;
+import org.evenmatch.metadata.IdGaps.Numbers;
 import org.evenmatch.metadata.ReaderTable;
+import org.evenmatch.metadata.Reference;
 import org.evenmatch.metadata.RunFigures;
 import org.evenmatch.metadata.RunInfo;
 import org.evenmatch.metadata.batch.DropDatasetOnce;
 import org.evenmatch.metadata.batch.ReleaseBatches;
 import org.evenmatch.metadata.file.FindFiles;
+import org.evenmatch.metadata.reference.ListReferences;
+import org.evenmatch.metadata.reference.SwapReferences;
 import org.evenmatch.metadata.run.AgeReaders;
 import org.evenmatch.metadata.run.CommitRun;
 import org.evenmatch.metadata.run.DropRun;
@@ -105,13 +110,61 @@ final class RestorationTest {
     assertThat(origin.read(target.of(job))).isEqualTo(Map.of("a", "first"));
     assertThat(target.state.files().holders(job + ".result")).isEqualTo(HOLDERS);
     assertThat(target.state.runs().get(running).info().state()).isEqualTo(RunInfo.State.FAILED);
-    assertThat(target.state.runs().nextNumber()).isGreaterThan(100 * NOW);
+    assertThat(target.state.runs().nextNumber())
+        .isGreaterThan(origin.state.runs().nextNumber() + 99_000_000_000L);
     assertThat(new BackupTable.WentBack().read(target.state)).isTrue();
 
     apply(target, new DropRun(job));
     apply(target, new DropDatasetOnce(CompactionFixture.DATASET, "key"));
     apply(target, new ReleaseBatches(List.of()));
     assertThat(plan.files()).allMatch(target.state.files()::isGarbage);
+  }
+
+  @Test
+  void twoRestoresOfOneBackupGoOnFromOtherNumbers() {
+    Moment moment = take("b");
+    List<Long> runs = new ArrayList<>();
+    for (int attempt = 0; attempt < 3; attempt++) {
+      ClusterState state = ClusterState.empty();
+      Restoration.Plan plan = Restoration.Plan.of(Wire.decode(moment.state(), ClusterState.class));
+      plan.commands().forEach(command -> command.apply(state));
+      runs.add(state.numbers().run());
+    }
+
+    assertThat(runs).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void aRestoreInALogOfFormat7ReplaysToTheSameIds() {
+    Moment moment = take("b");
+    ClusterState backup = Wire.decode(moment.state(), ClusterState.class);
+    Restoration.Plan plan = Restoration.Plan.of(backup);
+    int parts = plan.commands().size() - 1;
+    apply(
+        target,
+        new Restoration.Begin(plan.id(), parts, backup.files().snapshotOwners(), null, NOW));
+    plan.commands().stream().skip(1).forEach(command -> apply(target, command));
+    send(plan, moment.files());
+
+    apply(target, new Restoration.Finish(plan.id(), false, NOW, true));
+
+    assertThat(target.state.numbers()).isEqualTo(new Numbers(100 * (NOW + 1), 10_000 * (NOW + 1)));
+  }
+
+  @Test
+  void aReferenceTellsThatItCameWithABackupUntilItChanges() {
+    List<Reference> head = List.of(new Reference("head", new byte[1], List.of(), null));
+    ListReferences list = new ListReferences("head", false);
+    apply(origin, new SwapReferences("first", 0, head, List.of()));
+    Moment moment = take("b");
+    Restoration.Plan plan = begin(moment);
+    send(plan, moment.files());
+    finish(plan, false);
+
+    assertThat(list.read(origin.state).restored()).isFalse();
+    assertThat(list.read(target.state).restored()).isTrue();
+    apply(target, new SwapReferences("second", 1, head, List.of()));
+    assertThat(list.read(target.state).restored()).isFalse();
   }
 
   @Test
@@ -204,8 +257,7 @@ final class RestorationTest {
   }
 
   private Restoration.Plan begin(Moment moment) {
-    Restoration.Plan plan =
-        Restoration.Plan.of(Wire.decode(moment.state(), ClusterState.class), NOW);
+    Restoration.Plan plan = Restoration.Plan.of(Wire.decode(moment.state(), ClusterState.class));
     plan.commands().forEach(command -> apply(target, command));
     plan.freeing(List.of(new Restoration.ListSent(plan.id()).read(target.state)))
         .forEach(command -> apply(target, command));
@@ -217,7 +269,7 @@ final class RestorationTest {
   }
 
   private void finish(Restoration.Plan plan, boolean credentials) {
-    apply(target, new Restoration.Finish(plan.id(), credentials, NOW));
+    apply(target, new Restoration.Finish(plan.id(), credentials));
   }
 
   private void tick() {

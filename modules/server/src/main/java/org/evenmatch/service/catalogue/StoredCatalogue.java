@@ -13,6 +13,7 @@ import org.evenmatch.dataset.NameRules;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.membership.Cluster;
 import org.evenmatch.metadata.BackupTable;
+import org.evenmatch.metadata.IdGaps;
 import org.evenmatch.metadata.Metadata;
 import org.evenmatch.metadata.Reference;
 import org.evenmatch.metadata.reference.CatalogueNames;
@@ -25,7 +26,8 @@ import org.jspecify.annotations.Nullable;
  * each of its {@link Catalogue#files files}, which keeps all that the file lists. An edition's
  * reference also keeps its job's snapshot.
  *
- * @param cluster the id that the cluster had when the catalogue last changed
+ * @param cluster the id that the cluster had when the catalogue last changed, or empty if a restore
+ *     has come since
  * @param seen the position of the references at which it was read
  * @param sealed the earliest time that the next publication could then have
  */
@@ -67,19 +69,23 @@ record StoredCatalogue(Catalogue catalogue, @Nullable String cluster, long seen,
       return new StoredCatalogue(Catalogue.empty(dataset), null, found.position(), found.sealed());
     }
     Head head = Wire.decode(found.references().getFirst().value(), Head.class);
-    return new StoredCatalogue(head.catalogue(), head.cluster(), found.position(), found.sealed());
+    // A cluster that was put back to its empty start can take its own backup, under its old id.
+    String cluster = found.restored() ? "" : head.cluster();
+    return new StoredCatalogue(head.catalogue(), cluster, found.position(), found.sealed());
   }
 
   /**
    * The catalogue to change. A restore or a recovery gives the cluster another id, and may have
-   * lost publications whose numbers users hold, so numbers then go on from the clock.
+   * lost publications whose numbers users hold, so numbers then skip ahead.
    */
   Catalogue toChange(Cluster now, long millis) {
     boolean wentBack =
         cluster == null
             ? now.metadata().query(new BackupTable.WentBack())
             : !cluster.equals(now.id());
-    return wentBack ? catalogue.skipping(millis / 10) : catalogue;
+    return wentBack
+        ? catalogue.skipping(IdGaps.publicationsAfter(catalogue.lastNumber()))
+        : catalogue;
   }
 
   /** The name under which changes to the catalogue are ordered. */

@@ -49,7 +49,7 @@ class CompactorTest implements Leadership {
   void waitsAfterAForcedStartUntilAUserChangesSomething() {
     read(
         state -> {
-          state.resume(new Ancestry(List.of(), Ancestry.forcedAfter(1, 1)), 1);
+          state.resume(new Ancestry(List.of(), Ancestry.forcedAfter(1, 1)));
           return true;
         });
     plans(3);
