@@ -57,6 +57,7 @@ Four more need a power cut, or a thread stopped between two lines. Their tests w
 | An election locked a wrapper of the server, not the server. Raising the term and taking the lead now hold the real lock. | `electionRaisesTheTermAndTakesTheLeadUnderTheLockOfVotes`, `electionThatIsCalledOffJustAfterItsCountTakesNoLead` |
 | A deposed leader could send snapshot pieces in its successor's term. | `followerSendsNoSnapshotInItsLeadersTerm` |
 | Closing the log waited, under its lock, for a thread that may need that lock. | `closingLogWaitsForItsEvictorWithoutTheLock` |
+| A [failed sync of a full segment](bugs/failed-sync-of-a-full-segment.md) was ignored. | `SegmentSyncTest` |
 
 ## The seeded test
 
@@ -78,7 +79,7 @@ Without the patch, at least 66 of the first 100 fail. [The guide](../CONTRIBUTIN
 
 - A first prototype of 44 lines passed the five cases, and seemed enough. The tables above are what it would have left.
 - The first crashes in the seeded test were the test's own doing. Ratis's function that parses a segment's name deletes the file if
-  it is empty, and the test reads running logs. `StoredLog` now skips such a file.
+  it is empty, and the test reads running logs. `StoredSegment` now parses the names itself.
 - A restarted sender was expected to drop its follower from the count of a majority, through a cache. The test for that passed without
   the patch, as that cache never hits. Only recruits are affected.
 - `TwoLeadersIT` first forced the stale voter's election, and so found the wrong list but no second leader: Ratis refuses that call

@@ -6,7 +6,7 @@
 
 **Cause.** Any bad entry in the open segment counted as a torn last write.
 
-**Fix.** `SegmentDamage` calls it damage if a good entry follows, or if the entry was written in full: a torn one has zeros at its end or in a whole sector. It also runs where Ratis stops without an error. A damaged log does not count towards a safe start, and is kept when `cluster recover` supersedes it.
+**Fix.** `StoredSegment` calls it damage if a good entry follows, or if the entry was written in full: a torn one has zeros at its end or in a whole sector. It also runs where Ratis stops without an error. A damaged log does not count towards a safe start, and is kept when `cluster recover` supersedes it.
 
 **Test.** `DamagedSegmentTest` flips a bit in each byte of a real segment, and cuts it at each.
 
