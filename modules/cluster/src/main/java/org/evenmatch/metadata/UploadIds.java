@@ -20,7 +20,7 @@ public final class UploadIds {
 
   /** Sorts after the ids of earlier positions, and before all others. */
   static String before(long position) {
-    return position >>> 4 * DIGITS == 0
+    return (position >>> (4 * DIGITS)) == 0
         ? LEAST + HexFormat.of().toHexDigits(position, DIGITS)
         : LEAST + WIDE + HexFormat.of().toHexDigits(position);
   }
