@@ -20,7 +20,9 @@ public final class AdminService {
     DRY_RUN,
     /** It is refused if it could lose a confirmed change. */
     SAFE,
-    FORCED
+    FORCED,
+    /** As SAFE, on the operator's word that no voter's disk was put back to older contents. */
+    NO_OLD_DISKS
   }
 
   /**
@@ -28,9 +30,15 @@ public final class AdminService {
    *
    * @param needed false if the cluster has a leader, and was left alone
    * @param safe whether enough voters answered to rule out any loss
-   * @param cluster the cluster's id afterwards, which is new after a start that was not safe
+   * @param safeWithoutOldDisks whether enough did for {@link Mode#NO_OLD_DISKS}
+   * @param cluster the cluster's id afterwards, which is new after a forced start
    */
-  public record Recovery(boolean needed, boolean safe, String findings, String cluster) {}
+  public record Recovery(
+      boolean needed, boolean safe, boolean safeWithoutOldDisks, String findings, String cluster) {}
+
+  public static final String ONE_VOTER_MISSING =
+      "start the missing voter. If you cannot, and no other voter's disk was put back to older"
+          + " contents, run `evenmatch cluster recover --no-old-disks`";
 
   public static final Operation<Nothing, NodeStatus> STATUS =
       new Operation<>("admin.status", Nothing.class, NodeStatus.class);

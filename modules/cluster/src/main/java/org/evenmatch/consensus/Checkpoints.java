@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -16,6 +17,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import org.apache.ratis.io.CorruptedFileException;
 import org.evenmatch.base.DiskSpace;
 import org.evenmatch.base.Failure;
 import org.evenmatch.base.FrameParts;
@@ -201,7 +203,9 @@ final class Checkpoints {
   /**
    * The state of a log, or a later one from these nodes or from the members that either names.
    *
-   * @param related whether the node at an address shares the log's history
+   * <p>It fails if a node that is up cannot tell, as that one may have the latest.
+   *
+   * @param related whether a node runs at an address, and shares the log's history
    */
   byte[] latest(
       long generation, byte[] logged, Collection<String> addresses, Predicate<String> related) {
@@ -213,23 +217,34 @@ final class Checkpoints {
       next.addAll(outline.members());
       next.removeAll(asked);
       asked.addAll(next);
+      Threads.Poll<String, Checkpoint> poll =
+          Threads.poll(next, address -> related.test(address) ? fetch(address) : Checkpoint.NONE);
+      if (!poll.failures().isEmpty()) {
+        throw LogSearch.leftOut(
+            poll.failures().entrySet().stream()
+                .map(
+                    it ->
+                        "the node at %s may have a later checkpoint: %s"
+                            .formatted(it.getKey(), it.getValue().getMessage()))
+                .toList());
+      }
       Checkpoint found =
-          Threads.askAll(
-                  next,
-                  address ->
-                      related.test(address)
-                          ? rpc.call(address, READ, folder.hello(), TIMEOUT)
-                          : Checkpoint.NONE)
-              .values()
-              .stream()
-              .max(Checkpoint.PROGRESS)
-              .orElse(Checkpoint.NONE);
+          poll.answers().values().stream().max(Checkpoint.PROGRESS).orElse(Checkpoint.NONE);
       if (Checkpoint.PROGRESS.compare(found, best) <= 0) {
         return best.state;
       }
       LOG.warn("a checkpoint is newer than the log, so the cluster starts from it");
       best = found;
       outline = Outline.of(best.state);
+    }
+  }
+
+  /** The second try gets longer, as a large state may be slow to read. */
+  private Checkpoint fetch(String address) {
+    try {
+      return rpc.call(address, READ, folder.hello(), TIMEOUT);
+    } catch (Failure _) {
+      return rpc.call(address, READ, folder.hello(), TIMEOUT.multipliedBy(4));
     }
   }
 
@@ -253,7 +268,6 @@ final class Checkpoints {
     return true;
   }
 
-  /** A missing or damaged file counts as none, since other nodes have the same. */
   private Checkpoint read(Hello caller) {
     folder.check(caller, CALLER);
     return stored(Checkpoint.class).orElse(Checkpoint.NONE);
@@ -266,12 +280,21 @@ final class Checkpoints {
         .orElse(Checkpoint.NONE);
   }
 
+  /** A missing or damaged file counts as none, since other nodes have the same. */
   private <T> Optional<T> stored(Class<T> type) {
     try {
-      return Optional.of(RaftSnapshot.read(file).state().decode(type));
-    } catch (IOException | RuntimeException e) {
-      LOG.debug("no readable checkpoint: {}", e.toString());
+      try {
+        return Optional.of(RaftSnapshot.read(file).state().decode(type));
+      } catch (NoSuchFileException _) {
+        folder.requirePresent();
+      } catch (CorruptedFileException e) {
+        LOG.warn("this node's checkpoint is damaged: {}", e.getMessage());
+      }
       return Optional.empty();
+    } catch (IOException e) {
+      String message = "%s cannot be read just now: %s".formatted(file, e);
+      LOG.warn("{}", message);
+      throw new Failure(Failure.Kind.NOT_NOW, message, e);
     }
   }
 }

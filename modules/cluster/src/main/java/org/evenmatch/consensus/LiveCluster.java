@@ -84,7 +84,7 @@ public final class LiveCluster implements Cluster, AutoCloseable {
             folder,
             bytes -> DiskSpace.of(folder.path()).takes(folder.path(), bytes),
             this::led,
-            lifecycle::roleChanged);
+            this::roleChanged);
     bootstrap = new GroupBootstrap(rpc, folder, link, raftNode, checkpoints, self.address(), seeds);
     fastElection = new FastElection(rpc, this::replica);
     raftNode.serve(rpc);
@@ -212,6 +212,11 @@ public final class LiveCluster implements Cluster, AutoCloseable {
         folder.ancestry().get(),
         peers(),
         link.leftBehind());
+  }
+
+  private void roleChanged() {
+    replica().ifPresent(replica -> bootstrap.noteRunning(replica));
+    lifecycle.roleChanged();
   }
 
   private void watchLeader() {

@@ -17,9 +17,9 @@ import org.evenmatch.consensus.Voters.Voter;
 /**
  * Judges from the voters' reports whether a new generation can safely start.
  *
- * <p>A committed entry is on a majority of the voters. Any majority plus one therefore includes two
- * of its holders, and one is enough, so one disk may have been rolled back unnoticed. If all voters
- * answer, every holder is among them, and a minority of the disks may be old, damaged or empty.
+ * <p>A committed entry is on a majority of the voters, and a minority of the disks may be old,
+ * damaged or empty. So one sound holder is left, but any silent voter may be that one. A start is
+ * safe only if every voter shows its log, or if a majority cannot have old disks.
  *
  * <p>A node answers for a voter only at the address that the log gives that voter. Otherwise a copy
  * of the voters' folders could start a second history under the cluster's id. The first start after
@@ -100,12 +100,47 @@ final class RecoveryQuorum {
     return reports;
   }
 
-  boolean safe() {
-    return best.voters().sides().stream().allMatch(this::safe);
+  /**
+   * Whether the best log has every committed entry, whichever minority of the disks is old.
+   *
+   * @param heard all nodes that answer, also those that can take no part in a start
+   * @param hasRun whether the process that answers for a voter has itself run as that voter. Its
+   *     disk cannot have been put back since.
+   */
+  boolean safe(Collection<RaftNodeReport> heard, Predicate<Voter> hasRun) {
+    return safeWithoutOldDisks()
+        && best.voters().sides().stream()
+            .allMatch(
+                side ->
+                    side.stream().allMatch(voter -> answered(voter) || hasNoMore(voter, heard))
+                        || side.stream().filter(this::whole).filter(hasRun).count()
+                            >= majority(side));
   }
 
-  private boolean safe(List<Voter> side) {
-    long whole = side.stream().filter(voter -> health(voter) == Health.WHOLE).count();
+  /**
+   * Whether the voter's log shows elsewhere, or on a failing disk, and is not ahead of the best.
+   */
+  private boolean hasNoMore(Voter voter, Collection<RaftNodeReport> heard) {
+    return heard.stream()
+        .filter(node -> node.health(voter.id()) != Health.DAMAGED)
+        .anyMatch(node -> !isBehind(node));
+  }
+
+  /** Whether the node has a log that is more advanced than the best among the quorum. */
+  boolean isBehind(RaftNodeReport node) {
+    return LogSummary.PROGRESS.compare(best, node.bestLog().orElse(best)) < 0;
+  }
+
+  /**
+   * Whether the operator's word that no disk is old makes a start safe. A majority plus one
+   * includes two holders of each committed entry, so that word may be wrong about one disk.
+   */
+  boolean safeWithoutOldDisks() {
+    return best.voters().sides().stream().allMatch(this::safeWithoutOldDisks);
+  }
+
+  private boolean safeWithoutOldDisks(List<Voter> side) {
+    long whole = side.stream().filter(this::whole).count();
     long usable = side.stream().filter(voter -> health(voter) != Health.DAMAGED).count();
     return whole > majority(side)
         || (side.stream().allMatch(this::answered) && usable >= majority(side));
@@ -137,6 +172,11 @@ final class RecoveryQuorum {
 
   boolean allAnswered() {
     return best.voters().all().allMatch(this::answered);
+  }
+
+  /** Whether the best log's server runs, and its generation has never had a leader. */
+  boolean starting() {
+    return best.name().equals(holder.running()) && best.index() <= 1;
   }
 
   /** Whether enough servers never stopped, so that Raft can elect a leader by itself. */
@@ -199,6 +239,10 @@ final class RecoveryQuorum {
   private boolean votes(Voter voter) {
     RaftNodeReport report = byVoter.get(voter.name());
     return report != null && report.voting() && report.runs(best.name().generation(), voter.id());
+  }
+
+  private boolean whole(Voter voter) {
+    return health(voter) == Health.WHOLE;
   }
 
   private Health health(Voter voter) {

@@ -21,41 +21,56 @@ record RecoveryService(Rpc rpc, DataFolder folder, LeaderClient link, GroupBoots
   private static final Duration ANSWER = Duration.ofSeconds(3);
   private static final Duration WAIT_FOR_VERDICT = Duration.ofSeconds(40);
   private static final Duration VERDICT_CHECK = Duration.ofMillis(200);
+  private static final int SILENT_NAMED = 10;
 
   Recovery recover(Recover request) {
     LogSearch.Found found = findLeaderless(request.addresses()).orElse(null);
     if (found == null) {
-      return new Recovery(false, true, "the cluster has a leader", folder.hello().cluster());
+      return new Recovery(false, true, true, "the cluster has a leader", folder.hello().cluster());
     }
     RestartVerdict verdict = bootstrap.judge(found, requireOneHistory(found));
     RaftNodeReport holder = verdict.quorum().holder();
-    if (!verdict.safe() && !verdict.quorum().displaced().isEmpty()) {
+    if (!verdict.safeWithoutOldDisks() && !verdict.quorum().displaced().isEmpty()) {
       // These may be a copy's folders, whose recovery would take in the nodes of its original.
       throw Failure.badInput(verdict.advise());
     }
     if (!bootstrap.holdsBestLog(verdict.quorum())) {
+      // The holder must also ask the nodes that gave this one no report.
       return rpc.call(
           holder.address(),
           AdminService.RECOVER,
-          new Recover(found.addresses(), request.mode()),
+          new Recover(found.reached(), request.mode()),
           RaftNodeManager.TIMEOUT.multipliedBy(3));
     }
     String findings = verdict.describe() + "; the most advanced log is on " + holder.name();
-    if (request.mode() == Mode.SAFE && !verdict.safe()) {
+    if (!verdict.allows(request.mode())) {
       throw Failure.badInput(
-          "a restart could lose confirmed changes, so none was made. Start more"
-              + " nodes, or accept the risks with `evenmatch cluster recover --force`");
+          "a restart could lose confirmed changes, so none was made; "
+              + (verdict.safeWithoutOldDisks()
+                  ? AdminService.ONE_VOTER_MISSING
+                  : "start more nodes, or accept the risks with `evenmatch cluster recover --force`"));
     }
     if (request.mode() != Mode.DRY_RUN) {
-      GroupBootstrap.Outcome outcome = bootstrap.restart(verdict, !verdict.safe());
-      if (outcome == GroupBootstrap.Outcome.SEARCH_AGAIN) {
+      Mode mode = verdict.safe() ? Mode.SAFE : request.mode();
+      if (mode == Mode.FORCED) {
+        verdict.requireNoneLeftOut();
+      }
+      Optional<GroupBootstrap.Started> started = bootstrap.restart(verdict, mode);
+      if (started.isEmpty()) {
         return recover(request);
       }
-      if (outcome == GroupBootstrap.Outcome.FROM_CHECKPOINT) {
-        findings += "; a later checkpoint was used instead of that log";
-      }
+      findings += describe(started.get());
     }
-    return new Recovery(true, verdict.safe(), findings, folder.hello().cluster());
+    return new Recovery(
+        true, verdict.safe(), verdict.safeWithoutOldDisks(), findings, folder.hello().cluster());
+  }
+
+  private static String describe(GroupBootstrap.Started start) {
+    List<String> silent = start.silent();
+    List<String> named = silent.stream().limit(SILENT_NAMED).toList();
+    return (start.fromCheckpoint() ? "; a later checkpoint was used instead of that log" : "")
+        + (silent.isEmpty() ? "" : "; silent members: " + String.join(", ", named))
+        + (silent.size() > named.size() ? " and " + (silent.size() - named.size()) + " more" : "");
   }
 
   /** Empty if a leader works. Nodes believe in one for a while after it has lost its majority. */
@@ -94,6 +109,9 @@ record RecoveryService(Rpc rpc, DataFolder folder, LeaderClient link, GroupBoots
           ("%s went on from another log than the other nodes; stop the side that is wrong, and"
                   + " empty its data folders")
               .formatted(String.join(", ", found.rivals())));
+    }
+    if (found.quorum().isEmpty()) {
+      found.requireAllReported();
     }
     return found
         .quorum()

@@ -11,7 +11,10 @@ import java.util.random.RandomGenerator;
  * Which seed a node that has not joined asks for the leader, and when. It asks one at a time and
  * ever more rarely, as a thousand such nodes would keep the seeds from electing anyone.
  */
-final class SeedBackoff {
+public final class SeedBackoff {
+  /** Each seed gets its turn within this time. Only then is a running node sure to be known. */
+  public static final Duration ROUND = Duration.ofSeconds(30);
+
   /** For so long, one call follows another at once. A small cluster has started by then. */
   private static final Duration EAGER = Duration.ofSeconds(10);
 
@@ -43,6 +46,7 @@ final class SeedBackoff {
       return Optional.empty();
     }
     long pause = Math.clamp(age / 4, FIRST_PAUSE.toNanos(), LAST_PAUSE.toNanos());
+    pause = Math.min(pause, ROUND.toNanos() / seeds.size());
     nextAt = now + random.nextLong(pause / 2, pause);
     Collections.rotate(seeds, 1);
     return Optional.of(seeds.getFirst());

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -50,26 +51,40 @@ public final class Threads {
     } catch (InterruptedException e) {
       throw Failure.interrupted(e);
     } catch (ExecutionException e) {
-      throw e.getCause() instanceof Failure failure
-          ? failure
-          : new Failure(Failure.Kind.NOT_NOW, String.valueOf(e.getCause()), e);
+      throw asFailure(Objects.requireNonNullElse(e.getCause(), e));
     }
   }
 
-  /** Makes a call for every key at once, and returns the answers of those that did not fail. */
+  private static Failure asFailure(Throwable fault) {
+    return fault instanceof Failure failure
+        ? failure
+        : new Failure(Failure.Kind.NOT_NOW, fault.toString(), fault);
+  }
+
+  /** Each key of a poll is in one of the two. A failure says nothing about the answer. */
+  public record Poll<K, A>(Map<K, A> answers, Map<K, Failure> failures) {}
+
+  /** The answers of a {@link #poll}, for callers to whom a failed call is no proof of anything. */
   public static <K, A> Map<K, A> askAll(Collection<K> keys, Function<K, A> call) {
+    return poll(keys, call).answers();
+  }
+
+  /** Makes a call for every key at once. */
+  public static <K, A> Poll<K, A> poll(Collection<K> keys, Function<K, A> call) {
     Map<K, Future<A>> calls = new LinkedHashMap<>();
     try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
       keys.forEach(key -> calls.put(key, threads.submit(() -> call.apply(key))));
     }
-    Map<K, A> answers = new LinkedHashMap<>();
+    Poll<K, A> poll = new Poll<>(new LinkedHashMap<>(), new LinkedHashMap<>());
     calls.forEach(
         (key, answer) -> {
-          if (answer.state() == Future.State.SUCCESS) {
-            answers.put(key, answer.resultNow());
+          switch (answer.state()) {
+            case SUCCESS -> poll.answers().put(key, answer.resultNow());
+            case FAILED -> poll.failures().put(key, asFailure(answer.exceptionNow()));
+            default -> poll.failures().put(key, Failure.notNow("the call was interrupted"));
           }
         });
-    return answers;
+    return poll;
   }
 
   public static Duration since(long nanoTime) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -199,6 +200,34 @@ final class CheckpointsTest {
     assertThat(compactionsAfterRecovery(2, old)).isEqualTo(1);
     assertThat(compactionsAfterRecovery(2, cluster.read(Wire::encode))).isEqualTo(2);
     assertThat(compactionsAfterRecovery(3, old)).isZero();
+  }
+
+  @Test
+  void oneThatCannotBeReadStopsARecoveryAndIsNotReplacedByAnOlder() throws IOException {
+    byte[] old = cluster.read(Wire::encode);
+    compact();
+    save(2);
+    Files.delete(file(4));
+    Path aside = Files.move(file(3), file(3).resolveSibling("aside"));
+    // Reads of a link to a folder fail, but a rename replaces it.
+    Files.createSymbolicLink(file(3), folders.get(3).path());
+
+    assertThatThrownBy(() -> compactionsAfterRecovery(1, old))
+        .hasMessageContainingAll("n3:1", "checkpoint cannot be read");
+    compact();
+    save(1);
+    assertThat(file(3)).isSymbolicLink();
+
+    Files.move(aside, file(3), StandardCopyOption.REPLACE_EXISTING);
+    assertThat(compactionsAfterRecovery(2, old)).isOne();
+  }
+
+  @Test
+  void aHolderThatFallsSilentStopsARecovery() {
+    byte[] old = cluster.read(Wire::encode);
+    network.cutOff("n3:1");
+
+    assertThatThrownBy(() -> compactionsAfterRecovery(1, old)).hasMessageContaining("n3:1");
   }
 
   private long compactionsAfterRecovery(long generation, byte[] log) {

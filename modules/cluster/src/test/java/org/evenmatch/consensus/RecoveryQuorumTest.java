@@ -7,7 +7,9 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.evenmatch.consensus.LogSummary.Health;
 import org.evenmatch.consensus.Voters.Voter;
@@ -31,13 +33,60 @@ final class RecoveryQuorumTest {
   }
 
   @Test
-  void safeStartKeepsWhatABareMajorityCommitted() {
+  void startWithoutTheOperatorKeepsWhatABareMajorityCommittedOnAnyTwoBadDisks() {
+    for (List<Fate> fates : allFates()) {
+      int badDisks = 5 - count(fates, Fate.INTACT) - count(fates, Fate.SILENT);
+      for (int running = 0; running < 1 << 5 && badDisks <= 2; running++) {
+        int bits = running;
+        Predicate<Voter> hasRun =
+            voter -> {
+              int number = FIVE.current().indexOf(voter);
+              return (bits >> number & 1) == 1 && fates.get(number) == Fate.INTACT;
+            };
+        Optional<RecoveryQuorum> safe = quorum(fates).filter(it -> it.safe(it.reports(), hasRun));
+
+        safe.ifPresent(it -> assertThat(it.best().index()).as("%s", fates).isEqualTo(COMMITTED));
+        if (count(fates, Fate.SILENT) == 0) {
+          assertThat(safe).as("%s", fates).isPresent();
+        }
+      }
+    }
+  }
+
+  @Test
+  void fourVotersStartByThemselvesIfThreeHaveKeptTheirProcess() {
+    RecoveryQuorum four = fourOfFive();
+
+    assertThat(four.safe(four.reports(), voter -> "abc".contains(voter.name()))).isTrue();
+    assertThat(four.safe(four.reports(), voter -> "ab".contains(voter.name()))).isFalse();
+  }
+
+  @Test
+  void fourVotersStartByThemselvesIfTheFifthShowsThatItHasNoMore() {
+    RecoveryQuorum four = fourOfFive();
+    BiPredicate<Long, Health> safe =
+        (index, health) ->
+            four.safe(List.of(report("e", List.of(log("e", index, FIVE, health)))), _ -> false);
+
+    assertThat(safe.test(COMMITTED, Health.WHOLE)).isTrue();
+    assertThat(safe.test(COMMITTED + 1, Health.WHOLE)).isFalse();
+    assertThat(safe.test(OLD, Health.DAMAGED)).isFalse();
+    assertThat(moved("a").safe(moved("a").reports(), _ -> false)).isTrue();
+  }
+
+  private static RecoveryQuorum fourOfFive() {
+    return quorum(List.of(Fate.INTACT, Fate.INTACT, Fate.INTACT, Fate.INTACT, Fate.SILENT))
+        .orElseThrow();
+  }
+
+  @Test
+  void startOnTheOperatorsWordKeepsWhatABareMajorityCommitted() {
     int safe = 0;
     for (List<Fate> fates : allFates()) {
       int badDisks = 5 - count(fates, Fate.INTACT) - count(fates, Fate.SILENT);
       boolean tolerated =
           count(fates, Fate.SILENT) == 0 ? badDisks <= 2 : count(fates, Fate.ROLLED_BACK) <= 1;
-      Optional<RecoveryQuorum> quorum = quorum(fates).filter(RecoveryQuorum::safe);
+      Optional<RecoveryQuorum> quorum = quorum(fates).filter(RecoveryQuorum::safeWithoutOldDisks);
       if (tolerated && quorum.isPresent()) {
         assertThat(quorum.get().best().index()).as("%s", fates).isEqualTo(COMMITTED);
         safe++;
@@ -51,10 +100,14 @@ final class RecoveryQuorumTest {
     for (List<Fate> fates : allFates()) {
       int intact = count(fates, Fate.INTACT);
       if (intact >= 4 || (intact == 3 && count(fates, Fate.SILENT) == 0)) {
-        assertThat(quorum(fates).filter(RecoveryQuorum::safe)).as("%s", fates).isPresent();
+        assertThat(quorum(fates).filter(RecoveryQuorum::safeWithoutOldDisks))
+            .as("%s", fates)
+            .isPresent();
       }
       if (count(fates, Fate.SILENT) >= 2 || count(fates, Fate.WIPED) >= 3) {
-        assertThat(quorum(fates).filter(RecoveryQuorum::safe)).as("%s", fates).isEmpty();
+        assertThat(quorum(fates).filter(RecoveryQuorum::safeWithoutOldDisks))
+            .as("%s", fates)
+            .isEmpty();
       }
     }
   }
@@ -74,9 +127,9 @@ final class RecoveryQuorumTest {
                         .toList())
                 .orElseThrow();
 
-    assertThat(answering.apply("abcf").safe()).isFalse();
-    assertThat(answering.apply("abce").safe()).isFalse();
-    assertThat(answering.apply("abcef").safe()).isTrue();
+    assertThat(answering.apply("abcf").safeWithoutOldDisks()).isFalse();
+    assertThat(answering.apply("abce").safeWithoutOldDisks()).isFalse();
+    assertThat(answering.apply("abcef").safeWithoutOldDisks()).isTrue();
     assertThat(answering.apply("abcd").successors()).isEqualTo(Voters.of(next));
   }
 
@@ -97,7 +150,7 @@ final class RecoveryQuorumTest {
         RecoveryQuorum.of(Stream.of("a", "b", "c", "d").map(v -> holding("new-" + v, v)).toList())
             .orElseThrow();
 
-    assertThat(quorum.safe()).isTrue();
+    assertThat(quorum.safeWithoutOldDisks()).isTrue();
     assertThat(quorum.successors().current())
         .extracting(voter -> voter.name() + " at " + voter.address())
         .containsExactly(
@@ -110,7 +163,7 @@ final class RecoveryQuorumTest {
         List.of(holding("b", "a"), holding("c", "b"), holding("e", "c"), holding("d", "d"));
     RecoveryQuorum quorum = RecoveryQuorum.of(reports).orElseThrow();
 
-    assertThat(quorum.safe()).isTrue();
+    assertThat(quorum.safeWithoutOldDisks()).isTrue();
     assertThat(quorum.successors().current())
         .extracting(Voter::name)
         .containsExactly("b", "c", "e", "d");
@@ -129,8 +182,8 @@ final class RecoveryQuorumTest {
   void withoutARestoreAVoterCountsOnlyAtItsLoggedAddress() {
     RecoveryQuorum twoMoved = moved("a", "b");
 
-    assertThat(moved("a").safe()).isTrue();
-    assertThat(twoMoved.safe()).isFalse();
+    assertThat(moved("a").safeWithoutOldDisks()).isTrue();
+    assertThat(twoMoved.safeWithoutOldDisks()).isFalse();
     assertThat(twoMoved.describe())
         .isEqualTo("3 of 5 voters answer with their log; moved: a from a, b from b");
     assertThat(moved("a", "b", "c", "d", "e").addresses()).isEmpty();

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -46,6 +48,18 @@ final class SeedBackoffTest {
       }
     }
     assertThat(callsBySeedAndSecond.values()).hasSize(5 * 30).allMatch(calls -> calls < 80);
+  }
+
+  @Test
+  void eachOfManySeedsGetsItsTurnWithinARound() {
+    List<String> many = IntStream.range(0, 16).mapToObj(i -> "seed" + i).toList();
+    SeedBackoff turns = new SeedBackoff(many, random, -60 * SECOND);
+
+    assertThat(
+            LongStream.iterate(0, now -> now < SeedBackoff.ROUND.toNanos(), now -> now + SECOND / 5)
+                .mapToObj(now -> turns.due(false, now))
+                .flatMap(Optional::stream))
+        .containsAll(many);
   }
 
   @Test

@@ -2,6 +2,7 @@ package org.evenmatch.node;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +14,7 @@ import org.evenmatch.consensus.AdminService;
 import org.evenmatch.consensus.AdminService.Mode;
 import org.evenmatch.consensus.NodeStatus;
 import org.evenmatch.membership.ClusterIds;
+import org.evenmatch.membership.SeedBackoff;
 import org.evenmatch.membership.Threads;
 import org.evenmatch.metadata.Ancestry;
 import org.evenmatch.metadata.LostHistories;
@@ -44,9 +46,6 @@ public final class AdminRecovery {
 
   private static final Duration WAIT_FOR_LEADER = Duration.ofMinutes(1);
 
-  /** A running node that no log names shows itself only when it next looks for a leader. */
-  private static final Duration WAIT_FOR_CALLERS = Duration.ofSeconds(8);
-
   /** Points the connection files at a cluster. */
   public interface Files {
     /** The addresses are those of its nodes that answer. */
@@ -54,11 +53,20 @@ public final class AdminRecovery {
   }
 
   private final Consumer<String> notes;
+  private final Duration waitForCallers;
   private AdminClient admin;
   private ClusterReport report;
 
-  public AdminRecovery(AdminClient given, Consumer<String> notes) {
+  /**
+   * Asks the nodes which cluster is meant.
+   *
+   * @param waitForCallers before a forced start. A running node whose address no log has shows
+   *     itself only when it next asks a live seed for the leader, which takes up to {@link
+   *     SeedBackoff#ROUND}.
+   */
+  public AdminRecovery(AdminClient given, Duration waitForCallers, Consumer<String> notes) {
     this.notes = notes;
+    this.waitForCallers = waitForCallers;
     ClusterReport first = given.reportOfAll();
     admin = given.of(meant(first), first.reached());
     report = admin.reportOfAll();
@@ -91,25 +99,21 @@ public final class AdminRecovery {
               + ".");
     }
     if (report.late().isEmpty() || report.leader().isPresent()) {
-      needed();
+      needed(Mode.DRY_RUN);
     }
   }
 
   /**
    * With {@code discard}, late nodes are taken in although they may have confirmed more, and the
-   * files of that are given up. Only with {@code force} do too few voters restart.
+   * files of that are given up. The mode says how few voters may restart.
    */
-  public void run(boolean force, boolean discard, Files files) throws IOException {
-    Optional<String> objection = discard ? Optional.empty() : objection();
-    if (objection.isPresent()) {
-      throw Failure.badInput(objection.get());
-    }
-    long start = System.nanoTime();
+  public void run(Mode mode, boolean discard, Files files) throws IOException {
     String before = report.meant();
-    takeInLateNodes();
-    AdminService.Recovery planned = needed();
+    takeInOrRefuse(discard);
+    AdminService.Recovery planned = needed(mode);
     if (planned.needed()) {
-      AdminService.Recovery done = admin.recover(force ? Mode.FORCED : Mode.SAFE);
+      AdminService.Recovery done =
+          mode == Mode.FORCED ? force(planned, discard) : admin.recover(mode);
       if (!done.findings().equals(planned.findings())) {
         notes.accept(done.findings() + ".");
       }
@@ -122,15 +126,9 @@ public final class AdminRecovery {
       notes.accept("The cluster has a leader again.");
     }
     if (!report.meant().equals(before)) {
-      while (!Threads.passed(WAIT_FOR_CALLERS, start)) {
-        Threads.sleep(Duration.ofMillis(100));
-      }
       report = admin.reportOfAll();
-      // The recovery took in all who answered, but it has not seen these nodes' logs.
-      Optional<String> unseen =
-          report.late().stream().anyMatch(NodeStatus::holdsLog) && !discard
-              ? objection()
-              : Optional.empty();
+      // The recovery took in all who answered, but it has not seen what these nodes hold.
+      Optional<String> unseen = discard ? Optional.empty() : objection();
       unseen.ifPresentOrElse(why -> notes.accept(why + "."), this::takeInLateNodes);
     }
     if (discard) {
@@ -141,20 +139,57 @@ public final class AdminRecovery {
     }
   }
 
+  private void takeInOrRefuse(boolean discard) {
+    Optional<String> objection = discard ? Optional.empty() : objection();
+    if (objection.isPresent()) {
+      throw Failure.badInput(objection.get());
+    }
+    takeInLateNodes();
+  }
+
+  /** Forces no start before every running node has had the time to show itself. */
+  private AdminService.Recovery force(AdminService.Recovery planned, boolean discard) {
+    if (planned.safe()) {
+      try {
+        return admin.recover(Mode.SAFE);
+      } catch (Failure noLongerSafe) {
+        if (noLongerSafe.kind() != Failure.Kind.BAD_INPUT) {
+          throw noLongerSafe;
+        }
+      }
+    }
+    notes.accept(
+        "Waiting %d s for running nodes that have not shown themselves yet."
+            .formatted(waitForCallers.toSeconds()));
+    Threads.sleep(waitForCallers);
+    report = admin.reportOfAll();
+    takeInOrRefuse(discard);
+    return admin.recover(Mode.FORCED);
+  }
+
   private static boolean serves(ClusterReport report) {
     return report.leader().isPresent()
         && report.answers().values().stream().allMatch(NodeStatus::serving);
   }
 
-  private AdminService.Recovery needed() {
+  private AdminService.Recovery needed(Mode mode) {
     AdminService.Recovery found = admin.recover(Mode.DRY_RUN);
     if (found.needed()) {
       notes.accept(found.findings() + ".");
-      notes.accept(found.safe() ? "That is enough for a safe start." : RISKS);
+      notes.accept(outlook(found, mode));
     } else {
       notes.accept("Nothing to recover: " + found.findings() + ".");
     }
     return found;
+  }
+
+  private static String outlook(AdminService.Recovery found, Mode mode) {
+    if (found.safe()) {
+      return "That is enough for a safe start.";
+    }
+    return found.safeWithoutOldDisks() && mode != Mode.FORCED
+        ? "That is enough for a safe start only if no disk is old, which --no-old-disks states."
+        : RISKS;
   }
 
   /**
@@ -168,13 +203,17 @@ public final class AdminRecovery {
       return Optional.empty();
     }
     List<NodeStatus> late = report.late();
-    Map<NodeStatus, Boolean> verdicts = Threads.askAll(late, node -> isAhead(node, recovered));
-    if (verdicts.size() < late.size()) {
+    Threads.Poll<NodeStatus, Boolean> verdicts =
+        Threads.poll(late, node -> isAhead(node, recovered));
+    if (!verdicts.failures().isEmpty()) {
       throw Failure.notNow(
-          "a node that has missed a recovery, or the leader, fell silent; run this command again");
+          "%s missed a recovery, and cannot be checked now: %s; run this command again"
+              .formatted(
+                  names(verdicts.failures().keySet()),
+                  verdicts.failures().values().iterator().next().getMessage()));
     }
     List<NodeStatus> ahead =
-        late.stream().filter(node -> verdicts.getOrDefault(node, true)).toList();
+        late.stream().filter(node -> verdicts.answers().getOrDefault(node, true)).toList();
     return ahead.isEmpty()
         ? Optional.empty()
         : Optional.of(names(ahead) + (recoveredLogAnswers() ? AHEAD : ONLY_OLD_LOGS));
@@ -209,28 +248,21 @@ public final class AdminRecovery {
     if (late.isEmpty()) {
       return;
     }
-    List<NodeStatus> refused =
-        Threads.askAll(late, this::takeIn).entrySet().stream()
-            .filter(node -> !node.getValue())
-            .map(node -> node.getKey())
-            .toList();
+    Map<NodeStatus, Failure> refused = Threads.poll(late, this::takeIn).failures();
     if (!refused.isEmpty()) {
-      throw Failure.notNow(names(refused) + " could not be taken in; run this command again");
+      refused.values().forEach(refusal -> notes.accept(refusal.getMessage() + "."));
+      throw Failure.notNow(
+          names(refused.keySet()) + " could not be taken in; run this command again");
     }
     notes.accept(names(late) + " had missed a recovery, and now take part.");
   }
 
   private boolean takeIn(NodeStatus node) {
-    try {
-      admin.enter(node.self().member().address(), report.meant());
-      return true;
-    } catch (Failure refusal) {
-      notes.accept(refusal.getMessage() + ".");
-      return false;
-    }
+    admin.enter(node.self().member().address(), report.meant());
+    return true;
   }
 
-  private static String names(List<NodeStatus> nodes) {
+  private static String names(Collection<NodeStatus> nodes) {
     return String.join(", ", nodes.stream().map(it -> it.self().member().name()).sorted().toList());
   }
 }

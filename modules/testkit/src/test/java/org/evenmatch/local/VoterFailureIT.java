@@ -99,25 +99,32 @@ final class VoterFailureIT {
     rollBack.run();
 
     cluster.startOnly(nodes.subList(2, 5));
-    awaitBlocked();
+    awaitBlocked(3);
+    assertThat(cluster.cluster("recover", "--no-old-disks").exit()).isEqualTo(2);
     TestCluster.Result dryRun = cluster.cluster("recover", "--dry-run");
     assertThat(dryRun.err()).contains("3 of 5 voters", "lost for good", nodes.get(0), nodes.get(1));
     assertThat(cluster.status().get("under_replicated").asInt()).isEqualTo(-1);
     assertThat(cluster.nodes("leader")).isEmpty();
 
     cluster.startOnly(nodes.subList(1, 2));
+    awaitBlocked(4);
+    assertThat(cluster.cluster("recover").err()).contains("none was made", "--no-old-disks");
+    // The operator's word may be wrong about one disk.
+    String id = cluster.admin().report().cluster();
+    cluster.cluster("recover", "--no-old-disks").ok();
+    assertThat(cluster.admin().report().cluster()).isEqualTo(id);
     cluster.awaitLeader();
     assertNothingLost();
   }
 
   @Test
-  void voterThatRestartsWhileTwoAreDownWaitsForAFourth() {
+  void voterThatRestartsWhileTwoAreDownWaits() {
     List<String> nodes = leaderFirst();
     cluster.kill(nodes.get(3), nodes.get(4));
     mark();
     cluster.kill(nodes.get(2));
     cluster.startOnly(nodes.subList(2, 3));
-    awaitBlocked();
+    awaitBlocked(3);
   }
 
   @Test
@@ -218,13 +225,13 @@ final class VoterFailureIT {
             Failure.class, failure -> assertThat(failure.kind()).isEqualTo(Failure.Kind.NOT_NOW));
   }
 
-  private static void awaitBlocked() {
+  private static void awaitBlocked(int voters) {
     cluster
         .admin()
         .await(
             Duration.ofMinutes(1),
             report ->
-                report.answers().size() == 3
+                report.answers().size() == voters
                         && report.answers().values().stream().allMatch(NodeStatus::blocked)
                     ? ""
                     : report.toString());

@@ -4,7 +4,10 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
+import org.evenmatch.base.Failure;
+import org.evenmatch.consensus.AdminService.Mode;
 import org.evenmatch.local.ConnectionFiles;
+import org.evenmatch.membership.SeedBackoff;
 import org.evenmatch.node.AdminRecovery;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -32,6 +35,13 @@ final class ClusterRecoverCommand implements Callable<Integer> {
   private boolean force;
 
   @Option(
+      names = "--no-old-disks",
+      description =
+          "State that no running voter's disk was put back to older contents. Four of five voters"
+              + " then restart without those risks, and the cluster keeps its id.")
+  private boolean noOldDisks;
+
+  @Option(
       names = "--discard",
       description =
           "Take in nodes that were away, and free the files of what only they have confirmed.")
@@ -39,17 +49,29 @@ final class ClusterRecoverCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    AdminRecovery recovery = new AdminRecovery(target.admin(), System.err::println);
+    if (force && noOldDisks) {
+      throw Failure.badInput("give --no-old-disks or --force, not both");
+    }
+    AdminRecovery recovery =
+        new AdminRecovery(target.admin(), SeedBackoff.ROUND, System.err::println);
     if (dryRun) {
       recovery.explain();
     } else {
       String former = recovery.cluster();
-      recovery.run(force, discard, (cluster, addresses) -> updateFiles(former, cluster, addresses));
+      recovery.run(
+          mode(), discard, (cluster, addresses) -> updateFiles(former, cluster, addresses));
       if (!recovery.cluster().equals(former)) {
         System.err.println(ClusterResumeCommand.ADVICE);
       }
     }
     return 0;
+  }
+
+  private Mode mode() {
+    if (force) {
+      return Mode.FORCED;
+    }
+    return noOldDisks ? Mode.NO_OLD_DISKS : Mode.SAFE;
   }
 
   private void updateFiles(String former, String cluster, List<String> addresses)

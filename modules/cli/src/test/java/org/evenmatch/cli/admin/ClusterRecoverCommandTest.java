@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import org.evenmatch.client.ConnectionFile;
 import org.evenmatch.consensus.AdminService;
@@ -15,6 +18,8 @@ import org.evenmatch.membership.Cluster.Peer;
 import org.evenmatch.membership.ClusterIds;
 import org.evenmatch.membership.Hello;
 import org.evenmatch.membership.LeaderRef;
+import org.evenmatch.membership.SeedBackoff;
+import org.evenmatch.membership.Threads;
 import org.evenmatch.metadata.Ancestry;
 import org.evenmatch.metadata.Member;
 import org.evenmatch.rpc.TlsRpc;
@@ -44,7 +49,11 @@ final class ClusterRecoverCommandTest {
     try (TlsRpc node = new TlsRpc(Credentials.load(keys, Role.NODE), HOST, 0, HOST)) {
       Files.write(learned, List.of("cluster c1", "from " + dead, node.address()));
 
-      recover(node, file, recovered);
+      Map<AdminService.Mode, Duration> askedAfter = recover(node, file, recovered, false);
+
+      assertThat(askedAfter.get(AdminService.Mode.FORCED))
+          .as("every running node has asked each of its seeds")
+          .isGreaterThan(SeedBackoff.ROUND);
       for (Path written : List.of(file, keys.resolve("read-only.yaml"))) {
         assertThat(ConnectionFile.read(written).cluster()).isEqualTo(recovered);
         assertThat(ConnectionFile.read(written).addresses()).containsExactly(dead, node.address());
@@ -64,7 +73,7 @@ final class ClusterRecoverCommandTest {
       ConnectionFiles.write(keys, keys, inUse, addresses);
       ConnectionFile.read(keys.resolve("cluster.yaml")).of("c1", addresses).write(old);
 
-      recover(node, old, oldSide);
+      recover(node, old, oldSide, true);
     }
 
     assertThat(List.of("old.yaml", "cluster.yaml", "read-only.yaml"))
@@ -72,20 +81,29 @@ final class ClusterRecoverCommandTest {
         .containsExactly(oldSide, inUse, inUse);
   }
 
-  /** Runs the command against a node of the cluster {@code c1}, which then takes the new id. */
-  private static void recover(TlsRpc node, Path file, String recovered) throws IOException {
+  /**
+   * Runs the command against a node of the cluster {@code c1}, which then takes the new id.
+   *
+   * @param safe spares the wait before a forced start
+   */
+  private static Map<AdminService.Mode, Duration> recover(
+      TlsRpc node, Path file, String recovered, boolean safe) throws IOException {
     AtomicReference<String> id = new AtomicReference<>("c1");
+    Map<AdminService.Mode, Duration> askedAfter = new ConcurrentHashMap<>();
+    long start = System.nanoTime();
     node.serve(AdminService.STATUS, _ -> leader(node.address(), id.get()));
     node.serve(
         AdminService.RECOVER,
         request -> {
           id.set(request.mode() == AdminService.Mode.DRY_RUN ? "c1" : recovered);
-          return new AdminService.Recovery(true, false, "a log", id.get());
+          askedAfter.put(request.mode(), Threads.since(start));
+          return new AdminService.Recovery(true, safe, safe, "a log", id.get());
         });
     assertThat(
             CommandLine.populateCommand(new ClusterRecoverCommand(), "--force", "--cluster=" + file)
                 .call())
         .isZero();
+    return askedAfter;
   }
 
   private static NodeStatus leader(String address, String cluster) {
