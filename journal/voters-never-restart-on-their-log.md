@@ -22,7 +22,7 @@ after 55 s. The source shows why: the leader's match index for a follower only e
    replay of the best log. That is one round of Paxos. Creating a cluster and `cluster recover` are
    the same round with another entry rule.
 
-The rule for a safe founding is in `Census`, and a test checks it against all 3,125 ways for five
+The rule for a safe founding, [since made stricter](restarting-on-proof.md), is in `Census`, and a test checks it against all 3,125 ways for five
 voters to be intact, silent, wiped, rolled back or torn. Machines change one at a time, so that four
 of the old voters always overlap three of the new. Seats later had to
 [change in smaller steps](fault-harness.md#a-voter-that-stays-out-of-date) still.

@@ -11,10 +11,15 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.consensus.AdminService.Mode;
+import org.evenmatch.membership.DataFolder;
 import org.evenmatch.membership.NodeGate;
+import org.evenmatch.membership.Threads;
+import org.evenmatch.metadata.Ancestry;
 import org.evenmatch.metadata.Mark;
 import org.evenmatch.node.AdminRecovery;
 import org.evenmatch.rpc.Gate;
@@ -56,13 +61,20 @@ final class UnheardNodeIT extends LiveClusterFixture {
     create(2);
     metadata(0).submit(Mark.of("kept"));
     stop(4);
+    await("a leader", () -> IntStream.range(0, 4).anyMatch(this::leads));
 
-    // As after a restart that was cut off.
+    // As in a restart that is cut off. The leader goes first, or it would recruit the others anew.
     Running first = Objects.requireNonNull(running.get(0));
     RaftNodeManager.Seal seal =
         new RaftNodeManager.Seal(first.data().hello(), System.currentTimeMillis() + 1000);
-    IntStream.range(0, 4)
-        .forEach(node -> first.rpc().call(address(node), RaftNodeManager.SEAL, seal, TIMEOUT));
+    Map<Boolean, List<Integer>> leading =
+        Stream.of(0, 1, 2, 3).collect(Collectors.partitioningBy(this::leads));
+    for (List<Integer> nodes : List.of(leading.get(true), leading.get(false))) {
+      assertThat(
+              Threads.askAll(
+                  nodes, n -> first.rpc().call(address(n), RaftNodeManager.SEAL, seal, TIMEOUT)))
+          .hasSameSizeAs(nodes);
+    }
 
     await("a new leader", () -> IntStream.range(0, 4).anyMatch(this::leads));
     assertThat(has(0, "kept")).isTrue();
@@ -109,12 +121,13 @@ final class UnheardNodeIT extends LiveClusterFixture {
   void aWorkerThatShowsItselfJustAfterARecoveryIsCheckedToo() throws IOException {
     create(1);
     String old = node(0).id();
-    stop(0);
-    metadata(1).submit(Mark.of("late"));
     join(3);
     stopAll();
-    // It may have taken the free vote.
-    StoredLog.delete(data(3).resolve("raft"));
+    try (DataFolder worker = DataFolder.open(data(3))) {
+      Ancestry known = worker.ancestry().get();
+      Ancestry.Position later = new Ancestry.Position(known.last().generation(), 1000);
+      worker.ancestry().follow(known.reaching(later));
+    }
     start(0);
     List<String> notes = new ArrayList<>();
 
