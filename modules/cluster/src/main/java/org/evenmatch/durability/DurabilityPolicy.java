@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.function.Predicate;
 import org.evenmatch.membership.Cluster.Peer;
 import org.evenmatch.metadata.Member;
+import org.evenmatch.metadata.MemberTable;
 
 /**
  * The rules for copies and votes. Placing, confirming, healing, balancing, expiry and the status
@@ -47,6 +48,13 @@ public final class DurabilityPolicy {
     promisesZone = canLoseAZone(membersByZone);
   }
 
+  /** The policy by the log alone, which does not know who is up. It tells what is durable. */
+  public static DurabilityPolicy of(MemberTable members) {
+    return new DurabilityPolicy(
+        members.tolerate(),
+        members.storage().stream().map(it -> AssessSurvival.peer(members, it, true)).toList());
+  }
+
   /** A policy that only tells which of these nodes, of either role, crowd each other. */
   public static DurabilityPolicy spreadingOver(Collection<Member> nodes) {
     DurabilityPolicy policy = new DurabilityPolicy(0, List.of());
@@ -56,6 +64,11 @@ public final class DurabilityPolicy {
 
   public int copies() {
     return tolerate + 1;
+  }
+
+  /** Whether a durable file needs copies in two zones. */
+  public boolean promisesZone() {
+    return promisesZone;
   }
 
   public int voters() {

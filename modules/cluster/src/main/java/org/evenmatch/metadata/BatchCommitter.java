@@ -7,6 +7,7 @@ import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
 import org.evenmatch.dataset.Batch;
 import org.evenmatch.dataset.write.BatchEffect;
+import org.evenmatch.durability.Adoption;
 import org.evenmatch.files.FileNames;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.metadata.DatasetTable.Upload;
@@ -96,7 +97,7 @@ public final class BatchCommitter {
         throw Failure.notNow("file " + file.name() + " is no longer kept; send the dump again");
       }
     }
-    files.adopt(upload.id(), own);
+    Adoption.confirm(state, upload.id(), own);
     files.close(upload.id(), own.stream().map(FileRef::name).toList());
     long start = table.startOf(upload.id());
     table.forget(upload.id());

@@ -111,7 +111,6 @@ final class ReplicationEnforcer {
             .collect(Collectors.toSet());
     List<List<String>> weak =
         table.query(new ListWeakPlacements(boots, resting)).placements().stream()
-            .filter(placement -> !nodes.policy().isDurable(placement.counting()))
             .map(ListWeakPlacements.Weak::holders)
             .toList();
     if (weak.isEmpty()) {

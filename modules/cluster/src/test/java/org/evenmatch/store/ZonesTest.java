@@ -7,8 +7,14 @@ import static org.evenmatch.store.StoreFixture.bytes;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import org.evenmatch.base.Failure;
+import org.evenmatch.durability.Adoption;
 import org.evenmatch.files.FileRef;
+import org.evenmatch.membership.Cluster.Peer;
+import org.evenmatch.metadata.file.CountShortFiles;
+import org.evenmatch.metadata.member.DrainMember;
+import org.evenmatch.metadata.member.FinishDrain;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -57,6 +63,55 @@ class ZonesTest {
   void aCommitFirstCopiesAFileOutOfItsOnlyZone() {
     assertThat(fixture.store("n0").restore(List.of(file)).getFirst().holders())
         .containsAnyElementsOf(OTHERS);
+  }
+
+  @Test
+  void anInheritedFileInOneZoneIsEndangered() {
+    fixture.auditAll();
+    FileStore store = fixture.store("n0");
+    assertThat(store.endangered(List.of(file.name()), List.of(), List.of())).containsExactly(file);
+    store.restore(List.of(file));
+    assertThat(store.endangered(List.of(file.name()), List.of(), List.of())).isEmpty();
+  }
+
+  @Test
+  void aDrainWaitsForTheOnlyCopyOutsideAZone() {
+    addSpareNode();
+    fixture.auditAll();
+    fixture.store("e1").replicas().fetch(List.of(file), false);
+    fixture.cluster.submit(new DrainMember("e1", true));
+    Map<String, String> staying =
+        fixture.peers().stream()
+            .filter(peer -> !peer.draining())
+            .collect(Collectors.toMap(peer -> peer.member().id(), Peer::boot));
+    assertThat(fixture.cluster.query(new CountShortFiles(staying, "e1"))).isEqualTo(1);
+
+    fixture.store("w1").replicas().fetch(List.of(file), false);
+    assertThat(fixture.cluster.query(new CountShortFiles(staying, "e1"))).isZero();
+  }
+
+  @Test
+  void theLogRefusesAFileWhoseOnlyCopyOutsideAZoneHasJustBeenDrained() {
+    addSpareNode();
+    FileRef late = new FileRef("job.late", 9, List.of("n0", "n1", "n2", "e1"));
+    fixture.cluster.submit(new DrainMember("e1", true));
+    fixture.cluster.submit(new FinishDrain("e1"));
+    assertThatThrownBy(() -> confirm(late)).hasMessageContaining("left in one zone");
+    assertThat(confirm(late.with("w1"))).containsExactly("n0", "n1", "n2", "w1");
+  }
+
+  /** With it, the cluster can still lose a zone when another node has left. */
+  private void addSpareNode() {
+    fixture.zones.put("w2", "west");
+    fixture.start("w2");
+  }
+
+  private List<String> confirm(FileRef fresh) {
+    return fixture.cluster.read(
+        state -> {
+          Adoption.confirm(state, "job", List.of(fresh));
+          return state.files().holders(fresh.name());
+        });
   }
 
   @Test

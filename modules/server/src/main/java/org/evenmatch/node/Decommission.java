@@ -2,10 +2,13 @@ package org.evenmatch.node;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
+import org.evenmatch.durability.DurabilityPolicy;
 import org.evenmatch.durability.FindMember;
 import org.evenmatch.membership.Cluster.Peer;
 import org.evenmatch.metadata.Member;
@@ -113,12 +116,29 @@ public final class Decommission {
           admin.metadata().query(new CountShortFiles(report.boots(peer -> stays(peer, id)), id));
       if (files > 0) {
         String stranded = stranded(report, id);
-        return stranded.isEmpty() ? files + " files still need " + name : stranded;
+        return stranded.isEmpty() ? files + " files still need " + name + needs(report) : stranded;
       }
     }
     boolean votes =
         report.members().stream().anyMatch(it -> it.voter() && it.member().id().equals(id));
     return votes ? name + " is still a voter" : report.shortfall(0);
+  }
+
+  /** Where their copies must go, and the room that each zone has for them. */
+  private static String needs(ClusterReport report) {
+    DurabilityPolicy policy =
+        new DurabilityPolicy(report.leader().orElseThrow().tolerate(), report.members());
+    if (!policy.promisesZone()) {
+      return "";
+    }
+    Map<String, Long> free = new TreeMap<>();
+    Peer.storage(report.members()).stream()
+        .filter(peer -> !peer.draining())
+        .forEach(
+            peer -> free.merge(peer.member().zone(), peer.up() ? peer.freeBytes() : 0, Long::sum));
+    return free.entrySet().stream()
+        .map(zone -> "'%s' %,d MiB".formatted(zone.getKey(), zone.getValue() >> 20))
+        .collect(Collectors.joining(", ", "; each needs room in two zones, and free are: ", ""));
   }
 
   /** What would be lost with a node that is down, or nothing. Only the operator may give it up. */

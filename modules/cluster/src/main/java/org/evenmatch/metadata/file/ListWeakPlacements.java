@@ -4,12 +4,13 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.evenmatch.durability.DurabilityPolicy;
 import org.evenmatch.metadata.ClusterState;
 import org.evenmatch.metadata.FileLocations;
 import org.evenmatch.metadata.Query;
 
 /**
- * The lists of holders that are too short, or name a node whose copies do not count.
+ * The lists of holders on which a file is not durable, by the copies that count.
  *
  * @param boots by the id of each node that answers, its process. Its copies count once that process
  *     has compared its disk with the table.
@@ -32,10 +33,14 @@ public record ListWeakPlacements(Map<String, String> boots, Set<String> resting)
             counting.add(node);
           }
         });
+    DurabilityPolicy policy = DurabilityPolicy.of(state.members());
+    // A list of the right length, whose nodes all count, may still lie in one zone.
+    List<FileLocations.Placement> doubtful =
+        policy.promisesZone() ? table.placements() : table.unsettledPlacements(counting::contains);
     return new Answer(
-        table.unsettledPlacements(counting::contains).stream()
+        doubtful.stream()
             .map(placement -> new Weak(placement.holders(), placement.holdersAmong(counting)))
-            .filter(it -> it.counting.size() < Math.max(it.holders.size(), table.requiredCopies()))
+            .filter(it -> !policy.isDurable(it.counting))
             .toList());
   }
 

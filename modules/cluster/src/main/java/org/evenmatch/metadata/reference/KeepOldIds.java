@@ -3,6 +3,7 @@ package org.evenmatch.metadata.reference;
 import java.util.List;
 import java.util.Objects;
 import org.evenmatch.base.Failure;
+import org.evenmatch.durability.Adoption;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.metadata.ClusterState;
 import org.evenmatch.metadata.Command;
@@ -54,7 +55,7 @@ public record KeepOldIds(DatasetTable.Upload upload, List<FileRef> files, byte[]
             .map(prefix::concat)
             .toList();
     List<String> names = files.stream().map(FileRef::name).toList();
-    state.files().adopt(upload.id(), files);
+    Adoption.confirm(state, upload.id(), files);
     state.files().close(upload.id(), names);
     state.datasets().abandon(upload.id(), state.files());
     swap(

@@ -15,6 +15,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.evenmatch.base.Failure;
+import org.evenmatch.durability.Adoption;
 import org.evenmatch.files.FileNames;
 import org.evenmatch.files.FileRef;
 import org.evenmatch.metadata.AcceptedAttempt;
@@ -128,7 +129,7 @@ public record CommitRun(
                 .forEach(kept::add));
     checkKept(state.files(), kept, run.info.inputRuns());
     Map<String, List<String>> listed = listed(kept);
-    state.files().adopt(id, files);
+    Adoption.confirm(state, id, files);
     state.files().close(id, kept);
     state.files().list(listed);
     run.note(news);
